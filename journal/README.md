@@ -462,6 +462,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [simulated-faults-destroy-every-copy](bugs/simulated-faults-destroy-every-copy.md): The simulator's faults can destroy every copy of some contents.
 - [simulated-operator-waits-for-unknown-replica](bugs/simulated-operator-waits-for-unknown-replica.md): The simulated operator waited for a replica that no node knew of.
 - [simulator-took-a-removed-nodes-root-key](bugs/simulator-took-a-removed-nodes-root-key.md): The simulator took a root key from a removed node.
+- [six-anchors-split-brain](bugs/six-anchors-split-brain.md): Two halves of six anchors both serve.
 - [size-estimate-races-with-compaction](bugs/size-estimate-races-with-compaction.md): Estimating a store's size raced with its compactions.
 - [slow-clock-overwrites-hotfix](bugs/slow-clock-overwrites-hotfix.md): A node's slightly wrong clock let a rollout overwrite a hotfix.
 - [slow-clock-refuses-next-region](bugs/slow-clock-refuses-next-region.md): A node's slightly slow clock made a rollout's next region refuse.
