@@ -73,6 +73,26 @@ func TestARestoreEndsTheOldCluster(t *testing.T) {
 	}
 }
 
+func TestARestoreNoticesASetOfAnchorsThatIsNewerThanItsFiles(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	restore, safe := c.restoreArgs(), t.TempDir()
+	for _, name := range []string{"admin.toml", "ca.key", "ca.pem"} {
+		check(t, os.WriteFile(filepath.Join(safe, name), read(c.Path(name)), 0o600))
+	}
+	c.resize(ok, "anchor", "add", "east")
+	check(t, c.Adopt())
+	c.allAnswer()
+	c.resize(ok, "node", "add")
+	check(t, c.Adopt())
+	c.each(c.Nodes(), c.Kill)
+
+	confirmed := append(restore, "--confirm", c.admin().token(restore...))
+	newShell(t, filepath.Join(safe, "admin.toml")).run(failed, confirmed...).says("sets of anchors have changed", oldClusterIsOff)
+	c.admin().run(failed, restore...).says("It will retire anchor-1, anchor-2, anchor-3, anchor-4, anchor-5, anchor-6")
+	c.admin().run(ok, confirmed...)
+}
+
 func TestARestoreThatIsNotConfirmedRetiresNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})

@@ -381,6 +381,7 @@ func TestAnEmptiedDevelopmentClusterIsNeverNew(t *testing.T) {
 }
 
 func TestAutoResumeGivesTheWordUnlessTheEvidenceRefuses(t *testing.T) {
+	long(t)
 	t.Parallel()
 	c := start(t, local.Options{Production: true, AutoResume: true, Shards: 1, ElectionTimeout: 150 * time.Millisecond})
 	witness := c.admin()

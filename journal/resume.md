@@ -47,8 +47,10 @@ We weighed answering `DIVERGED`, which makes earlier clients send their evidence
 ## The first start
 
 A new cluster and a reinstalled one have the same disks. So `init` records in `ca.register/` that the cluster has not started, and `resume` *requires* that record, and replaces it before it gives the word.
-Recording only the start would let any copy of `admin.toml` make a second one. The token is recorded too, so the same lives can be given the word again after a lost reply.
-If they reboot between the record and the first claim, the cluster must be made again. It holds nothing by then.
+Recording only the start would let any copy of `admin.toml` make a second one. The anchors' lives are recorded too. While enough of them go on to meet every majority, and remember no node, nothing has served, and the word can be given again.
+If more reboot between the record and the first claim, the cluster must be made again. It holds nothing by then.
+
+We first recorded the token, and offered it to anchors that could not reach each other. A tester mended the firewall, rebooted one anchor, and was refused for ever. So a broken link now holds back a first start.
 
 A development cluster's one-use word is not tied to its files, since such folders are copied before their first start. So a copy from before that start can start once more, after a reboot.
 

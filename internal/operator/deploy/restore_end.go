@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,8 +19,8 @@ import (
 
 // Invariant: two clusters of one CA serve only if an admin has stated something false.
 //
-// A restore retires most of each set of the old anchors. If it can't reach that many, the admin must state that the old cluster is off.
-// Its anchors are then cold once their memory has ended, and the lineage makes resume refuse them.
+// A restore retires most of each set of the old anchors. If it can't reach that many, or they know of sets that it does not, the admin
+// must state that the old cluster is off. Its anchors are then cold once their memory has ended, and the lineage makes resume refuse them.
 
 // ending is a restore's knowledge of the clusters that it replaces.
 type ending struct {
@@ -67,6 +68,13 @@ func (e *ending) unreached() (anchors []*pb.AnchorInfo) {
 	return slices.DeleteFunc(anchors, func(a *pb.AnchorInfo) bool { return slices.Contains(e.known.EndedAnchors, a.Name) })
 }
 
+// MissesSets reports whether the old cluster has sets of anchors that are in neither the backup nor the register.
+func (e *ending) MissesSets() bool {
+	return slices.ContainsFunc(e.old.Anchors, func(a rescue.OldAnchor) bool {
+		return !slices.Contains(e.known.EndedAnchors, a.Name) && a.KnowsOtherSets(e.clusters)
+	})
+}
+
 // Unreached names the anchors for which the restore needs OldClusterIsOff.
 func (e *ending) Unreached() []string { return namesOf(e.unreached()) }
 
@@ -92,6 +100,10 @@ func (e *ending) CheckEnding() error {
 		return fmt.Errorf("too few of the old anchors answer to end the old cluster: start %s, so that they can be retired. "+
 			"If every machine of that cluster is off for good, add --old-cluster-is-off", strings.Join(names, ", "))
 	}
+	if e.MissesSets() && !e.OldClusterIsOff {
+		return errors.New("the old cluster's sets of anchors have changed since this backup and this ca.register, so some may be missed, and could serve on: " +
+			"use a newer copy of either. If every machine of that cluster is off for good, except the anchors that will be retired, add --old-cluster-is-off")
+	}
 	return nil
 }
 
@@ -100,7 +112,11 @@ const MemoryWait = 2 * anchor.MemoryExpiry
 
 // Waits reports whether the restore will take MemoryWait. On loopback, memory never expires, and the restore ends it itself.
 func (e *ending) Waits() bool {
-	return slices.ContainsFunc(e.unreached(), func(a *pb.AnchorInfo) bool { return !topology.IsLoopback(a.Address) })
+	anchors := e.unreached()
+	if e.MissesSets() { // A cluster is on loopback as a whole, so any anchor stands for the missing ones.
+		anchors = append(anchors, e.old.Anchors[0].AnchorInfo)
+	}
+	return slices.ContainsFunc(anchors, func(a *pb.AnchorInfo) bool { return !topology.IsLoopback(a.Address) })
 }
 
 // endOld ends the old clusters. It can't be undone.
@@ -118,6 +134,9 @@ func (r *Restore) endOld(ctx context.Context) error {
 			return err
 		}
 		if err := r.rescuer.Retire(ctx, r.old, reason); err != nil {
+			return err
+		}
+		if err := r.CheckEnding(); err != nil { // Only now are the anchors' records final.
 			return err
 		}
 		left := time.Until(end)

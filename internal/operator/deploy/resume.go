@@ -36,10 +36,10 @@ func Resume(ctx context.Context, admin *profile.Profile, proofs link.Proofs, cal
 	if r.FirstStart { // This comes first, since the cluster may serve even if the answer is lost.
 		_, err := lineageOf(admin).Change(ctx, func(l *lineage.Lineage) error {
 			c := l.Find(r.Restore)
-			if err := checkFirstStart(c, r.Token); err != nil {
+			if err := checkFirstStart(c, r.ResumePlan); err != nil {
 				return err
 			}
-			c.Unstarted, c.FirstStart = false, r.Token
+			c.Start(r.Anchors)
 			return nil
 		})
 		if err != nil {
@@ -77,7 +77,7 @@ func planResumption(ctx context.Context, admin *profile.Profile, pool *link.Pool
 	case plan.FirstStart && !admin.Credentials.Identity.FirstAdmin():
 		plan.Vetoes = append(plan.Vetoes, "these machines hold no history, and a cluster's first start takes "+profile.AdminFile)
 	case plan.FirstStart:
-		if err := checkFirstStart(own, plan.Token); err != nil {
+		if err := checkFirstStart(own, plan); err != nil {
 			plan.Vetoes = append(plan.Vetoes, err.Error())
 		}
 	}
@@ -87,16 +87,15 @@ func planResumption(ctx context.Context, admin *profile.Profile, pool *link.Pool
 	return &Resumption{plan, own != nil, ended || slices.ContainsFunc(plan.Anchors, func(a *pb.ResumePlan_Anchor) bool { return a.State == pb.StateRetired })}, nil
 }
 
-// checkFirstStart requires the record that a cluster has never started. The same lives may be given the word again,
-// since they would remember if they had served.
-func checkFirstStart(c *lineage.Cluster, token string) error {
+// checkFirstStart requires the record that a cluster has never started.
+func checkFirstStart(c *lineage.Cluster, plan *pb.ResumePlan) error {
 	switch {
 	case c == nil:
 		return errors.New("these machines hold no history, and no " + profile.RegisterDir + " beside the profile says that the cluster is new. " +
 			"For its first start, use the profile in the directory that init or restore has made")
-	case !c.Unstarted && (token == "" || c.FirstStart != token):
+	case !c.MayStart(plan.Anchors):
 		return errors.New("these machines hold no history, and " + profile.RegisterDir + " says that the cluster has been started before. " +
-			"They were emptied, or installed again from their first folders")
+			"They were emptied, or installed again from their first folders. If that start never took effect, make the cluster again with init or restore")
 	}
 	return nil
 }

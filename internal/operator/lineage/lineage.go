@@ -43,9 +43,9 @@ type Cluster struct {
 	Restore string `json:"restore"`
 	// Dir is where its admin's profile was written, if that is known.
 	Dir string `json:"dir,omitempty"`
-	// Unstarted is set from when the cluster is made until its first start. FirstStart is then the token of that start.
-	Unstarted  bool   `json:"unstarted,omitempty"`
-	FirstStart string `json:"first_start,omitempty"`
+	// Unstarted is set from when the cluster is made until its first start. FirstLives are then the anchors' lives at that start, by name.
+	Unstarted  bool              `json:"unstarted,omitempty"`
+	FirstLives map[string]uint64 `json:"first_lives,omitempty"`
 	// Ended is when a restore replaced it.
 	Ended time.Time `json:"ended,omitzero"`
 	// These are the machines with which it was made.
@@ -62,6 +62,32 @@ func New(first *pb.ClusterMap, dir string) (*Cluster, error) {
 // Machines returns a map that has only the cluster's machines.
 func (c *Cluster) Machines() *pb.ClusterMap {
 	return &pb.ClusterMap{Nodes: c.Nodes, Anchors: c.Anchors}
+}
+
+// Start records the first start, unless it has been recorded.
+func (c *Cluster) Start(anchors []*pb.ResumePlan_Anchor) {
+	if c.Unstarted {
+		c.Unstarted, c.FirstLives = false, map[string]uint64{}
+		for _, a := range anchors {
+			if a.NeedsWord {
+				c.FirstLives[a.Name] = a.Life
+			}
+		}
+	}
+}
+
+// MayStart reports whether anchors that remember no node may be given the word for a first start.
+// They may be again, if enough of them have lived since the first time to meet every majority: one would remember a node that had served.
+func (c *Cluster) MayStart(anchors []*pb.ResumePlan_Anchor) bool {
+	survivors := map[string]bool{}
+	for _, a := range anchors {
+		life, found := c.FirstLives[a.Name]
+		survivors[a.Name] = found && a.Life == life
+	}
+	return c.Unstarted || len(c.Nodes) > 0 && !slices.ContainsFunc(c.Nodes, func(n *pb.NodeInfo) bool {
+		others := slices.DeleteFunc(slices.Clone(n.Anchors), func(name string) bool { return survivors[name] })
+		return len(others) > len(n.Anchors)/2
+	})
 }
 
 // Find returns the cluster that a restore has made, or nil. The empty tag is that of the cluster which init made.

@@ -156,6 +156,21 @@ func (o *OldMachines) Unreached(m *pb.ClusterMap) (anchors []*pb.AnchorInfo) {
 	return anchors
 }
 
+// KnowsOtherSets reports whether the anchor's newest record is of a map whose sets of anchors are in none of these maps of its cluster.
+// Nodes on such a set could serve on, whatever is retired.
+func (a OldAnchor) KnowsOtherSets(maps []*pb.ClusterMap) bool {
+	var newest *pb.Record
+	for _, node := range a.Report.GetNodes() {
+		if node.Record.GetMapVersion() >= newest.GetMapVersion() {
+			newest = node.Record
+		}
+	}
+	return newest.GetSetsHash() != 0 && !slices.ContainsFunc(maps, func(m *pb.ClusterMap) bool {
+		isKin := func(known *pb.AnchorInfo) bool { return known.Name == a.Name || a.Report.Set.Place(known.Name) >= 0 }
+		return slices.ContainsFunc(m.GetAnchors(), isKin) && m.SetsHash() == newest.SetsHash
+	})
+}
+
 // Anchored returns what the anchors hold for each of a map's nodes. A warm majority vouches, if it was retired for this reason:
 // since an earlier restore, the cluster that replaced it may have served.
 func (o *OldMachines) Anchored(m *pb.ClusterMap, reason string) map[string]Anchored {

@@ -92,6 +92,9 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 	default:
 		budget = min(budget, spare)
 	}
+	if p.FirstStart { // A word that can't take effect would be spent.
+		p.Obstacles = append(p.Obstacles, s.brokenLinks(waiting)...)
+	}
 	if hasPast && len(copies) > 0 && !call.Moved {
 		p.Vetoes = append(p.Vetoes, fmt.Sprintf("the data of %s is a copy, and may be old. If it was only moved, and the original is off for good, add --moved. "+
 			"If it was put back, return the newer data, or leave it out with --without", strings.Join(copies, ", ")))
@@ -103,6 +106,19 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 	for _, a := range waiting {
 		a.NeedsWord, a.Budget = true, uint32(budget)
 	}
+}
+
+// brokenLinks describes each of some anchors that can't reach another of them.
+func (s *set) brokenLinks(among []*pb.ResumePlan_Anchor) (found []string) {
+	for _, a := range among {
+		for _, peer := range s.reports[s.Place(a.Name)].Peers {
+			if peer.Problem != "" && slices.ContainsFunc(among, func(other *pb.ResumePlan_Anchor) bool { return other.Name == peer.Name }) {
+				found = append(found, fmt.Sprintf("%s must reach %s before the first start: %s", a.Name, peer.Name, peer.Problem))
+				break
+			}
+		}
+	}
+	return found
 }
 
 func adviseOnSilent(silent []string) string {

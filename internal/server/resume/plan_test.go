@@ -206,6 +206,10 @@ func TestAFirstStartIsGivenToEverySetOrNone(t *testing.T) {
 	expect(t, "a set that is not up", unstarted("eee", "ee-"), new(pb.Resume), "start a6")
 	expect(t, "a set with a past", unstarted("eee", "ccc"), new(pb.Resume), "is empty")
 	v := unstarted("eee")
+	v.sets[0].reports[0].Peers = []*pb.AnchorReport_Peer{{Name: "a2"}, {Name: "a3", Problem: "it is refused"}}
+	expect(t, "a firewall", v, new(pb.Resume), "a1 must reach a3")
+	expect(t, "a firewall around one", v, &pb.Resume{Without: []string{"a3"}}, "00.")
+	v = unstarted("eee")
 	v.evidence[0].Incarnation = 1
 	expect(t, "a node with a past", v, new(pb.Resume), "is empty")
 	v = unstarted("eee")

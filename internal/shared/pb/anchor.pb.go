@@ -314,8 +314,10 @@ type Record struct {
 	Promises   []*Promise             `protobuf:"bytes,2,rep,name=promises,proto3" json:"promises,omitempty"`                        // by rising shard
 	MapVersion uint64                 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // the replicas are those that this version of the map gives the node
 	// The last change of the access log as of that map, and the first 8 bytes of its hash.
-	AccessNumber  uint64 `protobuf:"varint,350,opt,name=access_number,json=accessNumber,proto3" json:"access_number,omitempty"`
-	AccessHash    uint64 `protobuf:"fixed64,351,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
+	AccessNumber uint64 `protobuf:"varint,350,opt,name=access_number,json=accessNumber,proto3" json:"access_number,omitempty"`
+	AccessHash   uint64 `protobuf:"fixed64,351,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
+	// That map's SetsHash. It tells a restore of sets of anchors that are newer than its backup.
+	SetsHash      uint64 `protobuf:"fixed64,330,opt,name=sets_hash,json=setsHash,proto3" json:"sets_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *Record) GetAccessNumber() uint64 {
 func (x *Record) GetAccessHash() uint64 {
 	if x != nil {
 		return x.AccessHash
+	}
+	return 0
+}
+
+func (x *Record) GetSetsHash() uint64 {
+	if x != nil {
+		return x.SetsHash
 	}
 	return 0
 }
@@ -1565,7 +1574,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\amembers\x18\b \x03(\v2\x12.ledgerlock.MemberR\amembers\x12'\n" +
 	"\x05stamp\x18\t \x01(\v2\x11.ledgerlock.StampR\x05stamp\x12\x16\n" +
 	"\x06parent\x18\n" +
-	" \x01(\rR\x06parent\"\xcf\x01\n" +
+	" \x01(\rR\x06parent\"\xed\x01\n" +
 	"\x06Record\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.ledgerlock.StampR\aversion\x12/\n" +
 	"\bpromises\x18\x02 \x03(\v2\x13.ledgerlock.PromiseR\bpromises\x12\x1f\n" +
@@ -1573,7 +1582,8 @@ const file_anchor_proto_rawDesc = "" +
 	"mapVersion\x12$\n" +
 	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12 \n" +
 	"\vaccess_hash\x18\xdf\x02 \x01(\x06R\n" +
-	"accessHash\"\xa1\x02\n" +
+	"accessHash\x12\x1c\n" +
+	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\"\xa1\x02\n" +
 	"\rAnchorRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +

@@ -2,7 +2,10 @@ package pb
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
+	"strings"
 )
 
 // LivesLevel is the feature level from which only anchors that remember may vouch.
@@ -37,6 +40,20 @@ func (m *ClusterMap) AnchorSets() (sets []*AnchorSet) {
 		}
 	}
 	return sets
+}
+
+// SetsHash changes when a set of anchors is added or removed, and not when an anchor is replaced. It is 0 for a map with one set.
+func (m *ClusterMap) SetsHash() uint64 {
+	var names []string
+	for _, a := range m.GetAnchors() {
+		names = append(names, a.Set)
+	}
+	slices.Sort(names)
+	if names = slices.Compact(names); len(names) <= 1 {
+		return 0
+	}
+	hash := sha256.Sum256([]byte(strings.Join(names, "\n")))
+	return binary.BigEndian.Uint64(hash[:])
 }
 
 // FirstRecords returns the record from which each node of a new cluster starts, for the nodes that use an anchor.

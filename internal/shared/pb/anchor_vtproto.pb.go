@@ -80,6 +80,7 @@ func (m *Record) CloneVT() *Record {
 	r.MapVersion = m.MapVersion
 	r.AccessNumber = m.AccessNumber
 	r.AccessHash = m.AccessHash
+	r.SetsHash = m.SetsHash
 	if rhs := m.Promises; rhs != nil {
 		tmpContainer := make([]*Promise, len(rhs))
 		for k, v := range rhs {
@@ -607,6 +608,9 @@ func (this *Record) EqualVT(that *Record) bool {
 		}
 	}
 	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.SetsHash != that.SetsHash {
 		return false
 	}
 	if this.AccessNumber != that.AccessNumber {
@@ -1500,6 +1504,14 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.SetsHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SetsHash))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -2772,6 +2784,9 @@ func (m *Record) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	if m.SetsHash != 0 {
+		n += 10
+	}
 	if m.AccessNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessNumber))
 	}
@@ -3729,6 +3744,16 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetsHash", wireType)
+			}
+			m.SetsHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SetsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 350:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccessNumber", wireType)
@@ -6986,6 +7011,16 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 330:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetsHash", wireType)
+			}
+			m.SetsHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SetsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 350:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccessNumber", wireType)

@@ -92,13 +92,16 @@ func (c *Cluster) GiveWord(ctx context.Context, options *pb.Resume) error {
 	}
 }
 
-// AwaitAnchors returns what resume shows once every anchor answers, or ctx has ended.
+// AwaitAnchors returns what resume shows once every machine answers, and for a first start once nothing is in its way, or ctx has ended.
 func (c *Cluster) AwaitAnchors(ctx context.Context, options *pb.Resume) (*deploy.Resumption, error) {
 	for {
 		r, err := deploy.Resume(ctx, c.admin, nil, options)
 		starting := func(a *pb.ResumePlan_Anchor) bool { return a.State == pb.StateUnreachable }
-		if err != nil || len(r.SilentNodes) == 0 && !slices.ContainsFunc(r.Anchors, starting) || !host.Sleep(ctx, host.Real, 100*time.Millisecond) {
-			return r, err
+		if err != nil {
+			return nil, err
+		}
+		if len(r.SilentNodes) == 0 && !slices.ContainsFunc(r.Anchors, starting) && (!r.FirstStart || len(r.Obstacles) == 0) || !host.Sleep(ctx, host.Real, 100*time.Millisecond) {
+			return r, nil
 		}
 	}
 }
