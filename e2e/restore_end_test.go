@@ -73,13 +73,33 @@ func TestARestoreEndsTheOldCluster(t *testing.T) {
 	}
 }
 
+// safeCopy copies what a restore needs of the admin's directory, and returns the profile's path.
+func (c cluster) safeCopy() string {
+	safe := c.t.TempDir()
+	check(c.t, local.CopyDir(c.Path(profile.RegisterDir), filepath.Join(safe, profile.RegisterDir)))
+	for _, name := range []string{profile.AdminFile, "ca.key", "ca.pem"} {
+		check(c.t, os.WriteFile(filepath.Join(safe, name), read(c.Path(name)), 0o600))
+	}
+	return filepath.Join(safe, profile.AdminFile)
+}
+
+func TestARestoreNoticesAnotherThatIsNewerThanItsFiles(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	restore, safe := c.restoreArgs(), newShell(t, c.safeCopy())
+	c.each(c.Nodes(), c.Kill)
+	confirmed := append(restore, "--confirm", c.admin().token(restore...))
+	c.admin().run(ok, confirmed...)
+
+	confirmed = append(confirmed, "--dir", t.TempDir())
+	safe.run(failed, confirmed...).says("the cluster that the restore", oldClusterIsOff)
+	safe.run(ok, append(confirmed, oldClusterIsOff)...)
+}
+
 func TestARestoreNoticesASetOfAnchorsThatIsNewerThanItsFiles(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
-	restore, safe := c.restoreArgs(), t.TempDir()
-	for _, name := range []string{"admin.toml", "ca.key", "ca.pem"} {
-		check(t, os.WriteFile(filepath.Join(safe, name), read(c.Path(name)), 0o600))
-	}
+	restore, safe := c.restoreArgs(), c.safeCopy()
 	c.resize(ok, "anchor", "add", "east")
 	check(t, c.Adopt())
 	c.allAnswer()
@@ -88,7 +108,7 @@ func TestARestoreNoticesASetOfAnchorsThatIsNewerThanItsFiles(t *testing.T) {
 	c.each(c.Nodes(), c.Kill)
 
 	confirmed := append(restore, "--confirm", c.admin().token(restore...))
-	newShell(t, filepath.Join(safe, "admin.toml")).run(failed, confirmed...).says("sets of anchors have changed", oldClusterIsOff)
+	newShell(t, safe).run(failed, confirmed...).says("a later set of anchors", oldClusterIsOff)
 	c.admin().run(failed, restore...).says("It will retire anchor-1, anchor-2, anchor-3, anchor-4, anchor-5, anchor-6")
 	c.admin().run(ok, confirmed...)
 }

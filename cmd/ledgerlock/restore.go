@@ -120,8 +120,8 @@ func describeEnding(r *deploy.Restore) string {
 	if names := r.Unreached(); len(names) > 0 {
 		text += " Only your word can end " + strings.Join(names, ", ") + ", which can't be reached."
 	}
-	if r.MissesSets() {
-		text += " Only your word can end the anchors that were added later, whose addresses are not known here."
+	if unknown := r.Unknown(); unknown != "" {
+		text += " Only your word can end " + unknown + ", whose addresses are not known here."
 	}
 	if r.Waits() {
 		text += fmt.Sprintf(" It will wait for %s, until their memory has expired.", deploy.MemoryWait)

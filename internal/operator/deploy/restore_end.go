@@ -2,7 +2,6 @@ package deploy
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,8 +18,11 @@ import (
 
 // Invariant: two clusters of one CA serve only if an admin has stated something false.
 //
-// A restore retires most of each set of the old anchors. If it can't reach that many, or they know of sets that it does not, the admin
-// must state that the old cluster is off. Its anchors are then cold once their memory has ended, and the lineage makes resume refuse them.
+// A restore retires most of each set of the old anchors. If it can't reach that many, or they know of machines that it does not,
+// the admin must state that the old cluster is off. Its anchors are then cold once their memory has ended, and the lineage makes resume refuse them.
+
+// replacedBy is the reason for a retirement, up to the restore's tag.
+const replacedBy = "it was replaced by the restore "
 
 // ending is a restore's knowledge of the clusters that it replaces.
 type ending struct {
@@ -68,11 +70,24 @@ func (e *ending) unreached() (anchors []*pb.AnchorInfo) {
 	return slices.DeleteFunc(anchors, func(a *pb.AnchorInfo) bool { return slices.Contains(e.known.EndedAnchors, a.Name) })
 }
 
-// MissesSets reports whether the old cluster has sets of anchors that are in neither the backup nor the register.
-func (e *ending) MissesSets() bool {
-	return slices.ContainsFunc(e.old.Anchors, func(a rescue.OldAnchor) bool {
-		return !slices.Contains(e.known.EndedAnchors, a.Name) && a.KnowsOtherSets(e.clusters)
-	})
+// Unknown describes machines that the old anchors know of, and that the restore has no address for. It is empty if there are none.
+func (e *ending) Unknown() string {
+	for _, a := range e.old.Anchors {
+		tag, replaced := strings.CutPrefix(a.Report.Retirement.GetReason(), replacedBy)
+		switch {
+		case slices.Contains(e.known.EndedAnchors, a.Name):
+		case replaced && !e.knowsRestore(tag):
+			return "the cluster that the restore " + tag + " has made"
+		case a.KnowsOtherSets(e.clusters):
+			return "a later set of anchors"
+		}
+	}
+	return ""
+}
+
+func (e *ending) knowsRestore(tag string) bool {
+	made := func(m *pb.ClusterMap) bool { return m.GetSettings() != nil && m.RestoreTag() == tag }
+	return slices.Contains(e.known.Begun, tag) || e.known.Find(tag) != nil || slices.ContainsFunc(e.clusters, made)
 }
 
 // Unreached names the anchors for which the restore needs OldClusterIsOff.
@@ -100,9 +115,9 @@ func (e *ending) CheckEnding() error {
 		return fmt.Errorf("too few of the old anchors answer to end the old cluster: start %s, so that they can be retired. "+
 			"If every machine of that cluster is off for good, add --old-cluster-is-off", strings.Join(names, ", "))
 	}
-	if e.MissesSets() && !e.OldClusterIsOff {
-		return errors.New("the old cluster's sets of anchors have changed since this backup and this ca.register, so some may be missed, and could serve on: " +
-			"use a newer copy of either. If every machine of that cluster is off for good, except the anchors that will be retired, add --old-cluster-is-off")
+	if unknown := e.Unknown(); unknown != "" && !e.OldClusterIsOff {
+		return fmt.Errorf("the old anchors know of %s, which this backup and this ca.register don't, and which could serve on: "+
+			"use a newer copy of either. If all of its machines are off for good, add --old-cluster-is-off", unknown)
 	}
 	return nil
 }
@@ -113,7 +128,7 @@ const MemoryWait = 2 * anchor.MemoryExpiry
 // Waits reports whether the restore will take MemoryWait. On loopback, memory never expires, and the restore ends it itself.
 func (e *ending) Waits() bool {
 	anchors := e.unreached()
-	if e.MissesSets() { // A cluster is on loopback as a whole, so any anchor stands for the missing ones.
+	if e.Unknown() != "" { // Those machines are taken to be where the known ones are.
 		anchors = append(anchors, e.old.Anchors[0].AnchorInfo)
 	}
 	return slices.ContainsFunc(anchors, func(a *pb.AnchorInfo) bool { return !topology.IsLoopback(a.Address) })
@@ -121,11 +136,16 @@ func (e *ending) Waits() bool {
 
 // endOld ends the old clusters. It can't be undone.
 func (r *Restore) endOld(ctx context.Context) error {
-	// A register that can't be written must show before anything has been retired.
-	if _, err := r.record.Change(ctx, func(*lineage.Lineage) error { return nil }); err != nil {
+	// This comes first, so that a restore which is run again knows its own retirements.
+	r.known.Begun = append(r.known.Begun, r.tag)
+	_, err := r.record.Change(ctx, func(l *lineage.Lineage) error {
+		l.Begun = append(l.Begun, r.tag)
+		return nil
+	})
+	if err != nil {
 		return fmt.Errorf("a restore is recorded beside the profile, so copy that directory to where it can be written: %w", err)
 	}
-	reason := "it was replaced by the restore " + r.tag
+	reason := replacedBy + r.tag
 	for end := time.Now().Add(MemoryWait); ; {
 		if err := r.look(ctx); err != nil {
 			return err

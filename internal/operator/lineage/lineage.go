@@ -33,6 +33,8 @@ const (
 type Lineage struct {
 	Format   int        `json:"format"`
 	Clusters []*Cluster `json:"clusters"`
+	// Begun has the tags of the restores that have set out to retire anchors. One that made a cluster is also among the clusters.
+	Begun []string `json:"begun,omitempty"`
 	// EndedAnchors are those that a restore has retired, or was told are off for good.
 	EndedAnchors []string `json:"ended_anchors,omitempty"`
 }

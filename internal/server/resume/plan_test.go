@@ -195,6 +195,20 @@ func TestWhatShowsARollback(t *testing.T) {
 	expect(t, "a set that is out of reach", v, new(pb.Resume), "111...")
 }
 
+func TestASetThatIsInstalledAgainIsVetoedOnceItsNodeHasCaughtUp(t *testing.T) {
+	v := surveyOf("www", "ccc")
+	v.evidence[1] = new(pb.NodeEvidence)
+	for _, r := range v.sets[1].reports {
+		r.Nodes = nil
+	}
+	expect(t, "a founder that has never run", v, new(pb.Resume), "...111")
+	shard := v.Shards[1]
+	shard.Origin = &pb.Origin{Members: []*pb.Member{shard.MemberOn(1), shard.MemberOn(3)}}
+	expect(t, "a voter", v, new(pb.Resume), "n2 has become a voter")
+	shard.MemberOn(2).Joining = true
+	expect(t, "a learner", v, new(pb.Resume), "...111")
+}
+
 func TestAFirstStartIsGivenToEverySetOrNone(t *testing.T) {
 	unstarted := func(sets ...string) *survey {
 		v := surveyOf(sets...)

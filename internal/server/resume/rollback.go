@@ -63,6 +63,15 @@ func (v *survey) neverServed() bool {
 	return isFirstMap && !slices.ContainsFunc(v.evidence, func(e *pb.NodeEvidence) bool { return e.GetIncarnation() > 0 })
 }
 
+// hasCaughtUp reports whether the map shows that a node has served: it was added to a group, and is no longer joining it.
+func (v *survey) hasCaughtUp(node uint32) bool {
+	return slices.ContainsFunc(v.Shards, func(s *pb.ShardInfo) bool {
+		member := s.MemberOn(node)
+		isFounder := func(m *pb.Member) bool { return m.Node == node }
+		return member != nil && !member.Joining && !member.Leaving && !slices.ContainsFunc(s.AsMade().Members, isFounder)
+	})
+}
+
 // rollbacks describes what the nodes and their clients know, and the anchors don't. It names each shard once.
 func (v *survey) rollbacks(all anchored) (found []string) {
 	shards := map[uint32]string{}
@@ -70,6 +79,8 @@ func (v *survey) rollbacks(all anchored) (found []string) {
 		name := v.Nodes[i].Name
 		if claimed := all.nodes[name].GetClaimed(); e.GetIncarnation() > claimed && !all.unknown[name] {
 			found = append(found, fmt.Sprintf("%s has run as incarnation %d, and its anchors know only of %d", name, e.Incarnation, claimed))
+		} else if claimed == 0 && !all.unknown[name] && v.hasCaughtUp(v.Nodes[i].Id) {
+			found = append(found, name+" has become a voter, and its anchors know nothing of it. They were emptied, or installed again from their first folders")
 		}
 		for _, l := range e.GetLogs() {
 			if shards[l.Shard] == "" && v.isBeyond(all, l.Shard, l.Committed) {
