@@ -45,7 +45,7 @@ func (k *call) checkDisplaced(ctx context.Context) error {
 	for head, found := k.known.heads.Displaced(); found; head, found = k.known.heads.Displaced() {
 		// The present epoch has a higher head of the same client, so one that a retention has dropped is taken on trust.
 		reply, err := k.pool.Call(ctx, &pb.Request{
-			Object: k.object, Seen: head.Message(), SeenEpoch: k.view.fence.Epoch, KeyGeneration: uint64(k.view.keys.Active),
+			Object: k.object, Seen: head.Message(), SeenEpoch: k.view.fence.Epoch, KeyGeneration: uint64(k.view.keys.Active), Told: k.toldOf(k.object),
 			Call: &pb.Request_Read{Read: &pb.Read{Nonce: newNonce()}},
 		})
 		if err != nil {

@@ -75,7 +75,7 @@ func (k *call) complete(request *pb.Request) *pb.Request {
 		request.Seen = k.seen.Message()
 	}
 	request.SeenEpoch, request.TurnToken, request.TurnMs = k.seenEpoch, k.turn.token, k.turn.millis
-	request.Persists = k.turn.persists
+	request.Persists, request.Told = k.turn.persists, k.toldOf(k.object)
 	return request
 }
 

@@ -34,8 +34,9 @@ type Client struct {
 	intents  IntentStore
 	ids      idClock
 
-	sharesState bool // The directory is another client's to close.
-	deletesOnce bool // A Delete follows only a version with contents.
+	sharesState bool                       // The directory is another client's to close.
+	deletesOnce bool                       // A Delete follows only a version with contents.
+	told        func(object string) uint32 // This is nil unless setup.Client.Told is set.
 }
 
 // New returns a client. It connects, and opens its state directory, when a call first needs them.
@@ -54,7 +55,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	}
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifier, intents: s.Intents}
 	c.restore, c.deletesOnce = p.Credentials.Restore(), s.DeletesOnce
-	c.credentials = p.Credentials
+	c.credentials, c.told = p.Credentials, s.Told
 	c.rights.Store(&c.identity)
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
 	if s.EagerMoves {

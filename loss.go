@@ -84,9 +84,10 @@ func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 		if err != nil {
 			return err
 		}
-		if k.known.heads.Forget(loss.Lost); !loss.forName {
-			return nil
-		}
+		k.known.heads.Forget(loss.Lost)
+	}
+	if !loss.forName || c.told != nil {
+		return nil
 	}
 	_, err := c.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: loss.Epoch})
 	return err
@@ -100,6 +101,13 @@ func (c *Client) AcknowledgeLosses(ctx context.Context) (epoch uint32, _ error) 
 		_, err = c.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: epoch})
 	}
 	return epoch, err
+}
+
+func (c *Client) toldOf(object string) uint32 {
+	if c.told == nil {
+		return 0
+	}
+	return c.told(object)
 }
 
 // refusal returns the error for a reply's status, or nil.

@@ -65,15 +65,46 @@ func TestEveryNameIsToldOfARestoreUntilItAcknowledges(t *testing.T) {
 	eventually(t, "every node knows", func() bool { return last.spawn("get", "site/0").code() == ok })
 }
 
-func TestAnAgentWithoutItsStateAcknowledgesALossAndSaysSo(t *testing.T) {
+func TestAnAgentPassesALossAndLeavesItsNameToBeTold(t *testing.T) {
 	t.Parallel()
 	a := start(t, local.Options{Shards: 1}).appliance("config")
-	a.profile = a.enroll("appliance", "--read", "config").profile
+	a.profile = a.enroll("appliance", "--read", "config", "--write", "status").profile
 	a.commit("kept")
 	a.loseShardOf("other", func() { a.commit("lost") })
-	a.agent("").willSay("may have taken versions of any object")
+	a.agent("", "--report", "status").willSay("may have taken versions of any object")
 	a.ran("1=kept")
-	newShell(t, a.profile).holds("config", "kept")
+	a.commit("anew")
+	a.ran("1=kept 2=anew")
+	eventually(t, "it has reported", func() bool { return must(a.operator.Head(patient(t), "status")).Version > 0 })
+	newShell(t, a.profile).run(failed, "get", "config").says("may have taken versions of any object")
+}
+
+func TestAnAgentKeepsAFileThatMayHoldALostVersionWhateverBecameOfItsState(t *testing.T) {
+	t.Parallel()
+	for _, state := range []string{"lost", "put back"} {
+		t.Run(state, func(t *testing.T) {
+			t.Parallel()
+			a := start(t, local.Options{Shards: 1}).appliance("config")
+			a.profile = a.enroll("appliance", "--read", "config").profile
+			a.commit("kept")
+			agent, earlier := a.agent(""), t.TempDir()
+			a.ran("1=kept")
+			if check(t, agent.Kill()); state == "put back" {
+				check(t, os.CopyFS(earlier, os.DirFS(a.state)))
+			}
+			a.loseShardOf("other", func() {
+				a.commit("lost")
+				agent = a.agent("")
+				eventually(t, "the file has the version", func() bool { return string(read(a.file)) == "lost" })
+				check(t, agent.Kill())
+			})
+			a.state = earlier
+			a.agent("").willSay("may hold a version")
+			a.fileHolds("lost")
+			a.commit("anew")
+			a.fileHolds("anew")
+		})
+	}
 }
 
 func TestThePreviousReleasesClientGetsAnErrorUntilAnAdminAcknowledgesForIt(t *testing.T) {

@@ -48,7 +48,7 @@ The shard's leader does, before a call gets a turn or a place in the log. It kno
 
 | Who | How |
 |---|---|
-| A name that is enrolled afterwards | `enroll` writes the last loss's epoch and the cluster's restore tag into the certificate of a name that the register lacks (`after=EPOCH&in=TAG`). The node that the client speaks to copies the epoch into each request. Without the tag, a certificate from one restore could be exempt from another's lower epoch. |
+| A name that is enrolled afterwards | `enroll` writes the last loss's epoch and the cluster's restore tag into the certificate of a name that the register lacks (`after=EPOCH&in=TAG`). The node that the client speaks to copies the epoch into each request's `told`. Without the tag, a certificate from one restore could be exempt from another's lower epoch. |
 | The admin who accepts the loss | The command acknowledges for its own name. The first admin counts as told of a restore, which only it can make. |
 | Everyone, of losses from before level 2 | The change that starts the level sets `acknowledged-by-all`. Otherwise finishing an upgrade would stop a whole fleet for something long past. |
 
@@ -66,9 +66,15 @@ Now only the new certificate is exempt. Even that is not, while a restored clust
 
 ## The agent
 
-It acknowledges by itself. Before the shard gives the notice it has judged the agent's proof of its version, and the agent's record is durable and is compared with the chain before each watch.
-So a crash on either side of the acknowledgement changes nothing. A way to read before acknowledging was weighed for it, and left out for that reason.
-An agent that has lost its record notes the loss, and writes the head.
+It passes a loss by itself. Before the shard gives the notice it has judged the agent's proof of its version, and the agent's record is durable and is compared with the chain before each watch.
+
+At first it acknowledged for its name. But an appliance has one profile for its agent and its programs, and the agent checks only its own objects. A program beside it then read an older version in silence.
+Requiring a name for each agent would have left that as the default. Now each of the agent's requests says up to which epoch it has been told (`told`), and the cluster records nothing.
+That is kept for each object, since the report's shard may be in a later epoch than the configuration's versions will ever have.
+The price is one more notice, and one question to the control group, at each start until the object has a version from the new epoch.
+
+An agent that had lost its record also wrote the head over a file that held a lost version. Now a file that the record does not account for stays, unless the head has the same contents or is from the new epoch.
+That takes the notice. Without it, a first install would keep a placeholder for ever on any cluster that had once had a loss.
 
 ## What remains
 

@@ -77,7 +77,8 @@ type agent struct {
 	follower *follower
 	reporter *reporter
 
-	atStart ledgerlock.Hash // This is the SHA-256 of the file as the agent found it.
+	atStart   ledgerlock.Hash // This is the SHA-256 of the file as the agent found it.
+	explained bool            // The record accounted for those contents.
 
 	candidate *offer // This is a newer version that has yet to pass the check.
 	checks    retry  // This paces the checks of the candidate.
@@ -129,10 +130,13 @@ func Run(ctx context.Context, c Config) (err error) {
 		return fmt.Errorf("cannot ever replace %s: %w", a.File, err)
 	}
 
-	// Its proofs are its own. A loss that it acknowledges must still reach an application that shares the state directory.
+	// Its proofs are its own. A loss that it passes must still reach an application that shares the state directory.
 	f := &follower{
 		Config: a.Config, proofs: a.records.proofs(),
 		had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan offer, 1),
+	}
+	if f.recorded = f.had.Epoch; !a.explained {
+		f.unexplained = a.atStart
 	}
 	if err := f.newClient(); err != nil {
 		return err
@@ -224,6 +228,7 @@ func (a *agent) resume() error {
 	}
 	a.atStart = sum
 	r, err := a.records.load()
+	a.explained = sum == r.Contents || !r.Done && sum == r.Replaces
 	switch {
 	case errors.Is(err, errDamaged):
 		a.Note("%v; starting afresh", err)

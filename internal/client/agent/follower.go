@@ -32,6 +32,7 @@ type follower struct {
 	reached       bool                                 // The cluster has answered this process.
 	lostAt        time.Time                            // The follower has been unable to follow the object since then, unless this is zero.
 	trouble       error                                // This is the trouble that was last reported.
+	losses
 }
 
 // recall fetches the contents of the record's version, which is no longer the head. It gives up if they are gone, or if the file
@@ -94,6 +95,7 @@ func (f *follower) newClient() error {
 	client, err := ledgerlock.New(f.Profile, ledgerlock.WithStateDir(f.proofs), func(s *setup.Client) {
 		s.OnMarkers = func(m setup.MarkerContents) { marker = m }
 		s.OnState = func(d *intent.Directory) { f.state = d }
+		s.Told = f.toldOf
 	})
 	if err != nil {
 		return err
@@ -194,27 +196,11 @@ func (f *follower) follow(ctx context.Context) error {
 	return err
 }
 
-// head acknowledges any loss. What the file may be given after one is up to the agent's record.
+// head passes any loss. What the file may be given after one is up to the agent's record.
 func (f *follower) head(ctx context.Context) (ledgerlock.Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, f.within(contactTimeout))
 	defer cancel()
 	return f.headPastLoss(ctx, f.client.Load(), f.Object)
-}
-
-// headPastLoss returns an object's head, and first acknowledges any loss that stands in the way.
-// The shard has checked the agent's proof of its version by then, and the record outlasts the acknowledgement.
-func (c *Config) headPastLoss(ctx context.Context, client *ledgerlock.Client, object string) (ledgerlock.Head, error) {
-	for {
-		head, err := client.Head(ctx, object)
-		loss, lost := errors.AsType[*ledgerlock.LossError](err)
-		if !lost {
-			return head, err
-		}
-		c.Note("%s", loss.Summary())
-		if err := client.AcknowledgeLoss(ctx, loss); err != nil {
-			return head, err
-		}
-	}
 }
 
 // outlastLoss is for a chain that lacks the file's version. Only a later epoch's versions are sure to be newer than that.
@@ -232,11 +218,11 @@ func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint3
 		if err != nil && !errors.Is(err, ledgerlock.ErrDeleted) {
 			return err
 		}
-		if value.Verdict.Receipt.Epoch < epoch {
+		if value.Verdict.Receipt.Epoch < epoch || f.holdsBack(value) {
 			continue
 		}
 		f.report(nil)
-		f.had, f.lacksContents = f.versionOf(value), false
+		f.had, f.lacksContents, f.unexplained = f.versionOf(value), false, ledgerlock.Hash{}
 		select {
 		case <-f.newest:
 		default:

@@ -170,7 +170,7 @@ func (r *reporter) commit(ctx context.Context, client *ledgerlock.Client) error 
 // flight, which could otherwise commit after this one had found the head to be right. It returns the heads of both.
 func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (map[string]ledgerlock.Head, error) {
 	marker := fleet.ReportMarker(r.Report, r.Object)
-	head, err := r.headPastLoss(ctx, client, marker)
+	head, err := r.follower.headPastLoss(ctx, client, marker)
 	if err == nil && head.Version == 0 {
 		head, err = r.createMarker(ctx, client, marker)
 	} else if err == nil && head.Version == 1 {
@@ -178,7 +178,7 @@ func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (map[
 	}
 	heads := map[string]ledgerlock.Head{marker: head}
 	if err == nil {
-		heads[r.Report], err = r.headPastLoss(ctx, client, r.Report)
+		heads[r.Report], err = r.follower.headPastLoss(ctx, client, r.Report)
 	}
 	if err == nil {
 		_, err = client.Open(ctx, r.Report)

@@ -27,6 +27,9 @@ type Client struct {
 	OnState func(*intent.Directory)
 	// OnMarkers is given the client's way to make a report's marker.
 	OnMarkers func(MarkerContents)
+	// Told returns the epoch up to which calls on an object need no notice of a loss. It is for a program that can answer
+	// only for its own objects, so AcknowledgeLoss then acknowledges nothing for the name.
+	Told func(object string) uint32
 	// DeletesOnce makes Delete give up, with ErrNotFound, if the object has no version or is deleted already.
 	DeletesOnce bool
 	// EagerMoves has the client ask to move to its leader after very few calls, so that a short simulation sees moves.

@@ -136,7 +136,7 @@ func (c *Client) Admit(call *frontend.Call) bool {
 	if c.Who.Role != pki.Node {
 		c.heard.Store(int64(call.Arrived))
 		call.Request.Caller = c.Who.Name
-		call.Request.CallerNewAfter = c.newAfter()
+		call.Request.Told = max(call.Request.Told, c.newAfter())
 	}
 	if err := cmp.Or(call.Refusal, checkLogOnly(call.Request)); err != nil {
 		call.Fail(pb.Reply_INVALID, "%v", err)

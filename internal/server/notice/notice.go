@@ -104,7 +104,7 @@ func (n *Names) remember(name string, epoch uint32) {
 // Passes reports whether the node knows, without asking, that a request may be served in an epoch. A node's own always may.
 // The first admin has been told of a restore, since only it can make one.
 func (n *Names) Passes(request *pb.Request, epoch uint32) bool {
-	if epoch <= request.CallerNewAfter || request.Caller == "" || epoch <= n.Excused() {
+	if epoch <= request.Told || request.Caller == "" || epoch <= n.Excused() {
 		return true
 	}
 	firstAdmin := request.Caller == pki.FirstAdminName && request.Checked == 0

@@ -489,8 +489,9 @@ type Request struct {
 	// Set by the node that a client speaks to: the name in that client's certificate. Nobody else's word counts.
 	// In the log, it is a commit's author.
 	Caller string `protobuf:"bytes,18,opt,name=caller,proto3" json:"caller,omitempty"`
-	// Set with caller: that certificate was made for a new name after the loss with this epoch. It is not logged.
-	CallerNewAfter uint32 `protobuf:"varint,372,opt,name=caller_new_after,json=callerNewAfter,proto3" json:"caller_new_after,omitempty"`
+	// This request needs no notice of a loss up to this epoch. That acknowledges nothing for the caller's name, and is not logged.
+	// The node that a client speaks to raises it to the epoch in a new name's certificate.
+	Told uint32 `protobuf:"varint,372,opt,name=told,proto3" json:"told,omitempty"`
 	// How long the client would need for its next commit or Open, if this request brought it a turn at a busy object.
 	TurnMs uint32 `protobuf:"varint,19,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"`
 	// A random number that is the same in all requests of one Update. With it, a Read with contents waits for a turn,
@@ -667,9 +668,9 @@ func (x *Request) GetCaller() string {
 	return ""
 }
 
-func (x *Request) GetCallerNewAfter() uint32 {
+func (x *Request) GetTold() uint32 {
 	if x != nil {
-		return x.CallerNewAfter
+		return x.Told
 	}
 	return 0
 }
@@ -2522,7 +2523,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x93\x11\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xfd\x10\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2539,8 +2540,8 @@ const file_client_proto_rawDesc = "" +
 	"\vauthor_span\x18\x11 \x01(\rR\n" +
 	"authorSpan\x12+\n" +
 	"\x11author_unrecorded\x18\x10 \x01(\bR\x10authorUnrecorded\x12\x16\n" +
-	"\x06caller\x18\x12 \x01(\tR\x06caller\x12)\n" +
-	"\x10caller_new_after\x18\xf4\x02 \x01(\rR\x0ecallerNewAfter\x12\x17\n" +
+	"\x06caller\x18\x12 \x01(\tR\x06caller\x12\x13\n" +
+	"\x04told\x18\xf4\x02 \x01(\rR\x04told\x12\x17\n" +
 	"\aturn_ms\x18\x13 \x01(\rR\x06turnMs\x12\x1d\n" +
 	"\n" +
 	"turn_token\x18\x16 \x01(\x06R\tturnToken\x12\x1f\n" +

@@ -130,7 +130,7 @@ func (m *Request) CloneVT() *Request {
 	r.AuthorSpan = m.AuthorSpan
 	r.AuthorUnrecorded = m.AuthorUnrecorded
 	r.Caller = m.Caller
-	r.CallerNewAfter = m.CallerNewAfter
+	r.Told = m.Told
 	r.TurnMs = m.TurnMs
 	r.TurnToken = m.TurnToken
 	r.PatienceMs = m.PatienceMs
@@ -1069,7 +1069,7 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Unhurried != that.Unhurried {
 		return false
 	}
-	if this.CallerNewAfter != that.CallerNewAfter {
+	if this.Told != that.Told {
 		return false
 	}
 	if this.Relay != that.Relay {
@@ -2681,8 +2681,8 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if m.CallerNewAfter != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallerNewAfter))
+	if m.Told != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Told))
 		i--
 		dAtA[i] = 0x17
 		i--
@@ -5077,8 +5077,8 @@ func (m *Request) SizeVT() (n int) {
 	if m.Unhurried {
 		n += 3
 	}
-	if m.CallerNewAfter != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallerNewAfter))
+	if m.Told != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Told))
 	}
 	if m.Relay {
 		n += 3
@@ -8244,9 +8244,9 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 372:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CallerNewAfter", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Told", wireType)
 			}
-			m.CallerNewAfter = 0
+			m.Told = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8256,7 +8256,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CallerNewAfter |= uint32(b&0x7F) << shift
+				m.Told |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13874,9 +13874,9 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 372:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CallerNewAfter", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Told", wireType)
 			}
-			m.CallerNewAfter = 0
+			m.Told = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13886,7 +13886,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CallerNewAfter |= uint32(b&0x7F) << shift
+				m.Told |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
