@@ -43,7 +43,7 @@ func (s *server) recall() (err error) {
 	if s.memory, remembered, err = openMemory(s.Memory, s.Logger); err != nil {
 		return err
 	}
-	s.moves = max(s.state.Life.GetMoves(), remembered.GetLife().GetMoves())
+	s.moves = remembered.GetLife().GetMoves() // The disk may be from another address.
 	if remembered != nil && !s.resume(remembered) {
 		s.retire(remembered.Retirement)
 		s.useLevel2()

@@ -87,8 +87,10 @@ func TestAReplacedAnchorLeavesItsSuccessorAlone(t *testing.T) {
 	old, successor := r.anchors[0], r.successor(0)
 	r.become(warm, successor)
 	r.become(outranked, old)
-	r.reboot(old)
-	r.RunFor(time.Minute)
+	for _, old.disk = range []*machine.Disk{old.disk, successor.disk.Copy()} {
+		r.reboot(old)
+		r.RunFor(time.Minute)
+	}
 	must.Equal(t, successor.metrics.Outranked.Load(), 0)
 	must.Equal(t, old.metrics.Serving.Load(), false)
 	r.life(1, 2, 1)

@@ -85,8 +85,9 @@ func (c Caller) exchange(ctx context.Context, a *pb.AnchorInfo, call *pb.AnchorC
 	defer conn.Close()
 	_, stop := transport.Watch(ctx, c.Runtime, conn, c.Timeout)
 	defer stop()
-	// Every release so far refuses with these words, and this one never does.
-	if _, err := conn.ReceiveHello(); errors.Is(err, transport.ErrRefused) && strings.Contains(err.Error(), "serves only nodes,") {
+	hello, err := conn.ReceiveHello()
+	// An earlier release greets a node, and refuses an admin with words that this one never uses.
+	if err == nil && hello.Level < pb.LivesLevel || errors.Is(err, transport.ErrRefused) && strings.Contains(err.Error(), "serves only nodes,") {
 		return nil, ErrEarlierRelease
 	} else if err != nil {
 		return nil, err
