@@ -87,11 +87,12 @@ func TestAReplacedAnchorLeavesItsSuccessorAlone(t *testing.T) {
 	old, successor := r.anchors[0], r.successor(0)
 	r.become(warm, successor)
 	r.become(outranked, old)
+	before := successor.metrics.Outranked.Load() // Its first rank may have been too low.
 	for _, old.disk = range []*machine.Disk{old.disk, successor.disk.Copy()} {
 		r.reboot(old)
 		r.RunFor(time.Minute)
 	}
-	must.Equal(t, successor.metrics.Outranked.Load(), 0)
+	must.Equal(t, successor.metrics.Outranked.Load(), before)
 	must.Equal(t, old.metrics.Serving.Load(), false)
 	r.life(1, 2, 1)
 

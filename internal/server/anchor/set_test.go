@@ -12,14 +12,16 @@ import (
 )
 
 func TestRecordCountsOnceAMajorityHasIt(t *testing.T) {
-	r := newRig(t, 3)
-	n := r.start().joinsWith(0)
-	n.part(0)
-	must.Equal(t, n.stores(1), true)
-	heal := n.part(1)
-	must.Equal(t, n.stores(2), false)
-	heal()
-	must.Equal(t, n.stores(3), true)
+	for first := range 3 { // Any of them may be the spare.
+		r := newRig(t, 3)
+		n := r.start().joinsWith(0)
+		n.part(first)
+		must.Equal(t, n.stores(1), true)
+		heal := n.part((first + 1) % 3)
+		must.Equal(t, n.stores(2), false)
+		heal()
+		must.Equal(t, n.stores(3), true)
+	}
 }
 
 func TestRoundSuffices(t *testing.T) {
