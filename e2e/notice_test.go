@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"net/http"
 	"os"
 	"testing"
@@ -71,6 +72,7 @@ func TestAnAgentPassesALossAndLeavesItsNameToBeTold(t *testing.T) {
 	a.profile = a.enroll("appliance", "--read", "config", "--write", "status").profile
 	a.commit("kept")
 	a.loseShardOf("other", func() { a.commit("lost") })
+	check(t, os.WriteFile(a.file, nil, 0o600))
 	a.agent("", "--report", "status").willSay("may have taken versions of any object")
 	a.ran("1=kept")
 	a.commit("anew")
@@ -85,7 +87,7 @@ func TestAnAgentKeepsAFileThatMayHoldALostVersionWhateverBecameOfItsState(t *tes
 		t.Run(state, func(t *testing.T) {
 			t.Parallel()
 			a := start(t, local.Options{Shards: 1}).appliance("config")
-			a.profile = a.enroll("appliance", "--read", "config").profile
+			a.profile = a.enroll("appliance", "--read", "config", "--write", "status").profile
 			a.commit("kept")
 			agent, earlier := a.agent(""), t.TempDir()
 			a.ran("1=kept")
@@ -99,7 +101,11 @@ func TestAnAgentKeepsAFileThatMayHoldALostVersionWhateverBecameOfItsState(t *tes
 				check(t, agent.Kill())
 			})
 			a.state = earlier
-			a.agent("").willSay("may hold a version")
+			a.agent("", "--report", "status").willSay("may hold a version")
+			eventually(t, "its report says so", func() bool {
+				report, _ := a.operator.Get(patient(t), "status")
+				return bytes.Contains(report.Contents, []byte("may hold a version"))
+			})
 			a.fileHolds("lost")
 			a.commit("anew")
 			a.fileHolds("anew")

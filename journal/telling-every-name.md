@@ -75,6 +75,7 @@ The price is one more notice, and one question to the control group, at each sta
 
 An agent that had lost its record also wrote the head over a file that held a lost version. Now a file that the record does not account for stays, unless the head has the same contents or is from the new epoch.
 That takes the notice. Without it, a first install would keep a placeholder for ever on any cluster that had once had a loss.
+An empty file is replaced all the same, since users make one to set its mode. So a lost version with no contents is not protected without the record.
 
 ## What remains
 

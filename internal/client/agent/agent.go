@@ -78,7 +78,7 @@ type agent struct {
 	reporter *reporter
 
 	atStart   ledgerlock.Hash // This is the SHA-256 of the file as the agent found it.
-	explained bool            // The record accounted for those contents.
+	explained bool            // The file was empty, as one is that was made for its mode, or the record accounted for it.
 
 	candidate *offer // This is a newer version that has yet to pass the check.
 	checks    retry  // This paces the checks of the candidate.
@@ -148,9 +148,10 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer following.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	following.Go(func() { end(f.run(ctx)) })
 	a.follower = f
 	a.reporter = &reporter{Config: a.Config, follower: f, wake: make(chan struct{}, 1)}
+	f.reporter = a.reporter
+	following.Go(func() { end(f.run(ctx)) })
 	following.Go(func() { a.reporter.run(ctx) })
 
 	childEnded := make(chan os.Signal, 1)
@@ -228,7 +229,7 @@ func (a *agent) resume() error {
 	}
 	a.atStart = sum
 	r, err := a.records.load()
-	a.explained = sum == r.Contents || !r.Done && sum == r.Replaces
+	a.explained = found.Len() == 0 || sum == r.Contents || !r.Done && sum == r.Replaces
 	switch {
 	case errors.Is(err, errDamaged):
 		a.Note("%v; starting afresh", err)

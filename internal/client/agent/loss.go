@@ -19,6 +19,7 @@ type losses struct {
 	recorded uint32
 	// unexplained is the SHA-256 of a file that the record does not account for, until the agent is offered a version. Otherwise it is zero.
 	unexplained ledgerlock.Hash
+	reporter    *reporter // It is told of a version that is held back.
 }
 
 // toldOf is setup.Client.Told. The report and its marker need no notice, since the reporter compares them with what it has told.
@@ -49,10 +50,13 @@ func (f *follower) headPastLoss(ctx context.Context, client *ledgerlock.Client, 
 
 // holdsBack reports whether a version is from before a loss, while the file may hold a later one that was lost.
 func (f *follower) holdsBack(value ledgerlock.Value) bool {
-	if f.unexplained == (ledgerlock.Hash{}) || value.Verdict.Receipt.Epoch >= f.told.Load() || sha256.Sum256(value.Contents) == f.unexplained {
+	if f.unexplained == (ledgerlock.Hash{}) || value.Verdict.Receipt.Epoch >= f.told.Load() ||
+		value.Verdict.Receipt.Deleted || sha256.Sum256(value.Contents) == f.unexplained {
 		return false
 	}
-	f.report(fmt.Errorf("%s may hold a version of %q that was lost, so it stays as it is until a new version is committed. "+
-		"To take version %d, remove the file and start the agent again", f.File, f.Object, value.Head().Version))
+	err := fmt.Errorf("%s may hold a version of %q that was lost, so it stays as it is until a new version is committed. "+
+		"To take version %d, empty the file and start the agent again", f.File, f.Object, value.Head().Version)
+	f.report(err)
+	f.reporter.tell(f.versionOf(value), "write", err)
 	return true
 }
