@@ -4,8 +4,9 @@
 set -euo pipefail
 ledgerlock=${1:-ledgerlock}
 dir=$(mktemp -d)
-export LEDGERLOCK_PROFILE=$dir/cluster/admin.toml
-trap 'kill $(jobs -p); wait; rm -rf "$dir"' EXIT
+LEDGERLOCK_MEMORY_DIR=$(mktemp -d /dev/shm/ledgerlock-bench.XXXXXX)
+export LEDGERLOCK_PROFILE=$dir/cluster/admin.toml LEDGERLOCK_MEMORY_DIR
+trap 'kill $(jobs -p); wait; rm -rf "$dir" "$LEDGERLOCK_MEMORY_DIR"' EXIT
 
 "$ledgerlock" up --dir "$dir/cluster" >"$dir/log" 2>&1 &
 until [ -e "$LEDGERLOCK_PROFILE" ]; do kill -0 $!; sleep 0.1; done

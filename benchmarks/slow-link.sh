@@ -16,7 +16,9 @@ fi
 
 if [[ $1 != --inside ]]; then
 	work=$(mktemp -d "${DATA_DIR:-${TMPDIR:-/tmp}}/ledgerlock-link.XXXXXX")
-	trap 'rm -rf "$work"' EXIT
+	LEDGERLOCK_MEMORY_DIR=$(mktemp -d /dev/shm/ledgerlock-bench.XXXXXX)
+	export LEDGERLOCK_MEMORY_DIR
+	trap 'rm -rf "$work" "$LEDGERLOCK_MEMORY_DIR"' EXIT
 	go build -C "$(dirname "$0")" -o "$work/" ./calls ./link
 	unshare --map-root-user --net --mount --pid --kill-child "$0" --inside "$work" "$@" # all its processes end with it
 	exit
