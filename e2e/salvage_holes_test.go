@@ -68,6 +68,7 @@ func TestASalvageOfALastStoreGoesPastItsFirstBlockOfRecordsAndADamagedValue(t *t
 	rescuer.run(failed, "audit", "site/00").says("damaged in every copy")
 
 	out := filepath.Join(t.TempDir(), "contents")
+	rescuer.run(failed, "backup", "extract", left, "site/00", "--root-keys", keys, "--out", keys).says("exists")
 	rescuer.run(ok, "backup", "extract", left, "site/00", "--root-keys", keys, "--out", out).says("version 1")
 	rescuer.run(ok, "commit", "site/00", out, "--expect", "1")
 	rescuer.holds("site/00", "contents 0")

@@ -107,4 +107,4 @@ In one seed, the storm put back part or all of each of a shard's three disks wit
 The shard served, and rightly said that those contents were damaged on every replica. The operator returned disks only to a shard that refused, so the audit failed.
 
 Excusing `ErrDamaged` would also have excused a replica that deletes the last copy. So if every replica's disk has been struck, the operator now returns the disks that faults took away, one at a time, and the audit must then pass.
-In that seed (7300578, at `cdb0c9f3`) the first disk that came back mended both peers within a second. No seed of the usual runs is known to get there.
+In that seed (7300578, at `cdb0c9f3`) the first disk that came back mended both peers within a second. A repair that dropped contents would be mended in the same way, so the tests fail if more than one run in a thousand gets there.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"time"
 
@@ -22,7 +23,7 @@ reports as damaged or lost: extract it from a backup that has it, and commit it 
 	}
 	version := cmd.Flags().Uint64("version", 0, "extract this `version`, from 1 (default: the newest in the backup)")
 	rootKeys := cmd.Flags().String("root-keys", "", "a node's root-keys `file`, with the keys from the time of the backup")
-	out := cmd.Flags().String("out", "", "write the contents to this `file`, which only you can read if it is new")
+	out := cmd.Flags().String("out", "", "write the contents to this new `file`, which only you can read")
 	cobra.CheckErr(cmd.MarkFlagRequired("root-keys"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if cmd.Flags().Changed("version") && *version == 0 {
@@ -44,10 +45,23 @@ reports as damaged or lost: extract it from a backup that has it, and commit it 
 		}
 		if *out == "" {
 			_, err = cmd.OutOrStdout().Write(found.Contents)
-		} else if err = os.WriteFile(*out, found.Contents, 0o600); err == nil {
+		} else if err = writeNewFile(*out, found.Contents); err == nil {
 			err = printLine(cmd, "Wrote version %d of %s to %s.", found.Version, quote(args[1]), quote(*out))
 		}
 		return err
 	}
 	return cmd
+}
+
+// writeNewFile replaces nothing, since the path may be that of the keys, or of a part of the backup.
+func writeNewFile(path string, contents []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(contents)
+	if err = errors.Join(err, f.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
+// lastCopyTaken counts the runs whose audit needed a disk back. A repair that drops contents would look the same, so the tests bound it.
+const lastCopyTaken = "runs whose last copy of some contents was taken away"
+
 // auditReturningDisks runs an audit of an object. A storm that has struck every replica's disk may have taken the last copy
 // of some contents away, before the others had mended theirs. The operator then returns the disks that it took, one at a time,
 // and the audit must pass with one of them. Damage is never excused.
@@ -26,6 +29,7 @@ func (s *sim) auditReturningDisks(c *caller, object string, audit func() error) 
 	if !errors.Is(err, ledgerlock.ErrDamaged) || slices.ContainsFunc(members, func(m *pb.Member) bool { return !s.nodes[m.Node-1].damaged }) {
 		return err
 	}
+	s.counts[lastCopyTaken] = 1
 	for _, m := range members {
 		p := s.nodes[m.Node-1].programs[0]
 		for _, disk := range slices.Backward(p.takenAway) {
