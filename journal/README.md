@@ -17,6 +17,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [cluster-time](cluster-time.md): Why the cluster's time is a median of clocks.
 - [authors](authors.md): Where a version's author is recorded and signed.
 - [deletion](deletion.md): Deletion as a commit with a fixed digest.
+- [a-change-is-its-id](a-change-is-its-id.md): Why a command without an ID is always a new change, and how an ID file works.
 
 ## Rollback protection
 
@@ -26,6 +27,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [anchoring-cost](anchoring-cost.md): What anchoring adds to a commit.
 - [cheaper-anchors](cheaper-anchors.md): Writing to a majority of anchors, and serving an anchor from one loop.
 - [reads-without-writes](reads-without-writes.md): Linearizable reads that write nothing, and are safe against a node's copy.
+- [anchors-fill-themselves](anchors-fill-themselves.md): Lives and ranks, what the exhaustive search found, and the change from level 1.
+- [resume](resume.md): The admin's word, the evidence against it, and the first start.
 
 ## The commit path
 
@@ -56,6 +59,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [proxies-and-other-systems](proxies-and-other-systems.md): Proxies, other operating systems and large sectors.
 - [protocol](protocol.md): The protocol document, and the client that tested it.
 - [gateway](gateway.md): Why other languages get an HTTP gateway.
+- [partial-partitions](partial-partitions.md): Testing links, going round a broken one, and naming it in the status.
 
 ## Overload and slow machines
 
@@ -68,6 +72,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [cold-reads](cold-reads.md): Keeping disk reads out of Raft's loop.
 - [background-work](background-work.md): One share of the machine for all background work.
 - [sharing-a-node](sharing-a-node.md): Limiting what one client can take from a node.
+- [garbage-of-large-contents](garbage-of-large-contents.md): Why a node took 2 GiB under large contents.
 
 ## Storage
 
@@ -92,6 +97,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [accepting-a-loss](accepting-a-loss.md): Ending a shard's refusal by starting from a backup.
 - [rehearsals](rehearsals.md): Why a rehearsed restore has a CA of its own.
 - [root-key-after-a-restore](root-key-after-a-restore.md): Which root key a restore uses.
+- [salvaging-past-holes](salvaging-past-holes.md): How a salvage goes past unreadable records, and why values are written twice.
+- [telling-every-name](telling-every-name.md): Where acknowledgements of a loss are kept.
+- [ending-a-cluster](ending-a-cluster.md): A restore retires the old anchors, and takes its date once.
 
 ## Changing and running a cluster
 
@@ -111,6 +119,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [root-key](root-key.md): Changing the root key.
 - [replacing-the-ca](replacing-the-ca.md): Replacing a leaked CA while appliances are served.
 - [halt-detail](halt-detail.md): What a halted shard tells whom.
+- [access-log](access-log.md): The register as one chain of numbered changes, for a million names.
 
 ## Fleets
 
@@ -121,6 +130,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [rollout-record](rollout-record.md): A rollout's record, and reverting it.
 - [rollout-neighbours](rollout-neighbours.md): A first wave with a narrow prefix.
 - [audit](audit.md): Auditing with evidence that doesn't come from the receipt.
+- [rollout-plan](rollout-plan.md): A rollout as one stored plan.
 
 ## Testing
 
@@ -129,6 +139,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [any-schedule](any-schedule.md): Making scripted cases pass with any seed.
 - [fixtures](fixtures.md): Fixtures that later releases can open.
 - [power-cuts](power-cuts.md): Power cuts on real machines.
+- [quick-ci](quick-ci.md): Running the tests side by side.
 
 ## Measurements
 
