@@ -11,6 +11,7 @@ if (($# < 1)); then
 fi
 ledgerlock=$(realpath "$1") count=${2:-1000000} port=${3:-7400}
 # shellcheck source=scratch.sh
+# shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/scratch.sh"
 export LEDGERLOCK_PROFILE=$work/cluster/admin.toml XDG_STATE_HOME=$state
 

@@ -60,7 +60,7 @@ func run() error {
 		if err != nil {
 			return err
 		}
-		defer cluster.Forget()
+		defer cluster.Forget() //nolint:errcheck // What is left takes a few KiB until the next reboot.
 		defer cluster.Close()
 		*profilePath = cluster.Path("admin.toml")
 	}
