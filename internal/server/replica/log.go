@@ -124,7 +124,7 @@ func (l *Log) write(ctx context.Context, incarnation uint64, records []*wal.Reco
 		if err := l.wal.Write(incarnation, records); !errors.Is(err, wal.ErrNoRoom) || !host.Sleep(ctx, l.rt, noRoomPause) {
 			return err
 		}
-		l.NoteOutage()
+		l.noteFull()
 	}
 }
 
@@ -142,8 +142,9 @@ func (l *Log) release() {
 		if w.counter == 0 || w.counter > l.anchored {
 			break
 		}
-		if n == 0 && w.submitted > l.outageAt { // It has waited the longest.
-			l.lastWrite, l.worstWrite = now-w.submitted, max(l.worstWrite, now-w.submitted)
+		if n == 0 && w.submitted > l.fullAt { // It has waited the longest.
+			l.lastWrite = now - max(w.submitted, l.outageAt)
+			l.worstWrite = max(l.worstWrite, l.lastWrite)
 		}
 		l.Durable.Observe(now - w.submitted)
 		w.done(w)

@@ -12,7 +12,10 @@ type timings struct {
 	// These are since the last sample. A write's sync counts from when it was submitted, so it includes the one before.
 	worstWrite, worstSync time.Duration
 	lastWrite             time.Duration
-	// outageAt is when a write last could not be made at all. What began before then is not sampled, since an outage is not slowness.
+	// fullAt is when the disk last had no room for a write. What began before then is not sampled, since a full disk is not a slow one.
+	fullAt time.Duration
+	// outageAt is when the anchors were last out of reach. A write is timed only from then, since an outage is not slowness.
+	// It is still sampled, because a node also drops its links to anchors that are merely slow.
 	outageAt time.Duration
 }
 
@@ -27,8 +30,8 @@ func (l *Log) Sample() health.Sample {
 		l.noteSync(l.outstanding[i])
 	}
 	s := health.Sample{Write: l.worstWrite, Sync: l.worstSync, Waiting: l.Waiting(), LastWrite: l.lastWrite}
-	if len(l.outstanding) > 0 && l.outstanding[0].submitted > l.outageAt {
-		s.Write = max(s.Write, s.Waiting)
+	if len(l.outstanding) > 0 && l.outstanding[0].submitted > l.fullAt {
+		s.Write = max(s.Write, min(s.Waiting, l.rt.Elapsed()-l.outageAt))
 	}
 	l.worstWrite, l.worstSync = 0, 0
 	return s
@@ -49,12 +52,18 @@ func (l *Log) Overdue(timeout time.Duration) bool {
 
 // noteSync takes a write that is being synced, or has just been. The caller holds the lock.
 func (l *Log) noteSync(w *write) {
-	if w.submitted > l.outageAt {
+	if w.submitted > l.fullAt {
 		l.worstSync = max(l.worstSync, l.rt.Elapsed()-w.submitted)
 	}
 }
 
-// NoteOutage says that no write can be made now, because the disk is full or the anchors are out of reach.
+func (l *Log) noteFull() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fullAt = l.rt.Elapsed()
+}
+
+// NoteOutage says that the anchors are out of reach.
 func (l *Log) NoteOutage() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
