@@ -9,6 +9,6 @@ In a scripted scene with 10% loss on the third node, the longest of 30 commits t
 
 **Cause.** Every majority needs either the broken link or the lossy node, since [Raft's messages are not relayed](../partial-partitions.md).
 
-**Attempt.** None. The simulator's check is skipped while a machine stays slow.
+**Attempt.** None. The simulator's check is skipped while a machine goes on losing packets.
 
 **Test.** `scenario.TestABrokenLinkBesideALossyNodeStallsNoCall` is expected to fail.

@@ -54,7 +54,7 @@ func (s *sim) outliveBrokenLink(c *caller) {
 	}
 	order, kind := s.Rand.Perm(len(nodes)), pick(s, linkFaults...)
 	from, to := nodes[order[0]], nodes[order[1]]
-	if s.staysSlow != nil || !s.flawless(c) { // A node that loses packets would be a second fault, and every majority may need it.
+	if s.staysSlow != nil && s.staysSlow.machine.Loss > 0 || !s.flawless(c) { // A node that loses packets would be a second fault, and every majority may need it.
 		return
 	}
 	s.note("lasting fault: "+kind.name, "from", from, "to", to)

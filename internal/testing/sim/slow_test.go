@@ -18,18 +18,10 @@ func (s *sim) asAdmin(limit time.Duration, step func(context.Context, *caller)) 
 	s.RunUntil(time.Hour, func() bool { return !writer.Alive() })
 }
 
-// stopDrift gives the nodes clocks of one speed. A drift of a fifth adds several milliseconds to the round trips
-// that a node measures, which is enough to name it as slow beside the quickest of peers.
-func stopDrift(s *sim) {
-	for _, p := range s.programs(pki.Node) {
-		p.machine.Rate = 1
-	}
-}
-
 func TestTheStatusNamesASlowLeaderWhichGivesWay(t *testing.T) {
 	for name, slow := range map[string]slowdown{"slow disk": slowDisk, "capped IOPS": capSyncs, "slow network": slowNetwork, "starved": starve} {
 		t.Run(name, func(t *testing.T) {
-			tellAfter(t, stopDrift, func(s *sim) {
+			tell(t, func(s *sim) {
 				// Most shapes have machines that are quick enough to be compared with, but not all.
 				s.Latency, s.SlowChance = min(s.Latency, s.election/100), 0
 				for _, p := range s.programs(pki.Node, pki.Anchor) {

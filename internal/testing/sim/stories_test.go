@@ -16,10 +16,7 @@ import (
 
 // A seed that once failed takes another course as soon as the code changes. So each failure is kept
 // as a story: the faults that it needs, in order, under the same workload, watchers and checker.
-func tell(t *testing.T, story func(*sim)) { tellAfter(t, func(*sim) {}, story) }
-
-// tellAfter is tell for a story that changes the machines before any program starts.
-func tellAfter(t *testing.T, prepare, story func(*sim)) {
+func tell(t *testing.T, story func(*sim)) {
 	from, count := *first-1, cmp.Or(*seeds, 1+seedsPerProcessor/60)
 	for seed := from; seed < from+count; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
@@ -28,7 +25,6 @@ func tellAfter(t *testing.T, prepare, story func(*sim)) {
 			s.longest, s.sizes.Checkpoint, s.sizes.Keep = 1, 4<<10, 0
 			s.reshapes = false
 			s.begin()
-			prepare(s)
 			s.RunFor(10 * s.election)
 			if !s.RunUntil(time.Minute, func() bool { return s.leaderOf(1) == s.nodes[0].programs[0] }) { // Another may have won the first election.
 				t.Fatal("node-1 does not get the lead")
