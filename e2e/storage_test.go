@@ -179,7 +179,7 @@ func (s shell) learnsOfLoss(object string, lost verdict) {
 	s.t.Helper()
 	other := newShell(s.t, s.profile)
 	other.holds(object, "kept")
-	other.with("lost").run(unknown, "commit", object, "-", "--id", lost.ID).says("too old", "it needs a new ID")
+	other.with("lost").run(unknown, "commit", object, "-", "--id", lost.ID).says("too old", "it needs a new ID", "to drop its intent")
 	other.run(unknown, "lookup", object, lost.ID).says("too old", "it needs a new ID")
 	other.run(unknown, "resolve", object, lost.ID).says("too old", "it needs a new ID")
 	other.put(object, "another")

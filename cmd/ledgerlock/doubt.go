@@ -13,7 +13,10 @@ func advise(cmd *cobra.Command, v ledgerlock.Verdict, usual string, args ...any)
 	switch {
 	case errors.Is(v.Cause, ledgerlock.ErrTooOld):
 		note(cmd, "it can never commit now, and asking again won't tell whether it once did. See whether the change is still wanted:\n  %s\n"+
-			"If it is, it needs a new ID:\n  %s", suggest(cmd, "get", []string{v.Object}), suggest(cmd, "id", nil))
+			"If it is, it needs a new ID, from another --id-file or from:\n  %s", suggest(cmd, "get", []string{v.Object}), suggest(cmd, "id", nil))
+		if cmd.Name() == "commit" || cmd.Name() == "delete" {
+			note(cmd, "to drop its intent, which holds up commands without an ID:\n  %s", suggestResolve(cmd, v))
+		}
 	case errors.Is(v.Cause, ledgerlock.ErrLost):
 		note(cmd, "to acknowledge the loss, and settle the ID:\n  %s", suggest(cmd, "reconcile", []string{v.Object}, "--"+acknowledgeFlag))
 	case errors.Is(v.Cause, ledgerlock.ErrInvalid):
