@@ -58,3 +58,13 @@ func TestAReplacedCACountsOnlyForListedKeys(t *testing.T) {
 	admin.run(ok, "revoke", "a1")
 	a1.isRevoked("a1/y")
 }
+
+func TestACopyOfAnOlderCertificateDoesNotListItsClient(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	other := c.adminElsewhere()
+	older, current := other.enroll("a1", "--read", "a1/"), other.enroll("a1", "--write", "a1/")
+	c.admin().run(failed, "keys", "ca", "rotate", "--clients", older.profile).says(`such as "a1"`)
+	c.admin().run(ok, "keys", "ca", "rotate", "--clients", current.profile)
+	current.commits("a1/x")
+}

@@ -93,6 +93,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 		oldAdmin.run(ok, "keys", "rotate", "--timeout", patience.String())
 		inService()
 	}
+	newAdmin.run(failed, "keys", "ca", "rotate").says("finish-upgrade")
 	unfinished := must(c.SaveData("node-3"))
 	newAdmin.run(ok, "finish-upgrade", "--timeout", patience.String())
 	inService()

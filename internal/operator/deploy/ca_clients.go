@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -35,10 +36,11 @@ func (r *CARotation) ownClients(ctx context.Context, paths []string) ([]enrolmen
 }
 
 // checkListed refuses to shut out the clients that the register has, unless they are revoked or have expired.
+// A copy of a certificate that has been revoked, or has fewer rights, is not the one that its client uses.
 func checkListed(ctx context.Context, pool *link.Pool, own []enrolment.Issued) error {
-	listed := make(map[string]bool, len(own))
+	listed := make(map[string][]*pki.Identity, len(own))
 	for _, issued := range own {
-		listed[issued.Name] = true
+		listed[issued.Name] = append(listed[issued.Name], issued.Terms)
 	}
 	count, example, now := 0, "", time.Now()
 	for e, err := range pool.Entries(ctx, "", false) {
@@ -46,7 +48,10 @@ func checkListed(ctx context.Context, pool *link.Pool, own []enrolment.Issued) e
 			return err
 		}
 		served := e.Role == pki.Client && e.Revoked <= e.Enrolled && e.Expires.After(now) || e.Role == "" && e.Connected && (e.Revoked == 0 || e.Unsure)
-		if served && !listed[e.Name] {
+		current := func(id *pki.Identity) bool {
+			return id == nil || e.Role == "" || id.Enrolled >= e.Revoked && id.Covers(e.Identity)
+		}
+		if served && !slices.ContainsFunc(listed[e.Name], current) {
 			if count++; count == 1 {
 				example = e.Name
 			}

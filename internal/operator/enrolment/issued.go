@@ -27,13 +27,15 @@ import (
 type Issued struct {
 	Name string
 	Key  pki.ClientKey
+	// Terms is set only for a certificate that was read from a file, which may be an older one of its name.
+	Terms *pki.Identity
 }
 
 func issuedOf(c *pki.Credentials) Issued {
 	if c.Identity.Role != pki.Client {
 		return Issued{}
 	}
-	return Issued{c.Identity.Name, pki.ClientKeyOf(c.Certificate, c.Identity)}
+	return Issued{Name: c.Identity.Name, Key: pki.ClientKeyOf(c.Certificate, c.Identity)}
 }
 
 func (r *Registrar) issuedName() string {
@@ -83,7 +85,7 @@ func (r *Registrar) Issued() (all []Issued, _ error) {
 	for lines.Scan() {
 		text, name, _ := strings.Cut(lines.Text(), " ")
 		if key, err := hex.DecodeString(text); err == nil && len(key) == len(pki.ClientKey{}) { // The rotation counts any client that damage has cost.
-			all = append(all, Issued{name, pki.ClientKey(key)})
+			all = append(all, Issued{Name: name, Key: pki.ClientKey(key)})
 		}
 	}
 	return all, lines.Err()
@@ -100,6 +102,7 @@ func IssuedIn(ctx context.Context, paths []string, ca *pki.CA, accept func(*pki.
 		c, err := CertificateIn(files[i], ca)
 		if err == nil && accept(c) {
 			all[i] = issuedOf(c)
+			all[i].Terms = &c.Identity
 		}
 		return err
 	})
