@@ -220,6 +220,8 @@ func anchorProblem(m *pb.ClusterStatus, name string) string {
 	const counts = ", so it counts against anchor_budget until that node returns or is removed"
 	var problem string
 	switch review := m.ReviewAnchor(m.Map, name); {
+	case review.OK() && review.FolderLacksSet:
+		return folderLacksSet
 	case review.OK():
 	case !review.Reported:
 		problem = "no node that uses it answers"

@@ -64,14 +64,19 @@ func (s *server) clearCopies() {
 
 // keepSet records the end of level 1 where no snapshot of the directory can take it back.
 func (s *server) keepSet() {
-	s.Set = s.state.Set.CloneVT()
-	s.Set.Anchors[s.life.Place].Moves = s.moves // An anchor that has been replaced must not start as its successor.
-	if s.KeepSet == nil {
-		return
+	set := s.state.Set.CloneVT()
+	set.Anchors[s.life.Place].Moves = s.moves // An anchor that has been replaced must not start as its successor.
+	var err error
+	if s.KeepSet != nil {
+		err = s.KeepSet(set)
 	}
-	if err := s.KeepSet(s.Set); err != nil {
+	if err == nil {
+		s.Set = set
+	} else if !s.keepFailed {
 		s.Logger.Warn("cannot record feature level 2 in the anchor's folder, so a disk from before the upgrade would not show it", "error", err)
 	}
+	s.keepFailed, s.keepAt = err != nil, s.Runtime.Elapsed()+s.Timeout
+	s.edition++
 }
 
 // knowsLevel1 reports whether level 1 is a fact. An emptied disk, or one from before the upgrade, looks like level 1 until a node has written.

@@ -31,7 +31,7 @@ type Config struct {
 	Memory   *Memory // If this is nil, a life ends with its process.
 	// Set is given if the anchor's folder was made for feature level 2. The anchor then has that level on any disk.
 	Set *pb.AnchorSet
-	// KeepSet, if it is not nil, stores a Set for the next start, outside Dir. It is called once, when an anchor without one has level 2.
+	// KeepSet, if it is not nil, stores a Set for the next start, outside Dir. It is called until it succeeds, once an anchor without one has level 2.
 	KeepSet func(*pb.AnchorSet) error
 	// AutoResume is the admin's word that Dir is never snapshotted. Nodes act on it, and in a set of six, three peers can then fill the anchor.
 	AutoResume bool
@@ -67,6 +67,9 @@ type server struct {
 	mode mode
 	// edition rises whenever the life or the holdings change, which each node must hear with its next reply.
 	edition int
+
+	keepFailed bool // KeepSet has failed, and is next tried at keepAt.
+	keepAt     time.Duration
 
 	lives
 	peers   []*peer // These are by place. The anchor's own is nil.
@@ -139,7 +142,7 @@ func (s *server) settle() error {
 	if s.level() >= pb.LivesLevel {
 		now = mode{true, s.state.Retirement != nil, s.life.Rank, s.life.State}
 	}
-	if now.level2 && s.Set == nil && s.state.Set != nil {
+	if now.level2 && s.Set == nil && s.state.Set != nil && s.Runtime.Elapsed() >= s.keepAt {
 		s.keepSet()
 	}
 	if now != s.mode {

@@ -22,7 +22,7 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 		Name: f.Credentials.Identity.Name, Set: f.Set, AutoResume: f.AutoResume,
 		Runtime: host.Real, Network: transport.TLS{Credentials: f.Credentials}, Listener: listener, NewPoller: transport.NewSystemPoller,
 		Dir: records, Identify: identify, Logger: log, Metrics: metrics,
-		KeepSet: func(set *pb.AnchorSet) error { return folder.WriteSet(path, set) },
+		KeepSet: func(set *pb.AnchorSet) error { return folder.WriteSet(path, f.Credentials.Identity.Name, set) },
 	}
 	memory, lock, err := folder.OpenMemory(folder.MemoryBase(), f.Credentials)
 	if err != nil {

@@ -94,8 +94,12 @@ func (f *Folder) Write(path string) error {
 	return nil
 }
 
-// WriteSet adds the SetFile to the folder of an anchor whose upgrade to feature level 2 has been finished.
-func WriteSet(path string, set *pb.AnchorSet) error {
+// WriteSet adds the SetFile to the folder of an anchor whose upgrade to feature level 2 has been finished,
+// unless an admin has added it meanwhile.
+func WriteSet(path, anchor string, set *pb.AnchorSet) error {
+	if found, err := readSet(path, anchor); found != nil || err != nil {
+		return err
+	}
 	data, err := asJSON.Marshal(set)
 	if err != nil {
 		return err

@@ -674,15 +674,16 @@ func (x *AnchorSet) GetBudget() uint32 {
 
 // AnchorLife is a stretch of time through which an anchor has remembered everything.
 type AnchorLife struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rank          uint64                 `protobuf:"fixed64,1,opt,name=rank,proto3" json:"rank,omitempty"` // names the life, and orders the lives of one place
-	State         AnchorLifeState        `protobuf:"varint,2,opt,name=state,proto3,enum=ledgerlock.AnchorLifeState" json:"state,omitempty"`
-	Ranks         []uint64               `protobuf:"fixed64,3,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`                    // the highest that it knows for each place
-	Budget        uint32                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                          // if it is attested: so many of the attested lives may have been put back
-	Moves         uint32                 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`                            // the highest count of moves under which the anchor has been addressed
-	Disk          DiskEvidence           `protobuf:"varint,6,opt,name=disk,proto3,enum=ledgerlock.DiskEvidence" json:"disk,omitempty"` // OWN once the life is warm
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Rank           uint64                 `protobuf:"fixed64,1,opt,name=rank,proto3" json:"rank,omitempty"` // names the life, and orders the lives of one place
+	State          AnchorLifeState        `protobuf:"varint,2,opt,name=state,proto3,enum=ledgerlock.AnchorLifeState" json:"state,omitempty"`
+	Ranks          []uint64               `protobuf:"fixed64,3,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`                                   // the highest that it knows for each place
+	Budget         uint32                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                                         // if it is attested: so many of the attested lives may have been put back
+	Moves          uint32                 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`                                           // the highest count of moves under which the anchor has been addressed
+	Disk           DiskEvidence           `protobuf:"varint,6,opt,name=disk,proto3,enum=ledgerlock.DiskEvidence" json:"disk,omitempty"`                // OWN once the life is warm
+	FolderLacksSet bool                   `protobuf:"varint,7,opt,name=folder_lacks_set,json=folderLacksSet,proto3" json:"folder_lacks_set,omitempty"` // the anchor has level 2, and could not record that outside its data directory
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AnchorLife) Reset() {
@@ -755,6 +756,13 @@ func (x *AnchorLife) GetDisk() DiskEvidence {
 		return x.Disk
 	}
 	return DiskEvidence_DISK_OWN
+}
+
+func (x *AnchorLife) GetFolderLacksSet() bool {
+	if x != nil {
+		return x.FolderLacksSet
+	}
+	return false
 }
 
 // Retirement ends a cluster for good.
@@ -1615,7 +1623,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\aRETIRED\x10\xb7\x02\"U\n" +
 	"\tAnchorSet\x120\n" +
 	"\aanchors\x18\x01 \x03(\v2\x16.ledgerlock.AnchorInfoR\aanchors\x12\x16\n" +
-	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xc5\x01\n" +
+	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xef\x01\n" +
 	"\n" +
 	"AnchorLife\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x06R\x04rank\x121\n" +
@@ -1623,7 +1631,8 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05ranks\x18\x03 \x03(\x06R\x05ranks\x12\x16\n" +
 	"\x06budget\x18\x04 \x01(\rR\x06budget\x12\x14\n" +
 	"\x05moves\x18\x05 \x01(\rR\x05moves\x12,\n" +
-	"\x04disk\x18\x06 \x01(\x0e2\x18.ledgerlock.DiskEvidenceR\x04disk\"S\n" +
+	"\x04disk\x18\x06 \x01(\x0e2\x18.ledgerlock.DiskEvidenceR\x04disk\x12(\n" +
+	"\x10folder_lacks_set\x18\a \x01(\bR\x0efolderLacksSet\"S\n" +
 	"\n" +
 	"Retirement\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\tR\x05admin\x12\x17\n" +

@@ -196,6 +196,7 @@ func (m *AnchorLife) CloneVT() *AnchorLife {
 	r.Budget = m.Budget
 	r.Moves = m.Moves
 	r.Disk = m.Disk
+	r.FolderLacksSet = m.FolderLacksSet
 	if rhs := m.Ranks; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -810,6 +811,9 @@ func (this *AnchorLife) EqualVT(that *AnchorLife) bool {
 		return false
 	}
 	if this.Disk != that.Disk {
+		return false
+	}
+	if this.FolderLacksSet != that.FolderLacksSet {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1847,6 +1851,16 @@ func (m *AnchorLife) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FolderLacksSet {
+		i--
+		if m.FolderLacksSet {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Disk != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
@@ -2927,6 +2941,9 @@ func (m *AnchorLife) SizeVT() (n int) {
 	}
 	if m.Disk != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
+	}
+	if m.FolderLacksSet {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4639,6 +4656,26 @@ func (m *AnchorLife) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FolderLacksSet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FolderLacksSet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7906,6 +7943,26 @@ func (m *AnchorLife) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FolderLacksSet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FolderLacksSet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

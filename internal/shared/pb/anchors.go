@@ -13,6 +13,8 @@ type AnchorReview struct {
 	// Problem is why the nodes in Troubled can't store their records on it.
 	Problem  string
 	Troubled []string
+	// FolderLacksSet is set if only its data directory records that the upgrade to level 2 was finished.
+	FolderLacksSet bool
 	// Unwritten are the nodes that are not known to have written to it since it started.
 	// Lost are those of them whose record it lacks, or has only from a copy of its directory.
 	Unwritten, Lost []string
@@ -38,7 +40,7 @@ func (s *ClusterStatus) ReviewAnchor(m *ClusterMap, name string) (r AnchorReview
 		if report == nil {
 			continue
 		}
-		r.Reported = true
+		r.Reported, r.FolderLacksSet = true, r.FolderLacksSet || report.FolderLacksSet
 		hasLives = hasLives || report.Life != AnchorLifeState_LIFE_NONE
 		r.Answers = r.Answers || report.Problem == "" || report.Holdings != nil || hasLives
 		if report.Problem != "" {

@@ -2053,16 +2053,17 @@ func (x *NodeStatus) GetSlowness() *Slowness {
 }
 
 type AnchorStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`                              // empty if it stores this node's writes
-	Moves         *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"`                         // of the anchor, as this node knows it
-	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`                          // absent unless the node is connected to it
-	Slowness      *Slowness              `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`                            // absent unless it is much slower than the node's other anchors
-	Life          AnchorLifeState        `protobuf:"varint,310,opt,name=life,proto3,enum=ledgerlock.AnchorLifeState" json:"life,omitempty"` // LIFE_NONE at level 1, and unless the node is connected to it
-	Retired       bool                   `protobuf:"varint,311,opt,name=retired,proto3" json:"retired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Problem        string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`                              // empty if it stores this node's writes
+	Moves          *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"`                         // of the anchor, as this node knows it
+	Holdings       *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`                          // absent unless the node is connected to it
+	Slowness       *Slowness              `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`                            // absent unless it is much slower than the node's other anchors
+	Life           AnchorLifeState        `protobuf:"varint,310,opt,name=life,proto3,enum=ledgerlock.AnchorLifeState" json:"life,omitempty"` // LIFE_NONE at level 1, and unless the node is connected to it
+	Retired        bool                   `protobuf:"varint,311,opt,name=retired,proto3" json:"retired,omitempty"`
+	FolderLacksSet bool                   `protobuf:"varint,312,opt,name=folder_lacks_set,json=folderLacksSet,proto3" json:"folder_lacks_set,omitempty"` // as in AnchorLife
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AnchorStatus) Reset() {
@@ -2140,6 +2141,13 @@ func (x *AnchorStatus) GetLife() AnchorLifeState {
 func (x *AnchorStatus) GetRetired() bool {
 	if x != nil {
 		return x.Retired
+	}
+	return false
+}
+
+func (x *AnchorStatus) GetFolderLacksSet() bool {
+	if x != nil {
+		return x.FolderLacksSet
 	}
 	return false
 }
@@ -2624,7 +2632,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
 	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
 	"\n" +
-	"_known_map\"\x98\x02\n" +
+	"_known_map\"\xc3\x02\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
@@ -2632,7 +2640,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdings\x120\n" +
 	"\bslowness\x18\x03 \x01(\v2\x14.ledgerlock.SlownessR\bslowness\x120\n" +
 	"\x04life\x18\xb6\x02 \x01(\x0e2\x1b.ledgerlock.AnchorLifeStateR\x04life\x12\x19\n" +
-	"\aretired\x18\xb7\x02 \x01(\bR\aretiredB\b\n" +
+	"\aretired\x18\xb7\x02 \x01(\bR\aretired\x12)\n" +
+	"\x10folder_lacks_set\x18\xb8\x02 \x01(\bR\x0efolderLacksSetB\b\n" +
 	"\x06_moves\">\n" +
 	"\x0eAnchorHoldings\x12\x18\n" +
 	"\awritten\x18\x01 \x03(\tR\awritten\x12\x12\n" +

@@ -714,6 +714,7 @@ func (m *AnchorStatus) CloneVT() *AnchorStatus {
 	r.Slowness = m.Slowness.CloneVT()
 	r.Life = m.Life
 	r.Retired = m.Retired
+	r.FolderLacksSet = m.FolderLacksSet
 	if rhs := m.Moves; rhs != nil {
 		tmpVal := *rhs
 		r.Moves = &tmpVal
@@ -1899,6 +1900,9 @@ func (this *AnchorStatus) EqualVT(that *AnchorStatus) bool {
 		return false
 	}
 	if this.Retired != that.Retired {
+		return false
+	}
+	if this.FolderLacksSet != that.FolderLacksSet {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4061,6 +4065,18 @@ func (m *AnchorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FolderLacksSet {
+		i--
+		if m.FolderLacksSet {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Retired {
 		i--
 		if m.Retired {
@@ -5119,6 +5135,9 @@ func (m *AnchorStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Life))
 	}
 	if m.Retired {
+		n += 3
+	}
+	if m.FolderLacksSet {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10563,6 +10582,26 @@ func (m *AnchorStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
+		case 312:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FolderLacksSet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FolderLacksSet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16427,6 +16466,26 @@ func (m *AnchorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
+		case 312:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FolderLacksSet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FolderLacksSet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"context"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -92,4 +94,22 @@ func TestFinishingAnUpgradeMakesTheAnchorsWarm(t *testing.T) {
 	c.holds(3)
 	restoreAnchors()
 	c.ends(c.newClient().put("v4"), "unknown")
+}
+
+func TestAnAnchorThatCannotRecordTheUpgradeIsNamed(t *testing.T) {
+	c := newCluster(t, beingUpgraded)
+	c.anchors[1].folderErr = syscall.EROFS
+	officer := c.officer()
+	finish := func(ctx context.Context) (err, _ error) {
+		_, err = officer.Admin().FinishUpgrade(ctx)
+		return err, nil
+	}
+	must.Fail(t, get(officer, finish), "anchor-2 has not recorded that")
+	c.fill(1, 1)
+	problems := get(officer, officer.Admin().Status).Problems()
+	must.Equal(t, len(problems) == 1 && strings.HasPrefix(problems[0], "anchor-2: it can't write anchors.json"), true)
+
+	c.anchors[1].folderErr = nil
+	c.RunFor(patience)
+	must.Do(get(officer, finish))
 }
