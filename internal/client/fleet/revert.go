@@ -49,6 +49,8 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	stored, unplanned := f.loadPlan(ctx, id, f.Client.Lookup)
 	if unplanned == nil && stored.Change.Reverts != q.ID {
 		return Report{}, fmt.Errorf("%w: %s", ErrIDInUse, id)
+	} else if broken, ok := errors.AsType[*brokenPlan](unplanned); ok {
+		return Report{}, fmt.Errorf("the plan of the revert's own ID is lost or unreadable, so revert with a new ID: %w", broken.cause)
 	} else if unplanned != nil && !errors.Is(unplanned, errNoPlan) {
 		return Report{}, unplanned
 	}

@@ -102,8 +102,12 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 	switch {
 	case errors.Is(err, errNoPlan):
 		p, unplanned := f.openOld(ctx, id, prefix)
-		if errors.Is(unplanned, ErrNoRollout) && errors.Is(err, errAbortedFirst) && f.needsPlan(ctx, id) {
-			unplanned = fmt.Errorf("%w has begun with the ID %s, and %w", ErrNoRollout, id, errAbortedFirst)
+		if errors.Is(unplanned, ErrNoRollout) && errors.Is(err, errAbortedFirst) {
+			if certain, err := f.needsPlan(ctx, id); err != nil {
+				return nil, err
+			} else if certain {
+				return nil, fmt.Errorf("%w has begun with the ID %s, and %w", ErrNoRollout, id, errAbortedFirst)
+			}
 		}
 		if unplanned == nil {
 			p.lost = errors.Is(err, link.ErrTooOld) && !p.old.isRecorded()
@@ -127,9 +131,18 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 }
 
 // needsPlan reports whether it is certain that nothing runs under an ID without a plan.
-func (f Fleet) needsPlan(ctx context.Context, id proof.ID) bool {
+// It returns an error if the cluster has not answered.
+func (f Fleet) needsPlan(ctx context.Context, id proof.ID) (bool, error) {
+	if err := f.checkLevel(ctx); errors.Is(err, errNoLevel) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
 	a, err := f.ask(ctx, f.Client.Lookup, proof.PlanRoot(id)+proof.UnplannedMark, id)
-	return err == nil && a.State == Unknown && f.checkLevel(ctx) == nil
+	if errors.Is(err, link.ErrTooOld) {
+		return false, nil
+	}
+	return a.State == Unknown, err
 }
 
 // Show asks every object for the ID's verdict, and reads the appliances' reports. It changes nothing.
