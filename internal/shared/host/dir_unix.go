@@ -31,12 +31,20 @@ func (d osDir) Lock() (io.Closer, error) {
 		return nil, err
 	}
 	if err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
-		return f, nil
+		return dirLock{f}, nil
 	}
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		err = ErrLocked
 	}
 	return nil, errors.Join(fmt.Errorf("%s: %w", d, err), f.Close())
+}
+
+type dirLock struct{ *os.File }
+
+// Close unlocks first. Closing alone would leave the lock with a child that has been forked, until that has run its program.
+func (l dirLock) Close() error {
+	_ = syscall.Flock(int(l.Fd()), syscall.LOCK_UN) // This fails only if the file is closed already.
+	return l.File.Close()
 }
 
 func (f osFile) chownLike(other os.FileInfo) error {
