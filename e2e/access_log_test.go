@@ -97,6 +97,7 @@ func TestTheOldAnchorsProveWhetherARestoreLacksAChange(t *testing.T) {
 			restored := launch(t, dir)
 			if noted {
 				stolen.at(restored).isRevoked("a1/x")
+				honest.at(restored).run(ok, "acknowledge")
 				honest.at(restored).commits("a2/x")
 			} else {
 				written.says("MISSING: 1 change of access, after change 3")

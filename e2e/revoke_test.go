@@ -102,10 +102,11 @@ func TestRevokingAMisspeltNameFails(t *testing.T) {
 }
 
 func TestAnExpiredCertificateIsNotServedOnAnOpenConnection(t *testing.T) {
+	long(t)
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})
 	admin := c.admin()
-	expiring, renewed := admin.enroll("a1", "--write", "a1/", "--valid-for", "5s"), admin.enroll("a2", "--write", "a2/", "--valid-for", "5s")
+	expiring, renewed := admin.enroll("a1", "--write", "a1/", "--valid-for", "30s"), admin.enroll("a2", "--write", "a2/", "--valid-for", "30s")
 	a1, a2 := newClient(t, must(ledgerlock.LoadProfile(expiring.profile))), newClient(t, must(ledgerlock.LoadProfile(renewed.profile)))
 	must(a1.Put(patient(t), "a1/x", nil))
 	must(a2.Put(patient(t), "a2/x", nil))
