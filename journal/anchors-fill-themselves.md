@@ -52,6 +52,7 @@ One trace was the model's own fault: its admin left an outranked anchor out of t
 | 3 | 1 | 3 reboots, 2 words | 15.7 M |
 | 3 | 2 | A twin, 1 reboot | 9.5 M |
 | 3 | 1 | 2 twins, 1 reboot | 6.5 M |
+| 3 | 1 | A twin, 2 reboots, the word, which found the second hole | 249 M |
 | 4 | 2 | 2 reboots | 26.9 M |
 | 4 | 1 | 2 reboots, the word | 0.9 M |
 | 5 | 2 | 1 reboot | 1.4 M |
@@ -62,7 +63,7 @@ One trace was the model's own fault: its admin left an outranked anchor out of t
 | 9 | 1 | 1 reboot | 0.04 M |
 
 All of these hold. The even sets have `auto_resume`, which allows more runs. A life may pick any rank, and states that differ only in the order of untouched places count once.
-With the fix, the search that found the second hole (3 anchors, a twin, 2 reboots and the word) has not been run to its end.
+With the default rule, four anchors also hold with two twins, and with a twin and a reboot. Six with two twins did not finish in five minutes.
 Each process makes one promise. The search has no word for five or more anchors, and no confirmations, memory on tmpfs, retirement or level 1. The simulator has all but retirement.
 
 ## Smaller decisions

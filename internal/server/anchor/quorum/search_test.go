@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-var large = flag.Bool("large", false, "search within larger bounds too, which takes minutes and gigabytes")
+var large = flag.Bool("large", false, "search within larger bounds too, which takes about an hour and over 10 GB")
 
 func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 	all := []bounds{
@@ -43,7 +43,6 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 			{anchors: 4, processes: 1, reboots: 2, words: 1, autoResume: true},
 			{anchors: 5, processes: 2, reboots: 1},
 			{anchors: 5, processes: 1, reboots: 1, twins: 1},
-			{anchors: 6, processes: 1, twins: 2},
 			{anchors: 6, processes: 2, reboots: 1, autoResume: true},
 			{anchors: 6, processes: 1, reboots: 2, autoResume: true},
 			{anchors: 6, processes: 1, reboots: 1, twins: 1, replacement: true, autoResume: true},
