@@ -73,3 +73,7 @@ A node's start is mostly the B-tree: 2.4 µs for each random name, in `Benchmark
 Each node holds every name in memory, and reads its whole copy before it starts. The log is never compacted: a renewal of the whole fleet adds as much as its enrolment did.
 An offline `enroll` and `renew` read the admin's whole file, though they keep only the names that they are about.
 A name that connects for the first time after the last backup makes a restore ask for a confirmation, unless `ca.register/` has seen that change.
+
+## A damaged heading
+
+The file's first line had no checksum at first. In 3 of 2,500 new seeds a flipped bit turned its format into 3 or 9, and the node refused to start on a file from "a later release". The line now has its own CRC, as a data directory's marker does.

@@ -13,11 +13,11 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// A copy of the access log is a file that only grows. It has a line that names the format, and then a frame for each change:
+// A copy of the access log is a file that only grows. It has a line with the format and its own checksum, and then a frame for each change:
 // its length, its encoding, a CRC-32 of that, and the length again, by which the last one is found without reading the others.
 const (
 	fileFormat = 1
-	heading    = "ledgerlock access log %d\n"
+	heading    = "ledgerlock access log %d"
 	// frameAdds is what a frame has beside its change, in three numbers of 4 bytes.
 	frameAdds = 12
 	// maxFrame keeps a damaged length from being believed.
@@ -25,7 +25,13 @@ const (
 )
 
 // Heading starts a file. The first frame follows it.
-var Heading = fmt.Sprintf(heading, fileFormat)
+var Heading = headingOf(fileFormat)
+
+// headingOf has a checksum, so that a damaged number is not taken for a later format. Every format keeps this line.
+func headingOf(format int) string {
+	text := fmt.Sprintf(heading, format)
+	return fmt.Sprintf("%s crc32 %08x\n", text, crc32.ChecksumIEEE([]byte(text)))
+}
 
 // These errors say why a file can't be read to its end.
 var (
@@ -78,7 +84,7 @@ func checkHeading(f host.File) (size int64, err error) {
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 		return 0, err
-	case format > fileFormat:
+	case format > fileFormat && line == headingOf(format):
 		return 0, fmt.Errorf("%w: it has format %d, and this one reads formats up to %d", ErrNewerFormat, format, fileFormat)
 	case line != Heading:
 		return 0, ErrDamaged
