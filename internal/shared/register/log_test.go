@@ -110,7 +110,7 @@ func TestAFileYieldsOnlyWhatIsSound(t *testing.T) {
 		must.Equal(t, err == nil, endErr == nil)
 		must.Equal(t, endErr != nil || last.GetNumber() == uint64(len(found)), true)
 	}
-	_, _, err, _ = read(bytes.Replace(whole, []byte("log 1"), []byte("log 2"), 1))
+	_, _, err, _ = read(bytes.Replace(whole, []byte(Heading), []byte(headingOf(2)), 1))
 	must.Equal(t, errors.Is(err, ErrNewerFormat), true)
 }
 
