@@ -17,7 +17,11 @@ Each figure is one run on 32 quiet cores, with an empty build cache.
 
 The product was being changed during runs 2 and 3, and some tests failed even alone. So run 3 is a poor measure. But tests that take 2 s alone took 22 to 59 s in it,
 and the packaging got so little time that it took 550 s. We had guessed that two suites would fit, since their servers are mostly idle. They now take turns again, as in run 1, where no test failed for want of time.
-**That last layout has not been timed as a whole.** Nor has a run on two cores been seen to its end.
+
+That layout took 580 s beside other work, but a panic cut its `e2e` short under the race detector, and two fault scenarios starved there. So those scenarios now get a turn of their own.
+With that, and with feature level 2's tests, one run on 32 quiet cores took **839 s, which misses the goal of 12 minutes**: 64 s to lint and build, 220 s for the tests, and 555 s under the race detector, of which `e2e` took 428 and the scenarios 114.
+That run failed in `TestAnAnsweredRequestIsPoisoned`, which looked at a buffer just before the loop overwrote it. The third release's test has the same race. It now waits for the loop's next call.
+No run on two cores has been seen to its end.
 
 ## What each change gained
 

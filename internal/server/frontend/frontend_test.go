@@ -375,6 +375,8 @@ func TestAnAnsweredRequestIsPoisoned(t *testing.T) {
 		kept := call.Request.GetCommit().Ciphertext
 		call.Answer(new(pb.Reply))
 		r.await("it has been released", func() bool { return r.Held() == 0 })
+		c.Send(commit(2, 1)) // The loop releases a call just before it poisons it, and reads this one afterwards.
+		defer (<-r.calls).Answer(new(pb.Reply))
 		must.Equal(t, kept[0] != 1, true)
 	})
 }
