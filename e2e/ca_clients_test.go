@@ -20,14 +20,14 @@ func TestAReplacedCACountsOnlyForListedKeys(t *testing.T) {
 	admin, leaked := c.admin(), c.adminElsewhere()
 	a1 := admin.enroll("a1", "--write", "a1/")
 	given, late := c.unrecorded("given", "given/"), c.unrecorded("late", "late/")
-	early := leaked.enroll("early", "--write", "") // This one is in the register, and is connected throughout.
-	connected := newClient(t, must(ledgerlock.LoadProfile(early.profile)))
-	must(connected.Put(patient(t), "a1/x", nil))
+	early := leaked.enroll("early", "--write", "") // This one is in the register, and is connected during the rotation.
 
 	admin.run(failed, "keys", "ca", "rotate", "--clients", given.profile).says(`1 of the register's clients, such as "early"`, "--force")
 	check(t, c.Kill("node-3"))
 	check(t, os.Remove(c.Path("node-3/data/log/"+accesslog.FileName)))
 	check(t, c.Restart("node-3"))
+	connected := newClient(t, must(ledgerlock.LoadProfile(early.profile)))
+	must(connected.Put(patient(t), "a1/x", nil))
 	admin.run(ok, "keys", "ca", "rotate", "--clients", given.profile, "--force")
 
 	// The same key with wider rights is another certificate too.

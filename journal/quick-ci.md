@@ -21,6 +21,8 @@ and the packaging got so little time that it took 550 s. We had guessed that two
 That layout took 580 s beside other work, but a panic cut its `e2e` short under the race detector, and two fault scenarios starved there. So those scenarios now get a turn of their own.
 With that, and with feature level 2's tests, one run on 32 quiet cores took **839 s, which misses the goal of 12 minutes**: 64 s to lint and build, 220 s for the tests, and 555 s under the race detector, of which `e2e` took 428 and the scenarios 114.
 That run failed in `TestAnAnsweredRequestIsPoisoned`, which looked at a buffer just before the loop overwrote it. The third release's test has the same race. It now waits for the loop's next call.
+With a warm build cache the next run took 609 s. It got through 81 broken rules, where the cold one had 44, and one survived: its test sometimes killed the node that held the connection which it meant to watch.
+That test now connects after the kill, and the step takes at most 64 rules, so that a quicker machine does not judge a commit by more of them.
 No run on two cores has been seen to its end.
 
 ## What each change gained

@@ -23,6 +23,7 @@ var (
 	only     = flag.String("run", "", "break only the rules whose names match this regular expression")
 	since    = flag.String("since", "", "break only the rules whose code, test or own file has changed since this `commit`, the latest changes first")
 	limit    = flag.Duration("for", 0, "start no more rules after this long, and list those that are left")
+	most     = flag.Int("most", 0, "start no more than this many rules, and list those that are left")
 	with     = flag.String("with", "", "try only these arguments of go test, in place of each rule's own test, such as './internal/testing/sim -run Seeds'")
 	baseline = flag.Bool("baseline", true, "first check that the tests pass with no rule broken")
 	jobs     = flag.Int("j", (runtime.GOMAXPROCS(0)+1)/2, "how many rules to break at once")
@@ -79,7 +80,7 @@ func run() error {
 	slots, caught := make(chan struct{}, max(*jobs, 1)), 0
 	for i, r := range rules {
 		slots <- struct{}{}
-		if *limit > 0 && time.Since(started) > *limit {
+		if *limit > 0 && time.Since(started) > *limit || *most > 0 && i == *most {
 			rules, left = rules[:i], rules[i:]
 			break
 		}
@@ -99,7 +100,7 @@ func run() error {
 	workers.Wait()
 	fmt.Printf("%d of %d broken rules were caught, in %s\n", caught, len(rules), time.Since(started).Round(time.Second))
 	if len(left) > 0 {
-		fmt.Printf("%d more were not tried within %s, and are left to .ci/long: %s\n", len(left), *limit, countByTopic(left))
+		fmt.Printf("%d more were not tried, and are left to .ci/long: %s\n", len(left), countByTopic(left))
 	}
 	if caught < len(rules) {
 		return errors.New("each rule that FAILED needs a test, or its substitution mended")
