@@ -49,9 +49,9 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 		opt(&s)
 	}
 	ca := p.Credentials.CA
-	verifier := verifierFor(ca, true)
+	verifier := clientsVerifier(ca, s.Isolated)
 	if s.Network == nil {
-		s.Network = transport.TLS{Credentials: leading(verifier, p.Credentials), DialFunc: link.Reporting(s.Dial)}
+		s.Network = transport.TLS{Credentials: leading(verifier, p.Credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated}
 	}
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifier, intents: s.Intents}
 	c.restore, c.deletesOnce = p.Credentials.Restore(), s.DeletesOnce
@@ -70,7 +70,10 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	if s.OnMarkers != nil {
 		s.OnMarkers(c.fleetCalls().MarkerContents)
 	}
-	if c.pool.Remember(c.state); !c.sharesState {
+	if !c.sharesState || !s.Isolated {
+		c.pool.Remember(c.state)
+	}
+	if !c.sharesState {
 		c.pool.RememberHome(c.state)
 	}
 	c.pool.RememberProofs(c.state.LatestProofs)

@@ -28,10 +28,23 @@ func verifierFor(ca *pki.CA, forClients bool) *proof.Verifier {
 	v := verifiers.byCA[key].Value()
 	if v == nil {
 		maps.DeleteFunc(verifiers.byCA, func(_ verifierKey, old weak.Pointer[proof.Verifier]) bool { return old.Value() == nil })
-		v = proof.NewVerifier(&pki.CA{Cluster: ca.Cluster, Certificate: ca.Certificate, Former: ca.Former, Listed: ca.Listed})
+		v = proof.NewVerifier(copyOfCA(ca))
 		verifiers.byCA[key] = weak.Make(v)
 	}
 	return v
+}
+
+// clientsVerifier returns the verifier for a new client.
+func clientsVerifier(ca *pki.CA, isolated bool) *proof.Verifier {
+	if isolated {
+		return proof.NewSmallVerifier(copyOfCA(ca))
+	}
+	return verifierFor(ca, true)
+}
+
+// copyOfCA returns a CA that follows a successor independently of the original.
+func copyOfCA(ca *pki.CA) *pki.CA {
+	return &pki.CA{Cluster: ca.Cluster, Certificate: ca.Certificate, Former: ca.Former, Listed: ca.Listed}
 }
 
 // leading returns the same credentials, which take a verifier along if they are renewed by a new CA.

@@ -23,6 +23,9 @@ type Client struct {
 	Intents intent.Store
 	// SharedState replaces the directory with one that other clients of the cluster use too, and that the client never closes.
 	SharedState *intent.Directory
+	// Isolated makes the client share no checked signatures or certificates, addresses of nodes or limit on dials with the others
+	// in its process. It is for a load that stands for separate appliances.
+	Isolated bool
 	// OnState is given the state directory, before its first use.
 	OnState func(*intent.Directory)
 	// OnMarkers is given the client's way to make a report's marker.

@@ -25,10 +25,12 @@ type Verifier struct {
 	visitors [16]atomic.Pointer[signer]
 	// recent remembers good signatures, since many statements share one. A slot is locked while
 	// its signature is checked, so that the others wait for the answer.
-	recent [256]struct {
-		sync.Mutex
-		signature signature
-	}
+	recent []recentSignature
+}
+
+type recentSignature struct {
+	sync.Mutex
+	signature signature
 }
 
 type signer struct {
@@ -45,7 +47,14 @@ type signature struct {
 }
 
 // NewVerifier returns a verifier that knows no signer yet.
-func NewVerifier(ca *pki.CA) *Verifier { return &Verifier{ca: ca} }
+func NewVerifier(ca *pki.CA) *Verifier {
+	return &Verifier{ca: ca, recent: make([]recentSignature, 256)}
+}
+
+// NewSmallVerifier returns a verifier that remembers only one signature, for a process that has thousands of them.
+func NewSmallVerifier(ca *pki.CA) *Verifier {
+	return &Verifier{ca: ca, recent: make([]recentSignature, 1)}
+}
 
 // Learn accepts a signing certificate, in DER, if the CA issued it for that purpose.
 // It keeps the certificate for good, so it is only for those that a node has sent.
@@ -123,7 +132,7 @@ func (v *Verifier) verify(p *pb.Proof, by *signer) (Statement, error) {
 }
 
 func (v *Verifier) check(s signature) bool {
-	slot := &v.recent[s.root[0]]
+	slot := &v.recent[int(s.root[0])%len(v.recent)]
 	slot.Lock()
 	defer slot.Unlock()
 	if slot.signature != s && !ed25519.Verify(s.signer.key, signed(s.leaves, s.root), s.bytes[:]) {
