@@ -14,10 +14,10 @@ import (
 
 // layoutFlags are the flags of init and up.
 type layoutFlags struct {
-	dir, topology                              string
-	nodes, anchors, shards, replicas, basePort int
-	rotateEvery                                time.Duration
-	keepContents, keepHistory                  period
+	dir, topology                                     string
+	nodes, anchors, zones, shards, replicas, basePort int
+	rotateEvery                                       time.Duration
+	keepContents, keepHistory                         period
 }
 
 // maxLoopback bounds the nodes, and the anchors, of a cluster on one machine.
@@ -38,11 +38,12 @@ func addMachineFlags(cmd *cobra.Command) *layoutFlags {
 	flags.StringVar(&f.dir, "dir", "", "the cluster's `directory`")
 	flags.IntVar(&f.nodes, "nodes", 3, "nodes on loopback")
 	flags.IntVar(&f.anchors, "anchors", 3, "anchors on loopback: 1, 3, 5, 6 or 9")
+	flags.IntVar(&f.zones, "zones", 0, "spread the machines on loopback over zone-1, zone-2, ...")
 	flags.IntVar(&f.replicas, "replicas", 0, "replicas of each shard: 3 or 5 (default 3, or 1 on a single node)")
 	flags.IntVar(&f.basePort, "base-port", 0, "the first node's `port`; the other nodes and then the anchors follow (default: free ports)")
 	flags.StringVar(&f.topology, "topology", "", "a TOML `file` that names real hosts, in place of loopback")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
-	for _, name := range []string{"nodes", "anchors", "base-port"} {
+	for _, name := range []string{"nodes", "anchors", "zones", "base-port"} {
 		cmd.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	return f
@@ -67,6 +68,8 @@ func (f *layoutFlags) machines(cmd *cobra.Command) (t *topology.Topology, err er
 		return nil, usageErrorf("--dir is empty")
 	case min(f.nodes, f.anchors) < 1 || max(f.nodes, f.anchors) > maxLoopback:
 		return nil, usageErrorf("--nodes and --anchors are 1 to %d", maxLoopback)
+	case f.zones < 0:
+		return nil, usageErrorf("--zones is negative")
 	case given("rotate-every") && f.rotateEvery <= 0:
 		return nil, usageErrorf("--rotate-every must be positive")
 	case given("base-port") && (f.basePort < 1 || f.basePort > 65536-machines):
@@ -85,6 +88,7 @@ func (f *layoutFlags) machines(cmd *cobra.Command) (t *topology.Topology, err er
 		ports.Release()
 		t = topology.Loopback(ports.Addresses, f.nodes)
 	}
+	t.DealZones(f.zones)
 	if given("shards") {
 		t.Shards = f.shards
 	}

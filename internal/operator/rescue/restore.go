@@ -42,7 +42,7 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 	date := ledger.Dated(max(ledger.EpochAt(least), latest+1))
 	control.Redate(m, date)
 	s.AnchorBudget, s.Replicas, s.RetentionSetMs = machines.Settings.AnchorBudget, machines.Settings.Replicas, now.UnixMilli()
-	s.Development = machines.Settings.Development
+	s.Development, s.LeaderZone = machines.Settings.Development, machines.Settings.LeaderZone
 	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: max(date.FloorMs, ledger.FloorPast(least, floor)), KeyGeneration: s.LeastGeneration}
 
 	m.Shards = control.Place(m.Nodes, len(b.Parts), int(s.Replicas))

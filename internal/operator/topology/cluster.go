@@ -21,7 +21,7 @@ func (t *Topology) ClusterMap() *pb.ClusterMap {
 		})
 	}
 	for _, a := range t.Anchors {
-		m.Anchors = append(m.Anchors, &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: a.AnchorSet})
+		m.Anchors = append(m.Anchors, &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: a.AnchorSet, Zone: a.Zone})
 	}
 	m.Shards, m.Values = control.Place(m.Nodes, t.Shards, t.Replicas), pb.FirstValues()
 	s := m.Settings
@@ -30,7 +30,8 @@ func (t *Topology) ClusterMap() *pb.ClusterMap {
 	s.ContentsRetentionMs = cmp.Or(t.ContentsRetention.Milliseconds(), s.ContentsRetentionMs)
 	s.HistoryRetentionMs, s.RetentionSetMs = t.HistoryRetention.Milliseconds(), time.Now().UnixMilli()
 	s.AnchorBudget, s.Replicas, s.SplitWithGrowth = uint32(*t.AnchorBudget), uint32(t.Replicas), t.Shards == 0
-	s.Development = t.Development
+	s.Development, s.LeaderZone = t.Development, t.LeaderZone
+	control.PlaceLeaders(m)
 	return m
 }
 
@@ -38,7 +39,7 @@ func (t *Topology) ClusterMap() *pb.ClusterMap {
 func Of(m *pb.ClusterMap) *Topology {
 	t := &Topology{Development: m.Settings.Development, AnchorBudget: new(int(m.Settings.AnchorBudget))}
 	for _, a := range m.Anchors {
-		t.Anchors = append(t.Anchors, Machine{Name: a.Name, Address: a.Address, AnchorSet: a.Set})
+		t.Anchors = append(t.Anchors, Machine{Name: a.Name, Address: a.Address, Zone: a.Zone, AnchorSet: a.Set})
 	}
 	for _, n := range m.Nodes {
 		t.Nodes = append(t.Nodes, Machine{Name: n.Name, Address: n.Address, Zone: n.Zone, AnchorSet: m.Anchor(n.Anchors[0]).GetSet()})

@@ -34,7 +34,7 @@ func (t *Topology) Complete() error {
 	case len(t.Anchors) == 0:
 		return errors.New("it has no [[anchor]]")
 	}
-	for _, step := range []func() error{t.completeMachines, t.completeAnchorSets, t.checkHosts, t.completeSettings} {
+	for _, step := range []func() error{t.completeMachines, t.completeAnchorSets, t.checkHosts, t.completeSettings, t.checkLeaderZone} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -24,6 +24,8 @@ type Topology struct {
 	ContentsRetention Duration `toml:"contents_retention"`
 	HistoryRetention  Duration `toml:"history_retention"`
 	AnchorBudget      *int     `toml:"anchor_budget"`
+	// LeaderZone is where the groups prefer to have their leaders.
+	LeaderZone string `toml:"leader_zone"`
 	// AutoResume gives the admin's word in advance, so that the cluster returns from a total power cut by itself. It is off because
 	// anchors that are put back from snapshots can then give wrong answers. Turn it on only if their disks are never snapshotted.
 	// See journal/resume.md.

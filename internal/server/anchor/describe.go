@@ -18,7 +18,7 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 		}
 		status.Anchors = append(status.Anchors, &pb.AnchorStatus{
 			Name: l.Name, Problem: s.describe(l), Moves: new(l.Moves), Holdings: l.holdings, Life: l.life.GetState(), Retired: l.refusal == pb.AnchorReply_RETIRED,
-			FolderLacksSet: l.life.GetFolderLacksSet(),
+			FolderLacksSet: l.life.GetFolderLacksSet(), AutoResume: l.life.GetAutoResume(),
 		})
 	}
 	status.Incarnation = s.incarnation

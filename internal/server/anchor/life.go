@@ -149,7 +149,7 @@ func (s *server) storeLife() {
 func (s *server) describeLife() *pb.AnchorLife {
 	life := &pb.AnchorLife{
 		Rank: uint64(s.life.Rank), State: pb.AnchorLifeState(s.life.State), Budget: uint32(s.life.Budget), Moves: s.moves, Disk: s.evidence,
-		FolderLacksSet: s.keepFailed,
+		FolderLacksSet: s.keepFailed, AutoResume: s.AutoResume,
 	}
 	for _, rank := range s.life.Ranks[:s.life.Size] {
 		life.Ranks = append(life.Ranks, uint64(rank))

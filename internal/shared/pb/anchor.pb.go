@@ -682,6 +682,7 @@ type AnchorLife struct {
 	Moves          uint32                 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`                                           // the highest count of moves under which the anchor has been addressed
 	Disk           DiskEvidence           `protobuf:"varint,6,opt,name=disk,proto3,enum=ledgerlock.DiskEvidence" json:"disk,omitempty"`                // OWN once the life is warm
 	FolderLacksSet bool                   `protobuf:"varint,7,opt,name=folder_lacks_set,json=folderLacksSet,proto3" json:"folder_lacks_set,omitempty"` // the anchor has level 2, and could not record that outside its data directory
+	AutoResume     bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"`             // its configuration gives the word in advance
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -761,6 +762,13 @@ func (x *AnchorLife) GetDisk() DiskEvidence {
 func (x *AnchorLife) GetFolderLacksSet() bool {
 	if x != nil {
 		return x.FolderLacksSet
+	}
+	return false
+}
+
+func (x *AnchorLife) GetAutoResume() bool {
+	if x != nil {
+		return x.AutoResume
 	}
 	return false
 }
@@ -1623,7 +1631,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\aRETIRED\x10\xb7\x02\"U\n" +
 	"\tAnchorSet\x120\n" +
 	"\aanchors\x18\x01 \x03(\v2\x16.ledgerlock.AnchorInfoR\aanchors\x12\x16\n" +
-	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xef\x01\n" +
+	"\x06budget\x18\x02 \x01(\rR\x06budget\"\x91\x02\n" +
 	"\n" +
 	"AnchorLife\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x06R\x04rank\x121\n" +
@@ -1632,7 +1640,9 @@ const file_anchor_proto_rawDesc = "" +
 	"\x06budget\x18\x04 \x01(\rR\x06budget\x12\x14\n" +
 	"\x05moves\x18\x05 \x01(\rR\x05moves\x12,\n" +
 	"\x04disk\x18\x06 \x01(\x0e2\x18.ledgerlock.DiskEvidenceR\x04disk\x12(\n" +
-	"\x10folder_lacks_set\x18\a \x01(\bR\x0efolderLacksSet\"S\n" +
+	"\x10folder_lacks_set\x18\a \x01(\bR\x0efolderLacksSet\x12 \n" +
+	"\vauto_resume\x18\x88\x04 \x01(\bR\n" +
+	"autoResume\"S\n" +
 	"\n" +
 	"Retirement\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\tR\x05admin\x12\x17\n" +

@@ -197,6 +197,7 @@ func (m *AnchorLife) CloneVT() *AnchorLife {
 	r.Moves = m.Moves
 	r.Disk = m.Disk
 	r.FolderLacksSet = m.FolderLacksSet
+	r.AutoResume = m.AutoResume
 	if rhs := m.Ranks; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -814,6 +815,9 @@ func (this *AnchorLife) EqualVT(that *AnchorLife) bool {
 		return false
 	}
 	if this.FolderLacksSet != that.FolderLacksSet {
+		return false
+	}
+	if this.AutoResume != that.AutoResume {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1851,6 +1855,18 @@ func (m *AnchorLife) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AutoResume {
+		i--
+		if m.AutoResume {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.FolderLacksSet {
 		i--
@@ -2944,6 +2960,9 @@ func (m *AnchorLife) SizeVT() (n int) {
 	}
 	if m.FolderLacksSet {
 		n += 2
+	}
+	if m.AutoResume {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4676,6 +4695,26 @@ func (m *AnchorLife) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FolderLacksSet = bool(v != 0)
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AutoResume", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AutoResume = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7963,6 +8002,26 @@ func (m *AnchorLife) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FolderLacksSet = bool(v != 0)
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AutoResume", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AutoResume = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

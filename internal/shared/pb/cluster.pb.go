@@ -471,6 +471,7 @@ type AnchorInfo struct {
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Moves         uint32                 `protobuf:"varint,3,opt,name=moves,proto3" json:"moves,omitempty"` // how often its address has changed
 	Set           string                 `protobuf:"bytes,4,opt,name=set,proto3" json:"set,omitempty"`      // the name of its set; may be empty
+	Zone          string                 `protobuf:"bytes,520,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +530,13 @@ func (x *AnchorInfo) GetMoves() uint32 {
 func (x *AnchorInfo) GetSet() string {
 	if x != nil {
 		return x.Set
+	}
+	return ""
+}
+
+func (x *AnchorInfo) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -788,6 +796,8 @@ type MapChange struct {
 	Split             uint32                 `protobuf:"varint,10,opt,name=split,proto3" json:"split,omitempty"` // a shard
 	Readdress         []*NewAddress          `protobuf:"bytes,51,rep,name=readdress,proto3" json:"readdress,omitempty"`
 	RemoveAnchors     []string               `protobuf:"bytes,50,rep,name=remove_anchors,json=removeAnchors,proto3" json:"remove_anchors,omitempty"` // whole sets that no node uses
+	Zones             []*MapChange_Zone      `protobuf:"bytes,520,rep,name=zones,proto3" json:"zones,omitempty"`                                     // needs feature level 2
+	LeaderZone        *string                `protobuf:"bytes,521,opt,name=leader_zone,json=leaderZone,proto3,oneof" json:"leader_zone,omitempty"`   // needs feature level 2
 	// These act only until a restored cluster has its date:
 	Redate         *Release `protobuf:"bytes,11,opt,name=redate,proto3" json:"redate,omitempty"` // takes effect if its epoch is above all that the map knows of
 	FinalDate      bool     `protobuf:"varint,12,opt,name=final_date,json=finalDate,proto3" json:"final_date,omitempty"`
@@ -931,6 +941,20 @@ func (x *MapChange) GetRemoveAnchors() []string {
 	return nil
 }
 
+func (x *MapChange) GetZones() []*MapChange_Zone {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *MapChange) GetLeaderZone() string {
+	if x != nil && x.LeaderZone != nil {
+		return *x.LeaderZone
+	}
+	return ""
+}
+
 func (x *MapChange) GetRedate() *Release {
 	if x != nil {
 		return x.Redate
@@ -1054,6 +1078,7 @@ type Settings struct {
 	Replicas            uint32                 `protobuf:"varint,50,opt,name=replicas,proto3" json:"replicas,omitempty"`                                                   // of each group
 	SplitWithGrowth     bool                   `protobuf:"varint,51,opt,name=split_with_growth,json=splitWithGrowth,proto3" json:"split_with_growth,omitempty"`            // shards are split as nodes are added
 	Development         bool                   `protobuf:"varint,52,opt,name=development,proto3" json:"development,omitempty"`                                             // machines may share a host
+	LeaderZone          string                 `protobuf:"bytes,520,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`                             // groups prefer a leader there; may be empty
 	HistoryRetentionMs  int64                  `protobuf:"varint,60,opt,name=history_retention_ms,json=historyRetentionMs,proto3" json:"history_retention_ms,omitempty"`   // how long verdicts and superseded versions stay; 0 is for ever
 	RetentionRevision   uint64                 `protobuf:"varint,61,opt,name=retention_revision,json=retentionRevision,proto3" json:"retention_revision,omitempty"`        // counts the changes to the retentions
 	RetentionSetMs      int64                  `protobuf:"varint,62,opt,name=retention_set_ms,json=retentionSetMs,proto3" json:"retention_set_ms,omitempty"`               // when they were last set, by the admin's clock
@@ -1142,6 +1167,13 @@ func (x *Settings) GetDevelopment() bool {
 		return x.Development
 	}
 	return false
+}
+
+func (x *Settings) GetLeaderZone() string {
+	if x != nil {
+		return x.LeaderZone
+	}
+	return ""
 }
 
 func (x *Settings) GetHistoryRetentionMs() int64 {
@@ -2062,6 +2094,7 @@ type AnchorStatus struct {
 	Life           AnchorLifeState        `protobuf:"varint,310,opt,name=life,proto3,enum=ledgerlock.AnchorLifeState" json:"life,omitempty"` // LIFE_NONE at level 1, and unless the node is connected to it
 	Retired        bool                   `protobuf:"varint,311,opt,name=retired,proto3" json:"retired,omitempty"`
 	FolderLacksSet bool                   `protobuf:"varint,312,opt,name=folder_lacks_set,json=folderLacksSet,proto3" json:"folder_lacks_set,omitempty"` // as in AnchorLife
+	AutoResume     bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"`               // as in AnchorLife
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2148,6 +2181,13 @@ func (x *AnchorStatus) GetRetired() bool {
 func (x *AnchorStatus) GetFolderLacksSet() bool {
 	if x != nil {
 		return x.FolderLacksSet
+	}
+	return false
+}
+
+func (x *AnchorStatus) GetAutoResume() bool {
+	if x != nil {
+		return x.AutoResume
 	}
 	return false
 }
@@ -2373,6 +2413,58 @@ func (x *MapChange_Settle) GetVersion() uint64 {
 	return 0
 }
 
+type MapChange_Zone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // of a node or an anchor
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapChange_Zone) Reset() {
+	*x = MapChange_Zone{}
+	mi := &file_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapChange_Zone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapChange_Zone) ProtoMessage() {}
+
+func (x *MapChange_Zone) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapChange_Zone.ProtoReflect.Descriptor instead.
+func (*MapChange_Zone) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *MapChange_Zone) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MapChange_Zone) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type ControlCall_Rotate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"` // takes effect only if this is the active generation
@@ -2383,7 +2475,7 @@ type ControlCall_Rotate struct {
 
 func (x *ControlCall_Rotate) Reset() {
 	*x = ControlCall_Rotate{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2487,7 @@ func (x *ControlCall_Rotate) String() string {
 func (*ControlCall_Rotate) ProtoMessage() {}
 
 func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,13 +2555,14 @@ const file_cluster_proto_rawDesc = "" +
 	"NewAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05moves\x18\x03 \x01(\rR\x05moves\"b\n" +
+	"\x05moves\x18\x03 \x01(\rR\x05moves\"w\n" +
 	"\n" +
 	"AnchorInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x10\n" +
-	"\x03set\x18\x04 \x01(\tR\x03set\"\xb9\x02\n" +
+	"\x03set\x18\x04 \x01(\tR\x03set\x12\x13\n" +
+	"\x04zone\x18\x88\x04 \x01(\tR\x04zone\"\xb9\x02\n" +
 	"\tShardInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +
@@ -2488,7 +2581,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
 	"\ajoining\x18\x03 \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xf5\x06\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\"\x8f\b\n" +
 	"\tMapChange\x12\"\n" +
 	"\n" +
 	"if_version\x18\x01 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12)\n" +
@@ -2508,16 +2601,23 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05split\x18\n" +
 	" \x01(\rR\x05split\x124\n" +
 	"\treaddress\x183 \x03(\v2\x16.ledgerlock.NewAddressR\treaddress\x12%\n" +
-	"\x0eremove_anchors\x182 \x03(\tR\rremoveAnchors\x12+\n" +
+	"\x0eremove_anchors\x182 \x03(\tR\rremoveAnchors\x121\n" +
+	"\x05zones\x18\x88\x04 \x03(\v2\x1a.ledgerlock.MapChange.ZoneR\x05zones\x12%\n" +
+	"\vleader_zone\x18\x89\x04 \x01(\tH\x02R\n" +
+	"leaderZone\x88\x01\x01\x12+\n" +
 	"\x06redate\x18\v \x01(\v2\x13.ledgerlock.ReleaseR\x06redate\x12\x1d\n" +
 	"\n" +
 	"final_date\x18\f \x01(\bR\tfinalDate\x12(\n" +
 	"\x10knows_spare_room\x18\r \x01(\bR\x0eknowsSpareRoom\x1a8\n" +
 	"\x06Settle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversionB\r\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x1a.\n" +
+	"\x04Zone\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zoneB\r\n" +
 	"\v_if_versionB\x15\n" +
-	"\x13_seen_cancellations\"\xf9\x01\n" +
+	"\x13_seen_cancellationsB\x0e\n" +
+	"\f_leader_zone\"\xf9\x01\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
@@ -2525,7 +2625,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12-\n" +
 	"\x05moved\x18\x97\x01 \x01(\v2\x16.ledgerlock.NewAddressR\x05moved\x12$\n" +
 	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12&\n" +
-	"\x0eaccess_changes\x18\xdf\x02 \x03(\fR\raccessChanges\"\xbd\x04\n" +
+	"\x0eaccess_changes\x18\xdf\x02 \x03(\fR\raccessChanges\"\xdf\x04\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
@@ -2533,7 +2633,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x15contents_retention_ms\x18\x04 \x01(\x03R\x13contentsRetentionMs\x12\x1a\n" +
 	"\breplicas\x182 \x01(\rR\breplicas\x12*\n" +
 	"\x11split_with_growth\x183 \x01(\bR\x0fsplitWithGrowth\x12 \n" +
-	"\vdevelopment\x184 \x01(\bR\vdevelopment\x120\n" +
+	"\vdevelopment\x184 \x01(\bR\vdevelopment\x12 \n" +
+	"\vleader_zone\x18\x88\x04 \x01(\tR\n" +
+	"leaderZone\x120\n" +
 	"\x14history_retention_ms\x18< \x01(\x03R\x12historyRetentionMs\x12-\n" +
 	"\x12retention_revision\x18= \x01(\x04R\x11retentionRevision\x12(\n" +
 	"\x10retention_set_ms\x18> \x01(\x03R\x0eretentionSetMs\x12\x1f\n" +
@@ -2632,7 +2734,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
 	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
 	"\n" +
-	"_known_map\"\xc3\x02\n" +
+	"_known_map\"\xe5\x02\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
@@ -2641,7 +2743,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\bslowness\x18\x03 \x01(\v2\x14.ledgerlock.SlownessR\bslowness\x120\n" +
 	"\x04life\x18\xb6\x02 \x01(\x0e2\x1b.ledgerlock.AnchorLifeStateR\x04life\x12\x19\n" +
 	"\aretired\x18\xb7\x02 \x01(\bR\aretired\x12)\n" +
-	"\x10folder_lacks_set\x18\xb8\x02 \x01(\bR\x0efolderLacksSetB\b\n" +
+	"\x10folder_lacks_set\x18\xb8\x02 \x01(\bR\x0efolderLacksSet\x12 \n" +
+	"\vauto_resume\x18\x88\x04 \x01(\bR\n" +
+	"autoResumeB\b\n" +
 	"\x06_moves\">\n" +
 	"\x0eAnchorHoldings\x12\x18\n" +
 	"\awritten\x18\x01 \x03(\tR\awritten\x12\x12\n" +
@@ -2678,7 +2782,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cluster_proto_goTypes = []any{
 	(AnchorLifeState)(0),       // 0: ledgerlock.AnchorLifeState
 	(*ClusterMap)(nil),         // 1: ledgerlock.ClusterMap
@@ -2706,17 +2810,18 @@ var file_cluster_proto_goTypes = []any{
 	(*AnchorHoldings)(nil),     // 23: ledgerlock.AnchorHoldings
 	(*ReplicaStatus)(nil),      // 24: ledgerlock.ReplicaStatus
 	(*MapChange_Settle)(nil),   // 25: ledgerlock.MapChange.Settle
-	(*ControlCall_Rotate)(nil), // 26: ledgerlock.ControlCall.Rotate
-	(*AccessState)(nil),        // 27: ledgerlock.AccessState
-	(*Loss)(nil),               // 28: ledgerlock.Loss
-	(*Release)(nil),            // 29: ledgerlock.Release
-	(*KeyringStatus)(nil),      // 30: ledgerlock.KeyringStatus
-	(*NodeIdentity)(nil),       // 31: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 32: ledgerlock.NodeFigures
-	(*LinkReport)(nil),         // 33: ledgerlock.LinkReport
-	(*Slowness)(nil),           // 34: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 35: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 36: ledgerlock.ReplicaFigures
+	(*MapChange_Zone)(nil),     // 26: ledgerlock.MapChange.Zone
+	(*ControlCall_Rotate)(nil), // 27: ledgerlock.ControlCall.Rotate
+	(*AccessState)(nil),        // 28: ledgerlock.AccessState
+	(*Loss)(nil),               // 29: ledgerlock.Loss
+	(*Release)(nil),            // 30: ledgerlock.Release
+	(*KeyringStatus)(nil),      // 31: ledgerlock.KeyringStatus
+	(*NodeIdentity)(nil),       // 32: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 33: ledgerlock.NodeFigures
+	(*LinkReport)(nil),         // 34: ledgerlock.LinkReport
+	(*Slowness)(nil),           // 35: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 36: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 37: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -2725,11 +2830,11 @@ var file_cluster_proto_depIdxs = []int32{
 	12, // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
 	2,  // 4: ledgerlock.ClusterMap.values:type_name -> ledgerlock.Value
 	3,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
-	27, // 6: ledgerlock.ClusterMap.access:type_name -> ledgerlock.AccessState
+	28, // 6: ledgerlock.ClusterMap.access:type_name -> ledgerlock.AccessState
 	4,  // 7: ledgerlock.NodeInfo.folder:type_name -> ledgerlock.RemovedFolder
 	9,  // 8: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
 	8,  // 9: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
-	28, // 10: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
+	29, // 10: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
 	9,  // 11: ledgerlock.Origin.members:type_name -> ledgerlock.Member
 	2,  // 12: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
 	12, // 13: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
@@ -2739,37 +2844,38 @@ var file_cluster_proto_depIdxs = []int32{
 	7,  // 17: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
 	25, // 18: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
 	5,  // 19: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
-	29, // 20: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
-	1,  // 21: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
-	5,  // 22: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
-	13, // 23: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	1,  // 24: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	26, // 25: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	10, // 26: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	1,  // 27: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	13, // 28: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	1,  // 29: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	21, // 30: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	20, // 31: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	30, // 32: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	5,  // 33: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	22, // 34: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	24, // 35: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	31, // 36: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	32, // 37: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	33, // 38: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
-	34, // 39: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	23, // 40: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	34, // 41: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 42: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	35, // 43: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	36, // 44: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	13, // 45: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	26, // 20: ledgerlock.MapChange.zones:type_name -> ledgerlock.MapChange.Zone
+	30, // 21: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
+	1,  // 22: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
+	5,  // 23: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
+	13, // 24: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	1,  // 25: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	27, // 26: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	10, // 27: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	1,  // 28: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	13, // 29: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	1,  // 30: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	21, // 31: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	20, // 32: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	31, // 33: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	5,  // 34: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	22, // 35: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	24, // 36: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	32, // 37: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	33, // 38: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	34, // 39: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	35, // 40: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	23, // 41: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	35, // 42: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 43: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	36, // 44: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	37, // 45: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	13, // 46: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2794,7 +2900,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

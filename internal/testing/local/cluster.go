@@ -24,6 +24,9 @@ import (
 type Options struct {
 	Nodes, Anchors, Shards, Replicas int
 	RotateEvery, ElectionTimeout     time.Duration
+	// Zones puts the nodes in zone-1, zone-2, ... in turn, and the anchors likewise. LeaderZone is as in a topology.
+	Zones      int
+	LeaderZone string
 	// Dir gets the cluster's files, and keeps them. The default is a temporary directory that Close removes.
 	Dir string
 	// Binary is the ledgerlock command. The default is what the function Binary builds.
@@ -43,6 +46,7 @@ type Cluster struct {
 	ports          *topology.Ports
 	admin          *profile.Profile
 	nodes, anchors []string
+	zones          map[string]string // These are by machine.
 	exits          chan error
 
 	mu        sync.Mutex
@@ -99,6 +103,11 @@ func (c *Cluster) create(o Options) (err error) {
 	t := topology.Loopback(c.ports.Addresses, nodes)
 	t.Development, t.SharesHosts, t.AutoResume = !o.Production, true, o.AutoResume
 	t.Shards, t.Replicas, t.RotateEvery.Duration, t.ElectionTimeout.Duration = o.Shards, o.Replicas, o.RotateEvery, o.ElectionTimeout
+	t.DealZones(o.Zones)
+	t.LeaderZone, c.zones = o.LeaderZone, map[string]string{}
+	for _, m := range t.All {
+		c.zones[m.Name] = m.Zone
+	}
 	for _, machines := range [][]topology.Machine{t.Nodes, t.Anchors} {
 		for i := 0; i < len(machines) && o.Advertise != nil; i++ {
 			m := &machines[i]

@@ -1,0 +1,35 @@
+package topology
+
+import (
+	"fmt"
+	"slices"
+)
+
+// DealZones puts the nodes in the zones zone-1, zone-2, ... in turn, and the anchors likewise. With no zones it does nothing.
+func (t *Topology) DealZones(zones int) {
+	for at, m := range t.machines {
+		if zones > 0 {
+			m.Zone = defaultName("zone", at.index%zones)
+		}
+	}
+}
+
+func (t *Topology) checkLeaderZone() error {
+	if t.LeaderZone != "" && !slices.ContainsFunc(t.Nodes, func(n Machine) bool { return n.Zone == t.LeaderZone }) {
+		return entry{}.errorf("leader_zone", "no node is in the zone %q", t.LeaderZone)
+	}
+	return nil
+}
+
+// CheckZone refuses a name that a command should not give to a new zone.
+func (t *Topology) CheckZone(zone string) error {
+	for _, m := range t.machines {
+		if m.Zone == zone && zone != "" {
+			return nil
+		}
+	}
+	if !machineName.MatchString(zone) {
+		return fmt.Errorf("the zone %q is not 1 to 63 letters, digits, dots, dashes and underscores", zone)
+	}
+	return nil
+}
