@@ -2,15 +2,17 @@
 # Usage: drill.sh prepare DIR HOSTS APPLIANCES RATE [SETTING...]
 #        drill.sh play    DIR START LINE WORK RESULTS [flags]
 #        drill.sh report  DIR START [flags] DIGEST...
+#        drill.sh stolen  DIR START FROM TO CPU...
 #
 # Runs a fleet and its faults on many machines. docs/scale.md has the steps.
 #
 # HOSTS has a line for each machine: "node HOST:PORT", "anchor HOST:PORT", "admin" or "fleet".
-# It needs anchors in threes, one admin, and 7 nodes or more for the whole timetable.
+# It needs anchors in sets of $SET, or of three, one admin, and 7 nodes or more for the whole timetable.
 # DIR holds ledgerlock and ledgerlock-faults.
 # "prepare" adds a new cluster and the timetable, DIR/steps, which may be edited. Copy DIR to every machine.
 # "play" is the part of the machine on line LINE of HOSTS, with the timetable beginning at START, in RFC 3339.
-# It keeps its data in WORK and its digest in RESULTS. The flags go to "ledgerlock-faults drill".
+# It keeps its data in WORK and its digest and processor times in RESULTS. The flags go to "ledgerlock-faults drill".
+# "stolen" says how much time each machine's host took from it, between two seconds of the timetable.
 set -euo pipefail
 
 usage() {
@@ -31,6 +33,7 @@ timetable() {
 		apart($refusing) as $restored
 		| apart($refusing + $restored) as $unpowered
 		| (([.nodes[].id] - $refusing - $restored - $unpowered)[-1:]) as $destroyed
+		| ([.nodes[].anchors | .[:length / 2 + 1 | floor][]] | unique) as $rebooted
 		| "20s:measure",
 		  "100s:save:\($restored + $refusing | names),anchor-1", "105s:save-appliances",
 		  "115s:cut", "235s:heal",
@@ -38,12 +41,13 @@ timetable() {
 		  "275s:lose-intent", "285s:restore-appliances", "295s:clone-appliances",
 		  "305s:restore:\($restored | names),anchor-1",
 		  "330s:restore-shard:\($refusing | names)", "355s:return:\($refusing | names)",
-		  "385s:partition", "425s:partition-ends",
-		  "455s:power-cut:\($unpowered | names)",
-		  "485s:slow-disk:\($restored[:1] | names)", "515s:slow-ends:\($restored[:1] | names)",
-		  "560s:slow-network:\($unpowered[:1] | names)", "590s:slow-ends:\($unpowered[:1] | names)",
-		  "635s:destroy:\($destroyed | names)", "650s:replace:\($destroyed | names)",
-		  "830s:end"' "$1"
+		  "385s:reboot:\($rebooted | join(","))", "400s:resume",
+		  "430s:partition", "480s:partition-ends",
+		  "530s:power-cut:\($unpowered | names)",
+		  "570s:slow-disk:\($restored[:1] | names)", "615s:slow-ends:\($restored[:1] | names)",
+		  "660s:slow-network:\($unpowered[:1] | names)", "705s:slow-ends:\($unpowered[:1] | names)",
+		  "750s:destroy:\($destroyed | names)", "870s:replace:\($destroyed | names)",
+		  "1020s:end"' "$1"
 }
 
 prepare() {
@@ -64,15 +68,24 @@ drill() {
 	exec "$dir/ledgerlock-faults" drill "${size[@]}" --steps "$(<"$dir/steps")" --start "$@"
 }
 
-# first_start gives the admin's word, once every anchor runs. A development cluster needs none.
-first_start() {
-	local resume=("$dir/ledgerlock" resume --profile "$dir/cluster/admin.toml" --state "$1/resume" --json) token=
-	for _ in $(seq 60); do
-		token=$("${resume[@]}" --confirm "$token" 2>"$1/resume.log" | jq --raw-output '.confirm // empty') && return
-		sleep 1
+# record_cpu notes the machine's processor times every five seconds.
+record_cpu() {
+	while echo "$EPOCHSECONDS $(head -n 1 /proc/stat)"; do
+		sleep 5
+		kill -0 $$ 2>/dev/null || return 0
 	done
-	cat "$1/resume.log" >&2
-	return 1
+}
+
+stolen() {
+	(($# >= 4)) || usage
+	awk -v start="$(date --date "$1" +%s)" -v from="$2" -v to="$3" '
+		FNR == 1 { seen = 0 }
+		$1 >= start + from && $1 <= start + to {
+			idle = $6 + $7; all = $3 + $4 + $5 + idle + $8 + $9 + $10
+			if (!seen++) { all0 = all; idle0 = idle; stolen0 = $10; next }
+			line[FILENAME] = sprintf("%5.1f%% stolen %5.1f%% idle", 100 * ($10 - stolen0) / (all - all0), 100 * (idle - idle0) / (all - all0))
+		}
+		END { for (file in line) print line[file], file }' "${@:4}" | sort --numeric-sort --reverse
 }
 
 play() {
@@ -81,6 +94,7 @@ play() {
 	shift 4
 	read -r role number < <(awk -v line="$line" '{ seen[$1]++ } NR == line { print $1, seen[$1] }' "$dir/hosts") || true
 	mkdir -p "$work" "$results"
+	record_cpu >>"$results/$role-$number.cpu" &
 	case $role in
 	node | anchor)
 		if [[ ! -d $work/$role-$number ]]; then
@@ -91,7 +105,6 @@ play() {
 		drill "$start" serve "$work/$role-$number" --binary "$dir/ledgerlock" "$@"
 		;;
 	admin)
-		first_start "$work"
 		drill "$start" admin "$dir/cluster/admin.toml" "$work" "$results/admin.digest" "$@"
 		;;
 	fleet)
@@ -108,7 +121,7 @@ play() {
 (($# >= 3)) || usage
 dir=$2
 case $1 in
-prepare | play) "$1" "${@:3}" ;;
+prepare | play | stolen) "$1" "${@:3}" ;;
 report) drill "$3" report "${@:4}" ;;
 *) usage ;;
 esac

@@ -56,6 +56,7 @@ const (
 	actPartitionEnds        = "partition-ends"
 	actRetain               = "retain"
 	actRestoreShard         = "restore-shard"
+	actReboot, actResume    = "reboot", "resume"
 	actReplace              = "replace"
 	actEnd                  = "end"
 )
@@ -87,6 +88,8 @@ var acts = map[string]act{
 	"restore":       {about: "they are killed, and go back to the copies", onMachines: true, disk: (*machine).restore, needs: "save"},
 	actRestoreShard: {about: "the same, for all nodes of one shard: it must refuse until the next step, and no other may", onMachines: true, disk: (*machine).restore, needs: "save"},
 	"return":        {about: "they are killed, and get back the disks that the restore took out", onMachines: true, disk: (*machine).putBack, needs: actRestoreShard},
+	actReboot:       {about: "most anchors of every set lose their memory: all shards must refuse until the next step", onMachines: true, disk: (*machine).reboot},
+	actResume:       {about: "the admin gives the word, and waits until the cluster is healthy", needs: actReboot},
 
 	"partition":      {about: "you cut off the machines of the first fifth of the appliances", victims: firstFifth},
 	actPartitionEnds: {about: "you end that", victims: firstFifth, needs: "partition"},

@@ -79,6 +79,10 @@ func (m *machine) putBack(ctx context.Context) error {
 	return m.offline(ctx, func() error { return moveDir(m.data(".out"), m.data("")) })
 }
 
+func (m *machine) reboot(ctx context.Context) error {
+	return m.offline(ctx, func() error { return nil })
+}
+
 func (m *machine) offline(ctx context.Context, edit func() error) error {
 	back := time.Now().Add(downTime)
 	if err := m.process.Kill(); err != nil {

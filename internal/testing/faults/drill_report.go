@@ -90,6 +90,11 @@ func (d *Drill) describe(t *timeline, s Step, until int64, out io.Writer) error 
 		}
 		line(fmt.Sprint("shard ", shard), "no verdict, "+t.doubts(until, t.inShard(shard))+" after the next step")
 		line("the other shards", window.latency(from, until, not(t.inShard(shard))))
+	case s.Act == actReboot:
+		if answered := t.during(from+int64(downTime), until).spans; len(answered) > 0 {
+			return fmt.Errorf("%v: %d verdicts came while the anchors had to wait for the word", s, len(answered))
+		}
+		line("everyone", "no verdict, "+t.doubts(until, everyone)+" after the next step")
 	case a.slows:
 		reacted := min(from+int64(reactionTime), until)
 		line(fmt.Sprint("the first ", reactionTime), window.latency(from, reacted, everyone))
@@ -105,6 +110,7 @@ func (d *Drill) describe(t *timeline, s Step, until int64, out io.Writer) error 
 			line("their fences' advances, ever", t.fences(victims))
 		}
 		line("everyone else", window.latency(from, until, not(victims)))
+		line("their slowest second", window.slowestSecond(from, until, not(victims)))
 	}
 	return nil
 }

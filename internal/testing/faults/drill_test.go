@@ -94,6 +94,15 @@ func TestDrill(t *testing.T) {
 	}
 }
 
+func TestDrillResumesRebootedAnchors(t *testing.T) {
+	t.Parallel()
+	d, digests := playDrill(t, "15s:reboot:anchor-1,anchor-2 19s:resume 22s:end", "no verdict, 20 in doubt")
+	d.Steps[0].At = 5 * time.Second
+	if err := d.Report(digests, 0, io.Discard); err == nil || !strings.Contains(err.Error(), "had to wait") {
+		t.Errorf("the shard served where it had to wait, and the report says: %v", err)
+	}
+}
+
 func TestDrillWithRetention(t *testing.T) {
 	t.Parallel()
 	_, digests := playDrill(t, "15s:retain:2s 22s:cut 22.5s:heal 25s:end", "replays that got their receipt")
