@@ -14,5 +14,5 @@ awk -v set="${SET:-3}" '{ sub(/\r$/, "") }
 $1 == "node" || $1 == "anchor" {
 	printf "[[%s]]\naddress = \"%s\"\n", $1, $2
 	if ($2 !~ /^(127\.|localhost:)/) printf "listen = \":%s\"\n", part[split($2, part, ":")]
-	if ($1 == "anchor") printf "anchor_set = \"set-%d\"\n", int(anchors++ / set) + 1
+	if ($1 == "anchor") printf "anchor_set = \"set-%d\"\n", int((anchors++) / set) + 1
 }' "$1"
