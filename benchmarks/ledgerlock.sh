@@ -89,5 +89,7 @@ if [[ $start == - ]]; then
 fi
 for pid in "${loads[@]}"; do wait "$pid" || true; done # the merge fails for a part that did
 format=()
-[[ " $* " != *" --json "* ]] || format=(--json)
+for flag in --json --series; do
+	[[ " $* " != *" $flag "* ]] || format+=("$flag")
+done
 "$loader" bench merge "${format[@]}" "$work"/part-*.json || fail

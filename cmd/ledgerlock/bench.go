@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,29 +33,37 @@ and two more versions for each object.
 Intents go in a folder under --state, which is then removed.`,
 		Example: `  ledgerlock bench --rate 20000 --duration 30s
   ledgerlock bench --rate 0 --state /dev/shm
+  ledgerlock bench --rate 5000 --then 5s=50000,10s=5000 --overload --patience 1s --series
   ledgerlock bench --rate 20000 --fleet --part 1/4 --start 2030-01-01T12:00:00Z --json > 1.json
   ledgerlock bench merge 1.json 2.json 3.json 4.json`,
 		Args: arguments(),
 	}
 	f, c, flags := addClientFlags(cmd), bench.Defaults(), cmd.Flags()
 	rate := flags.Float64("rate", 0, "commits a second; 0 is saturation")
+	then := flags.StringSlice("then", nil, "change the rate at these times after the warm-up, as `TIME=RATE,...`")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "how long to measure")
 	flags.IntVar(&c.Objects, "objects", c.Objects, "how many objects; without this flag, no more than the run makes calls")
 	flags.BoolVar(&c.ReadContents, "read-contents", false, "each read gets the contents too")
 	flags.IntVar(&c.Connections, "connections", c.Connections, "how many clients; each has one connection, and a busy one adds one to each leader")
 	flags.IntVar(&c.Size, "size", c.Size, "`bytes` of contents")
 	flags.BoolVar(&c.HeavyTail, "heavy-tail", false, "draw sizes from 100 B to 1 MiB, with --size as the median; those up to 16 KiB are reported as small")
+	flags.BoolVar(&c.Text, "text", false, "commit configurations that compress as real ones do, in place of random bytes")
 	flags.StringVar((*string)(&c.Call), "call", string(c.Call), "how to commit: session, put or update")
 	readRate := flags.Float64("read-rate", 0, "verified head reads a second; 0 is saturation")
 	flags.IntVar(&c.Contenders, "contenders", 0, "further clients that all update one object, as fast as they can")
 	flags.BoolVar(&c.Fleet, "fleet", false, "give each object a client with its own identity and connection (needs the admin's profile)")
+	flags.IntVar(&c.ObjectsEach, "objects-each", c.ObjectsEach, "give each client of a fleet this many objects, and as many commits at once; --objects then counts the clients")
+	flags.BoolVar(&c.Isolated, "isolated", false, "the clients share no caches or dial limits, so each checks every signature itself")
 	flags.BoolVar(&c.Fresh, "fresh", false, "load a fleet at once, without first letting its clients move to their leaders")
 	flags.BoolVar(&c.Blocking, "blocking", false, "make blocking calls in place of pipelines, and give each client of a fleet its own state directory")
 	flags.StringVar(&c.Prefix, "prefix", "", `of the objects' names (default "bench/", after the profile's first write prefix)`)
 	flags.BoolVar(&c.Keep, "keep", false, "don't delete the objects afterwards")
 	flags.IntVar(&c.InFlight, "in-flight", c.InFlight, "the most calls at once, up to half the objects and 256 MiB; later ones wait, and the wait counts")
+	flags.BoolVar(&c.Overload, "overload", false, "start every call when it is due, however many are unanswered; one that finds every object in flight is counted as all_busy")
+	flags.DurationVar(&c.Patience, "patience", 0, "give up on a call so long after it was due, and resolve it before its object's next (default: never)")
+	series := flags.Bool("series", false, "also print the figures of each interval")
 	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "unmeasured load before the duration")
-	flags.DurationVar(&c.Interval, "interval", c.Interval, "the step of the time series in --json")
+	flags.DurationVar(&c.Interval, "interval", c.Interval, "the step of the time series in --series and --json")
 	part := flags.String("part", "1/1", "take share `I/N` of the rates, objects and connections")
 	start := flags.String("start", "", "the `time` when the warm-up begins, in RFC 3339; all parts need the same (-: print \"ready\" to stderr after the setup, and read it from stdin)")
 	flags.IntSliceVar(&c.ServerPIDs, "server-pid", nil, "meter these processes as the servers (default: ask the nodes)")
@@ -60,6 +71,7 @@ Intents go in a folder under --state, which is then removed.`,
 	flags.Lookup("state").Usage = "the `directory` for the clients' intents (default $LEDGERLOCK_STATE, or the temporary directory)"
 	flags.Lookup("timeout").Usage = "how long to wait for each object's setup and check, and for verdicts after the duration"
 	cmd.MarkFlagsMutuallyExclusive("fleet", "connections")
+	cmd.MarkFlagsMutuallyExclusive("overload", "in-flight")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if flags.Changed("rate") {
@@ -71,7 +83,7 @@ Intents go in a folder under --state, which is then removed.`,
 		if _, err := fmt.Sscanf(*part+"\n", "%d/%d\n", &c.Part, &c.Parts); err != nil {
 			return usageErrorf("--part is I/N, not %q", *part)
 		}
-		if err := setBenchStart(cmd, &c, *start); err != nil {
+		if err := cmp.Or(setBenchStart(cmd, &c, *start), setRateChanges(&c, *then)); err != nil {
 			return err
 		}
 		c.StateDir, c.Timeout = f.state, f.timeout
@@ -93,7 +105,7 @@ Intents go in a folder under --state, which is then removed.`,
 			defer file.Close()
 			c.CPUProfile = file
 		}
-		defer load.SpaceCollections((*rate + *readRate) / float64(c.Parts))()
+		defer load.SpaceCollections((load.HighestRate(*rate, c.Changes) + *readRate) / float64(c.Parts))()
 		if !f.json {
 			c.Progress = func(stage string) { fmt.Fprintln(cmd.ErrOrStderr(), stage) }
 		}
@@ -101,10 +113,23 @@ Intents go in a folder under --state, which is then removed.`,
 		if report == nil {
 			return err
 		}
-		return errors.Join(err, printReport(cmd, report, f.json))
+		return errors.Join(err, printReport(cmd, report, f.json, *series))
 	}
 	cmd.AddCommand(benchMergeCommand())
 	return cmd
+}
+
+func setRateChanges(c *bench.Config, changes []string) error {
+	for _, change := range changes {
+		before, after, _ := strings.Cut(change, "=")
+		at, badTime := time.ParseDuration(before)
+		rate, badRate := strconv.ParseFloat(after, 64)
+		if badTime != nil || badRate != nil {
+			return usageErrorf("--then takes TIME=RATE, such as 5s=40000, not %q", change)
+		}
+		c.Changes = append(c.Changes, load.RateChange{At: at, Rate: rate})
+	}
+	return nil
 }
 
 func setBenchStart(cmd *cobra.Command, c *bench.Config, start string) (err error) {
@@ -137,6 +162,7 @@ func benchMergeCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	series := cmd.Flags().Bool("series", false, "also print the figures of each interval")
 	cmd.RunE = func(cmd *cobra.Command, files []string) error {
 		parts := make([]*load.Report, len(files))
 		for i, file := range files {
@@ -153,16 +179,19 @@ func benchMergeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printReport(cmd, report, *asJSON)
+		return printReport(cmd, report, *asJSON, *series)
 	}
 	return cmd
 }
 
 // printReport returns an error if the measurements are void.
-func printReport(cmd *cobra.Command, report *load.Report, asJSON bool) (err error) {
-	if asJSON {
+func printReport(cmd *cobra.Command, report *load.Report, asJSON, series bool) (err error) {
+	switch {
+	case asJSON:
 		err = printJSON(cmd, report)
-	} else {
+	case series:
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s%v\n", report.Series(), report)
+	default:
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), report)
 	}
 	return errors.Join(err, report.Void())

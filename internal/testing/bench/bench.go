@@ -62,13 +62,16 @@ func Run(ctx context.Context, profile *ledgerlock.Profile, c Config) (*load.Repo
 			return nil, fmt.Errorf("--server-pid: %w", err)
 		}
 	}
-	clients, err := newClients(profile, c.StateDir)
+	if c.Overload {
+		c.InFlight = c.partsObjects()
+	}
+	clients, err := newClients(profile, c.StateDir, c.Isolated)
 	if err != nil {
 		return nil, err
 	}
 	defer clients.close()
 
-	r := &run{Config: c, clients: clients, objects: make([]object, c.share(c.Objects))}
+	r := &run{Config: c, clients: clients, objects: make([]object, c.partsObjects())}
 	c.Progress(fmt.Sprintf("preparing %d objects", len(r.objects)))
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
@@ -101,7 +104,12 @@ func (c *Config) objectName(i int) string { return fmt.Sprintf("%s%07d", c.Prefi
 
 // each visits every object, with a time-out for each.
 func (r *run) each(ctx context.Context, visit func(context.Context, *object, load.Job) error) error {
-	return load.Each(ctx, len(r.objects), r.atOnce(setupWidth), func(ctx context.Context, job load.Job) error {
+	return r.eachOf(ctx, len(r.objects), visit)
+}
+
+// eachOf is each for the first n objects.
+func (r *run) eachOf(ctx context.Context, n int, visit func(context.Context, *object, load.Job) error) error {
+	return load.Each(ctx, n, r.atOnce(setupWidth), func(ctx context.Context, job load.Job) error {
 		ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 		defer cancel()
 		o := &r.objects[job.Object]
@@ -112,21 +120,27 @@ func (r *run) each(ctx context.Context, visit func(context.Context, *object, loa
 	})
 }
 
+// assignClients gives every object its name and its client.
+func (r *run) assignClients(ctx context.Context) error {
+	if r.Fleet {
+		return r.enrollFleet(ctx)
+	}
+	shared, err := r.clients.several(min(max(1, r.share(r.Connections)), len(r.objects)))
+	if err != nil {
+		return err
+	}
+	for i := range r.objects {
+		r.objects[i].name, r.objects[i].client = r.objectName(i), shared[i%len(shared)]
+	}
+	return nil
+}
+
 // prepare connects, and commits once to every object, so that the load meets no cold start.
 func (r *run) prepare(ctx context.Context) (err error) {
-	var shared []*ledgerlock.Client
-	if !r.Fleet {
-		if shared, err = r.clients.several(min(max(1, r.share(r.Connections)), len(r.objects))); err != nil {
-			return err
-		}
+	if err := r.assignClients(ctx); err != nil {
+		return err
 	}
 	err = r.each(ctx, func(ctx context.Context, o *object, job load.Job) (err error) {
-		o.name = r.objectName(job.Object)
-		if !r.Fleet {
-			o.client = shared[job.Object%len(shared)]
-		} else if o.client, err = r.clients.appliance(o.name, !r.Blocking); err != nil {
-			return err
-		}
 		err = o.open(ctx)
 		// A fleet's names are new, so they have seen nothing that was lost. The profile's own name may have.
 		if loss := (*ledgerlock.LossError)(nil); r.Fleet && errors.As(err, &loss) {
@@ -137,7 +151,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		return o.fill(ctx, job.Contents(r.Size))
+		return o.fill(ctx, r.contents(job.Scratch, r.Size))
 	})
 	if err == nil && r.Contenders > 0 {
 		r.contest, err = r.newContest(ctx)
@@ -159,7 +173,8 @@ func (r *run) offer(ctx context.Context) (*load.Report, error) {
 		From: r.Start.Add(r.Warmup).UTC(), Seconds: r.Duration.Seconds(),
 		Objects: len(r.objects), Parts: []int{r.Part}, Of: r.Parts, Kinds: map[string]load.Summary{},
 	}
-	report.SharedIntentLog = r.Fleet && !r.Blocking
+	report.SharedIntentLog, report.Isolated = r.Fleet && !r.Blocking, r.Isolated
+	dialedBefore := int(r.clients.dialed.Load())
 	r.Progress(fmt.Sprintf("measuring for %v", r.Duration))
 	if r.CPUProfile != nil {
 		if err := pprof.StartCPUProfile(r.CPUProfile); err != nil {
@@ -178,6 +193,7 @@ func (r *run) offer(ctx context.Context) (*load.Report, error) {
 	}
 	start := func(rate float64, recorder *load.Recorder, s load.Stream) {
 		s.Rate, s.InFlight, s.Objects = rate/float64(r.Parts), r.atOnce(r.InFlight), load.NewObjects(len(r.objects))
+		s.Overload, s.Patience = r.Overload, r.Patience
 		wg.Go(func() { s.Run(calls, recorder) })
 	}
 	commits := load.NewRecorder(w)
@@ -201,6 +217,7 @@ func (r *run) offer(ctx context.Context) (*load.Report, error) {
 	wg.Wait()
 
 	report.Connections = int(r.clients.dialed.Load())
+	report.Dials = report.Connections - dialedBefore
 	report.Summary = commits.Summary(r.Parts > 1)
 	for name, recorder := range kinds {
 		report.Kinds[name] = recorder.Summary(r.Parts > 1)

@@ -37,11 +37,15 @@ func TestRun(t *testing.T) {
 		first   string // the first object's name
 		kinds   int
 	}{
-		"sessions":          {admin, func(*Config) {}, "bench/0000000", 0},
-		"saturation":        {admin, func(c *Config) { c.Rate = new(0.0) }, "bench/0000000", 0},
-		"Put":               {admin, func(c *Config) { c.Call = Put }, "bench/0000000", 0},
-		"Update":            {admin, func(c *Config) { c.Call = Update }, "bench/0000000", 0},
-		"a fleet":           {admin, func(c *Config) { c.Fleet = true }, "bench/0000000", 0},
+		"sessions":   {admin, func(*Config) {}, "bench/0000000", 0},
+		"saturation": {admin, func(c *Config) { c.Rate = new(0.0) }, "bench/0000000", 0},
+		"Put":        {admin, func(c *Config) { c.Call = Put }, "bench/0000000", 0},
+		"Update":     {admin, func(c *Config) { c.Call = Update }, "bench/0000000", 0},
+		"a fleet":    {admin, func(c *Config) { c.Fleet = true }, "bench/0000000", 0},
+		"an overload of text": {admin, func(c *Config) {
+			c.Fleet, c.Isolated, c.Text, c.Overload, c.ObjectsEach = true, true, true, true, 3
+			c.Changes = []load.RateChange{{At: 100 * time.Millisecond, Rate: 5000}}
+		}, "bench/0000000-2", 0},
 		"a limited profile": {limited, func(*Config) {}, "site/bench/0000000", 0},
 		"a mixed load":      {admin, func(c *Config) { c.HeavyTail, c.ReadRate, c.Contenders = true, new(200.0), 2 }, "bench/0000000", 4},
 	} {

@@ -23,9 +23,10 @@ import (
 
 // clients makes a run's clients.
 type clients struct {
-	profile *ledgerlock.Profile
-	dir     string
-	made    atomic.Int64
+	profile  *ledgerlock.Profile
+	dir      string
+	isolated bool
+	made     atomic.Int64
 	// dialed counts connections. A busy client adds one for each node that leads a shard.
 	dialed atomic.Int64
 
@@ -36,7 +37,7 @@ type clients struct {
 	all []*ledgerlock.Client
 }
 
-func newClients(profile *ledgerlock.Profile, parent string) (*clients, error) {
+func newClients(profile *ledgerlock.Profile, parent string, isolated bool) (*clients, error) {
 	if parent != "" {
 		if err := os.MkdirAll(parent, 0o700); err != nil {
 			return nil, fmt.Errorf("state directory: %w", err)
@@ -47,7 +48,7 @@ func newClients(profile *ledgerlock.Profile, parent string) (*clients, error) {
 		return nil, fmt.Errorf("state directory: %w", err)
 	}
 	shared := intent.New(host.Real, profile.Credentials.CA.Cluster, func() (host.Dir, error) { return host.OpenDir(filepath.Join(dir, "shared")) })
-	return &clients{profile: profile, dir: dir, shared: shared}, nil
+	return &clients{profile: profile, dir: dir, isolated: isolated, shared: shared}, nil
 }
 
 func (c *clients) dial(ctx context.Context, address string) (net.Conn, error) {
@@ -60,7 +61,7 @@ func (c *clients) dial(ctx context.Context, address string) (net.Conn, error) {
 
 func (c *clients) add(profile *ledgerlock.Profile, options ...ledgerlock.Option) (*ledgerlock.Client, error) {
 	dir := filepath.Join(c.dir, strconv.FormatInt(c.made.Add(1), 10))
-	client, err := ledgerlock.New(profile, append(options, ledgerlock.WithStateDir(dir))...)
+	client, err := ledgerlock.New(profile, append(options, ledgerlock.WithStateDir(dir), func(s *setup.Client) { s.Isolated = c.isolated })...)
 	if err != nil {
 		return nil, err
 	}

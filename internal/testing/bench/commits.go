@@ -8,16 +8,21 @@ import (
 )
 
 // commitStream makes the commits through pipelines, unless the run asks for blocking calls. Update has no other form.
-func (r *run) commitStream() load.Stream {
-	if r.Blocking || r.Call == Update {
-		return load.Stream{Call: r.commit}
+func (r *run) commitStream() (s load.Stream) {
+	for _, change := range r.Changes {
+		s.Changes = append(s.Changes, load.RateChange{At: change.At, Rate: change.Rate / float64(r.Parts)})
 	}
-	return load.Stream{Pipeline: r.newPipeline}
+	if r.Blocking || r.Call == Update {
+		s.Call = r.commit
+	} else {
+		s.Pipeline = r.newPipeline
+	}
+	return s
 }
 
 func (r *run) commit(ctx context.Context, job load.Job) (load.Outcome, error) {
 	size := r.drawSize()
-	outcome, err := r.objects[job.Object].commit(ctx, r.Call, job.Contents(size))
+	outcome, err := r.objects[job.Object].commit(ctx, r.Call, r.contents(job.Scratch, size))
 	r.recordSize(size, job.Due, outcome, err)
 	return outcome, err
 }
@@ -45,7 +50,7 @@ func (r *run) newPipeline() func(context.Context, *load.Pending) {
 			c = &pipelined{Pending: p, run: r}
 			c.done, p.State = c.end, c
 		}
-		contents := p.Contents(r.drawSize())
+		contents := r.contents(p.Scratch, r.drawSize())
 		c.size, c.checksum = len(contents), checksum(contents)
 		if err := o.start(ctx, pipeline, r.Call, contents, c.done); err != nil {
 			c.end(ledgerlock.Verdict{}, err)

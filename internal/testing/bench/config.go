@@ -25,14 +25,18 @@ const (
 type Config struct {
 	// Rate and ReadRate are commits and head reads a second. Zero is saturation, and nil is none.
 	Rate, ReadRate *float64
-	ReadContents   bool // with each head
-	Call           Call
+	// Changes give the commits other rates later in the run.
+	Changes      []load.RateChange
+	ReadContents bool // with each head
+	Call         Call
 	// Blocking makes each commit and read a blocking call in a goroutine of its own, in place of a pipeline.
 	// It also gives each client of a fleet its own state directory, where a part's clients would share one.
 	Blocking bool
 	// Size is that of all contents or, with HeavyTail, their median.
 	Size      int
 	HeavyTail bool
+	// Text makes the contents configurations that compress as real ones do, in place of random bytes.
+	Text bool
 	// Contenders is how many further clients of each part update one object, as fast as they can.
 	Contenders int
 
@@ -44,10 +48,19 @@ type Config struct {
 	Connections int
 	// Fleet gives each object a client with its own connection and its own identity.
 	Fleet bool
+	// ObjectsEach gives each client of a fleet this many objects, so that it can have as many commits in flight.
+	// Objects is then the number of clients.
+	ObjectsEach int
+	// Isolated makes the clients share no caches or dial limits. Each then checks every signature itself.
+	Isolated bool
 	// Fresh loads a fleet as soon as it has connected, before its clients have moved to their leaders.
 	Fresh bool
 	// InFlight is the most calls of each kind that one part makes at once.
 	InFlight int
+	// Overload replaces that limit: every call starts when it is due, as long as some object is not in flight.
+	Overload bool
+	// Patience, unless 0, is how long after a call was due its caller gives up. The next call on its object resolves it first.
+	Patience time.Duration
 
 	Warmup, Duration, Interval time.Duration
 	// Timeout bounds each call outside the load, and the wait for verdicts after it.
@@ -71,7 +84,7 @@ type Config struct {
 // Defaults is the standard load, without a rate.
 func Defaults() Config {
 	return Config{
-		Call: Session, Size: 1024, Objects: 60_000, Connections: 8, InFlight: 16384, Part: 1, Parts: 1,
+		Call: Session, Size: 1024, Objects: 60_000, ObjectsEach: 1, Connections: 8, InFlight: 16384, Part: 1, Parts: 1,
 		Warmup: load.Warmup, Duration: 30 * time.Second, Interval: time.Second, Timeout: 30 * time.Second,
 	}
 }
@@ -86,7 +99,7 @@ func (c *Config) FitObjects() {
 		case *rate == 0:
 			return
 		default:
-			calls += *rate * (c.Warmup + c.Duration).Seconds()
+			calls += load.HighestRate(*rate, c.Changes) * (c.Warmup + c.Duration).Seconds()
 		}
 	}
 	if !c.Fleet { // Only half of a part's objects can be in flight, and each connection needs one.
@@ -118,10 +131,14 @@ func (c *Config) Check() error {
 		return errors.New("--part is I/N, with I from 1 to N")
 	case c.Objects < c.Parts || c.Objects > maxObjects:
 		return fmt.Errorf("--objects is from %d to %d", c.Parts, maxObjects)
+	case c.ObjectsEach < 1 || c.ObjectsEach > maxObjects/c.Objects || c.ObjectsEach > 1 && !c.Fleet:
+		return fmt.Errorf("--objects-each needs --fleet, and is from 1 to %d for so many clients", maxObjects/c.Objects)
+	case c.Overload && c.atOnce(c.partsObjects()) < c.partsObjects():
+		return fmt.Errorf("with --overload, the objects of one part may hold at most %d MiB", maxBytesInFlight>>20)
 	case c.Connections < 1 || c.InFlight < 1:
 		return errors.New("--connections and --in-flight are at least 1")
-	case c.Contenders < 0 || c.Warmup < 0:
-		return errors.New("--contenders and --warmup can't be negative")
+	case c.Contenders < 0 || c.Warmup < 0 || c.Patience < 0:
+		return errors.New("--contenders, --patience and --warmup can't be negative")
 	case c.Duration <= 0 || c.Interval <= 0 || c.Timeout <= 0:
 		return errors.New("--duration, --interval and --timeout must be positive")
 	case c.Duration/c.Interval > maxIntervals:
@@ -129,8 +146,25 @@ func (c *Config) Check() error {
 	case c.Parts > 1 && c.Start.IsZero() && c.AwaitStart == nil:
 		return errors.New("the parts of a run need one --start time")
 	}
+	return c.checkChanges()
+}
+
+func (c *Config) checkChanges() error {
+	var last time.Duration
+	for _, change := range c.Changes {
+		switch {
+		case c.Rate == nil || *c.Rate == 0 || !(change.Rate > 0 && change.Rate <= maxRate):
+			return fmt.Errorf("with --then, every rate is above 0 and at most %d a second, and so is --rate", maxRate)
+		case change.At <= last || change.At >= c.Duration:
+			return errors.New("the times of --then must rise, and lie within --duration")
+		}
+		last = change.At
+	}
 	return nil
 }
+
+// partsObjects is the number of this part's objects.
+func (c *Config) partsObjects() int { return c.share(c.Objects) * c.ObjectsEach }
 
 // atOnce lowers a number of calls in flight to what their contents allow.
 func (c *Config) atOnce(calls int) int { return min(calls, maxBytesInFlight/max(1, c.Size)) }

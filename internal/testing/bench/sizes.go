@@ -24,6 +24,14 @@ func (r *run) drawSize() int {
 	return int(min(max(leastSize, float64(r.Size)*math.Exp(sizeSigma*rand.NormFloat64())), proof.MaxContents))
 }
 
+// contents returns fresh contents of the run's kind.
+func (r *run) contents(scratch *load.Scratch, size int) []byte {
+	if r.Text {
+		return scratch.Text(size)
+	}
+	return scratch.Contents(size)
+}
+
 // recordSize notes a commit among those of its size, if the sizes differ.
 func (r *run) recordSize(size int, due time.Time, outcome load.Outcome, err error) {
 	switch {

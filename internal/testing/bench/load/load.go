@@ -10,8 +10,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	crand "crypto/rand"
-	"iter"
-	"math/rand/v2"
+	"math"
 	"sync"
 	"time"
 )
@@ -19,11 +18,6 @@ import (
 const (
 	// Warmup is the usual time of unmeasured load.
 	Warmup = time.Second
-	// maxLag is how late a call may start. A later one is counted as not started.
-	maxLag = 3 * time.Second
-	// tick is the shortest sleep of a busy schedule, since waking for each call would cost more than the call.
-	// The calls that fall due meanwhile start together, and their wait counts as latency.
-	tick = 500 * time.Microsecond
 	// laneWidth is how many calls in flight one scheduling goroutine looks after.
 	laneWidth = 4096
 )
@@ -73,10 +67,18 @@ func (s *Scratch) Contents(size int) []byte {
 	return b[:size]
 }
 
-// Stream is one kind of call, at one rate.
+// Stream is one kind of call.
 type Stream struct {
-	Rate     float64 // Poisson arrivals a second; 0 makes each call as soon as another has ended
-	InFlight int     // the most calls at once
+	// Rate is the Poisson arrivals a second. 0 makes each call as soon as another has ended.
+	Rate float64
+	// Changes follow a Rate that is not 0, in the order of their times.
+	Changes []RateChange
+	// InFlight is the most calls at once, up to half the objects. Later ones wait.
+	InFlight int
+	// Overload replaces that limit: each call starts when it is due. One that finds every object in flight is dropped, as AllBusy.
+	Overload bool
+	// Patience, unless 0, ends a call's context so long after the call was due.
+	Patience time.Duration
 	Objects  *Objects
 	Call     func(context.Context, Job) (Outcome, error)
 	// Pipeline takes the place of Call, for calls that need no goroutine each. Each of a few goroutines gets from it
@@ -86,8 +88,10 @@ type Stream struct {
 
 // Run offers the stream until the recorder's window ends, and returns once every call has.
 func (s Stream) Run(ctx context.Context, r *Recorder) {
-	// Drawing an idle object takes ever more tries as the idle ones run out.
-	inFlight := max(1, min(s.InFlight, s.Objects.Len()/2))
+	inFlight := max(1, min(s.InFlight, s.Objects.Len()/2)) // With more, the draws would hardly follow Zipf's law.
+	if s.Overload {
+		inFlight = s.Objects.Len()
+	}
 	if s.Pipeline != nil {
 		s.runPipelined(ctx, r, inFlight)
 		return
@@ -95,16 +99,32 @@ func (s Stream) Run(ctx context.Context, r *Recorder) {
 	lanes := (inFlight + laneWidth - 1) / laneWidth
 	var wg sync.WaitGroup
 	for range lanes {
-		l := &lane{Stream: s, recorder: r, freed: make(chan struct{}, 1)}
-		l.Rate, l.InFlight = s.Rate/float64(lanes), inFlight/lanes
+		l := &lane{Stream: s.forLane(inFlight, lanes), lanes: lanes, recorder: r, freed: make(chan struct{}, 1)}
 		wg.Go(func() { l.run(ctx) })
 	}
 	wg.Wait()
 }
 
-// A lane is an equal share of a stream. Poisson arrivals of several lanes add up to Poisson arrivals.
+// forLane returns the stream with one lane's limit on calls in flight.
+func (s Stream) forLane(inFlight, lanes int) Stream {
+	if s.InFlight = inFlight / lanes; s.Overload && s.Rate > 0 {
+		s.InFlight = math.MaxInt // The objects run out first.
+	}
+	return s
+}
+
+// callContext returns the context of a call that was due at some time.
+func (s *Stream) callContext(ctx context.Context, due time.Time) (context.Context, context.CancelFunc) {
+	if s.Patience == 0 {
+		return ctx, func() {}
+	}
+	return context.WithDeadline(ctx, due.Add(s.Patience))
+}
+
+// A lane is an equal share of a stream.
 type lane struct {
 	Stream
+	lanes    int
 	recorder *Recorder
 	workers  sync.WaitGroup
 
@@ -132,44 +152,11 @@ func (l *lane) run(ctx context.Context) {
 	}
 }
 
-// arrivals yields the time at which each call is due, once that has come. It records those that are too late to start.
-// At a rate of 0, a call is always due.
-func arrivals(ctx context.Context, rate float64, r *Recorder) iter.Seq[time.Time] {
-	return func(yield func(time.Time) bool) {
-		due, until := r.window.From.Add(-r.window.Warmup), r.window.Until()
-		if !SleepUntil(ctx, due) {
-			return
-		}
-		for now := time.Now(); rate == 0; now = time.Now() {
-			if !now.Before(until) || !yield(now) {
-				return
-			}
-		}
-		for {
-			gap := rand.ExpFloat64() / rate
-			if gap >= until.Sub(due).Seconds() {
-				return
-			}
-			due = due.Add(time.Duration(gap * float64(time.Second)))
-			late, wake := time.Since(due), due
-			if late < 0 && rate > 1/tick.Seconds() {
-				wake = due.Add(max(tick+late, 0))
-			}
-			switch {
-			case late > maxLag:
-				r.Record(due, NotStarted, nil)
-			case late < 0 && !SleepUntil(ctx, wake) || !yield(due):
-				return
-			}
-		}
-	}
-}
-
 // schedule starts workers only as they are needed, so that a load runs on few, warm stacks.
 func (l *lane) schedule(ctx context.Context) {
 	defer l.dismiss()
 	workers := 0
-	for due := range arrivals(ctx, l.Rate, l.recorder) {
+	for due := range l.arrivals(ctx, l.recorder, l.lanes) {
 		for !l.handOver(due) {
 			if workers < l.InFlight {
 				workers++
@@ -242,24 +229,17 @@ func (l *lane) startWorker(ctx context.Context, due time.Time, next func() (time
 				l.recorder.Record(due, NotStarted, nil)
 				return
 			}
-			object := l.Objects.acquire()
-			outcome, err := l.Call(ctx, Job{object, due, scratch})
+			object, found := l.Objects.acquire()
+			if !found {
+				l.recorder.Record(due, AllBusy, nil)
+				continue
+			}
+			l.recorder.noteStart()
+			callCtx, endCall := l.callContext(ctx, due)
+			outcome, err := l.Call(callCtx, Job{object, due, scratch})
+			endCall()
 			l.Objects.release(object)
 			l.recorder.Record(due, outcome, err)
 		}
 	})
-}
-
-// SleepUntil reports whether the time came before the context ended. A time in the past has come.
-func SleepUntil(ctx context.Context, t time.Time) bool {
-	wait := time.Until(t)
-	if wait <= 0 {
-		return true
-	}
-	select {
-	case <-time.After(wait):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

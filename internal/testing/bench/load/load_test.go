@@ -71,6 +71,61 @@ func TestOverloadCountsCallsThatNeverStarted(t *testing.T) {
 	})
 }
 
+// overload offers 200 calls a second, then 2,000 from the second 3 to the second 6, to a server that takes 1,000 a second.
+func overload(t *testing.T, pipelined bool, objects int, patience time.Duration) Summary {
+	server := make(chan struct{}, 1)
+	s := Stream{
+		Rate: 200, Changes: []RateChange{{3 * time.Second, 2000}, {6 * time.Second, 200}},
+		Overload: true, Patience: patience, Objects: NewObjects(objects),
+		Call: func(ctx context.Context, _ Job) (Outcome, error) {
+			select {
+			case server <- struct{}{}:
+				time.Sleep(time.Millisecond)
+				<-server
+				return Done, nil
+			case <-ctx.Done():
+				return Unknown, ctx.Err()
+			}
+		},
+	}
+	if pipelined {
+		s.Pipeline = func() func(context.Context, *Pending) {
+			return func(ctx context.Context, p *Pending) { go func() { p.End(s.Call(ctx, p.Job)) }() }
+		}
+	}
+	r := NewRecorder(Window{From: time.Now(), Duration: 10 * time.Second, Interval: time.Second})
+	s.Run(t.Context(), r)
+	return r.Summary(false)
+}
+
+func TestAnOverloadStartsEveryCallOnTime(t *testing.T) {
+	for _, pipelined := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := overload(t, pipelined, 1500, 500*time.Millisecond)
+			near(t, "the calls started before the overload", s.Intervals[2].Started, 200, 0.5)
+			near(t, "the calls started in it", s.Intervals[5].Started, 2000, 0.15)
+			near(t, "the calls done in it", s.Intervals[5].PerSecond, 1000, 0.01)
+			near(t, "the calls given up in it", s.Intervals[5].NotDone, 1000, 0.3)
+			if s.AllBusy+s.NotStarted > 0 || s.Max > 502 || s.Intervals[7].P99 > 20 {
+				t.Errorf("calls were held back:\n%s%v", s.Series(), s)
+			}
+		})
+	}
+}
+
+func TestAnOverloadCountsCallsThatFindEveryObjectInFlight(t *testing.T) {
+	for _, pipelined := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := overload(t, pipelined, 100, 0)
+			near(t, "the calls dropped", float64(s.AllBusy), 2900, 0.15)
+			near(t, "the median in the overload", s.Intervals[4].P50, 100, 0.05)
+			if s.Meets(time.Minute) || s.Intervals[7].P99 > 20 {
+				t.Errorf("the report is:\n%s%v", s.Series(), s)
+			}
+		})
+	}
+}
+
 func TestSaturationKeepsEveryWorkerBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near(t, "the rate", offer(t, 0, 10, func(Job) { time.Sleep(10 * time.Millisecond) }).PerSecond, 1000, 0.01)
@@ -81,7 +136,7 @@ func TestPopularityFollowsZipf(t *testing.T) {
 	o := NewObjects(1000)
 	var hits [1000]float64
 	for range 500_000 {
-		i := o.acquire()
+		i, _ := o.acquire()
 		hits[i]++
 		o.release(i)
 	}

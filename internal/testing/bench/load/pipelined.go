@@ -20,11 +20,13 @@ type Pending struct {
 
 	lane    *pipelinedLane
 	scratch Scratch
+	cancel  context.CancelFunc
 }
 
 // End ends the call. Any goroutine may call it, once.
 func (p *Pending) End(outcome Outcome, cause error) {
 	l := p.lane
+	p.cancel()
 	l.Objects.release(p.Object)
 	l.recorder.Record(p.Due, outcome, cause)
 	l.mu.Lock()
@@ -42,6 +44,7 @@ func (p *Pending) End(outcome Outcome, cause error) {
 // A pipelinedLane is an equal share of a stream, whose calls one goroutine starts.
 type pipelinedLane struct {
 	Stream
+	lanes    int
 	recorder *Recorder
 	scratch  *Scratch
 	made     int
@@ -55,21 +58,22 @@ type pipelinedLane struct {
 func (s Stream) runPipelined(ctx context.Context, r *Recorder, inFlight int) {
 	lanes := (runtime.GOMAXPROCS(0) + 1) / 2
 	if s.Rate > 0 {
-		lanes = min(lanes, int(math.Ceil(s.Rate/laneRate)))
+		lanes = min(lanes, int(math.Ceil(HighestRate(s.Rate, s.Changes)/laneRate)))
 	}
 	lanes = min(lanes, inFlight)
 	var wg sync.WaitGroup
 	for range lanes {
-		l := &pipelinedLane{Stream: s, recorder: r, scratch: NewScratch(), freed: make(chan struct{}, 1)}
-		l.Rate, l.InFlight = s.Rate/float64(lanes), inFlight/lanes
+		l := &pipelinedLane{Stream: s.forLane(inFlight, lanes), lanes: lanes, recorder: r, scratch: NewScratch(), freed: make(chan struct{}, 1)}
 		wg.Go(func() { l.run(ctx) })
 	}
 	wg.Wait()
 }
 
 func (l *pipelinedLane) run(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx) // Otherwise the calls of all lanes would contend for one context's lock.
+	defer cancel()
 	start := l.Pipeline()
-	for due := range arrivals(ctx, l.Rate, l.recorder) {
+	for due := range l.arrivals(ctx, l.recorder, l.lanes) {
 		p := l.take()
 		if ctx.Err() != nil {
 			l.spare = append(l.spare, p)
@@ -79,8 +83,16 @@ func (l *pipelinedLane) run(ctx context.Context) {
 		if l.Rate == 0 {
 			due = time.Now()
 		}
-		p.Job = Job{l.Objects.acquire(), due, &p.scratch}
-		start(ctx, p)
+		object, found := l.Objects.acquire()
+		if !found {
+			l.spare = append(l.spare, p)
+			l.recorder.Record(due, AllBusy, nil)
+			continue
+		}
+		l.recorder.noteStart()
+		callCtx, cancel := l.callContext(ctx, due)
+		p.Job, p.cancel = Job{object, due, &p.scratch}, cancel
+		start(callCtx, p)
 	}
 	l.InFlight = l.made
 	for range l.made { // Every call has ended once all of them are back.

@@ -3,7 +3,9 @@ package load
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
@@ -16,10 +18,11 @@ type Outcome int
 const (
 	Done       Outcome = iota // committed, or read, and the answer was right
 	Closed                    // proven never to commit, for a reason that may be true
-	Unknown                   // still no verdict when the run ended
+	Unknown                   // still no verdict when the run, or the caller's patience, ended
 	Wrong                     // the answer contradicts an earlier one
 	Failed                    // an error, with nothing sent
 	NotStarted                // the load was too far behind its schedule
+	AllBusy                   // it was dropped, because an overload had every object in flight
 	outcomes
 )
 
@@ -27,7 +30,7 @@ const (
 //
 // Done and PerSecond count the calls that ended inside the window. The other counts cover the
 // warm-up too. Latency is that of every call that was due inside the window, whatever its outcome:
-// one that got no answer, or never started, enters with the time that it had waited.
+// one that got no answer, or never started, enters with the time that it had waited. Only one that was dropped has none.
 type Summary struct {
 	PerSecond float64 `json:"per_s"`
 	Latency
@@ -37,6 +40,7 @@ type Summary struct {
 	Wrong      uint64 `json:"wrong"`
 	Errors     uint64 `json:"errors"`
 	NotStarted uint64 `json:"not_started"`
+	AllBusy    uint64 `json:"all_busy,omitempty"`
 	// Problem explains the first wrong answer or, if there was none, the first other call that was not done.
 	Problem   string     `json:"problem,omitempty"`
 	Intervals []Interval `json:"intervals,omitempty"`
@@ -44,8 +48,12 @@ type Summary struct {
 
 // Interval is one step of the window.
 type Interval struct {
-	At        float64 `json:"at_s"`
+	At float64 `json:"at_s"`
+	// These count the calls that started, were done, and ended in any other way during the step, for each second.
+	Started   float64 `json:"started_per_s"`
 	PerSecond float64 `json:"per_s"`
+	NotDone   float64 `json:"not_done_per_s"`
+	// Latency is that of the calls that were due during the step.
 	Latency
 }
 
@@ -71,8 +79,9 @@ type Recorder struct {
 }
 
 type step struct {
-	done    uint64
-	latency *hdr.Histogram
+	started       atomic.Uint64
+	done, notDone uint64
+	latency       *hdr.Histogram
 }
 
 const longest = time.Hour // a longer latency is recorded as this
@@ -86,6 +95,13 @@ func NewRecorder(w Window) *Recorder {
 	return r
 }
 
+// noteStart counts a call that starts now.
+func (r *Recorder) noteStart() {
+	if at := time.Since(r.window.From); 0 <= at && at < r.window.Duration {
+		r.steps[at/r.window.Interval].started.Add(1)
+	}
+}
+
 // Record notes that a call has just ended. The cause says why it was not done, and may be nil.
 func (r *Recorder) Record(due time.Time, outcome Outcome, cause error) {
 	w := r.window
@@ -93,15 +109,17 @@ func (r *Recorder) Record(due time.Time, outcome Outcome, cause error) {
 	micros := min(ended-started, longest).Microseconds()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if 0 <= started && started < w.Duration {
+	if 0 <= started && started < w.Duration && outcome != AllBusy {
 		_ = r.latency.RecordValue(micros) // in range
 		_ = r.steps[started/w.Interval].latency.RecordValue(micros)
 	}
-	if outcome == Done {
-		if ended < 0 || ended >= w.Duration {
-			return
-		}
+	switch inside := 0 <= ended && ended < w.Duration; {
+	case inside && outcome == Done:
 		r.steps[ended/w.Interval].done++
+	case inside:
+		r.steps[ended/w.Interval].notDone++
+	case outcome == Done:
+		return
 	}
 	if r.counts[outcome]++; r.problem == nil || outcome == Wrong && r.counts[Wrong] == 1 {
 		r.problem = cause
@@ -115,15 +133,18 @@ func (r *Recorder) Summary(histograms bool) Summary {
 	w, c := r.window, r.counts
 	s := Summary{
 		PerSecond: float64(c[Done]) / w.Duration.Seconds(), Latency: describe(r.latency, histograms),
-		Done: c[Done], Closed: c[Closed], Unknown: c[Unknown], Wrong: c[Wrong], Errors: c[Failed], NotStarted: c[NotStarted],
+		Done: c[Done], Closed: c[Closed], Unknown: c[Unknown], Wrong: c[Wrong], Errors: c[Failed], NotStarted: c[NotStarted], AllBusy: c[AllBusy],
 	}
 	if r.problem != nil {
 		s.Problem = r.problem.Error()
 	}
-	for i, step := range r.steps {
-		at := time.Duration(i) * w.Interval
-		length := min(w.Interval, w.Duration-at)
-		s.Intervals = append(s.Intervals, Interval{at.Seconds(), float64(step.done) / length.Seconds(), describe(step.latency, histograms)})
+	for i := range r.steps {
+		step, at := &r.steps[i], time.Duration(i)*w.Interval
+		seconds := min(w.Interval, w.Duration-at).Seconds()
+		s.Intervals = append(s.Intervals, Interval{
+			At: at.Seconds(), Started: float64(step.started.Load()) / seconds, PerSecond: float64(step.done) / seconds,
+			NotDone: float64(step.notDone) / seconds, Latency: describe(step.latency, histograms),
+		})
 	}
 	return s
 }
@@ -153,8 +174,11 @@ func (s *Summary) Add(other Summary) error {
 	s.Wrong += other.Wrong
 	s.Errors += other.Errors
 	s.NotStarted += other.NotStarted
+	s.AllBusy += other.AllBusy
 	for i, interval := range other.Intervals {
+		s.Intervals[i].Started += interval.Started
 		s.Intervals[i].PerSecond += interval.PerSecond
+		s.Intervals[i].NotDone += interval.NotDone
 		if err := s.Intervals[i].add(interval.Latency); err != nil {
 			return err
 		}
@@ -178,11 +202,25 @@ func (l *Latency) add(other Latency) error {
 
 // Meets reports whether every call was done, with a 99th percentile under the goal.
 func (s Summary) Meets(goal time.Duration) bool {
-	return s.Done > 0 && s.P99 < goal.Seconds()*1000 && s.Closed+s.Unknown+s.Wrong+s.Errors+s.NotStarted == 0
+	return s.Done > 0 && s.P99 < goal.Seconds()*1000 && s.Closed+s.Unknown+s.Wrong+s.Errors+s.NotStarted+s.AllBusy == 0
 }
 
 // String gives the figures on one line.
 func (s Summary) String() string {
-	return fmt.Sprintf("per_s=%.0f p50_ms=%.2f p99_ms=%.2f max_ms=%.1f closed=%d unknown=%d wrong=%d errors=%d not_started=%d",
+	text := fmt.Sprintf("per_s=%.0f p50_ms=%.2f p99_ms=%.2f max_ms=%.1f closed=%d unknown=%d wrong=%d errors=%d not_started=%d",
 		s.PerSecond, s.P50, s.P99, s.Max, s.Closed, s.Unknown, s.Wrong, s.Errors, s.NotStarted)
+	if s.AllBusy > 0 {
+		text += fmt.Sprintf(" all_busy=%d", s.AllBusy)
+	}
+	return text
+}
+
+// Series is a table with a line for each interval.
+func (s Summary) Series() string {
+	var b strings.Builder
+	b.WriteString("at_s started/s  done/s not_done/s p50_ms p99_ms\n")
+	for _, i := range s.Intervals {
+		fmt.Fprintf(&b, "%4g %9.0f %7.0f %10.0f %6.1f %6.1f\n", i.At, i.Started, i.PerSecond, i.NotDone, i.P50, i.P99)
+	}
+	return b.String()
 }

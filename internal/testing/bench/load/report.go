@@ -31,6 +31,10 @@ type Report struct {
 	Connections  int       `json:"connections,omitempty"` // opened in all
 	// SharedIntentLog is set if the clients of each part of a fleet kept their intents in one log.
 	SharedIntentLog bool `json:"shared_intent_log,omitempty"`
+	// Isolated is set if the clients shared no caches or dial limits.
+	Isolated bool `json:"isolated,omitempty"`
+	// Dials counts the connections that were opened while the load ran.
+	Dials int `json:"dials,omitempty"`
 
 	// Parts are the shares of the run that this report covers, numbered from 1 to Of.
 	Parts []int `json:"parts,omitempty"`
@@ -92,6 +96,7 @@ func (r *Report) add(part *Report) error {
 	r.Objects += part.Objects
 	r.HeadsChecked += part.HeadsChecked
 	r.Connections += part.Connections
+	r.Dials += part.Dials
 	r.Parts = append(r.Parts, part.Parts...)
 	if r.Server == nil {
 		r.Server, r.ServerScope = part.Server, part.ServerScope
@@ -122,10 +127,13 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, " load_cores=%.1f", r.Load.Cores)
 	}
 	if r.Connections > 0 {
-		fmt.Fprintf(&b, " connections=%d", r.Connections)
+		fmt.Fprintf(&b, " connections=%d dials=%d", r.Connections, r.Dials)
 	}
 	if r.SharedIntentLog {
 		b.WriteString(" intent_log=shared")
+	}
+	if r.Isolated {
+		b.WriteString(" clients=isolated")
 	}
 	fmt.Fprintf(&b, " heads_checked=%d", r.HeadsChecked)
 	problem := func(s Summary) {
