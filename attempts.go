@@ -45,6 +45,8 @@ type write struct {
 	update   *update
 	reading  *reading // This is set if it only reads. See reading.go.
 
+	plainForm bool // The caller wants these contents uncompressed.
+
 	single  bool          // Its transaction is attempt 0, whose closure is the ID's verdict.
 	stale   bool          // The view's head and fence are known to be old.
 	made    int           // This counts the attempts of this call.

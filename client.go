@@ -34,6 +34,9 @@ type Client struct {
 	intents  IntentStore
 	ids      idClock
 
+	uncompressed bool // No write compresses its contents.
+	plainReads   bool // No read takes compressed contents.
+
 	sharesState bool                       // The directory is another client's to close.
 	deletesOnce bool                       // A Delete follows only a version with contents.
 	told        func(object string) uint32 // This is nil unless setup.Client.Told is set.
@@ -56,6 +59,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifier, intents: s.Intents}
 	c.restore, c.deletesOnce = p.Credentials.Restore(), s.DeletesOnce
 	c.credentials, c.told = p.Credentials, s.Told
+	c.uncompressed, c.plainReads = s.Uncompressed, s.PlainReads
 	c.rights.Store(&c.identity)
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
 	if s.EagerMoves {

@@ -19,7 +19,7 @@ import (
 // If that fails, the error matches [ErrUnknown].
 func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([]*Request, error) {
 	return c.inDoubt(ctx, object, func(k *call, r *Request) (bool, error) {
-		if r.contents.digest == proof.DeletionDigest || len(r.parse().Ciphertext) != len(contents)+seal.Overhead {
+		if r.contents.digest == proof.DeletionDigest || seal.PlainSize(r.parse()) != len(contents) {
 			return false, nil
 		}
 		if err := k.freshen(ctx); err != nil {

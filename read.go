@@ -83,7 +83,7 @@ type page struct {
 }
 
 func (k *call) read(ctx context.Context, read *pb.Read) (page, error) {
-	read.Nonce = newNonce()
+	read.Nonce, read.TakesCompressed = newNonce(), read.Contents && !k.plainReads
 	reply, facts, err := k.ask(ctx, &pb.Request{Call: &pb.Request_Read{Read: read}})
 	if err != nil {
 		return page{}, err

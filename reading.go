@@ -46,7 +46,7 @@ func (c *Client) newRead(ctx context.Context, object string) *write {
 func (c *Client) newGet(ctx context.Context, object string, version Version) *write {
 	w := c.newRead(ctx, object)
 	read := &w.reading.read
-	read.From, read.Limit, read.Contents = uint64(version), 1, true
+	read.From, read.Limit, read.Contents, read.TakesCompressed = uint64(version), 1, true, !c.plainReads
 	return w
 }
 

@@ -23,5 +23,6 @@ func (w *write) reuseSeal(t *pb.Transaction, keys *seal.Keys) bool {
 	}
 	last := w.sent.parse()
 	t.Digest, t.Wraps, t.Ciphertext = last.Digest, last.Wraps, last.Ciphertext
+	t.PlainSize, t.PlainHash = last.PlainSize, last.PlainHash
 	return true
 }

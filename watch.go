@@ -179,7 +179,7 @@ func (w *watch) next(ctx context.Context) error {
 	at, start := w.at.Message(), w.rt.Elapsed()
 	_, w.seenEpoch = w.known.heads.Seen()
 	reply, err := w.pool.Hold(ctx, &pb.Request{Object: w.object, Told: w.toldOf(w.object), Call: &pb.Request_Watch{Watch: &pb.Watch{
-		Version: at.Version, Hash: at.Hash, Contents: w.contents, Newest: w.newest, Authors: w.authors,
+		Version: at.Version, Hash: at.Hash, Contents: w.contents, Newest: w.newest, Authors: w.authors, TakesCompressed: w.contents && !w.plainReads,
 	}}}, w.heartbeat)
 	if w.rt.Elapsed()-start > 4*contactTimeout {
 		w.failures = 0

@@ -174,7 +174,10 @@ func (w *write) build() *Request {
 	switch keys := w.sealingKeys(); {
 	case w.deletion:
 		keys.SealDeletion(&t, w.object, scratch)
-	case !w.reuseSeal(&t, keys):
+	case w.reuseSeal(&t, keys):
+	case w.compresses():
+		keys.SealCompressed(&t, w.object, contents, scratch)
+	default:
 		keys.Seal(&t, w.object, contents, scratch)
 	}
 	if w.sending != nil { // The store has an earlier request until this one replaces it.

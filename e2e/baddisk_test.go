@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -62,7 +61,7 @@ func TestNodeWithFullDiskRunsOnAndLosesNothing(t *testing.T) {
 	check(t, os.WriteFile(disk.path("filler"), make([]byte, disk.free()-16<<20), 0o600))
 	eventually(t, "the node says so", func() bool { return sh.run(ok, "status").said("short of disk space") })
 	for range 64 { // more than it has room for, even with the space that it had set aside
-		must(writer.Put(patient(t), "large", make([]byte, 1<<20)))
+		must(writer.Put(patient(t), "large", incompressible(1<<20)))
 	}
 	load.progress()
 	check(t, os.Remove(disk.path("filler")))
@@ -77,7 +76,7 @@ func TestNodeWithFullDiskRunsOnAndLosesNothing(t *testing.T) {
 func TestClientWithFullDiskSendsNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
-	sh, contents := c.admin(), file(t, bytes.Repeat([]byte("x"), 1<<20))
+	sh, contents := c.admin(), file(t, incompressible(1<<20))
 	id := sh.newID()
 	sh.wrapper = onSmallDisk(t, sh.state, "size=256k")
 	sh.run(failed, "commit", "a", contents, "--id", id).says("no space left on device")

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"path/filepath"
@@ -26,7 +25,7 @@ func TestOneClientCannotFillANodesMemory(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "a1.toml")
 	c.admin().run(ok, "enroll", "a1", "--write", "a1/", "--out", path)
 	profile, other := must(ledgerlock.LoadProfile(path)), c.client()
-	must(other.Put(patient(t), object, bytes.Repeat([]byte{1}, ledgerlock.MaxContents)))
+	must(other.Put(patient(t), object, incompressible(ledgerlock.MaxContents)))
 
 	memory := func() (most uint64) {
 		for _, node := range must(other.Admin().Status(patient(t))).Nodes {

@@ -13,7 +13,7 @@ func TestAnObjectWhoseContentsAreDamagedCanBeDeleted(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1, Shards: 1})
 	sh := c.admin()
-	sh.with(strings.Repeat("x", 1<<20)).run(ok, "commit", "a", "-")
+	sh.with(strings.Repeat("x", 1<<20)).run(ok, "commit", "a", "-", "--no-compress")
 	sh.run(ok, "backup", "create", filepath.Join(t.TempDir(), "backup"))
 	check(t, c.Stop("node-1"))
 	check(t, filepath.Walk(c.DataDir("node-1"), func(path string, info os.FileInfo, err error) error {

@@ -171,7 +171,7 @@ func TestGatewayGivesNoVerdictForAWriteOverItsQuota(t *testing.T) {
 	c, profile := start(t, local.Options{Nodes: 1, Shards: 1}), filepath.Join(t.TempDir(), "profile")
 	c.admin().run(ok, "enroll", "billing", "--write", "app/", "--out", profile)
 	c.admin().run(ok, "quota", "billing", "--live", "2MiB")
-	g, data := newShell(t, profile).gateway(socketPath(t)), "@"+file(t, make([]byte, 900<<10))
+	g, data := newShell(t, profile).gateway(socketPath(t)), "@"+file(t, incompressible(900<<10))
 	var last answer
 	var object, id string
 	for i := 0; i < 20 && last.status != http.StatusServiceUnavailable; i++ {

@@ -3,7 +3,6 @@ package e2e
 import (
 	"encoding/json"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
@@ -28,7 +27,7 @@ func TestAdminLimitsWhatAnApplianceStores(t *testing.T) {
 	sh.run(failed, "quota", "a1", "--live", "unlimited").says("permission denied")
 
 	admin.run(ok, "quota", "a1", "--live", "150KiB").says("a1", "150 KiB")
-	contents, id := file(t, []byte(strings.Repeat("x", 100<<10))), sh.newID()
+	contents, id := file(t, incompressible(100<<10)), sh.newID()
 	sh.run(ok, "commit", "a1/one", contents, "--id", id)
 	second := []string{"commit", "a1/two", contents, "--id", sh.newID()}
 	sh.run(unknown, second...).says("live bytes", "150 KiB")
@@ -45,7 +44,7 @@ func TestAdminLimitsHowFastAnApplianceGrows(t *testing.T) {
 	admin := start(t, local.Options{Nodes: 1, Shards: 1}).admin()
 	sh := admin.enroll("a1", "--write", "a1/")
 	admin.run(ok, "quota", "a1", "--live", "150KiB", "--growth", "180KiB").says("a1", "150 KiB", "180 KiB")
-	contents, id := file(t, []byte(strings.Repeat("x", 100<<10))), sh.newID()
+	contents, id := file(t, incompressible(100<<10)), sh.newID()
 	sh.run(ok, "commit", "a1/one", contents, "--id", id)
 	refused := sh.run(unknown, "commit", "a1/one", contents, "--json").says("growth limit of 180 KiB a day").verdict("unknown")
 	sh.run(closed, "resolve", "a1/one", refused.ID)

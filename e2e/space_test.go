@@ -84,7 +84,7 @@ const noRoom = "is short of disk space"
 // commitUntilRefused has several writers replace large contents, until each has been refused for lack of space.
 func (c cluster) commitUntilRefused() {
 	var writers sync.WaitGroup
-	client, contents, within := c.client(), make([]byte, 256<<10), patient(c.t)
+	client, contents, within := c.client(), incompressible(256<<10), patient(c.t)
 	for i := range 8 {
 		writers.Go(func() {
 			for within.Err() == nil {
@@ -202,7 +202,7 @@ func TestOneNodeWithASmallDiskHoldsNobodyUpAndReturns(t *testing.T) {
 	small, sh, writer := c.moveToSmallDisk("node-1", "48m"), c.admin(), c.client()
 	check(t, c.WaitHealthy(patient(t)))
 	for range 160 {
-		must(writer.Put(patient(t), "large", make([]byte, 1<<20)))
+		must(writer.Put(patient(t), "large", incompressible(1<<20)))
 	}
 	sh.run(failed, "status", "--strict").says("node-1", "short of disk space")
 	sh.run(ok, "retention", "--contents", "1s")

@@ -281,7 +281,7 @@ func TestAScrubMendsWhatHasRottedOnEveryNode(t *testing.T) {
 	long(t)
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1, ElectionTimeout: 150 * time.Millisecond})
-	client, contents := c.client(), bytes.Repeat([]byte("x"), ledgerlock.MaxContents)
+	client, contents := c.client(), incompressible(ledgerlock.MaxContents)
 	const versions = 80          // over two segments
 	var samples [versions][]byte // of each one's ciphertext
 	session := must(client.Open(patient(t), "config"))

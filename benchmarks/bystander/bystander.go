@@ -26,7 +26,7 @@ func Start(ctx context.Context, client *ledgerlock.Client) (stop func() string) 
 			object, contents := fmt.Sprint("bystander/", i), make([]byte, 1024)
 			for due := time.Now().Add(period * time.Duration(i) / objects); running.Err() == nil; due = due.Add(period) {
 				time.Sleep(time.Until(due))
-				v, _ := client.Put(ctx, object, contents)
+				v, _ := client.Put(ctx, object, contents, ledgerlock.Uncompressed())
 				mu.Lock()
 				if latencies = append(latencies, time.Since(due)); v.Outcome != ledgerlock.Committed {
 					failures++

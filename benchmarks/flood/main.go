@@ -78,7 +78,7 @@ func (f flood) measure(ctx context.Context) error {
 		return err
 	}
 	defer other.Close()
-	if _, err := other.Put(ctx, object, make([]byte, ledgerlock.MaxContents)); err != nil {
+	if _, err := other.Put(ctx, object, make([]byte, ledgerlock.MaxContents), ledgerlock.Uncompressed()); err != nil {
 		return err
 	}
 	profile, err := enrolment.Enroll(cluster.AdminProfile(), "flood", nil, []string{object})

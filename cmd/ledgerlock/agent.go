@@ -38,6 +38,7 @@ pass it by.`,
 		Args: arguments("OBJECT"),
 	}
 	f, config := addFollowFlags(cmd), agent.Config{}
+	f.addCompressFlag(cmd)
 	cmd.Flags().StringVar(&config.File, "file", "", "the `path` to keep")
 	cmd.Flags().StringVar(&config.Check, "check", "", "a shell `command` that new contents must pass before they are installed")
 	cmd.Flags().StringVar(&config.Report, "report", "", "commit what was applied, or why not, to this `object`")
@@ -55,6 +56,7 @@ pass it by.`,
 		config.HookOutput = queueTo(os.Stderr) // The hook has its own queue, so that it can't crowd out what the agent says.
 		return f.follow(cmd, func(c *invocation) error {
 			config.Object, config.Heartbeat, config.Patience = args[0], f.heartbeat, f.patience(cmd)
+			config.Uncompressed = f.noCompress
 			return c.runAgent(config)
 		})
 	}

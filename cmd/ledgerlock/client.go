@@ -21,6 +21,7 @@ type clientFlags struct {
 	profile, state string
 	timeout        time.Duration
 	json           bool
+	noCompress     bool
 	deletesOnce    bool                // The client never deletes what is not there.
 	piped          *ledgerlock.Profile // This is the profile, once it has been read from something other than a plain file.
 }
@@ -38,6 +39,19 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 		return nil
 	}
 	return f
+}
+
+// addCompressFlag is for the commands that commit contents.
+func (f *clientFlags) addCompressFlag(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&f.noCompress, "no-compress", false, "seal contents as they are, so that their size says nothing about a secret in them")
+}
+
+// compressFlag is what a suggested command needs, if it is to commit contents as this one does.
+func (f *clientFlags) compressFlag() []string {
+	if f.noCompress {
+		return []string{"--no-compress"}
+	}
+	return nil
 }
 
 // errPiped says why a command can't use the files that belong beside the profile.
@@ -115,7 +129,7 @@ func (f *clientFlags) withClient(cmd *cobra.Command, talk func(*invocation) erro
 
 func (f *clientFlags) newClient(profile *ledgerlock.Profile) (client *ledgerlock.Client, directory *intent.Directory, err error) {
 	client, err = ledgerlock.New(profile, ledgerlock.WithStateDir(f.state), func(s *setup.Client) {
-		s.DeletesOnce = f.deletesOnce
+		s.DeletesOnce, s.Uncompressed = f.deletesOnce, f.noCompress
 		s.OnState = func(d *intent.Directory) {
 			directory = d
 			d.UseForCommand()

@@ -33,6 +33,7 @@ object in the state directory, this one sends nothing, exits 4, and says how to 
 		Args: arguments("OBJECT", "FILE"),
 	}
 	f, input, naming := addClientFlags(cmd), addContentsFlags(cmd), addChangeFlags(cmd)
+	f.addCompressFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ch, err := naming.change(cmd, args[0])
 		if err != nil {

@@ -36,6 +36,7 @@ After 503, or no answer, send the same request again. That is always safe.`,
 		Args: arguments(),
 	}
 	f, config := addClientFlags(cmd), gateway.Config{}
+	f.addCompressFlag(cmd)
 	cmd.Flags().StringVar(&config.Address, "listen", "", "a socket's path, or a loopback `address`; port 0 picks a free one")
 	cmd.Flags().StringVar(&config.TokenFile, "token-file", "", "on loopback, keep the token in this `file`, which is made if it is missing")
 	cmd.Flags().StringVar(&config.CertFile, "cert-file", "", "on loopback, write the certificate for callers to this `file` (default: in the state directory)")

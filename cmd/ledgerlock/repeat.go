@@ -59,7 +59,7 @@ func (c *invocation) suggestRepeat(ch change, id ledgerlock.ID) string {
 	if flags = append(flags, givenFlags(c.cmd, "expect")...); !ch.deletion && len(ch.contents) == 0 {
 		flags = append(flags, "--allow-empty")
 	}
-	return suggest(c.cmd, c.cmd.Name(), c.cmd.Flags().Args(), flags...)
+	return suggest(c.cmd, c.cmd.Name(), c.cmd.Flags().Args(), append(flags, c.compressFlag()...)...)
 }
 
 func (ch change) sameContents() string {

@@ -79,6 +79,7 @@ Exit codes: 0 the ID has this plan, 5 it has another, 3 it has been aborted, 1 a
 
 func addRolloutFlags(cmd *cobra.Command) *rolloutFlags {
 	r := &rolloutFlags{clientFlags: addClientFlags(cmd), ids: addIDFlags(cmd, "the rollout's")}
+	r.addCompressFlag(cmd)
 	r.addFlags(cmd)
 	r.addWaveFlags(cmd)
 	addMessageFlag(cmd, &r.message)
@@ -297,7 +298,7 @@ func (r *rolloutFlags) advise(c *invocation, n rolloutResult) error {
 	if !r.planOnly {
 		flags = append(flags, givenFlags(c.cmd, "rate", "verdicts", "waves", "max-failed")...)
 	}
-	again := suggest(c.cmd, "rollout", c.cmd.Flags().Args(), flags...)
+	again := suggest(c.cmd, "rollout", c.cmd.Flags().Args(), append(flags, c.compressFlag()...)...)
 	if n.WaveResult != nil {
 		n.WaveResult.mention(c.cmd)
 	}

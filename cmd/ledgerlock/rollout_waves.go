@@ -108,6 +108,7 @@ func (r *rolloutFlags) adviseStopped(c *invocation, n rolloutResult, again strin
 	rollouts := func(verb string, flags ...string) string {
 		return suggest(c.cmd, "rollouts", []string{verb, n.ID.String()}, flags...)
 	}
+	undo := rollouts("revert", append(c.compressFlag(), "--id", "NEW")...)
 	note(c.cmd, "to see every appliance:\n  %s\nTo undo it, with a new ID for NEW:\n  %s\n"+
-		"To carry on, once they have been mended or with --waves and a higher --max-failed:\n  %s", rollouts("show", "--list"), rollouts("revert", "--id", "NEW"), again)
+		"To carry on, once they have been mended or with --waves and a higher --max-failed:\n  %s", rollouts("show", "--list"), undo, again)
 }

@@ -123,6 +123,7 @@ Exit codes: 0 the rollout's version is the head nowhere. Otherwise the first tha
 contents, 4 some object has no proof yet, 3 some object could not be put back, and is named, or the plan is lost.`,
 	}
 	r := addReportFlags(cmd, revertStates)
+	r.addCompressFlag(cmd)
 	var rate float64
 	addRateFlag(cmd, &rate)
 	var openPrefix bool

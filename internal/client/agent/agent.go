@@ -42,6 +42,8 @@ type Config struct {
 	HookOutput  io.Writer     // A write to this must not wait, or the hook waits too.
 	// Report is the object to commit each version's outcome to. It is empty for none.
 	Report string
+	// Uncompressed seals the reports as they are.
+	Uncompressed bool
 
 	// Installed is called each time that the file has been given a version.
 	Installed func(Version)

@@ -96,6 +96,7 @@ func (f *follower) newClient() error {
 		s.OnMarkers = func(m setup.MarkerContents) { marker = m }
 		s.OnState = func(d *intent.Directory) { f.state = d }
 		s.Told = f.toldOf
+		s.Uncompressed = f.Uncompressed
 	})
 	if err != nil {
 		return err

@@ -21,6 +21,10 @@ type Client struct {
 	StateDir string
 	// Intents replaces the directory for intents.
 	Intents intent.Store
+	// Uncompressed seals all contents as they are.
+	Uncompressed bool
+	// PlainReads asks for contents in their plain form, so that a simulation has readers like those of earlier releases.
+	PlainReads bool
 	// SharedState replaces the directory with one that other clients of the cluster use too, and that the client never closes.
 	SharedState *intent.Directory
 	// Isolated makes the client share no checked signatures or certificates, addresses of nodes or limit on dials with the others

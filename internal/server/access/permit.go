@@ -65,7 +65,7 @@ func checkSize(request *pb.Request, frame int) error {
 	switch contents := len(request.GetCommit().GetCiphertext()); {
 	case frame <= maxChange && (request.GetChangeMap() != nil || request.GetAccess() != nil || request.GetControl() != nil):
 	case frame <= maxChange && (len(request.GetAcknowledge().GetNames()) > 0 || request.GetAcknowledgements() != nil):
-	case contents > proof.MaxContents+seal.Overhead:
+	case contents > proof.MaxContents+seal.Overhead || request.GetCommit().UnpackedSize() > proof.MaxContents:
 		return fmt.Errorf("the contents are over the limit of %d bytes", proof.MaxContents)
 	case request.GetFollow() != nil: // Only nodes send it.
 	case len(request.GetPing().GetPadding()) == pb.PingPadding && frame <= pb.PingPadding+maxEnvelope:

@@ -59,7 +59,7 @@ func checkPlanWrite(m *pb.ClusterMap, request *pb.Request) error {
 	case !isRoot:
 		return nil
 	case request.GetOpen() != nil, request.GetResolve() != nil && !bytes.Equal(request.GetResolve().Id, id[:]),
-		t != nil && (!bytes.Equal(t.Id, id[:]) || t.Expected.GetVersion() != 0 || seal.IsDeletion(t) || len(t.Ciphertext) > maxRoot):
+		t != nil && (!bytes.Equal(t.Id, id[:]) || t.Expected.GetVersion() != 0 || seal.IsDeletion(t) || seal.PlainSize(t)+seal.Overhead > maxRoot):
 		return errors.New("the root of a rollout's plan has one small version, under the rollout's ID")
 	case t != nil:
 		return m.RequireLevel(2)

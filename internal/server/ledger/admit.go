@@ -14,6 +14,9 @@ import (
 // ErrAhead means that a request names keys that this shard doesn't have yet. It waits, with no verdict.
 var ErrAhead = errors.New("the request is sealed under a key generation that is not active yet")
 
+// errCompressedTooSoon is for a new leader that has yet to apply the entry after which its predecessor allowed compression.
+var errCompressedTooSoon = fmt.Errorf("%w for compressed contents, which need feature level 2", ErrAhead)
+
 // ErrRewrap means that a provisional transaction was overtaken by a rotation, or has overtaken one.
 // Its client gets keys, and no verdict.
 var ErrRewrap = errors.New("the request must be wrapped for the active key generation")
@@ -110,6 +113,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	*admitted = pb.Transaction{
 		Id: t.Id, Attempt: t.Attempt, Digest: t.Digest, Change: t.Change, Expected: t.Expected,
 		Writer: t.Writer, Replaces: t.Replaces, Wraps: a.wraps[:len(t.Wraps)], Ciphertext: t.Ciphertext,
+		PlainSize: t.PlainSize, PlainHash: t.PlainHash,
 	}
 	for i, w := range t.Wraps {
 		if a.wraps[i] = w; proof.KeyGeneration(w.Generation) != active {
@@ -132,7 +136,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 		return nil, ErrRewrap
 	}
 	if retired(t, active) {
-		admitted.Ciphertext = nil
+		dropContents(admitted)
 		return &a.request, nil // The request can't commit, but its ID may have a verdict.
 	}
 	if seal.IsProvisional(t) && (t.Wraps[1].Generation == uint64(active) || t.Wraps[0].Generation == s.Keyring.GetNext()) {
@@ -141,16 +145,27 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	if seal.WrapFor(t, active) == nil {
 		return nil, ErrAhead
 	}
-	opened, err := seal.Open(scratch.opened[:0], t, object, active, s.active.ObjectKey(object), s.secret.ObjectSecret(object))
-	scratch.opened = opened
+	opened, err := seal.Check(scratch.opened, t, object, active, s.active.ObjectKey(object), s.secret.ObjectSecret(object))
+	if scratch.opened = opened; err == nil && seal.IsCompressed(t) && !s.takesCompressed() {
+		return nil, errCompressedTooSoon
+	}
 	return &a.request, err
 }
+
+// takesCompressed reports whether every replica can serve compressed contents, now and from now on.
+func (s *state) takesCompressed() bool { return s.Level >= 2 }
+
+func dropContents(t *pb.Transaction) { t.Ciphertext, t.PlainSize, t.PlainHash = nil, 0, nil }
 
 func checkShape(t *pb.Transaction) error {
 	optionalHash := func(b []byte) bool { return len(b) == 0 || !proof.HashOf(b).IsZero() }
 	switch {
 	case proof.HashOf(t.GetDigest()).IsZero() || !optionalHash(t.Change) || !optionalHash(t.Expected.GetHash()):
 		return errors.New("a digest or hash is malformed")
+	case !optionalHash(t.PlainHash) || seal.IsCompressed(t) != (len(t.PlainHash) > 0):
+		return errors.New("compressed contents need both their size and the hash of their plain form")
+	case len(t.Ciphertext)-seal.Overhead > seal.PlainSize(t):
+		return errors.New("compressed contents must be no larger than the plain ones")
 	case t.Writer.GetNumber() == 0:
 		return errors.New("the transaction has no writer generation")
 	case len(t.Wraps) == 0 || len(t.Wraps) > 2 || len(t.Wraps) == 2 && t.Wraps[0].Generation >= t.Wraps[1].Generation:

@@ -83,7 +83,8 @@ func horizonBefore(oldest *proof.Statement) *proof.Statement {
 	}
 }
 
-// addVersion adds a receipt to a reply, with what else the read asks for. It returns the bytes of contents that it has read.
+// addVersion adds a receipt to a reply, with what else the read asks for. It returns the bytes of contents that it has read,
+// and that those unpack to.
 func (l *Ledger) addVersion(cluster pki.ClusterID, receipt *store.Found, read *pb.Read, reply *pb.Reply) (size int, err error) {
 	var logged *pb.Request
 	if read.Contents || read.Authors && receipt.Author == "" {
@@ -104,10 +105,16 @@ func (l *Ledger) addVersion(cluster pki.ClusterID, receipt *store.Found, read *p
 				return 0, err
 			}
 			sealed.Transaction, sealed.Key = logged.GetCommit(), key[:]
+			if seal.IsCompressed(sealed.Transaction) && !read.TakesCompressed {
+				secret := l.state.Load().secret.ObjectSecret(receipt.Object)
+				if sealed.Transaction, err = seal.PlainForm(sealed.Transaction, receipt.Object, receipt.KeyGeneration, key, secret); err != nil {
+					return 0, err
+				}
+			}
 		}
 		reply.Contents = append(reply.Contents, sealed)
 	}
-	return logged.SizeVT(), nil
+	return logged.SizeVT() + logged.GetCommit().UnpackedSize(), nil
 }
 
 // request returns the logged request that a receipt committed, or nil if a retention has dropped it.

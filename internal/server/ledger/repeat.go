@@ -30,7 +30,7 @@ func (l *Ledger) AdmitRepeat(request *pb.Request, env *AdmitEnv) (*pb.Request, e
 		return nil, err
 	}
 	admitted := logged.GetCommit()
-	admitted.Ciphertext = nil
+	dropContents(admitted)
 	for i, w := range admitted.Wraps {
 		admitted.Wraps[i] = &pb.Wrap{Generation: w.Generation}
 	}

@@ -76,6 +76,7 @@ type Heads interface {
 type Write struct {
 	Client, Object string
 	Size           int    // This is its size in the log.
+	Saved          int    // Compression has saved this much. It counts as growth, since the leader and the readers unpack it.
 	Call           uint64 // This is a hash that every try of one small call shares.
 	Quota          pb.Quota
 	Now            time.Duration
@@ -164,7 +165,7 @@ func (m *Meter) charge(w Write) bool {
 	if len(m.accounts) >= m.sweepAt {
 		m.sweep(w.Now)
 	}
-	key, cost := xxhash.Sum64String(w.Client), float64(w.Size+recordSize)
+	key, cost := xxhash.Sum64String(w.Client), float64(w.Size+w.Saved+recordSize)
 	a := m.accounts[key].refilled(w.Now)
 	a.perDay = float64(w.Quota.Growth)
 	// A limit that has been lowered is used up for a day at most.

@@ -45,6 +45,7 @@ func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb
 	if t := logged.GetCommit(); t.GetCiphertext() == nil || seal.IsDeletion(t) {
 		return logged, g.meter.AdmitSmall(w)
 	}
+	w.Saved = seal.PlainSize(logged.GetCommit()) + seal.Overhead - len(logged.GetCommit().Ciphertext)
 	// A head counts as its whole request, whose other parts vary. So the contents decide whether a replacement is larger.
 	if live, above := l.LiveAbove(w.Quota.Live, w.Client, w.Object, w.Size); above {
 		if !b.mayRead {
@@ -74,7 +75,7 @@ func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb
 	} else if err != nil {
 		return nil, err
 	}
-	w.Size = repeat.SizeVT()
+	w.Size, w.Saved = repeat.SizeVT(), 0
 	return repeat, g.meter.AdmitSmall(w)
 }
 

@@ -16,8 +16,18 @@ const maxRecent, maxRecentHead = 48 << 20, 16 << 10
 // A version never changes, and an entry answers only a read that has just seen its very head.
 type recentHeads struct {
 	mu         sync.Mutex
-	young, old map[string]*recentHead
+	young, old map[recentKey]*recentHead
 	size       int // This is the size of young.
+}
+
+// recentKey keeps apart the two forms of compressed contents.
+type recentKey struct {
+	object          string
+	takesCompressed bool
+}
+
+func recentKeyOf(request *pb.Request) recentKey {
+	return recentKey{request.Object, request.GetRead().GetTakesCompressed()}
 }
 
 type recentHead struct {
@@ -34,13 +44,13 @@ func asksForHead(read *pb.Read) bool {
 
 // complete adds the head to a read's reply, if it has that.
 func (c *recentHeads) complete(r *frontend.Call) bool {
-	object := r.Request.Object
+	key := recentKeyOf(r.Request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	h := c.young[object]
+	h := c.young[key]
 	if h == nil {
-		if h = c.old[object]; h != nil {
-			c.keep(object, h)
+		if h = c.old[key]; h != nil {
+			c.keep(key, h)
 		}
 	}
 	if h == nil || h.head != r.Result.Object.Head {
@@ -60,15 +70,16 @@ func (c *recentHeads) note(r *frontend.Call) {
 	h := &recentHead{r.Result.Object.Head, r.Reply.Proofs[1].Statement, []*pb.Sealed{sealed}, sealed.SizeVT() + overhead}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.keep(r.Request.Object, h)
+	c.keep(recentKeyOf(r.Request), h)
 }
 
-func (c *recentHeads) keep(object string, h *recentHead) {
-	if replaced := c.young[object]; replaced != nil {
+func (c *recentHeads) keep(key recentKey, h *recentHead) {
+	if replaced := c.young[key]; replaced != nil {
 		c.size -= replaced.size
 	}
 	if c.size += h.size; c.young == nil || c.size > maxRecent {
-		c.young, c.old, c.size = map[string]*recentHead{}, c.young, h.size
+		c.young, c.old, c.size = map[recentKey]*recentHead{}, c.young, h.size
 	}
-	c.young[strings.Clone(object)] = h
+	key.object = strings.Clone(key.object)
+	c.young[key] = h
 }

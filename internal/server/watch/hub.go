@@ -81,6 +81,7 @@ type key struct {
 	head             proof.Head
 	contents, newest bool
 	authors          bool
+	takesCompressed  bool
 	// epoch is the latest that the watchers' names are known to have been told of. They get no news of a later one.
 	epoch uint32
 }
@@ -108,7 +109,10 @@ type watcher struct {
 // Its name has been told of every loss up to an epoch.
 func (h *Hub) Watch(from *Conn, c *frontend.Call, epoch uint32) {
 	m, tag := c.Request.GetWatch(), c.Request.Tag
-	v := key{c.Request.Object, proof.Head{Version: proof.Version(m.GetVersion()), Hash: proof.HashOf(m.GetHash())}, m.GetContents(), m.GetNewest(), m.GetAuthors(), epoch}
+	v := key{
+		object: c.Request.Object, head: proof.Head{Version: proof.Version(m.GetVersion()), Hash: proof.HashOf(m.GetHash())}, epoch: epoch,
+		contents: m.GetContents(), newest: m.GetNewest(), authors: m.GetAuthors(), takesCompressed: m.GetTakesCompressed(),
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.withdraw(from.watches[tag])
@@ -228,6 +232,7 @@ func (h *Hub) end(g *group) []*watcher {
 func (g *group) read() *pb.Request {
 	// The state statement is never passed on, so its nonce is of no use.
 	read := &pb.Read{Nonce: make([]byte, len(proof.ID{})), From: uint64(g.head.Version) + 1, Limit: watchPage, Contents: g.contents, Authors: g.authors}
+	read.TakesCompressed = g.takesCompressed
 	if g.newest {
 		read.From = 0
 	}

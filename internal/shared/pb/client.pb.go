@@ -1388,17 +1388,20 @@ func (x *Prepare) GetDeletion() bool {
 // Transaction is answered with a receipt, a closure or a refusal. If that statement is about
 // other contents, the ID is reused.
 type Transaction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`     // a deletion has a fixed one, and seals empty contents
-	Change        []byte                 `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`     // digest of the caller's description of an Update; empty otherwise
-	Expected      *Head                  `protobuf:"bytes,5,opt,name=expected,proto3" json:"expected,omitempty"` // an empty hash compares the version alone
-	Writer        *Writer                `protobuf:"bytes,6,opt,name=writer,proto3" json:"writer,omitempty"`
-	Replaces      *Writer                `protobuf:"bytes,7,opt,name=replaces,proto3" json:"replaces,omitempty"` // present if the commit carries its session's Open
-	Wraps         []*Wrap                `protobuf:"bytes,8,rep,name=wraps,proto3" json:"wraps,omitempty"`       // one or two, by rising generation
-	Ciphertext    []byte                 `protobuf:"bytes,9,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
-	Binding       []byte                 `protobuf:"bytes,10,opt,name=binding,proto3" json:"binding,omitempty"` // filled in by the node that admits it
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Attempt    uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Digest     []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`     // a deletion has a fixed one, and seals empty contents
+	Change     []byte                 `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`     // digest of the caller's description of an Update; empty otherwise
+	Expected   *Head                  `protobuf:"bytes,5,opt,name=expected,proto3" json:"expected,omitempty"` // an empty hash compares the version alone
+	Writer     *Writer                `protobuf:"bytes,6,opt,name=writer,proto3" json:"writer,omitempty"`
+	Replaces   *Writer                `protobuf:"bytes,7,opt,name=replaces,proto3" json:"replaces,omitempty"` // present if the commit carries its session's Open
+	Wraps      []*Wrap                `protobuf:"bytes,8,rep,name=wraps,proto3" json:"wraps,omitempty"`       // one or two, by rising generation
+	Ciphertext []byte                 `protobuf:"bytes,9,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	Binding    []byte                 `protobuf:"bytes,10,opt,name=binding,proto3" json:"binding,omitempty"` // filled in by the node that admits it
+	// These two are set if the ciphertext holds the contents as a Zstandard frame.
+	PlainSize     uint32 `protobuf:"varint,11,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"` // the size of the contents
+	PlainHash     []byte `protobuf:"bytes,12,opt,name=plain_hash,json=plainHash,proto3" json:"plain_hash,omitempty"`  // the hash of the ciphertext that the transaction has in its plain form
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1499,6 +1502,20 @@ func (x *Transaction) GetCiphertext() []byte {
 func (x *Transaction) GetBinding() []byte {
 	if x != nil {
 		return x.Binding
+	}
+	return nil
+}
+
+func (x *Transaction) GetPlainSize() uint32 {
+	if x != nil {
+		return x.PlainSize
+	}
+	return 0
+}
+
+func (x *Transaction) GetPlainHash() []byte {
+	if x != nil {
+		return x.PlainHash
 	}
 	return nil
 }
@@ -1724,11 +1741,12 @@ type Read struct {
 	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`       // 0 asks for the state alone
 	Contents bool                   `protobuf:"varint,4,opt,name=contents,proto3" json:"contents,omitempty"` // each receipt comes with its sealed contents
 	// After the receipts come the activation and the retirement, if there are such, of each key generation that they name.
-	Rotations     bool   `protobuf:"varint,90,opt,name=rotations,proto3" json:"rotations,omitempty"`
-	Authors       bool   `protobuf:"varint,5,opt,name=authors,proto3" json:"authors,omitempty"` // each receipt is followed by the statement of its author, if it has one
-	Room          uint32 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`       // for a node's own reads: unless it is 0, a reply of more bytes comes without its contents
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rotations       bool   `protobuf:"varint,90,opt,name=rotations,proto3" json:"rotations,omitempty"`
+	Authors         bool   `protobuf:"varint,5,opt,name=authors,proto3" json:"authors,omitempty"`                                        // each receipt is followed by the statement of its author, if it has one
+	Room            uint32 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`                                              // for a node's own reads: unless it is 0, a reply of more bytes comes without its contents
+	TakesCompressed bool   `protobuf:"varint,7,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"` // otherwise each compressed transaction comes in its plain form
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -1808,6 +1826,13 @@ func (x *Read) GetRoom() uint32 {
 		return x.Room
 	}
 	return 0
+}
+
+func (x *Read) GetTakesCompressed() bool {
+	if x != nil {
+		return x.TakesCompressed
+	}
+	return false
 }
 
 type Reply struct {
@@ -2255,17 +2280,18 @@ func (x *Proof) GetFormat() uint32 {
 
 // Keys are one object's keys.
 type Keys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"` // salts digests; never rotates
-	Active        uint64                 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
-	ActiveKey     []byte                 `protobuf:"bytes,3,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`
-	Next          uint64                 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
-	NextKey       []byte                 `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	PeriodMs      int64                  `protobuf:"varint,6,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`  // between scheduled rotations
-	TimeMs        int64                  `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`        // the authority's clock, for minting IDs
-	DueInMs       int64                  `protobuf:"varint,220,opt,name=due_in_ms,json=dueInMs,proto3" json:"due_in_ms,omitempty"` // until the next scheduled rotation; 0 if that is not known
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Secret          []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"` // salts digests; never rotates
+	Active          uint64                 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
+	ActiveKey       []byte                 `protobuf:"bytes,3,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`
+	Next            uint64                 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	NextKey         []byte                 `protobuf:"bytes,5,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	PeriodMs        int64                  `protobuf:"varint,6,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`                      // between scheduled rotations
+	TimeMs          int64                  `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                            // the authority's clock, for minting IDs
+	TakesCompressed bool                   `protobuf:"varint,8,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"` // a transaction that is sealed with these keys may be compressed
+	DueInMs         int64                  `protobuf:"varint,220,opt,name=due_in_ms,json=dueInMs,proto3" json:"due_in_ms,omitempty"`                     // until the next scheduled rotation; 0 if that is not known
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Keys) Reset() {
@@ -2345,6 +2371,13 @@ func (x *Keys) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *Keys) GetTakesCompressed() bool {
+	if x != nil {
+		return x.TakesCompressed
+	}
+	return false
 }
 
 func (x *Keys) GetDueInMs() int64 {
@@ -2597,7 +2630,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05ready\x18\x03 \x01(\x04R\x05ready\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\"%\n" +
 	"\aPrepare\x12\x1a\n" +
-	"\bdeletion\x18\x01 \x01(\bR\bdeletion\"\xd3\x02\n" +
+	"\bdeletion\x18\x01 \x01(\bR\bdeletion\"\x91\x03\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -2611,7 +2644,11 @@ const file_client_proto_rawDesc = "" +
 	"ciphertext\x18\t \x01(\fR\n" +
 	"ciphertext\x12\x18\n" +
 	"\abinding\x18\n" +
-	" \x01(\fR\abinding\"U\n" +
+	" \x01(\fR\abinding\x12\x1d\n" +
+	"\n" +
+	"plain_size\x18\v \x01(\rR\tplainSize\x12\x1d\n" +
+	"\n" +
+	"plain_hash\x18\f \x01(\fR\tplainHash\"U\n" +
 	"\x04Wrap\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2625,7 +2662,7 @@ const file_client_proto_rawDesc = "" +
 	"\aResolve\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x18\n" +
 	"\x06Lookup\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\xae\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\xd9\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
@@ -2633,7 +2670,8 @@ const file_client_proto_rawDesc = "" +
 	"\bcontents\x18\x04 \x01(\bR\bcontents\x12\x1c\n" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
-	"\x04room\x18\x06 \x01(\rR\x04room\"\x93\r\n" +
+	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
+	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\"\x93\r\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2706,7 +2744,7 @@ const file_client_proto_rawDesc = "" +
 	"\vcertificate\x18\b \x01(\fR\vcertificate\x12\x12\n" +
 	"\x04salt\x18\t \x01(\fR\x04salt\x12\x16\n" +
 	"\x06format\x18\n" +
-	" \x01(\rR\x06format\"\xd7\x01\n" +
+	" \x01(\rR\x06format\"\x82\x02\n" +
 	"\x04Keys\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1d\n" +
@@ -2715,7 +2753,8 @@ const file_client_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x19\n" +
 	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12\x1b\n" +
 	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\x12\x17\n" +
-	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x1b\n" +
+	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12)\n" +
+	"\x10takes_compressed\x18\b \x01(\bR\x0ftakesCompressed\x12\x1b\n" +
 	"\tdue_in_ms\x18\xdc\x01 \x01(\x03R\adueInMs\"U\n" +
 	"\x06Sealed\x129\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x17.ledgerlock.TransactionR\vtransaction\x12\x10\n" +

@@ -502,6 +502,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Expected = m.Expected.CloneVT()
 	r.Writer = m.Writer.CloneVT()
 	r.Replaces = m.Replaces.CloneVT()
+	r.PlainSize = m.PlainSize
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -533,6 +534,11 @@ func (m *Transaction) CloneVT() *Transaction {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Binding = tmpBytes
+	}
+	if rhs := m.PlainHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PlainHash = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -648,6 +654,7 @@ func (m *Read) CloneVT() *Read {
 	r.Rotations = m.Rotations
 	r.Authors = m.Authors
 	r.Room = m.Room
+	r.TakesCompressed = m.TakesCompressed
 	if rhs := m.Nonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -799,6 +806,7 @@ func (m *Keys) CloneVT() *Keys {
 	r.Next = m.Next
 	r.PeriodMs = m.PeriodMs
 	r.TimeMs = m.TimeMs
+	r.TakesCompressed = m.TakesCompressed
 	r.DueInMs = m.DueInMs
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1945,6 +1953,12 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 	if string(this.Binding) != string(that.Binding) {
 		return false
 	}
+	if this.PlainSize != that.PlainSize {
+		return false
+	}
+	if string(this.PlainHash) != string(that.PlainHash) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2065,6 +2079,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if this.Room != that.Room {
+		return false
+	}
+	if this.TakesCompressed != that.TakesCompressed {
 		return false
 	}
 	if this.Rotations != that.Rotations {
@@ -2309,6 +2326,9 @@ func (this *Keys) EqualVT(that *Keys) bool {
 		return false
 	}
 	if this.TimeMs != that.TimeMs {
+		return false
+	}
+	if this.TakesCompressed != that.TakesCompressed {
 		return false
 	}
 	if this.DueInMs != that.DueInMs {
@@ -3825,6 +3845,18 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PlainHash) > 0 {
+		i -= len(m.PlainHash)
+		copy(dAtA[i:], m.PlainHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PlainHash)))
+		i--
+		dAtA[i] = 0x62
+	}
+	if m.PlainSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlainSize))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.Binding) > 0 {
 		i -= len(m.Binding)
 		copy(dAtA[i:], m.Binding)
@@ -4143,6 +4175,16 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.TakesCompressed {
+		i--
+		if m.TakesCompressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Room != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Room))
@@ -4710,6 +4752,16 @@ func (m *Keys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.TakesCompressed {
+		i--
+		if m.TakesCompressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
 		i--
@@ -4885,6 +4937,7 @@ func (m *Transaction) ResetVT() {
 		f3 := m.Wraps[:0]
 		f4 := m.Ciphertext[:0]
 		f5 := m.Binding[:0]
+		f6 := m.PlainHash[:0]
 		m.Reset()
 		m.Id = f0
 		m.Digest = f1
@@ -4892,6 +4945,7 @@ func (m *Transaction) ResetVT() {
 		m.Wraps = f3
 		m.Ciphertext = f4
 		m.Binding = f5
+		m.PlainHash = f6
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -5602,6 +5656,13 @@ func (m *Transaction) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PlainSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlainSize))
+	}
+	l = len(m.PlainHash)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5701,6 +5762,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.Room != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Room))
+	}
+	if m.TakesCompressed {
+		n += 2
 	}
 	if m.Rotations {
 		n += 3
@@ -5928,6 +5992,9 @@ func (m *Keys) SizeVT() (n int) {
 	}
 	if m.TimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
+	if m.TakesCompressed {
+		n += 2
 	}
 	if m.DueInMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueInMs))
@@ -9016,6 +9083,59 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				m.Binding = []byte{}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlainSize", wireType)
+			}
+			m.PlainSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlainSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlainHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PlainHash = append(m.PlainHash[:0], dAtA[iNdEx:postIndex]...)
+			if m.PlainHash == nil {
+				m.PlainHash = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9663,6 +9783,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesCompressed = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rotations", wireType)
@@ -11293,6 +11433,26 @@ func (m *Keys) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesCompressed = bool(v != 0)
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DueInMs", wireType)
@@ -14628,6 +14788,56 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Binding = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlainSize", wireType)
+			}
+			m.PlainSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlainSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlainHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PlainHash = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15257,6 +15467,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesCompressed = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rotations", wireType)
@@ -16860,6 +17090,26 @@ func (m *Keys) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesCompressed = bool(v != 0)
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DueInMs", wireType)

@@ -183,14 +183,15 @@ func (x *Listing) GetLaterEnds() []uint64 {
 // An OK without receipts, or any other status, means "find out with a Read": the head may not be
 // in the chain, or the node can no longer tell whether the object changes.
 type Watch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`          // if empty, the version alone is compared
-	Contents      bool                   `protobuf:"varint,3,opt,name=contents,proto3" json:"contents,omitempty"` // each receipt comes with its sealed contents
-	Newest        bool                   `protobuf:"varint,4,opt,name=newest,proto3" json:"newest,omitempty"`     // only the head's receipt
-	Authors       bool                   `protobuf:"varint,5,opt,name=authors,proto3" json:"authors,omitempty"`   // as in a Read
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Version         uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Hash            []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`                                               // if empty, the version alone is compared
+	Contents        bool                   `protobuf:"varint,3,opt,name=contents,proto3" json:"contents,omitempty"`                                      // each receipt comes with its sealed contents
+	Newest          bool                   `protobuf:"varint,4,opt,name=newest,proto3" json:"newest,omitempty"`                                          // only the head's receipt
+	Authors         bool                   `protobuf:"varint,5,opt,name=authors,proto3" json:"authors,omitempty"`                                        // as in a Read
+	TakesCompressed bool                   `protobuf:"varint,6,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"` // as in a Read
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Watch) Reset() {
@@ -254,6 +255,13 @@ func (x *Watch) GetNewest() bool {
 func (x *Watch) GetAuthors() bool {
 	if x != nil {
 		return x.Authors
+	}
+	return false
+}
+
+func (x *Watch) GetTakesCompressed() bool {
+	if x != nil {
+		return x.TakesCompressed
 	}
 	return false
 }
@@ -602,13 +610,14 @@ const file_watch_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06writer\x18\x04 \x01(\x04R\x06writer\x12\x19\n" +
-	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\x83\x01\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xae\x01\n" +
 	"\x05Watch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +
 	"\bcontents\x18\x03 \x01(\bR\bcontents\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\bR\x06newest\x12\x18\n" +
-	"\aauthors\x18\x05 \x01(\bR\aauthors\"\t\n" +
+	"\aauthors\x18\x05 \x01(\bR\aauthors\x12)\n" +
+	"\x10takes_compressed\x18\x06 \x01(\bR\x0ftakesCompressed\"\t\n" +
 	"\aUnwatch\"\xf1\x01\n" +
 	"\x06Follow\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12-\n" +

@@ -9,14 +9,14 @@ import (
 )
 
 // Binding is one hash over all of a transaction. It covers the ciphertext and the wraps by their
-// hashes, so it comes out the same after the authority has dropped a wrap.
+// hashes, so it comes out the same after the authority has dropped a wrap, and for both forms of a compressed transaction.
 func Binding(cluster pki.ClusterID, object string, t *pb.Transaction) Hash {
 	b := append(append(make([]byte, 0, 512), "ledgerlock/1/binding\x00"...), cluster[:]...)
 	b = appendField(b, object)
 	b = appendField(b, t.Id)
 	b = binary.BigEndian.AppendUint32(b, t.Attempt)
 	b = appendField(b, t.Digest)
-	b = appendField(b, t.Change)
+	b = appendField(b, AppendBoundChange(make([]byte, 0, 2*sha256.Size+4), t))
 	b = binary.BigEndian.AppendUint64(b, t.Expected.GetVersion())
 	b = appendField(b, t.Expected.GetHash())
 	b = appendWriter(b, t.Writer)
@@ -26,8 +26,21 @@ func Binding(cluster pki.ClusterID, object string, t *pb.Transaction) Hash {
 		hash := WrapHash(w)
 		b = append(binary.BigEndian.AppendUint64(b, w.Generation), hash[:]...)
 	}
-	ciphertext := sha256.Sum256(t.Ciphertext)
+	ciphertext := HashOf(t.PlainHash)
+	if t.PlainSize == 0 {
+		ciphertext = sha256.Sum256(t.Ciphertext)
+	}
 	return sha256.Sum256(append(b, ciphertext[:]...))
+}
+
+// AppendBoundChange appends what a binding has in the place of the change. For a compressed transaction, that also covers
+// the compressed form. The plain form carries these bytes as its change, so a reader that knows no compression hashes them too.
+func AppendBoundChange(b []byte, t *pb.Transaction) []byte {
+	if b = append(b, t.Change...); t.PlainSize == 0 {
+		return b
+	}
+	compressed := sha256.Sum256(t.Ciphertext)
+	return append(binary.BigEndian.AppendUint32(b, t.PlainSize), compressed[:]...)
 }
 
 // WrapHash is what stands for a wrap in a binding.

@@ -20,7 +20,7 @@ var blankWrap [KeySize + Overhead]byte
 
 // Rotated returns the keys that seal provisional transactions, once the next generation has become the active one.
 func (k *Keys) Rotated() *Keys {
-	return &Keys{Secret: k.Secret, Active: k.Next, ActiveKey: k.NextKey, Next: k.Next + 1}
+	return &Keys{Secret: k.Secret, Active: k.Next, ActiveKey: k.NextKey, Next: k.Next + 1, TakesCompressed: k.TakesCompressed}
 }
 
 // IsProvisional reports whether a transaction's second wrap is blank.

@@ -10,12 +10,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash"
 	"slices"
 	"sync"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/compression"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -68,6 +70,8 @@ type Keys struct {
 	Secret             ObjectSecret
 	Active, Next       proof.KeyGeneration
 	ActiveKey, NextKey ObjectKey
+	// TakesCompressed says that the shard which gave these keys admits compressed transactions.
+	TakesCompressed bool
 }
 
 // KeysOf converts a message.
@@ -77,7 +81,7 @@ func KeysOf(m *pb.Keys) (Keys, error) {
 	}
 	return Keys{
 		ObjectSecret(m.Secret), proof.KeyGeneration(m.Active), proof.KeyGeneration(m.Next),
-		ObjectKey(m.ActiveKey), ObjectKey(m.NextKey),
+		ObjectKey(m.ActiveKey), ObjectKey(m.NextKey), m.TakesCompressed,
 	}, nil
 }
 
@@ -90,11 +94,19 @@ type Scratch struct {
 	list       [2]*pb.Wrap
 	label      [shortLabel]byte
 	ciphertext []byte
+	compressed []byte
+	plainHash  proof.Hash
 }
 
 // Seal fills in the digest, ciphertext and wraps of a transaction that has its ID. The contents are
 // encrypted once, under a random data key, which is wrapped for the active and the next generation.
 func (k *Keys) Seal(t *pb.Transaction, object string, contents []byte, all *Scratch) {
+	k.seal(t, object, contents, all)
+	clear(all.dataKey[:])
+}
+
+// seal leaves the data key in the scratch space.
+func (k *Keys) seal(t *pb.Transaction, object string, contents []byte, all *Scratch) {
 	const nonce = chacha20poly1305.NonceSize
 	var random [KeySize + 3*nonce]byte
 	rand.Read(random[:])
@@ -111,7 +123,7 @@ func (k *Keys) Seal(t *pb.Transaction, object string, contents []byte, all *Scra
 	sealed := append(slices.Grow(all.ciphertext[:0], len(contents)+Overhead), random[2*nonce:][:nonce]...)
 	all.ciphertext = encrypt(sealed, all.dataKey, contents, label(all.label[:0], t, object, 0))
 	t.Digest, t.Wraps, t.Ciphertext = all.digest[:], all.list[:], all.ciphertext
-	clear(all.dataKey[:])
+	t.PlainSize, t.PlainHash = 0, nil
 }
 
 // SealDeletion is Seal for a transaction that deletes its object. It seals empty contents, so the rules for keys hold for it too.
@@ -135,17 +147,42 @@ func WrapFor(t *pb.Transaction, generation proof.KeyGeneration) *pb.Wrap {
 
 // Open appends a transaction's contents to dst, if the generation's wrap opens them and they have the digest.
 func Open(dst []byte, t *pb.Transaction, object string, generation proof.KeyGeneration, under ObjectKey, secret ObjectSecret) ([]byte, error) {
-	// The room after the contents holds the data key and the label.
-	dst = slices.Grow(dst, len(t.GetCiphertext())+KeySize+shortLabel)
-	room := dst[len(dst)+len(t.GetCiphertext()) : cap(dst)]
-	dataKey, err := decrypt(room[:0:KeySize], under, WrapFor(t, generation).GetDataKey(), label(room[KeySize:KeySize], t, object, generation))
-	defer clear(dataKey)
-	if err != nil || len(dataKey) != KeySize || len(t.Id) != len(proof.ID{}) {
+	var dataKey key
+	defer clear(dataKey[:])
+	return open(dst, &dataKey, t, object, generation, under, secret)
+}
+
+var errContents = errors.New("the sealed contents do not open")
+
+// open is Open that also sets the data key.
+func open(dst []byte, dataKey *key, t *pb.Transaction, object string, generation proof.KeyGeneration, under ObjectKey, secret ObjectSecret) ([]byte, error) {
+	unpacked := t.UnpackedSize()
+	if unpacked > proof.MaxContents {
+		return nil, errors.New("the compressed contents are over the limit")
+	}
+	// After dst come any contents that are unpacked, what is decrypted, the data key and the label.
+	frameAt := len(dst) + unpacked + compression.Slack
+	keyAt := frameAt + len(t.GetCiphertext())
+	dst = slices.Grow(dst, keyAt-len(dst)+KeySize+shortLabel)
+	room := dst[keyAt:cap(dst)]
+	unwrapped, err := decrypt(room[:0:KeySize], under, WrapFor(t, generation).GetDataKey(), label(room[KeySize:KeySize], t, object, generation))
+	defer clear(unwrapped)
+	if err != nil || len(unwrapped) != KeySize || len(t.Id) != len(proof.ID{}) {
 		return nil, errors.New("the key wrap does not open")
 	}
-	opened, err := decrypt(dst, key(dataKey), t.Ciphertext, label(room[KeySize:KeySize], t, object, 0))
+	*dataKey = key(unwrapped)
+	into := dst
+	if IsCompressed(t) {
+		into = dst[frameAt:frameAt]
+	}
+	opened, err := decrypt(into, *dataKey, t.Ciphertext, label(room[KeySize:KeySize], t, object, 0))
 	if err != nil {
-		return nil, errors.New("the sealed contents do not open")
+		return nil, errContents
+	}
+	if IsCompressed(t) {
+		if opened, err = compression.Decompress(dst, opened, unpacked); err != nil {
+			return nil, fmt.Errorf("the compressed contents do not unpack: %w", err)
+		}
 	}
 	if len(opened) == len(dst) && IsDeletion(t) {
 		return opened, nil

@@ -179,6 +179,11 @@ func (a *appliance) begin() {
 	for len(contents) < size {
 		contents = binary.BigEndian.AppendUint64(contents, a.random.Uint64())
 	}
+	if a.fleet.Mixed && once%8 > 2 { // Most are text, which is compressed, and differs little from the version before.
+		for at := 64; at < size; {
+			at += copy(contents[at:], fmt.Sprintf("route %d via port %d\n", at*at%9973, at%48))
+		}
+	}
 	a.pending = &change{Change: check.Change{Object: a.object, Contents: contents[:size], Once: once}, since: a.known}
 }
 

@@ -42,10 +42,12 @@ func (c *cluster) newClientOn(id pki.Identity, disk *machine.Disk) *client {
 func (c *cluster) newClientOf(addresses []string, id pki.Identity, disk *machine.Disk) *client {
 	k := &client{Machine: c.NewMachine(id.Name), cluster: c, disk: disk}
 	k.process = k.Start(id, func(p *machine.Process) { p.NewSignal().Wait(p.Context(), time.Hour) })
-	k.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: c.issue(id), Addresses: addresses},
+	k.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: c.issue(id), Addresses: addresses}, c.compression,
 		func(s *setup.Client) { s.Runtime, s.Network, s.Dir = k.process, k.process, k.process.Dir(disk) }))
 	return k
 }
+
+func (c *cluster) compression(s *setup.Client) { s.Uncompressed = !c.compresses }
 
 // pending is a call of the library that is under way.
 type pending[T any] struct {

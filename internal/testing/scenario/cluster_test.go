@@ -47,6 +47,7 @@ type cluster struct {
 	a, b, c        *server
 	sizes          replica.Sizes // for the nodes that start from now on, if not zero
 	recordsNames   bool          // those nodes register the names that connect
+	compresses     bool          // new clients compress; otherwise contents take their full size, as scripts expect
 }
 
 // server is a node or an anchor. Nothing starts it again but the script.

@@ -44,7 +44,7 @@ func (c *cluster) newLoggedClient(disk *machine.Disk, addresses ...string) *dial
 	id := applianceID
 	id.Name = fmt.Sprint("appliance-", c.Rand.Uint32()) // One name may have only so many connections.
 	d := &dialLog{client: c.newClientOf(addresses, id, disk)}
-	d.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: c.issue(id), Addresses: addresses},
+	d.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: c.issue(id), Addresses: addresses}, c.compression,
 		func(s *setup.Client) { s.Runtime, s.Network, s.Dir = d.process, d, d.process.Dir(disk) }))
 	return d
 }

@@ -292,7 +292,7 @@ func (b balancer) Dial(ctx context.Context, _ string, role pki.Role, timeout tim
 func TestClientWithNoOtherNodeStaysAtASlowOne(t *testing.T) {
 	c := newRoomyCluster(t)
 	k := c.newClient()
-	k.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: c.issue(applianceID), Addresses: []string{"balancer"}}, func(s *setup.Client) {
+	k.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: c.issue(applianceID), Addresses: []string{"balancer"}}, c.compression, func(s *setup.Client) {
 		s.Runtime, s.Network, s.Dir = k.process, balancer{k.process, "c"}, k.process.Dir(c.NewDisk("state"))
 	}))
 	c.ends(k.put("v1"), "v1")

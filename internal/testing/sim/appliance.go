@@ -27,6 +27,9 @@ func (s *sim) newCaller(process *machine.Process, credentials *pki.Credentials, 
 	}
 	library, err := ledgerlock.New(profile, func(c *setup.Client) {
 		c.Runtime, c.Network, c.Dir, c.EagerMoves = process, process, process.Dir(disk), true
+		if s.callers%4 == 3 { // This client knows no compression, as those of earlier releases don't.
+			c.Uncompressed, c.PlainReads = true, true
+		}
 	})
 	s.must(err)
 	s.callers++

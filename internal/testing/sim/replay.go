@@ -64,6 +64,9 @@ func (s *sim) forge(*program, scene) bool {
 			return false
 		}
 		part := pick(s, t.Ciphertext, pick(s, t.Wraps...).DataKey)
+		if len(t.PlainHash) > 0 {
+			part = pick(s, part, t.PlainHash)
+		}
 		part[s.Rand.IntN(len(part))] ^= 1
 		latest.frame, _ = request.MarshalVT()
 		s.until(s.election, at.pipe.Hold())

@@ -78,6 +78,7 @@ func TestSeeds(t *testing.T) {
 		"aimed at: rows sent", "stated: key_retired", "calls: reused", "stores compared", "fault: restore of every node and anchor",
 		"segments damaged", "a replaced anchor forgets", "reshape: anchor set added", "reshape: a node stays down", "reshape: replacement refused for the budget",
 		"invitations to move", "provisional requests overtaken", "reads that wrote nothing", "broken links named",
+		"contents read compressed", "compressed contents read plain",
 		"anchors that filled themselves", "words given", "anchors' newest disks returned", "fault: anchor twin",
 	} {
 		if count >= 250 && total[rare] == 0 {

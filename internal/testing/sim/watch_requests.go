@@ -70,6 +70,7 @@ func (s *sim) request(at scene, request *pb.Request) {
 		if seal.IsProvisional(call.Commit) {
 			s.counts["provisional requests"]++
 		}
+		s.checkCompression(at, call.Commit)
 		s.reach(commitSent, at)
 	case *pb.Request_Resolve:
 		at.actor.resolved = append(at.actor.resolved, proof.ID(call.Resolve.Id))
@@ -85,6 +86,7 @@ func (s *sim) reply(at scene, reply *pb.Reply) {
 		s.counts["invitations to move"]++
 	}
 	s.countTurnsAndQuotas(at, reply)
+	s.countForms(reply)
 	if len(reply.Proofs) == 0 && len(reply.Contents) > 0 {
 		s.counts["provisional requests overtaken"]++
 	}

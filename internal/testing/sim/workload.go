@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -26,6 +25,8 @@ type workload struct {
 	heads   map[string]ledgerlock.Head // the last that anyone heard of
 	applied map[application]ledgerlock.Head
 	callers uint32
+	// template is what contents are edited from. It is nil if they are random.
+	template []byte
 	deletions
 }
 
@@ -46,6 +47,7 @@ func (s *sim) drawWorkload() {
 	s.heads, s.writes = map[string]ledgerlock.Head{}, map[ledgerlock.ID]int{}
 	s.applied = map[application]ledgerlock.Head{}
 	s.deletionIDs, s.isDeletion = map[string][]ledgerlock.ID{}, map[ledgerlock.Head]bool{}
+	s.drawTemplate()
 	for i := range s.objects {
 		s.names = append(s.names, fmt.Sprint(objectPrefix, i))
 	}
@@ -56,12 +58,6 @@ func (s *sim) drawWorkload() {
 	if s.Chance(0.6) {
 		s.startAdmin()
 	}
-}
-
-func (s *sim) contents() []byte {
-	b := make([]byte, s.minContents+s.Rand.IntN(1+(s.maxContents-s.minContents)/pick(s, 1, 8)))
-	rand.Read(b)
-	return b
 }
 
 // newChange returns nil if no ID could be had.

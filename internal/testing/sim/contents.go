@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"crypto/rand"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+// drawTemplate gives half of the runs contents that resemble each other. In most of those they can be compressed too.
+func (s *sim) drawTemplate() {
+	if s.Chance(0.5) {
+		return
+	}
+	s.template = make([]byte, s.maxContents)
+	rand.Read(s.template)
+	const line = 64
+	for at, blank := 0, pick(s, 0, line/4, line/2, line/2); at+line <= len(s.template); at += line {
+		clear(s.template[at:][:blank])
+	}
+}
+
+// contents returns random ones, or else the start of the template with a few random edits.
+func (s *sim) contents() []byte {
+	b := make([]byte, s.minContents+s.Rand.IntN(1+(s.maxContents-s.minContents)/pick(s, 1, 8)))
+	const edit = 16
+	if s.template == nil || len(b) <= edit || s.Chance(0.1) {
+		rand.Read(b)
+		return b
+	}
+	copy(b, s.template)
+	for range pick(s, 1, 1, 3) {
+		rand.Read(b[s.Rand.IntN(len(b)-edit):][:edit])
+	}
+	return b
+}
+
+// checkCompression sees a commit that a client sends.
+func (s *sim) checkCompression(at scene, t *pb.Transaction) {
+	if !seal.IsCompressed(t) {
+		return
+	}
+	if s.counts["compressed requests"]++; s.beingUpgraded && s.neverFinished {
+		s.failf("%s sent compressed contents to a cluster at feature level 1", at.actor)
+	}
+}
+
+// countForms counts the forms in which a reply brings contents.
+func (s *sim) countForms(reply *pb.Reply) {
+	for _, sealed := range reply.Contents {
+		switch {
+		case seal.IsCompressed(sealed.Transaction):
+			s.counts["contents read compressed"]++
+		case len(sealed.Transaction.GetChange()) > len(proof.Hash{}):
+			s.counts["compressed contents read plain"]++
+		}
+	}
+}
