@@ -158,11 +158,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [background-work-takes-most-commits](bugs/background-work-takes-most-commits.md): Background work can take over two thirds of a writer's commits.
 - [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
-- [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
-- [rotation-between-checkpoints-stops-rebuild](bugs/rotation-between-checkpoints-stops-rebuild.md): A rotation between the replicas' checkpoints kept their damaged stores from being rebuilt.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
@@ -286,6 +284,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [gateway-waiting-write-gets-400](bugs/gateway-waiting-write-gets-400.md): A write that waited for the gateway's 64 MiB was refused as invalid.
 - [given-up-reads-are-still-served](bugs/given-up-reads-are-still-served.md): Nodes go on serving reads that their callers have given up.
 - [heads-and-values-damaged](bugs/heads-and-values-damaged.md): One damaged head, and damaged values on the other two replicas, stopped the shard.
+- [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [heads-damaged-on-every-replica](bugs/heads-damaged-on-every-replica.md): One flipped bit in another head on each replica stopped the shard.
 - [heads-reopened-on-every-replica](bugs/heads-reopened-on-every-replica.md): Heads that are damaged on every replica can't always be rebuilt.
 - [hook-unkillable](bugs/hook-unkillable.md): A hung hook that the agent could not kill stopped it without a word.
@@ -424,6 +423,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [root-command-locks-program-out](bugs/root-command-locks-program-out.md): A command that ran as root took a program's state directory away.
 - [root-makes-state-directory-its-own](bugs/root-makes-state-directory-its-own.md): A command that ran as root made a state directory that its user could not enter.
 - [root-shard-list-takes-register](bugs/root-shard-list-takes-register.md): Root's `shard list` took `ca.register/` from the profile's owner.
+- [rotation-between-checkpoints-stops-rebuild](bugs/rotation-between-checkpoints-stops-rebuild.md): A rotation between the replicas' checkpoints kept their damaged stores from being rebuilt.
 - [rotation-ends-bench-set-up](bugs/rotation-ends-bench-set-up.md): A key rotation ended `bench` before it measured.
 - [running-client-keeps-old-rights](bugs/running-client-keeps-old-rights.md): A running client kept its old rights.
 - [safety-copy-deleted](bugs/safety-copy-deleted.md): A node's start deleted an operator's copy of a store.

@@ -59,7 +59,7 @@ The new ones fail each read of a scrub in turn.
 
 ## What is left
 
-A shard still refuses if an entry that is in no store is damaged in every log that had it, or if all stores are damaged in their rows of heads, or in the same records.
+A shard still refuses if an entry that is in no store is damaged in every log that had it, or if all stores are damaged in the same records. Heads have since become [a cache of the records](heads-from-records.md).
 
 ## A large damaged block is slow to fail
 

@@ -1,6 +1,6 @@
 # A rotation between the replicas' checkpoints kept their damaged stores from being rebuilt
 
-Status: open
+Status: fixed
 
 **Found by:** Independent testing of the storage.
 
@@ -15,12 +15,8 @@ Status: open
 **Fix.** Such a request names no object. An earlier store applies its log's requests without an object in memory, and sends the values as they then are, unless evidence or a change of members lies in between.
 The asker says which range it has kept, so a later store can tell from the map that no split lies in between.
 
-**What is left.** An earlier store can't take records from a later one, which may have dropped a refusal that the entries in between still meet. Nor can it take a row that has changed since.
+**What that left.** An earlier store can't take records from a later one, which may have dropped a refusal that the entries in between still meet. Nor can it take a row that has changed since.
 So if the later store has lost records that no other has, each store lacks something, and only applying the log to a mixture of them could tell the result.
 
-**Test.** `scenario.TestEarlierStoresPatchTheFirstHeadsAcrossARotation`, `TestEarlierStoresBringTheirValuesForwardAcrossARotation` and `TestAParentsLaterStoresLendHeadsDespiteDamagedValues`.
-`TestTheNewestRecordsAndTheHeadsBeforeThemAreDamaged` is expected to fail.
-
-**Cost.** None without damage.
-
-Known issue: A shard refuses service if its newest store has damage among the records that only it has, while every other store has damage in a head or value that has changed since its checkpoint, unless that is a flipped bit which a receipt or a peer confirms. Nothing is deleted, and one undamaged store avoids it. A salvage then takes what it can, and names the rest.
+**How it was closed.** An earlier store [remakes its heads from its own records](../heads-from-records.md), has each value twice, and may borrow records from a later one. It then applies its log.
+Applying a log in memory for a peer is gone. `scenario.TestTheNewestRecordsAndTheHeadsBeforeThemAreDamaged` now asserts that, as do `TestTheEarliestStoreBorrowsRecordsFromLaterOnes` and `TestEarlierStoresStandInForOneWithoutValuesAcrossARotation`.

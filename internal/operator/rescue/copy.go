@@ -73,7 +73,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	}
 	c.begun[source.String()]++
 	before := c.before
-	if part.RemadeHeads = end.heads != nil; part.RemadeHeads {
+	if part.RemadeHeads = end.heads != nil && !end.heads.exact; end.heads != nil {
 		if log.Commit, before = log.StoreIndex, end.heads.before; log.StoreIndex != source.StoreIndex {
 			return nil, failed(errors.New("its store has changed"))
 		}

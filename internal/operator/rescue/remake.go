@@ -13,8 +13,9 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// As a last resort, a salvage remakes the heads that no store can read from their records (store/remake.go). Their fences
-// may then be too low, so a request about such an object might be decided otherwise than it was. The log ends before the first.
+// As a last resort, a salvage remakes the heads that no store can read from their records (store/remake.go). That costs nothing
+// if the store is complete, and the copy has no holes. Otherwise their fences may be too low, so a request about such an object
+// might be decided otherwise than it was. The log then ends before the first.
 
 // remaking is the work on one store's heads.
 type remaking struct {
@@ -23,12 +24,22 @@ type remaking struct {
 	source offer
 	shard  *pb.ShardInfo
 	read   map[string][]byte // These heads could be read.
+	exact  bool              // The remade heads decide every request as the lost ones would have.
 	before uint64            // This is the first entry that names an object whose head could not, or 0.
 }
 
 // surveyHeads finds out how many of the entries after a store can go with it. It fails unless that is worth a copy.
 func (c *copier) surveyHeads(ctx context.Context, source offer, entries []*pb.Transfer_Entry) (*remaking, error) {
 	m := &remaking{Remaker: store.NewRemaker(), Admin: c.Admin, source: source, shard: c.part.Shard, read: map[string][]byte{}}
+	rows, err := m.readValues(ctx, store.FirstValueKey)
+	if err != nil {
+		return nil, sourceError{err}
+	}
+	values := map[string][]byte{}
+	for _, row := range rows {
+		store.NoteValue(values, row)
+	}
+	m.exact = store.CompleteIn(values) && c.holesBeyond == nil
 	firstNamed := map[string]uint64{}
 	for _, e := range slices.Backward(entries) {
 		requests, _ := replica.RequestsIn(e) // An entry that does not decode names none.
@@ -44,7 +55,7 @@ func (c *copier) surveyHeads(ctx context.Context, source offer, entries []*pb.Tr
 	}
 	last := source.StoreIndex + uint64(len(entries))
 	for _, key := range unread {
-		if index := firstNamed[key]; index <= last {
+		if index := firstNamed[key]; index <= last && !m.exact {
 			m.before, last = index, index-1
 		}
 	}

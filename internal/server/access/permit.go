@@ -40,7 +40,7 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot, *pb.Request_Access, *pb.Request_Resume:
 		allowed = who.Role == pki.Admin
 	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
-		*pb.Request_Retain, *pb.Request_Release, *pb.Request_Follow, *pb.Request_NodeEvidence, *pb.Request_Acknowledgements:
+		*pb.Request_Retain, *pb.Request_Restate, *pb.Request_Release, *pb.Request_Follow, *pb.Request_NodeEvidence, *pb.Request_Acknowledgements:
 		allowed = who.Role == pki.Node
 	default:
 		return pb.Reply_INVALID, errors.New("this release does not know the call")

@@ -69,7 +69,7 @@ func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, env *AdmitEnv)
 		logged.SeenEpoch = s.Epoch
 		logged.Seen, logged.Call = s.Head.Message(), &pb.Request_Evidence{Evidence: loggedEvidence(call.Evidence, &s, verified)}
 		return logged, nil
-	case *pb.Request_InstallKeys, *pb.Request_Retain, *pb.Request_Release, *pb.Request_Split:
+	case *pb.Request_InstallKeys, *pb.Request_Retain, *pb.Request_Release, *pb.Request_Split, *pb.Request_Restate:
 		return logged, nil
 	case *pb.Request_Lookup:
 		_, err := proof.IDOf(call.Lookup.GetId())

@@ -13,6 +13,8 @@ func (l *Ledger) startLevel(shard *pb.ShardState, level uint32) error {
 	if level <= shard.Level {
 		return nil
 	}
-	shard.Level = level
+	if shard.Level = level; level >= 2 && shard.Keyring == nil { // A shard decides nothing before its first keys.
+		l.store.MarkComplete()
+	}
 	return l.dropForgottenSplits(shard)
 }

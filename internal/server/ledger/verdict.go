@@ -121,13 +121,19 @@ func (d decision) tooOld(id proof.ID) bool {
 
 // open is a compare-and-swap on the fence, so a dead session's late Open can't fence its successor,
 // and repeating one changes nothing.
-func (d decision) open(o *pb.Open) (err error) {
-	if d.Object.Fence == proof.WriterOf(o.Replaces) {
+func (d decision) open(o *pb.Open) error {
+	moves := d.Object.Fence == proof.WriterOf(o.Replaces)
+	if moves {
 		d.Object.Fence = proof.WriterOf(o.Writer)
-		err = d.ledger.store.SetFence(d.object, d.Object.Fence)
 	}
-	d.state(proof.State, proof.ID(o.Nonce))
-	return err
+	switch s := d.state(proof.State, proof.ID(o.Nonce)); {
+	case !moves:
+		return nil
+	case d.shard.Level < 2:
+		return d.ledger.store.SetFence(d.object, d.Object.Fence)
+	default:
+		return d.ledger.store.RecordState(*s, d.Object.Deleted)
+	}
 }
 
 // state starts the result's statement, with the object as it stands.

@@ -214,3 +214,6 @@ func (m *member) hearLag(message *raftpb.Message) {
 		m.lagging[message.GetFrom()] = message.GetIndex() == laggingHint
 	}
 }
+
+// An entry has a position for a record of each of its calls, beside those of one step of restating. Otherwise this does not compile.
+const _ = uint(store.MaxRecords - store.RestateStep - maxCalls)

@@ -11,8 +11,23 @@ import (
 )
 
 // Replay applies an entry of a backup to a store that no replica uses.
-func Replay(s *store.Store, e *pb.Transfer_Entry, apply Rehearser) error {
-	return rehearseEntry(s, fromTransfer(e), apply, func(request *pb.Request) (*pb.Request, error) { return request, nil })
+func Replay(s *store.Store, e *pb.Transfer_Entry, apply func(request *pb.Request, encoded []byte, e *Entry) error) error {
+	s.Begin(store.Point{Index: e.Index, Term: e.Term})
+	entry, err := Decode(e)
+	if err != nil {
+		return err
+	}
+	var decoder pb.RequestDecoder
+	for _, logged := range entry.Requests {
+		request, err := decoder.Decode(logged.Data)
+		if err == nil {
+			err = apply(request, logged.Data, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RequestsIn returns the requests of an entry in a transfer or a backup.

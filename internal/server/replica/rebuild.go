@@ -1,13 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -18,8 +17,8 @@ import (
 // it copies the store that it has put aside, and takes only the rows that it can't read from its peers, whether their stores are
 // in place or aside. The result is the store as it was, at the same entry, so no rule of Raft's or of the repair is involved.
 //
-// Rows with a position come only from a store that is not later, since a later one may have dropped them.
-// Heads and values come from any (store/patch.go). Every replica tries, and the others then copy the first that succeeds.
+// A complete store can be rebuilt if each of its records has one intact copy (store/borrow.go), and each value has one of its two rows,
+// or a peer's (store/patch.go). Its heads are remade from the records (store/remake.go). Every replica tries, and the others then copy the first that succeeds.
 
 // patchRounds is how often a rebuild asks each peer for the same rows. A peer's store may be on its way aside, or back.
 const patchRounds = 2
@@ -58,7 +57,7 @@ func (r *Replica) rebuildFrom(ctx context.Context, c store.Config) error {
 	if at.Index <= since {
 		return sourceError{store.ErrBehind}
 	}
-	named, err := r.gatherNamed(ctx, aside, since) // These come first, since they are few.
+	named, err := r.gatherNamed(ctx, aside) // These come first, since they are few.
 	if err != nil {
 		return sourceError{err}
 	}
@@ -66,28 +65,51 @@ func (r *Replica) rebuildFrom(ctx context.Context, c store.Config) error {
 	if err != nil {
 		return sourceError{err}
 	}
-	log := &pb.Offer{StoreIndex: at.Index, StoreTerm: at.Term, LastIndex: at.Index}
-	_, err = r.receive(ctx, s.Import(), log, "its damaged store", func(into transport.Incoming) (err error) {
+	rows, log := s.Import(), &pb.Offer{StoreIndex: at.Index, StoreTerm: at.Term, LastIndex: at.Index}
+	_, err = r.receive(ctx, rows, log, "its damaged store", func(into transport.Incoming) (err error) {
 		switch frame := into.(*pb.Transfer); {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case own.AtNamed():
-			frame.Rows, frame.End = named, true
+			if frame.Rows, frame.End = named.rows, true; named.complete {
+				err = rows.RemakeHeads(ctx, at, named.lastKept)
+			}
 		default:
-			frame.Rows, frame.Progress, err = r.nextPositioned(ctx, own, since)
+			frame.Rows, err = r.nextPositioned(ctx, own, named.complete)
+			frame.Rows, frame.Progress = store.NarrowBorrowed(frame.Rows, named.lastKept), own.Progress()
 		}
 		return err
 	})
 	return err
 }
 
-// gatherNamed returns all heads and values that have changed after an index.
-func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store, since uint64) (all []*pb.Transfer_Row, _ error) {
-	own, err := aside.Snapshot(since)
+// namedRows are a store's values, and its heads too unless it is complete.
+type namedRows struct {
+	rows     []*pb.Transfer_Row
+	complete bool
+	lastKept uint64 // The store has given up the hashes above this one.
+}
+
+func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store) (named namedRows, err error) {
+	named.rows, err = r.readNamed(ctx, aside, (*store.Snapshot).SkipToValues)
+	values := map[string][]byte{}
+	for _, row := range named.rows {
+		store.NoteValue(values, row)
+	}
+	named.complete, named.lastKept = store.CompleteIn(values) || r.shard == 0, store.LastKept(values, nil) // The control group has no objects.
+	if err == nil && !named.complete {
+		named.rows, err = r.readNamed(ctx, aside, (*store.Snapshot).SkipToNamed)
+	}
+	return named, err
+}
+
+// readNamed returns the heads and values that are left of a store after a skip.
+func (r *Replica) readNamed(ctx context.Context, aside *store.Store, skip func(*store.Snapshot)) (all []*pb.Transfer_Row, _ error) {
+	own, err := aside.Snapshot(0)
 	if err != nil {
 		return nil, err
 	}
-	for own.SkipToNamed(); !own.Done(); {
+	for skip(own); !own.Done(); {
 		rows, err := own.Next(transferFrame)
 		if all = append(all, rows...); err == nil {
 			continue
@@ -100,58 +122,57 @@ func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store, since uin
 	return all, nil
 }
 
-// patchNamed takes a snapshot past a failure among its heads or values, with a peer's, or else by undoing a flipped bit, if a receipt
-// or a peer confirms that. If it can't, it returns that failure.
+// patchNamed takes a snapshot past a failure among its heads or values, with a peer's, or else by correcting a wrapped key.
+// If it can't, it returns that failure.
 func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure error) (rows []*pb.Transfer_Row, _ error) {
 	if !store.IsDamage(failure) || !own.AtNamed() {
 		return nil, failure
 	}
 	request := &pb.TransferRequest{
 		Promise: unkeepable(r.shard), Applied: math.MaxUint64,
-		Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term, LastKept: own.LastKept()}},
+		Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term, LastKept: own.Kept().GetLast()}},
 	}
-	ask := func(take func(store.Patch) ([]*pb.Transfer_Row, bool)) bool {
-		return r.askForPatch(ctx, request, func(source answer) (moved bool) {
-			rows, moved = take(store.Patch{Rows: source.first.Rows, Patch: source.first.Progress.GetPatch()})
-			return moved
-		})
-	}
-	if ask(own.TakePatch) {
+	if r.askForPatch(ctx, request, func(source answer) (moved bool) {
+		rows, moved = own.TakePatch(store.Patch{Rows: source.first.Rows, Until: source.first.Progress.GetPatch().GetUntil()})
+		return moved
+	}) {
 		return rows, nil
 	}
-	guess := own.Guess(transferFrame)
-	if guess == nil {
+	rows, moved := own.Correct(transferFrame)
+	if !moved {
 		return nil, failure
 	}
-	request.Progress.Patch.Undone = guess.Undone
-	rows, moved := own.TakeConfirmed(guess)
-	if !moved && !ask(func(p store.Patch) ([]*pb.Transfer_Row, bool) { return own.TakeAgreed(p, guess) }) {
-		return nil, failure
-	}
-	r.Logger.Warn("undid a flipped bit among heads or values, which a receipt or a peer has confirmed")
+	r.Logger.Warn("undid a flipped bit in a wrapped key, which now unwraps")
 	return rows, nil
 }
 
 // nextPositioned returns some more contents or records. Contents that no peer has become placeholders.
-func (r *Replica) nextPositioned(ctx context.Context, own *store.Snapshot, since uint64) ([]*pb.Transfer_Row, *pb.Progress, error) {
+func (r *Replica) nextPositioned(ctx context.Context, own *store.Snapshot, complete bool) ([]*pb.Transfer_Row, error) {
 	rows, err := own.Next(transferFrame)
-	if !store.IsDamage(err) {
-		return rows, own.Progress(), err
+	borrow := func(pastDamage bool) bool {
+		request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Progress: store.ToBorrow(own.Progress(), own.Index), PastDamage: pastDamage}
+		return r.askForPatch(ctx, request, func(source answer) bool {
+			var theirs pb.Transfer
+			if source.first.Offer == nil || source.next(&theirs) != nil {
+				return false
+			}
+			lent, moved := own.Borrow(source.first.Offer, &theirs, complete)
+			rows = append(rows, lent...)
+			return moved
+		})
 	}
-	var theirs pb.Transfer
-	request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Applied: since, Progress: own.Progress()}
-	if r.askForPatch(ctx, request, func(source answer) bool {
-		theirs.Reset()
-		log := source.first.Offer
-		return log != nil && log.StoreIndex <= own.Index && source.next(&theirs) == nil && own.Passes(theirs.Progress)
-	}) {
-		own.Skip(theirs.Progress)
-		return append(rows, theirs.Rows...), theirs.Progress, nil
+	if !store.IsDamage(err) {
+		return rows, err
+	} else if borrow(false) {
+		return rows, nil
 	}
 	own.PastDamage = true
 	more, err := own.Next(1)
 	own.PastDamage = false
-	return append(rows, more...), own.Progress(), err
+	if rows = append(rows, more...); store.IsDamage(err) && borrow(true) { // A placeholder takes a receipt, which only a peer may have.
+		err = nil
+	}
+	return rows, err
 }
 
 // askForPatch asks the store of each peer, and the one that it may have put aside, until take reports that an answer has helped.
@@ -172,85 +193,18 @@ func (r *Replica) askForPatch(ctx context.Context, request *pb.TransferRequest, 
 	return false
 }
 
-// servePatch answers gatherNamed from a store, and the log that follows it. It sends no rows if it can't vouch for any.
-func (r *Replica) servePatch(conn *transport.Conn, want *pb.Patch, s *store.Store, t *tail) (err error) {
-	if len(want.Undone) > 0 {
-		if s, err = s.Unflipped(want.Undone); err != nil {
-			return err
-		}
-		defer s.Close()
-	}
-	snapshot, err := s.Snapshot(0)
+// servePatch answers patchNamed from a store. It vouches for no head if it has given up a range that the asker may still keep.
+func servePatch(conn *transport.Conn, want *pb.Patch, s *store.Store) error {
+	snapshot, err := s.CutWithoutValues(0)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
 	var patch store.Patch
-	if later, known := r.changesUntil(snapshot, t, want); known {
-		var forward *store.Store
-		if later.Values && store.AboutValues(want.From) {
-			forward = r.rehearseValues(s, t, snapshot.Index, store.Point{Index: want.Index, Term: want.Term})
-			later.Values = forward == nil
-		}
-		if patch, err = snapshot.Patch(want.From, want.Index, later, transferFrame); err != nil {
+	if snapshot.Index == want.Index || string(want.From) >= store.FirstValueKey || snapshot.Last() >= cmp.Or(want.LastKept, math.MaxUint64) {
+		if patch, err = snapshot.Patch(want.From, want.Index, transferFrame); err != nil {
 			return err
 		}
-		if forward != nil {
-			forward.Overlay(&patch, want.From)
-		}
-		r.rehearse(s, t, patch.Patch, store.Point{Index: want.Index, Term: want.Term})
 	}
-	return sendLast(conn, &pb.Transfer{Rows: patch.Rows, Progress: &pb.Progress{Patch: patch.Patch}})
-}
-
-// changesUntil returns what may change between a snapshot and an entry that is committed, if that is later.
-// A log that has that entry has the committed ones before it.
-func (r *Replica) changesUntil(snapshot *store.Snapshot, t *tail, want *pb.Patch) (_ store.Changes, known bool) {
-	shard, at := r.Shard(), store.Point{Index: want.Index, Term: want.Term}
-	switch {
-	case snapshot.Index == 0:
-		return store.Changes{}, false
-	case snapshot.Index > at.Index:
-		split, err := snapshot.SplitAfter(at.Index)
-		if err != nil { // Its values are damaged, so only the map can tell. The asker may have seen the last split end.
-			split = shard.Last == 0 && r.shard != 0 || shard.Last != shard.AsMade().Last && shard.Last != want.LastKept
-		}
-		return store.Changes{}, !split
-	}
-	_, entries, _ := t.after(snapshot.Point)
-	if term, err := termAt(snapshot.Point, entries, at.Index); err != nil || term != at.Term {
-		return store.Changes{}, false
-	}
-	return changesBy(entries[:at.Index-snapshot.Index], shard.Loss != nil)
-}
-
-// changesBy returns what some entries may change. A request changes no object but its own.
-// The commonest ones change no value either, unless they may be the first of an epoch.
-func changesBy(entries []*raftpb.Entry, afterLoss bool) (c store.Changes, known bool) {
-	c.Objects = map[string]uint64{}
-	for _, e := range entries {
-		requests, err := RequestsIn(toTransfer(e))
-		if err != nil {
-			return c, false
-		}
-		c.Values = c.Values || e.GetType() != raftpb.EntryNormal || afterLoss
-		for _, logged := range requests {
-			request := new(pb.Request)
-			if request.UnmarshalVT(logged.Data) != nil {
-				return c, false
-			}
-			opened := c.Objects[request.Object]
-			switch request.Call.(type) {
-			case *pb.Request_Commit, *pb.Request_Resolve, *pb.Request_Lookup, *pb.Request_Read, *pb.Request_Probe:
-			case *pb.Request_Open:
-				opened = e.GetIndex()
-			default:
-				opened, c.Values = e.GetIndex(), true
-			}
-			if request.Object != "" {
-				c.Objects[request.Object] = opened
-			}
-		}
-	}
-	return c, true
+	return sendLast(conn, &pb.Transfer{Rows: patch.Rows, Progress: &pb.Progress{Patch: &pb.Patch{Index: snapshot.Index, Until: patch.Until}}})
 }

@@ -118,46 +118,13 @@ func (r *Replica) openAside(c store.Config) (*store.Store, error) {
 	return s, nil
 }
 
-func wholeCut(s *store.Store, since uint64) (*store.Cut, error) {
-	snapshot, err := s.Snapshot(since)
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.Whole(), nil
-}
-
 // patchForSalvage is patchNamed, which also gets past a flipped bit among the records, if a chain confirms it.
 func (r *Replica) patchForSalvage(ctx context.Context, own *store.Snapshot, failure error) ([]*pb.Transfer_Row, error) {
-	if store.IsDamage(failure) {
-		if rows, moved := own.UnflipRecords(transferFrame); moved {
+	if store.IsDamage(failure) && !own.AtNamed() {
+		if rows, moved := own.Correct(transferFrame); moved {
 			r.Logger.Warn("undid a flipped bit in a receipt for a backup, which its chain has confirmed")
 			return rows, nil
 		}
 	}
 	return r.patchNamed(ctx, own, failure)
-}
-
-// narrowByPeers reports whether the peers have the values that say which ranges a whole cut has to leave out.
-func (r *Replica) narrowByPeers(ctx context.Context, s *store.Store, cut *store.Cut) bool {
-	own, err := s.Snapshot(0)
-	if err != nil {
-		return false
-	}
-	defer own.Close()
-	values := map[string][]byte{}
-	for own.SkipToValues(); !own.Done(); {
-		rows, err := own.Next(transferFrame)
-		if err != nil {
-			patch, err := r.patchNamed(ctx, own, err)
-			if err != nil {
-				return false
-			}
-			rows = append(rows, patch...)
-		}
-		for _, row := range rows {
-			store.NoteValue(values, row)
-		}
-	}
-	cut.NarrowBy(values)
-	return own.Index == cut.Index
 }

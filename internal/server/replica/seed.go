@@ -8,8 +8,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // A seed is a shard's file from a backup, put beside the node's log. It is a committed prefix, so a stale replica
@@ -58,7 +60,13 @@ func (r *Replica) plant(ctx context.Context, file *backup.Reader, part *pb.Part)
 		log.Commit -= part.Inferred
 	}
 	r.unkept.Store(nil)
-	entries, err := r.receive(ctx, r.store.Load().Import(), log, "a backup", file.Read)
+	entries, err := r.receive(ctx, r.store.Load().Import(), log, "a backup", func(frame transport.Incoming) error {
+		err := file.Read(frame)
+		if part.NeedsNewEpoch() {
+			store.MarkSalvaged(frame.(*pb.Transfer), store.Point{Index: log.StoreIndex}, loss.Epoch, part.Holes)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -59,14 +59,13 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 // serveCut sends a store, and the entries of a log that follow it.
 func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, s *store.Store, t *tail, send func(*pb.Transfer) error) error {
 	if patch := request.Progress.GetPatch(); patch != nil {
-		return r.servePatch(conn, patch, s, t)
+		return servePatch(conn, patch, s)
 	}
 	leading := r.Leader() == pb.NodeOf(r.id) && request.Aside == 0
 	snapshot, err := s.Cut(request.Applied, request.Heir)
 	r.note(s, err, false)
-	lacksValues := store.IsDamage(err) && request.Heir == nil && conn.Peer().Role == pki.Admin // A salvage has no other way to get the rest.
-	if lacksValues {
-		snapshot, err = wholeCut(s, request.Applied)
+	if store.IsDamage(err) && request.Heir == nil && (conn.Peer().Role == pki.Admin || request.Progress != nil) { // A salvage or a rebuild can use a part of a store.
+		snapshot, err = s.CutWithoutValues(request.Applied)
 	}
 	if err != nil {
 		return err
@@ -78,15 +77,12 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 	if request.Heir != nil {
 		log, entries = offerToChild(snapshot), nil
 	}
-	log.Leading, log.Unkept = leading, r.unkept.Load()
+	log.Leading, log.Unkept, log.Kept = leading, r.unkept.Load(), snapshot.Kept()
 	if log.Aside = request.Aside; request.Aside == 0 {
 		log.Unreadable = r.unreadable
 	}
 	err = send(&pb.Transfer{Offer: log, Progress: snapshot.Progress()})
 	if keeps(log, request.Promise) {
-		if lacksValues && err == nil && (!request.PastDamage || !r.narrowByPeers(ctx, s, snapshot)) {
-			return sendLast(conn, &pb.Transfer{Damaged: true})
-		}
 		if request.Scavenge && err == nil && conn.Peer().Role == pki.Admin {
 			rows, failure := snapshot.Narrow(snapshot.Scavenge(transferFrame))
 			return errors.Join(failure, sendLast(conn, &pb.Transfer{Rows: rows, Progress: snapshot.Progress(), Damaged: failure != nil}))

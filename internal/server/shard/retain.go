@@ -30,7 +30,7 @@ func (c *slowClock) read(rt host.Runtime, vouchedMillis int64) int64 {
 	return c.passed.Milliseconds()
 }
 
-// Retain passes the retentions, the time and any release into the log of each shard that this node leads.
+// Retain passes the retentions, the time, any release and any step of restating into the log of each shard that this node leads.
 func (s *Set) Retain() {
 	clock := slowClock{at: s.Runtime.Elapsed()}
 	var asking atomic.Int64
@@ -48,7 +48,7 @@ func (s *Set) Retain() {
 			continue
 		}
 		for g := range s.All() {
-			if request := cmp.Or(g.release(), g.retention(settings, now)); request != nil {
+			if request := cmp.Or(g.release(), g.retention(settings, now), g.restating()); request != nil {
 				asking.Add(1)
 				s.Router.AskWithin(s.Election, request, func(*pb.Reply) { asking.Add(-1) })
 			}

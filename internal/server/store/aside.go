@@ -144,6 +144,9 @@ func (s *Store) DropAside(c Config) error {
 	for _, aside := range asides {
 		err = errors.Join(err, dropOrKeep(aside))
 	}
+	if err == nil && len(asides) > 0 { // Otherwise a loss of power could bring one back without its segments.
+		err = syncDir(c.FS, c.FS.PathDir(c.Dir))
+	}
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,9 @@ func Borrowed(frame *pb.Transfer, reached *pb.Progress, index uint64) ([]*pb.Tra
 
 // NarrowBorrowed takes out of such rows what is beyond a hash. The lender may be from before a split that the copy's source has ended.
 func NarrowBorrowed(rows []*pb.Transfer_Row, last uint64) []*pb.Transfer_Row {
+	if last == math.MaxUint64 {
+		return rows
+	}
 	cut := Cut{last: last}
 	return slices.DeleteFunc(rows, func(row *pb.Transfer_Row) bool {
 		if _, lost := Lost(row); lost { // Only its receipt could tell whose it is.
@@ -42,4 +45,42 @@ func NarrowBorrowed(rows []*pb.Transfer_Row, last uint64) []*pb.Transfer_Row {
 		keep, err := cut.narrow(row)
 		return !keep && err == nil // The check of the copy finds a malformed row.
 	})
+}
+
+// Borrow takes a snapshot past its damage with a lender's frame, as far as that is sure to have all that the snapshot had there.
+// The result must decide the entries after the snapshot as they were decided, so a later lender may not have dropped anything since.
+// Only feature level 2 says when it dropped a refusal, so only a snapshot that is complete can tell.
+func (s *Snapshot) Borrow(lender *pb.Offer, frame *pb.Transfer, complete bool) (rows []*pb.Transfer_Row, moved bool) {
+	reached := s.Progress()
+	rows, next := Borrowed(frame, reached, s.Index)
+	if lender.StoreIndex > s.Index {
+		if !complete || !s.isKeptBy(lender.Kept, position(frame.Progress.GetSwept())) {
+			return nil, false
+		}
+		lacking := func(row *pb.Transfer_Row) bool { return row.Key[0] == recordsRow && supersededAfter(row, s.Index) }
+		if i := slices.IndexFunc(rows, lacking); i >= 0 {
+			rows, next.Records = rows[:i], uint64(positionIn(rows[i].Key))
+		}
+	}
+	if !Advances(next, reached) {
+		return nil, false
+	}
+	s.Skip(next)
+	s.swept = min(s.swept, position(frame.Progress.GetSwept()))
+	return rows, true
+}
+
+// isKeptBy reports whether no split or retention has taken from a later store what the snapshot needs next.
+func (s *Snapshot) isKeptBy(later *pb.Kept, swept position) bool {
+	own, end := s.summary, firstOf(s.Index+1)
+	if !own.present {
+		own = emptySummary
+	}
+	switch {
+	case later == nil || later.Last < own.lastKept:
+		return false
+	case s.contents < end:
+		return swept <= end
+	}
+	return later.Horizon <= own.horizon || s.records >= firstOf(later.Horizon)
 }

@@ -1,10 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
-	"maps"
-	"slices"
-
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -42,22 +38,28 @@ func (s *Store) Saving() bool {
 // save makes a frozen table durable.
 func (s *Store) save(t *table) error {
 	sizeHint := 32*t.records.count + 128*len(t.states)
-	return s.db.write(sizeHint, true, func(p *pebble.DB, b *pebble.Batch) error {
+	values, summary := t.valueRows(), s.summary
+	err := s.db.write(sizeHint, true, func(p *pebble.DB, b *pebble.Batch) error {
 		if err := s.checkUncompacted(p); err != nil {
 			return err
 		}
+		summary = setNamed(b, summary, values)
+		setApplied(b, t.through, summary)
 		copies := s.writeTable(b, t)
 		if err := s.writeRows(p, b, copies.size, copies.write); err != nil {
 			return err
 		}
 		return s.writeRows(p, b, t.records.size, t.writeRecords)
 	})
+	if err == nil {
+		s.summary = summary
+	}
+	return err
 }
 
-// writeTable puts a frozen table in a batch, but for its records and the requests that it returns.
+// writeTable puts a frozen table in a batch, but for its values, its records and the requests that it returns.
 // Batch.Set fails only on an indexed batch.
 func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
-	s.setApplied(b, t.through)
 	s.writeMark(b, t.through)
 	t.writeHeads(into(b))
 	t.writeTo(b)
@@ -68,10 +70,6 @@ func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
 	}
 	for _, p := range s.pins[touched:] {
 		_ = b.Set(p.key(), p.last.appendTo(p.first.appendTo(nil)), nil)
-	}
-	for _, name := range slices.Sorted(maps.Keys(t.values)) {
-		v := t.values[name]
-		setNamed(b, namedKey(valueRow, name), append(binary.AppendUvarint(nil, v.modified), v.data...))
 	}
 	return c
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,10 +16,11 @@ import (
 )
 
 // Collection drops three things, in steps between checkpoints and never on the path of a commit:
-//   - A refusal, once its ID has a later record. No request can hit it.
+//   - A refusal, once its ID has a later record. No request can hit it (superseded.go).
 //   - With a contents retention, replaced contents (sweep.go).
 //   - With a history retention, the records before the horizon whose IDs are below the floor. Each object's
 //     last receipt before the horizon stays: it is the head, or was replaced less than a retention ago.
+//     So does its last State, if that follows the receipt, since no other record has its fence.
 //
 // A dropped record leaves a hole in its row, so that the others keep their positions.
 
@@ -77,8 +77,6 @@ type collection struct {
 	scrubbed     atomic.Pointer[[]byte] // The scrub goes on at this key. It is nil until the scrub has begun.
 }
 
-type supersession struct{ refusal, by position }
-
 // Retain sets the retention, as a change of the current entry. Nothing is dropped until that entry is durable.
 func (s *Store) Retain(r Retention) {
 	s.SetValue(retentionName, append(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Contents)), r.Horizon), r.Floor[:]...))
@@ -118,20 +116,6 @@ func (s *Store) loadCollection(p *pebble.DB) (err error) {
 	s.superseded = nil
 	s.retention, err = storedRetention(p)
 	return err
-}
-
-// Supersede says that the next record has the ID of an earlier refusal, which may be none.
-func (s *Store) Supersede(refusal *Found) {
-	if refusal.Kind != proof.Refusal {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if t := s.active; t.records.count > 0 && refusal.position >= t.records.pages[0].list[0].position { // Most superseded refusals are still in memory, so they are never written.
-		t.holes = append(t.holes, refusal.position)
-	} else {
-		s.superseded = append(s.superseded, supersession{refusal.position, s.next})
-	}
 }
 
 // Advise gives the following steps of collection what they should know about their node.
@@ -212,50 +196,13 @@ func (s *Store) reclaim(p *pebble.DB, r Retention) error {
 	return err
 }
 
-// dropSuperseded need not be durable: a refusal that a crash brings back is only waste.
-func (s *Store) dropSuperseded() error {
-	var dead []position
-	s.mu.Lock()
-	for len(dead) < len(s.superseded) && s.superseded[len(dead)].by.index() <= s.stored.Index {
-		dead = append(dead, s.superseded[len(dead)].refusal)
-	}
-	s.superseded = slices.Delete(s.superseded, 0, len(dead))
-	s.mu.Unlock()
-	if len(dead) == 0 {
-		return nil
-	}
-	slices.Sort(dead)
-	return s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
-		for len(dead) > 0 {
-			key := dead[0].chunk().key(recordsRow)
-			row, err := get(p, key)
-			if err != nil {
-				return err
-			}
-			if row, dead = punch(key, row, dead); row != nil {
-				_ = b.Set(key, row, nil)
-			}
-		}
-		return nil
-	})
-}
-
-// punch makes holes in a row of records, at the first of some rising positions, and returns those beyond it.
-func punch(key, row []byte, holes []position) (punched []byte, rest []position) {
-	n, _ := slices.BinarySearch(holes, positionIn(key)+chunkRecords)
-	if n > 0 {
-		row, _ = withHoles(key, row, func(at position) bool { return !slices.Contains(holes[:n], at) })
-	}
-	return row, holes[n:]
-}
-
 // withHoles returns a row of records without those that don't stay, and how many are left.
 func withHoles(key, row []byte, stays func(position) bool) (punched []byte, left int) {
 	for in, at := wal.NewCursor(row), positionIn(key); in.More(); at++ {
 		back, body := in.Number(), in.Sized()
 		if len(body) > 0 && stays(at) {
 			left++
-		} else {
+		} else if len(body) > 0 {
 			back, body = 0, nil
 		}
 		punched = wal.AppendSized(binary.AppendUvarint(punched, back), body)
@@ -298,6 +245,7 @@ func survivors(p *pebble.DB, b *pebble.Batch, floor proof.ID, from, to position)
 		version proof.Version
 	}
 	stays, last, old, fresh := map[position]bool{}, map[string]receipt{}, 0, 0
+	fences := map[string]position{}
 	err = scan(p, []byte{recordsRow}, to.key(recordsRow), func(key, row []byte) error {
 		if fresh >= max(recordsPerStep, old) { // This keeps reading the old records again to at most half of the work.
 			to = positionIn(key)
@@ -312,9 +260,13 @@ func survivors(p *pebble.DB, b *pebble.Batch, floor proof.ID, from, to position)
 			if r.ID.Compare(floor) >= 0 {
 				stays[r.position] = true
 			}
+			if r.Kind == proof.State {
+				fences[r.Object] = r.position
+			}
 			if !r.isLink() {
 				return
 			}
+			delete(fences, r.Object)
 			replaced := last[r.Object]
 			last[r.Object] = receipt{r.position, r.Head.Version}
 			if replaced.version != 0 && replaced.version%milestoneEvery == 0 {
@@ -328,6 +280,9 @@ func survivors(p *pebble.DB, b *pebble.Batch, floor proof.ID, from, to position)
 	})
 	for _, r := range last {
 		stays[r.position] = true
+	}
+	for _, at := range fences {
+		stays[at] = true
 	}
 	return stays, to, err
 }

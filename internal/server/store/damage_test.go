@@ -267,3 +267,15 @@ func TestAStoreIsReadOnlyAsOfOneCheckpointWhereverItsManifestIsCut(t *testing.T)
 	}
 	must.Equal(t, refused > 0, true)
 }
+
+func TestAReplacedStoreStaysDeletedAfterACrash(t *testing.T) {
+	r := newRig(t, 0)
+	r.config.Dir = "/stores/shard"
+	r.restart()
+	r.close()
+	must.Do(store.PutAside(r.config))
+	must.Do(r.open())
+	must.Do(r.DropAside(r.config))
+	r.restart()
+	must.Equal(t, len(must.Get(store.Asides(r.config))), 0)
+}

@@ -299,18 +299,6 @@ func (d *db) getNamed(row byte, name string) (value []byte, err error) {
 	return namedValue(value), err
 }
 
-func readApplied(r pebble.Reader) (Point, error) {
-	value, err := get(r, []byte{appliedRow})
-	if value == nil {
-		return Point{}, err
-	}
-	in := wal.NewCursor(value)
-	if found := in.Number(); found != Format {
-		return Point{}, fmt.Errorf("%w: the state store has format %d, and this release reads format %d", errFormat, found, Format)
-	}
-	return Point{in.Number(), in.Number()}, nil
-}
-
 type pebbleLogger struct{ *slog.Logger }
 
 func (l pebbleLogger) Infof(string, ...any) {}

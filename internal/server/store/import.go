@@ -135,10 +135,7 @@ func (im *Import) Finish(at Point) error {
 			}
 		}
 		im.store.writeMark(b, at)
-		for _, row := range im.pending {
-			setNamed(b, row.Key, row.Value)
-		}
-		im.store.setApplied(b, at)
+		setApplied(b, at, setNamed(b, im.store.summary, im.pending))
 		return nil
 	})
 	if err != nil {

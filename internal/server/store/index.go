@@ -109,6 +109,9 @@ func newIndex(s seed) *index {
 
 // add notes a record. Object is the statement's, in a string that may be kept.
 func (x *index) add(st *proof.Statement, object string, locator uint64, at position) {
+	if st.Kind == proof.State { // It has no ID.
+		return
+	}
 	slot, fingerprint := x.seed.slotOf(st.ID, locator)
 	x.entries = append(x.entries, idEntry{slot, fingerprint, at})
 	if st.Kind == proof.Receipt && st.Head.Version%milestoneEvery == 0 {

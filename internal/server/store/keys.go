@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
@@ -9,7 +10,7 @@ import (
 
 // Format numbers the store's format. Numbers in keys are big-endian.
 //
-//	a                            format, then the index and term of the last entry that the store holds, then a flag (values.go)
+//	a                            format, then the index and term of the last entry that the store holds, then a summary (applied.go)
 //	b                            the position up to which history has been collected
 //	c position                   the request that a receipt committed, with its sealed contents
 //	d                            the position up to which a retention has swept
@@ -22,7 +23,8 @@ import (
 //	m position                   the age at which the store first held all before that position, then perhaps the term of the entry before it
 //	n name                       the same as the s row, in other files (values.go)
 //	p position                   pointers to the requests of a chunk of records, in place of c rows
-//	r position                   up to chunkRecords records of one entry, each a link back and a body (author.go, missing.go), or neither
+//	r position                   up to chunkRecords records of one entry, each a link back and a body (author.go, missing.go).
+//	                             One that was dropped has no body, and a superseded refusal says when that was (superseded.go).
 //	s name                       modified, then a value of the state machine's own
 //	t                            the entry that ended a split, then the next object whose contents may be its child's, if any
 //	u                            the key at which the scrub goes on
@@ -73,6 +75,9 @@ func (p position) key(row byte) []byte      { return p.appendTo(append(make([]by
 // positionIn reads the position that ends a key.
 func positionIn(key []byte) position { return position(binary.BigEndian.Uint64(key[len(key)-8:])) }
 
+// keyAfter returns the least key above one.
+func keyAfter(key []byte) []byte { return append(bytes.Clone(key), 0) }
+
 func namedKey(row byte, name string) []byte { return append([]byte{row}, name...) }
 
 // modifiedIn reads the start of an object's row, or of that of a state machine's value.
@@ -87,10 +92,6 @@ func namedValue(row []byte) []byte {
 
 // Point is an entry of the log.
 type Point struct{ Index, Term uint64 }
-
-func (p Point) encode() []byte {
-	return binary.AppendUvarint(binary.AppendUvarint([]byte{Format}, p.Index), p.Term)
-}
 
 // Object is what decides an object's next transaction.
 type Object struct {

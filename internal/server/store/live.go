@@ -16,7 +16,7 @@ const liveUnit = 64
 // livePart is what a head adds to its author's live bytes. It is zero for a deletion, and for a head whose record has no author.
 type livePart struct {
 	units uint16
-	// author is a hash. The few names that share one are told apart in twins.go.
+	// author is a hash. The few names that share one are told apart in live_authors.go.
 	author uint32
 }
 

@@ -2,32 +2,28 @@ package store_test
 
 import (
 	"bytes"
-	"crypto/subtle"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // namedRows reads a store's heads and values, with patches from a peer's. It returns nil if those don't do.
-func namedRows(own, peer *store.Store, changed map[string]uint64) map[string]string {
+func namedRows(own, peer *store.Store) map[string]string {
 	ours, theirs := must.Get(own.Snapshot(0)), must.Get(peer.Snapshot(0))
 	defer ours.Close()
 	defer theirs.Close()
-	later := store.Changes{Objects: changed, Values: theirs.Index < ours.Index}
 	all := map[string]string{}
 	for ours.SkipToNamed(); !ours.Done(); {
 		rows, err := ours.Next(200)
 		if err != nil {
-			more, moved := ours.TakePatch(must.Get(theirs.Patch(ours.NamedFrom(), ours.Index, later, 300)))
+			more, moved := ours.TakePatch(must.Get(theirs.Patch(ours.NamedFrom(), ours.Index, 300)))
 			if rows = append(rows, more...); !moved {
 				return nil
 			}
@@ -37,19 +33,6 @@ func namedRows(own, peer *store.Store, changed map[string]uint64) map[string]str
 		}
 	}
 	return all
-}
-
-// changedBetween returns what the history changes after one entry, up to another.
-func changedBetween(after, through uint64) map[string]uint64 {
-	changed := map[string]uint64{}
-	for _, s := range slices.Concat(history[min(after, through)+1 : through+1]...) {
-		opened := changed[s.Object]
-		if s.Kind == proof.State {
-			opened = s.Index
-		}
-		changed[s.Object] = opened
-	}
-	return changed
 }
 
 // damageRow flips a bit in a row, and opens the store for reading.
@@ -81,12 +64,12 @@ func TestAPatchGivesTheVeryRowsThatAreDamagedOrNone(t *testing.T) {
 		peers[index] = storedInSmallBlocks(t, index)
 	}
 	for index, twin := range peers {
-		want := namedRows(twin.Store, twin.Store, nil)
+		want := namedRows(twin.Store, twin.Store)
 		for n := range objects {
 			r := storedInSmallBlocks(t, index)
 			r.damageRow(want[fmt.Sprint("hobject-", n)])
 			for at, peer := range peers {
-				switch got := namedRows(r.Store, peer.Store, changedBetween(at, index)); {
+				switch got := namedRows(r.Store, peer.Store); {
 				case got == nil && at != index:
 					refused++
 				case !maps.Equal(got, want):
@@ -98,119 +81,6 @@ func TestAPatchGivesTheVeryRowsThatAreDamagedOrNone(t *testing.T) {
 		}
 	}
 	must.Equal(t, patched > 5 && refused > 5, true)
-}
-
-func TestAHeadThatIsBroughtForwardKeepsItsLiveBytes(t *testing.T) {
-	stored := func(versions int) *rig {
-		r := storedInSmallBlocks(t, 0)
-		for version := range versions {
-			r.entry(func() {
-				receipt := proof.Statement{Kind: proof.Receipt, Object: "o", Author: "a", Head: proof.Head{Version: proof.Version(version + 1)}}
-				receipt.Head.Hash = receipt.Link()
-				must.Do(r.Record(&receipt, store.Request{Data: bytes.Repeat([]byte("x"), 500<<version)}))
-			})
-		}
-		r.checkpoint()
-		return r
-	}
-	r, peer := stored(3), stored(1)
-	want := namedRows(r.Store, r.Store, nil)
-	r.damageRow(want["ho"])
-	must.Equal(t, maps.Equal(namedRows(r.Store, peer.Store, map[string]uint64{"o": 0}), want), true)
-}
-
-// garbled returns a store, open for reading, in which the bytes from some offset to a row on have been XORed with others.
-func garbled(t *testing.T, row string, offset int, change ...byte) *store.Store {
-	r := storedInSmallBlocks(t, 10)
-	r.crash()
-	for _, path := range r.files(".sst") {
-		if data := r.read(path); bytes.Contains(data, []byte(row)) {
-			rest := data[bytes.Index(data, []byte(row))+offset:]
-			subtle.XORBytes(rest, rest, change)
-			r.overwrite(path, data)
-		}
-	}
-	r.config.FS = r.fs
-	r.Store = must.Get(store.OpenReadOnly(r.config))
-	return r.Store
-}
-
-// agreedRows reads a store's heads and values, with the guesses that a peer confirms. It returns nil if those don't do.
-// Even then, no row that it has read may be wrong.
-func agreedRows(t *testing.T, want map[string]string, own, peer *store.Store) map[string]string {
-	ours, all := must.Get(own.Snapshot(0)), map[string]string{}
-	take := func(rows []*pb.Transfer_Row) {
-		for _, row := range rows {
-			must.Equal(t, string(row.Value), want[string(row.Key)])
-			all[string(row.Key)] = string(row.Value)
-		}
-	}
-	for ours.SkipToNamed(); !ours.Done(); {
-		rows, err := ours.Next(200)
-		if take(rows); err != nil {
-			guess := ours.Guess(300)
-			if guess == nil {
-				return nil
-			}
-			view := must.Get(peer.Unflipped(guess.Undone))
-			more, moved := ours.TakeAgreed(must.Get(must.Get(view.Snapshot(0)).Patch(ours.NamedFrom(), ours.Index, store.Changes{}, 200)), guess)
-			must.Do(view.Close())
-			if take(more); !moved {
-				return nil
-			}
-		}
-	}
-	return all
-}
-
-func TestOneFlippedBitAmongTheHeadsIsUndoneAndNoMore(t *testing.T) {
-	twin := storedInSmallBlocks(t, 10)
-	want := namedRows(twin.Store, twin.Store, nil)
-	row := want["hobject-2"]
-	peer := garbled(t, row, 9, 1)
-	for offset := -4; offset < len(row)+12; offset += 3 { // This takes in the key, and the block's trailer.
-		must.Equal(t, maps.Equal(agreedRows(t, want, garbled(t, row, offset, 0b100), peer), want), true)
-		must.Equal(t, agreedRows(t, want, garbled(t, row, offset, 0b101), peer) == nil, true)
-	}
-}
-
-func TestAReceiptConfirmsOnlyABitThatHadFlipped(t *testing.T) {
-	twin := storedInSmallBlocks(t, 10)
-	want := namedRows(twin.Store, twin.Store, nil)
-	row, hash := want["hobject-2"], must.Get(twin.Object("object-2")).Head.Hash
-	inHash := strings.Index(row, string(hash[:]))
-	confirmed := func(offset int, change ...byte) bool {
-		own := must.Get(garbled(t, row, offset, change...).Snapshot(0))
-		own.SkipToNamed()
-		_, err := own.Next(1 << 20)
-		must.Equal(t, store.IsDamage(err), true)
-		guess := own.Guess(1 << 20)
-		if guess == nil {
-			return false
-		}
-		rows, moved := own.TakeConfirmed(guess)
-		for _, row := range rows {
-			must.Equal(t, string(row.Value), want[string(row.Key)])
-		}
-		return moved
-	}
-	for offset := 0; offset < len(row); offset += 2 {
-		if !confirmed(offset, 1) && inHash <= offset && offset < inHash+len(hash) {
-			t.Errorf("a bit of byte %d is not confirmed", offset)
-		}
-		must.Equal(t, confirmed(offset, 0xf1, 0x76, 0xec, 0x05), false)
-	}
-}
-
-func TestAGuessThatAPeerContradictsIsNotTaken(t *testing.T) {
-	twin := storedInSmallBlocks(t, 10)
-	want := namedRows(twin.Store, twin.Store, nil)
-	row := want["hobject-2"]
-	flipped, misleading := garbled(t, row, 9, 1), garbled(t, row, 12, 0xf1, 0x76, 0xec, 0x05) // A CRC-32C takes that for the next bit.
-	must.Equal(t, agreedRows(t, want, flipped, misleading) == nil, true)
-	must.Equal(t, agreedRows(t, want, misleading, flipped) == nil, true)
-	must.Equal(t, agreedRows(t, want, misleading, misleading) == nil, true)
-	must.Equal(t, namedRows(misleading, misleading, nil) == nil, true) // No guess has stayed in its cache.
 }
 
 // Dropped contents have no row, so a look-up of them meets the damaged block of a head's contents.

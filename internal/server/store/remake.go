@@ -2,16 +2,21 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"maps"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// An object's records tell all of its row, but for a fence that a session has moved since the last of them. So a head that
-// is remade from them will do for a new epoch, which fences every session, and for nothing else.
+// The heads of a complete store (fences.go) can be remade from its records, and then decide every request as the lost ones would have.
+// They may lack an ID or a fence's epoch that only a dropped closure had, but such an ID is below the floor, and the ledger brings every fence up to its epoch.
+//
+// In any other store a fence may have moved since the last record. A head that is remade there will do only for a new epoch, which fences every session.
 
 // HeadKey is the key of an object's row. All are below FirstValueKey.
 func HeadKey(object string) string { return string(namedKey(objectRow, object)) }
@@ -22,22 +27,93 @@ const FirstValueKey = string(valueRow)
 // PastHeads and PastValues are the least keys above those kinds of row.
 const PastHeads, PastValues = string(objectRow + 1), string(valueRow + 1)
 
-// Remaker follows the rows of a whole copy of a store, as far as they go.
-type Remaker struct {
-	// Next is the key at which the heads and values go on.
-	Next    string
-	sizes   map[position]int32 // These are the contents whose receipt has yet to come.
-	objects map[string]*remade // These are by key.
-}
-
 type remade struct {
 	Object
 	modified uint64
 }
 
+// remadeHeads are objects as the records so far have left them, by key.
+type remadeHeads map[string]*remade
+
+// follow takes the next record, and returns its object. The live bytes of a new head are left to the caller.
+func (h remadeHeads) follow(r *Found) *remade {
+	key := HeadKey(r.Object)
+	o := h[key]
+	if o == nil {
+		o = new(remade)
+		h[key] = o
+	}
+	if o.follow(&r.Statement, r.position); r.isLink() {
+		o.setLivePart(partOf(&r.Statement, 1))
+	}
+	o.modified = r.position.index()
+	return o
+}
+
+// setSize gives a head that counts toward live bytes the size of its request.
+func (o *remade) setSize(size int) {
+	if o.liveUnits != 0 {
+		o.liveUnits = newLivePart("", size).units
+	}
+}
+
+func (o *remade) row(key string) *pb.Transfer_Row {
+	return &pb.Transfer_Row{Key: []byte(key), Value: o.appendTo(binary.AppendUvarint(nil, o.modified))}
+}
+
+// requestSize is that of the request in a row of contents, or 0 if a placeholder does not know it.
+func requestSize(key, contents []byte) int {
+	if isPlaceholder(contents) {
+		return parsePlaceholder(key, contents).size
+	}
+	return len(contents)
+}
+
+// RemakeHeads gives an import, which has all the contents and records of a complete store at an entry, that store's heads.
+// Those of the hashes above last are left out.
+func (im *Import) RemakeHeads(ctx context.Context, at Point, last uint64) error {
+	if err := im.Flush(); err != nil {
+		return err
+	}
+	return im.store.db.use(func(p *pebble.DB) error {
+		heads := remadeHeads{}
+		err := scan(p, []byte{recordsRow}, firstOf(at.Index+1).key(recordsRow), func(key, row []byte) error {
+			if ctx.Err() != nil {
+				return ErrClosed
+			}
+			return eachRecord(key, row, func(r *Found) {
+				if proof.Locate(r.Object) <= last {
+					heads.follow(r)
+				}
+			})
+		})
+		if err != nil {
+			return err
+		}
+		for _, key := range slices.Sorted(maps.Keys(heads)) {
+			o := heads[key]
+			contents, err := contentsAt(p, im.store.log, o.headAt, readPointedOrLost)
+			if err != nil {
+				return err
+			}
+			o.setSize(requestSize(o.headAt.key(contentsRow), contents))
+			im.pending = append(im.pending, o.row(key))
+		}
+		return nil
+	})
+}
+
+// Remaker follows the rows of a whole copy of a store, as far as they go.
+type Remaker struct {
+	// Next is the key at which the heads and values go on.
+	Next    string
+	sizes   map[position]int32 // These are the contents whose receipt has yet to come.
+	objects remadeHeads
+}
+
 // NewRemaker starts before the first row.
 func NewRemaker() *Remaker {
-	return &Remaker{Next: HeadKey(""), sizes: map[position]int32{}, objects: map[string]*remade{}}
+	return &Remaker{Next: HeadKey(""), sizes: map[position]int32{}, objects: remadeHeads{}}
 }
 
 // Note takes the next rows.
@@ -52,25 +128,16 @@ func (m *Remaker) Note(rows []*pb.Transfer_Row) error {
 			if err := eachRecord(row.Key, row.Value, m.record); err != nil {
 				return err
 			}
-		case isPlaceholder(row.Value):
-			m.sizes[positionIn(row.Key)] = int32(parsePlaceholder(row.Key, row.Value).size)
 		default:
-			m.sizes[positionIn(row.Key)] = int32(len(row.Value))
+			m.sizes[positionIn(row.Key)] = int32(requestSize(row.Key, row.Value))
 		}
 	}
 	return nil
 }
 
 func (m *Remaker) record(r *Found) {
-	key := HeadKey(r.Object)
-	o := m.objects[key]
-	if o == nil {
-		o = new(remade)
-		m.objects[key] = o
-	}
-	o.follow(&r.Statement, r.position)
-	if o.modified = r.position.index(); r.Kind == proof.Receipt {
-		o.setLivePart(partOf(&r.Statement, int(m.sizes[r.position])))
+	if o := m.objects.follow(r); r.Kind == proof.Receipt {
+		o.setSize(int(m.sizes[r.position]))
 		delete(m.sizes, r.position)
 	}
 }
@@ -91,7 +158,7 @@ func (m *Remaker) Heads(read map[string][]byte, last uint64) (rows []*pb.Transfe
 	}
 	for key, o := range m.objects {
 		if key >= m.Next && read[key] == nil {
-			rows = append(rows, &pb.Transfer_Row{Key: []byte(key), Value: o.appendTo(binary.AppendUvarint(nil, o.modified))})
+			rows = append(rows, o.row(key))
 		}
 	}
 	slices.SortFunc(rows, func(a, b *pb.Transfer_Row) int { return bytes.Compare(a.Key, b.Key) })

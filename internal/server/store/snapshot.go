@@ -19,12 +19,13 @@ type Snapshot struct {
 	snapshot *pebble.Snapshot
 	log      *wal.Scanner
 	since    uint64
+	summary  summary
 	spans    []span // These are still to be read.
 	// The rows with a position have been read up to these.
 	contents, records position
 	swept             position
-	unflipped         []*pb.Transfer_Row // UnflipRecords has confirmed these records, to get past their contents.
-	unflippedTo       position           // The next record after those is here.
+	corrected         []*pb.Transfer_Row // Correct has confirmed these records, to get past their contents.
+	correctedTo       position           // The next record after those is here.
 	// PastDamage makes Next give a placeholder for contents that it can't read, where it would fail.
 	PastDamage bool
 }
@@ -37,6 +38,7 @@ func (s *Store) Snapshot(since uint64) (*Snapshot, error) {
 	err := s.db.use(func(p *pebble.DB) (err error) {
 		snap.snapshot = p.NewSnapshot()
 		s.db.snapshots.Store(snap.snapshot, nil)
+		snap.summary = readSummary(snap.snapshot)
 		// That row shares a block with the first heads. Without it the asker only sweeps more than it must.
 		if snap.swept, err = getPosition(snap.snapshot, sweptRow); err == nil || IsDamage(err) {
 			snap.Point, err = s.lastEntry(snap.snapshot)
@@ -235,4 +237,16 @@ func (s *Snapshot) Close() {
 		s.store.db.snapshots.Delete(s.snapshot)
 		return s.snapshot.Close()
 	})
+}
+
+// SkipToNamed leaves out the rows with a position.
+func (s *Snapshot) SkipToNamed() { s.contents, s.records = firstOf(s.Index+1), firstOf(s.Index+1) }
+
+// AtNamed reports whether all rows with a position have been read.
+func (s *Snapshot) AtNamed() bool { return min(s.contents, s.records) >= firstOf(s.Index+1) }
+
+// SkipToValues leaves out all other rows.
+func (s *Snapshot) SkipToValues() {
+	s.SkipToNamed()
+	s.spans = slices.DeleteFunc(s.spans, func(left span) bool { return left.from[0] != valueRow })
 }

@@ -105,19 +105,23 @@ func Disinherit(rows []*pb.Transfer_Row, shard uint32) {
 	}
 }
 
-// LastKept returns the last hash whose rows the snapshot has not given up in a split, or 0 if its values can't be read.
-func (s *Snapshot) LastKept() uint64 {
+// LastKept returns the last hash whose rows a store with these values still sends, once some more splits have ended.
+func LastKept(values map[string][]byte, ended []uint32) uint64 {
 	last := uint64(math.MaxUint64)
-	if s.store.db.use(func(*pebble.DB) error {
-		return eachSplitSnapshot(s.snapshot, func(_ string, _ uint64, b *pb.Bequest) {
-			if b.Spent {
-				last = min(last, b.First-1)
-			}
-		})
-	}) != nil {
-		return 0
+	for name, data := range values {
+		last = min(last, lastKeptBy(name, data, ended))
 	}
 	return last
+}
+
+// lastKeptBy is LastKept for one value.
+func lastKeptBy(name string, data []byte, ended []uint32) uint64 {
+	b := new(pb.Bequest)
+	if strings.HasPrefix(name, splitSnapshotPrefix) && parseSplitSnapshot(data, b) == nil &&
+		(b.Spent || slices.ContainsFunc(ended, func(child uint32) bool { return name == splitSnapshotName(child) })) {
+		return b.First - 1
+	}
+	return math.MaxUint64
 }
 
 // HasSplitSnapshot reports whether the split that makes a child has been applied.
@@ -171,16 +175,17 @@ func (s *Store) Cut(since uint64, child *pb.ShardInfo) (*Cut, error) {
 	return c, nil
 }
 
-// Whole returns a cut of all of a snapshot's rows, for a store whose split snapshots can't be read. NarrowBy then has to be called.
-func (s *Snapshot) Whole() *Cut { return &Cut{Snapshot: s, last: math.MaxUint64} }
-
-// NarrowBy leaves out the ranges that the store's values say it has given up.
-func (c *Cut) NarrowBy(values map[string][]byte) { c.last = LastKept(values, nil) }
-
-// SkipToValues leaves out all other rows.
-func (s *Snapshot) SkipToValues() {
-	s.SkipToNamed()
-	s.spans = slices.DeleteFunc(s.spans, func(left span) bool { return left.from[0] != valueRow })
+// CutWithoutValues is Cut for the shard's own rows, in a store whose values may be damaged. It goes by their summary.
+func (s *Store) CutWithoutValues(since uint64) (*Cut, error) {
+	snapshot, err := s.Snapshot(since)
+	if err != nil {
+		return nil, err
+	}
+	if !snapshot.summary.present {
+		snapshot.Close()
+		return s.Cut(since, nil)
+	}
+	return &Cut{Snapshot: snapshot, last: snapshot.summary.lastKept}, nil
 }
 
 // Next is Snapshot.Next, for the range.
@@ -245,3 +250,6 @@ func (c *Cut) narrow(row *pb.Transfer_Row) (bool, error) {
 func (c *Cut) inherits(row *pb.Transfer_Row) bool {
 	return modifiedIn(row.Value) <= c.Index && !strings.HasPrefix(string(row.Key[1:]), splitSnapshotPrefix)
 }
+
+// Last is the last hash of the cut's range.
+func (c *Cut) Last() uint64 { return c.last }

@@ -25,13 +25,13 @@ type Store struct {
 	elapsed    func() time.Duration
 	ageAtZero  time.Duration // This was the store's age when elapsed returned 0.
 
-	hasValuesTwice bool // This is set once Open has made sure that every value has its second row.
-
+	complete    atomic.Bool  // See fences.go.
 	largestLive atomic.Int64 // This is live.largest, for those without the lock.
 
 	// These belong to whoever writes a checkpoint:
-	pins     []pin // The oldest is first.
-	released []pin // A sweep has released these, but a snapshot may still need them.
+	summary  summary // This is the applied row's.
+	pins     []pin   // The oldest is first.
+	released []pin   // A sweep has released these, but a snapshot may still need them.
 
 	mu      sync.Mutex
 	stored  Point    // This is the last entry that is durable in Pebble.
@@ -80,7 +80,12 @@ func (s *Store) load() error {
 	return s.db.use(func(p *pebble.DB) (err error) {
 		s.stored, err = readApplied(p)
 		s.active.after = s.stored.Index
-		return errors.Join(err, s.loadCollection(p))
+		if s.summary = readSummary(p); s.stored.Index == 0 {
+			s.summary = emptySummary
+		}
+		restated, unread := get(p, namedKey(valueRow, restatedName))
+		s.complete.Store(isComplete(namedValue(restated)))
+		return errors.Join(err, unread, s.loadCollection(p))
 	})
 }
 
@@ -99,17 +104,6 @@ func (s *Store) Begin(entry Point) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.active.through, s.next = entry, firstOf(entry.Index)
-}
-
-// SetFence moves an object's fence.
-func (s *Store) SetFence(name string, fence proof.Writer) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	o, err := s.change(name)
-	if err == nil {
-		o.Fence = fence
-	}
-	return err
 }
 
 // Record keeps a statement for good, and gives its object the statement's head and fence.
@@ -135,29 +129,12 @@ func (o *Object) follow(st *proof.Statement, at position) {
 	if st.ID.Compare(o.highestID) > 0 {
 		o.highestID = st.ID
 	}
-	if st.Kind == proof.Receipt || st.Kind == Missing {
+	switch st.Kind {
+	case proof.Receipt, Missing:
 		o.headAt, o.Deleted = at, st.Deletes()
+	case proof.State:
+		o.Deleted = st.Digest == proof.DeletionDigest
 	}
-}
-
-// Value returns what SetValue last stored under a name, or nil.
-func (s *Store) Value(name string) ([]byte, error) {
-	s.mu.Lock()
-	for _, t := range s.tables() {
-		if v, ok := t.values[name]; ok {
-			s.mu.Unlock()
-			return v.data, nil
-		}
-	}
-	s.mu.Unlock() // Every commit needs the lock. The row is at least as new as the value was just now.
-	return s.storedValue(name)
-}
-
-// SetValue stores a small value of the state machine's own, which must not change afterwards.
-func (s *Store) SetValue(name string, data []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.active.values[name] = value{s.next.index(), data}
 }
 
 // tables returns those in memory, newest first.
@@ -172,4 +149,11 @@ func (s *Store) tables() []*table {
 func (s *Store) Discard() {
 	_ = s.Close() // Nothing that the store could still write is wanted.
 	_ = s.load()  // This forgets everything, and then fails because the store is closed.
+}
+
+// Term is that of the entry which Begin last named. It is for the goroutine that applies that entry.
+func (s *Store) Term() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.active.through.Term
 }

@@ -2,10 +2,12 @@ package store
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -14,8 +16,8 @@ type table struct {
 	after   uint64 // The run starts after this index.
 	through Point  // This is the run's last entry, or zero if it has none.
 
-	records records
-	holes   []position // Later records in this table have superseded these.
+	records    records
+	superseded []supersession // Later records in this table have superseded these.
 	*index
 	changed []ref
 	// These are the changed objects, as they stood when the table was frozen.
@@ -114,11 +116,19 @@ func (t *table) writeHeads(set func(key, row []byte)) {
 }
 
 func (t *table) writeRecords(set func(key, row []byte)) {
-	slices.Sort(t.holes)
-	holes := t.holes
+	sortSupersessions(t.superseded)
+	dead := t.superseded
 	for chunk, row := range t.records.chunks {
 		key := chunk[0].chunk().key(recordsRow)
-		row, holes = punch(key, row, holes)
+		row, dead = withoutRefusals(key, row, dead)
 		set(key, row)
 	}
+}
+
+// valueRows returns the rows of the changed values, in order.
+func (t *table) valueRows() (rows []*pb.Transfer_Row) {
+	for _, name := range slices.Sorted(maps.Keys(t.values)) {
+		rows = append(rows, ValueRow(Point{Index: t.values[name].modified}, name, t.values[name].data))
+	}
+	return rows
 }

@@ -35,7 +35,7 @@ func TestASnapshotPassesOnNoRowThatItCouldNotRead(t *testing.T) {
 			set := func(key, row []byte, durable bool) {
 				must.Do(d.write(0, durable, func(_ *pebble.DB, b *pebble.Batch) error { return b.Set(key, row, nil) }))
 			}
-			set([]byte{appliedRow}, Point{Index: 1, Term: 1}.encode(), false)
+			set([]byte{appliedRow}, []byte{Format, 1, 1}, false)
 			set(firstOf(1).key(kind), old, false)
 			snapshot := must.Get((&Store{db: d}).Snapshot(0))
 			set(firstOf(1).key(kind), []byte("new"), true)

@@ -7,62 +7,47 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // The values hold a shard's keys and state, and no other row has those. So each is written twice, in the same batch,
 // in rows that never share a file. A copy of a store takes whichever it can read. A store that is in use reads only the first,
 // so that it finds the damage and is replaced while the second is still there.
 //
-// An earlier release changes only the first. It also rewrites the applied row without the flag that vouches for the second.
+// An earlier release changes only the first. It also rewrites the applied row without the summary that vouches for the second.
 
-// valuesTwice ends the applied row if every value has its second row.
-const valuesTwice = 1
-
-// setApplied notes the last entry that the store holds.
-func (s *Store) setApplied(b *pebble.Batch, entry Point) {
-	row := entry.encode()
-	if s.hasValuesTwice {
-		row = append(row, valuesTwice)
+// setNamed puts heads and values in a batch, and returns what they make of a summary.
+func setNamed(b *pebble.Batch, m summary, rows []*pb.Transfer_Row) summary {
+	for _, row := range rows {
+		if _ = b.Set(row.Key, row.Value, nil); row.Key[0] == valueRow {
+			_ = b.Set(withKind(secondValueRow, row.Key), row.Value, nil)
+			m = m.with(row.Key, row.Value)
+		}
 	}
-	_ = b.Set([]byte{appliedRow}, row, nil)
-}
-
-func readValuesTwice(r pebble.Reader) bool {
-	row, _ := get(r, []byte{appliedRow}) // A row that can't be read vouches for nothing.
-	in := wal.NewCursor(row)
-	in.Number() // These are the format, the index and the term.
-	in.Number()
-	in.Number()
-	return in.Number() == valuesTwice
-}
-
-// setNamed puts a head or a value in a batch.
-func setNamed(b *pebble.Batch, key, row []byte) {
-	if _ = b.Set(key, row, nil); key[0] == valueRow {
-		_ = b.Set(withKind(secondValueRow, key), row, nil)
-	}
+	return m
 }
 
 func withKind(kind byte, key []byte) []byte { return append([]byte{kind}, key[1:]...) }
 
-// writeSecondValues gives the second rows to a store that an earlier release has written. It need not be durable,
-// since the flag is in the same batch. A store with damaged values goes on without them.
+// writeSecondValues gives the second rows and the summary to a store that an earlier release has written. It need not be durable,
+// since they are in one batch. A store with damaged values goes on without them.
 func (s *Store) writeSecondValues() error {
+	if s.summary.present {
+		return nil
+	}
+	made := emptySummary
 	err := s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
-		if s.hasValuesTwice = s.stored.Index == 0 || readValuesTwice(p); s.hasValuesTwice {
-			return nil
-		}
 		err := scan(p, []byte{valueRow}, []byte{valueRow + 1}, func(key, row []byte) error {
+			made = made.with(key, row)
 			return b.Set(withKind(secondValueRow, key), row, nil)
 		})
-		s.hasValuesTwice = err == nil
-		s.setApplied(b, s.stored)
+		setApplied(b, s.stored, made)
 		return err
 	})
 	if IsDamage(err) {
 		return nil
 	}
+	s.summary = made
 	return err
 }
 
@@ -81,7 +66,7 @@ func scanNamed(r pebble.Reader, from, to []byte, visit func(key, row []byte) err
 			refusal, from, stuck = visit(key, row), keyAfter(key), 0
 			return refusal
 		})
-		if stuck++; refusal != nil || !IsDamage(err) || stuck == len(kinds) || !readValuesTwice(r) {
+		if stuck++; refusal != nil || !IsDamage(err) || stuck == len(kinds) || !readSummary(r).present {
 			return err
 		}
 	}
@@ -122,4 +107,24 @@ func (s *Store) valueNames(prefix string) (names []string, _ error) {
 	})
 	slices.Sort(names)
 	return slices.Compact(names), err
+}
+
+// Value returns what SetValue last stored under a name, or nil.
+func (s *Store) Value(name string) ([]byte, error) {
+	s.mu.Lock()
+	for _, t := range s.tables() {
+		if v, ok := t.values[name]; ok {
+			s.mu.Unlock()
+			return v.data, nil
+		}
+	}
+	s.mu.Unlock() // Every commit needs the lock. The row is at least as new as the value was just now.
+	return s.storedValue(name)
+}
+
+// SetValue stores a small value of the state machine's own, which must not change afterwards.
+func (s *Store) SetValue(name string, data []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.active.values[name] = value{s.next.index(), data}
 }

@@ -541,6 +541,7 @@ type Request struct {
 	//	*Request_Split
 	//	*Request_Retain
 	//	*Request_Release
+	//	*Request_Restate
 	//	*Request_Acknowledgements
 	Call          isRequest_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
@@ -990,6 +991,15 @@ func (x *Request) GetRelease() *Release {
 	return nil
 }
 
+func (x *Request) GetRestate() *Restate {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Restate); ok {
+			return x.Restate
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAcknowledgements() *Acknowledgements {
 	if x != nil {
 		if x, ok := x.Call.(*Request_Acknowledgements); ok {
@@ -1117,6 +1127,10 @@ type Request_Release struct {
 	Release *Release `protobuf:"bytes,61,opt,name=release,proto3,oneof"`
 }
 
+type Request_Restate struct {
+	Restate *Restate `protobuf:"bytes,500,opt,name=restate,proto3,oneof"`
+}
+
 type Request_Acknowledgements struct {
 	Acknowledgements *Acknowledgements `protobuf:"bytes,371,opt,name=acknowledgements,proto3,oneof"`
 }
@@ -1176,6 +1190,8 @@ func (*Request_Split) isRequest_Call() {}
 func (*Request_Retain) isRequest_Call() {}
 
 func (*Request_Release) isRequest_Call() {}
+
+func (*Request_Restate) isRequest_Call() {}
 
 func (*Request_Acknowledgements) isRequest_Call() {}
 
@@ -2556,7 +2572,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xfd\x10\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xaf\x11\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2617,7 +2633,8 @@ const file_client_proto_rawDesc = "" +
 	"\x05probe\x18! \x01(\v2\x11.ledgerlock.ProbeH\x00R\x05probe\x12)\n" +
 	"\x05split\x183 \x01(\v2\x11.ledgerlock.SplitH\x00R\x05split\x12/\n" +
 	"\x06retain\x18< \x01(\v2\x15.ledgerlock.RetentionH\x00R\x06retain\x12/\n" +
-	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\arelease\x12K\n" +
+	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\arelease\x120\n" +
+	"\arestate\x18\xf4\x03 \x01(\v2\x13.ledgerlock.RestateH\x00R\arestate\x12K\n" +
 	"\x10acknowledgements\x18\xf3\x02 \x01(\v2\x1c.ledgerlock.AcknowledgementsH\x00R\x10acknowledgementsB\x06\n" +
 	"\x04call\"G\n" +
 	"\x04Ping\x12\x19\n" +
@@ -2820,17 +2837,18 @@ var file_client_proto_goTypes = []any{
 	(*ControlCall)(nil),       // 36: ledgerlock.ControlCall
 	(*Retention)(nil),         // 37: ledgerlock.Retention
 	(*Release)(nil),           // 38: ledgerlock.Release
-	(*Acknowledgements)(nil),  // 39: ledgerlock.Acknowledgements
-	(*Versions)(nil),          // 40: ledgerlock.Versions
-	(*Acknowledged)(nil),      // 41: ledgerlock.Acknowledged
-	(*Listing)(nil),           // 42: ledgerlock.Listing
-	(*Followed)(nil),          // 43: ledgerlock.Followed
-	(*ClusterStatus)(nil),     // 44: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 45: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),        // 46: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),      // 47: ledgerlock.NodeEvidence
-	(*ControlState)(nil),      // 48: ledgerlock.ControlState
-	(*AccessReply)(nil),       // 49: ledgerlock.AccessReply
+	(*Restate)(nil),           // 39: ledgerlock.Restate
+	(*Acknowledgements)(nil),  // 40: ledgerlock.Acknowledgements
+	(*Versions)(nil),          // 41: ledgerlock.Versions
+	(*Acknowledged)(nil),      // 42: ledgerlock.Acknowledged
+	(*Listing)(nil),           // 43: ledgerlock.Listing
+	(*Followed)(nil),          // 44: ledgerlock.Followed
+	(*ClusterStatus)(nil),     // 45: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 46: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),        // 47: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),      // 48: ledgerlock.NodeEvidence
+	(*ControlState)(nil),      // 49: ledgerlock.ControlState
+	(*AccessReply)(nil),       // 50: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -2864,37 +2882,38 @@ var file_client_proto_depIdxs = []int32{
 	9,  // 28: ledgerlock.Request.split:type_name -> ledgerlock.Split
 	37, // 29: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
 	38, // 30: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	39, // 31: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	4,  // 32: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 33: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 34: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 35: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 36: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 37: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 38: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 39: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 40: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 41: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 42: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 43: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 44: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	40, // 45: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	41, // 46: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	42, // 47: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	43, // 48: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	44, // 49: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	45, // 50: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	46, // 51: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	47, // 52: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	48, // 53: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	49, // 54: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 55: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 56: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	39, // 31: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	40, // 32: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	4,  // 33: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 34: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 35: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 36: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 37: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 38: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	1,  // 39: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 40: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 41: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 42: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 43: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 44: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 45: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	41, // 46: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	42, // 47: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	43, // 48: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	44, // 49: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	45, // 50: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	46, // 51: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	47, // 52: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	48, // 53: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	49, // 54: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	50, // 55: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 56: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 57: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2938,6 +2957,7 @@ func file_client_proto_init() {
 		(*Request_Split)(nil),
 		(*Request_Retain)(nil),
 		(*Request_Release)(nil),
+		(*Request_Restate)(nil),
 		(*Request_Acknowledgements)(nil),
 	}
 	type x struct{}

@@ -572,6 +572,7 @@ type Offer struct {
 	Unkept        *Promise `protobuf:"bytes,61,opt,name=unkept,proto3" json:"unkept,omitempty"`          // the source's own promise, while it finds no log that keeps it
 	Aside         uint32   `protobuf:"varint,110,opt,name=aside,proto3" json:"aside,omitempty"`          // as in the request
 	Unreadable    string   `protobuf:"bytes,111,opt,name=unreadable,proto3" json:"unreadable,omitempty"` // why the store does not open; the offer is then that of an empty one
+	Kept          *Kept    `protobuf:"bytes,500,opt,name=kept,proto3" json:"kept,omitempty"`             // absent if the store can't say
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +696,13 @@ func (x *Offer) GetUnreadable() string {
 		return x.Unreadable
 	}
 	return ""
+}
+
+func (x *Offer) GetKept() *Kept {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
 }
 
 // Transfer is one frame of the answer: first the offer, then the rows that the asker's store lacks,
@@ -1070,7 +1078,7 @@ const file_replica_proto_rawDesc = "" +
 	"pastDamage\x12\x1b\n" +
 	"\bscavenge\x18\xf2\x02 \x01(\bR\bscavenge\x12\x16\n" +
 	"\x06pieces\x18o \x01(\bR\x06pieces\x12\x14\n" +
-	"\x05aside\x18p \x01(\rR\x05aside\"\x96\x03\n" +
+	"\x05aside\x18p \x01(\rR\x05aside\"\xbd\x03\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\x04R\x06commit\x12\x1d\n" +
@@ -1089,7 +1097,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x05aside\x18n \x01(\rR\x05aside\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18o \x01(\tR\n" +
-	"unreadable\"\xa2\x05\n" +
+	"unreadable\x12%\n" +
+	"\x04kept\x18\xf4\x03 \x01(\v2\x10.ledgerlock.KeptR\x04kept\"\xa2\x05\n" +
 	"\bTransfer\x12'\n" +
 	"\x05offer\x18\x01 \x01(\v2\x11.ledgerlock.OfferR\x05offer\x12,\n" +
 	"\x04rows\x18\x02 \x03(\v2\x18.ledgerlock.Transfer.RowR\x04rows\x124\n" +
@@ -1155,6 +1164,7 @@ var file_replica_proto_goTypes = []any{
 	(*Promise)(nil),         // 15: ledgerlock.Promise
 	(*ShardInfo)(nil),       // 16: ledgerlock.ShardInfo
 	(*Progress)(nil),        // 17: ledgerlock.Progress
+	(*Kept)(nil),            // 18: ledgerlock.Kept
 }
 var file_replica_proto_depIdxs = []int32{
 	11, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
@@ -1166,19 +1176,20 @@ var file_replica_proto_depIdxs = []int32{
 	16, // 6: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
 	17, // 7: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
 	15, // 8: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
-	6,  // 9: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	9,  // 10: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	10, // 11: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	17, // 12: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	10, // 13: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
-	0,  // 14: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
-	8,  // 15: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
-	15, // 16: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 9: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
+	6,  // 10: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	9,  // 11: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	10, // 12: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	17, // 13: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	10, // 14: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
+	0,  // 15: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
+	8,  // 16: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
+	15, // 17: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

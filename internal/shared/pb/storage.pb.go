@@ -650,15 +650,12 @@ func (x *Progress) GetPatch() *Patch {
 // Patch is a range of keys, for a replica that can't read those rows in its own store.
 // A row of the answer is empty unless it is known to be the same in both stores.
 type Patch struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	From     []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`                           // in the request
-	Index    uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`                        // the entry that the sender's store is at
-	Term     uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`                          // in the request: that entry's
-	LastKept uint64                 `protobuf:"fixed64,6,opt,name=last_kept,json=lastKept,proto3" json:"last_kept,omitempty"` // in the request: the last hash that the sender's store has kept after its splits, or 0 if that is not known
-	// In a request for rows with flipped bits undone: the fingerprints of the damage that the sender has undone in its own store.
-	Undone        []uint64         `protobuf:"fixed64,7,rep,packed,name=undone,proto3" json:"undone,omitempty"`
-	Until         []byte           `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"` // in the answer: it has every row before this key
-	Earlier       []*Patch_Earlier `protobuf:"bytes,5,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`                           // in the request
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`                        // the entry that the sender's store is at
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`                          // in the request: that entry's
+	LastKept      uint64                 `protobuf:"fixed64,6,opt,name=last_kept,json=lastKept,proto3" json:"last_kept,omitempty"` // in the request: the last hash that the sender's store has kept after its splits, or 0 if that is not known
+	Until         []byte                 `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`                         // in the answer: it has every row before this key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,13 +718,6 @@ func (x *Patch) GetLastKept() uint64 {
 	return 0
 }
 
-func (x *Patch) GetUndone() []uint64 {
-	if x != nil {
-		return x.Undone
-	}
-	return nil
-}
-
 func (x *Patch) GetUntil() []byte {
 	if x != nil {
 		return x.Until
@@ -735,11 +725,94 @@ func (x *Patch) GetUntil() []byte {
 	return nil
 }
 
-func (x *Patch) GetEarlier() []*Patch_Earlier {
+// Kept says which records a store is sure to have, apart from superseded refusals.
+type Kept struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Horizon       uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"` // those of this entry and later ones
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`      // whose objects' hashes are not above this one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Kept) Reset() {
+	*x = Kept{}
+	mi := &file_storage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Kept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Kept) ProtoMessage() {}
+
+func (x *Kept) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[8]
 	if x != nil {
-		return x.Earlier
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return nil
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Kept.ProtoReflect.Descriptor instead.
+func (*Kept) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Kept) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Kept) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// Restate has a shard record how some more of its objects stand, until its records tell every head and fence.
+type Restate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restate) Reset() {
+	*x = Restate{}
+	mi := &file_storage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restate) ProtoMessage() {}
+
+func (x *Restate) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restate.ProtoReflect.Descriptor instead.
+func (*Restate) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{9}
 }
 
 // Mark is an entry of the log, with the monotonic time that has certainly passed since, and its leader's wall clock.
@@ -754,7 +827,7 @@ type Retention_Mark struct {
 
 func (x *Retention_Mark) Reset() {
 	*x = Retention_Mark{}
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +839,7 @@ func (x *Retention_Mark) String() string {
 func (*Retention_Mark) ProtoMessage() {}
 
 func (x *Retention_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,127 +874,6 @@ func (x *Retention_Mark) GetWallMs() int64 {
 		return x.WallMs
 	}
 	return 0
-}
-
-// Earlier is a head that may have changed between the answering store's entry and the asker's.
-type Patch_Earlier struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Row           []byte                 `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`             // empty if the object did not exist yet
-	Opened        uint64                 `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"`      // the last entry in between that may have moved its fence without a record, or 0
-	Rehearsed     *Patch_Rehearsed       `protobuf:"bytes,4,opt,name=rehearsed,proto3" json:"rehearsed,omitempty"` // set if the answering replica has applied those entries to the object
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Patch_Earlier) Reset() {
-	*x = Patch_Earlier{}
-	mi := &file_storage_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Patch_Earlier) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Patch_Earlier) ProtoMessage() {}
-
-func (x *Patch_Earlier) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Patch_Earlier.ProtoReflect.Descriptor instead.
-func (*Patch_Earlier) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{7, 0}
-}
-
-func (x *Patch_Earlier) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *Patch_Earlier) GetRow() []byte {
-	if x != nil {
-		return x.Row
-	}
-	return nil
-}
-
-func (x *Patch_Earlier) GetOpened() uint64 {
-	if x != nil {
-		return x.Opened
-	}
-	return 0
-}
-
-func (x *Patch_Earlier) GetRehearsed() *Patch_Rehearsed {
-	if x != nil {
-		return x.Rehearsed
-	}
-	return nil
-}
-
-type Patch_Rehearsed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Modified      uint64                 `protobuf:"varint,1,opt,name=modified,proto3" json:"modified,omitempty"` // the last of the entries that changed the object, or 0
-	Row           []byte                 `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`            // as it then was, but for where its head's receipt lies
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Patch_Rehearsed) Reset() {
-	*x = Patch_Rehearsed{}
-	mi := &file_storage_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Patch_Rehearsed) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Patch_Rehearsed) ProtoMessage() {}
-
-func (x *Patch_Rehearsed) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Patch_Rehearsed.ProtoReflect.Descriptor instead.
-func (*Patch_Rehearsed) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{7, 1}
-}
-
-func (x *Patch_Rehearsed) GetModified() uint64 {
-	if x != nil {
-		return x.Modified
-	}
-	return 0
-}
-
-func (x *Patch_Rehearsed) GetRow() []byte {
-	if x != nil {
-		return x.Row
-	}
-	return nil
 }
 
 var File_storage_proto protoreflect.FileDescriptor
@@ -992,23 +944,17 @@ const file_storage_proto_rawDesc = "" +
 	"\bcontents\x18\x01 \x01(\x04R\bcontents\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +
 	"\x05swept\x18\x03 \x01(\x04R\x05swept\x12(\n" +
-	"\x05patch\x18\x8c\x01 \x01(\v2\x11.ledgerlock.PatchR\x05patch\"\x83\x03\n" +
+	"\x05patch\x18\x8c\x01 \x01(\v2\x11.ledgerlock.PatchR\x05patch\"\x84\x01\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlast_kept\x18\x06 \x01(\x06R\blastKept\x12\x16\n" +
-	"\x06undone\x18\a \x03(\x06R\x06undone\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\fR\x05until\x123\n" +
-	"\aearlier\x18\x05 \x03(\v2\x19.ledgerlock.Patch.EarlierR\aearlier\x1a\x80\x01\n" +
-	"\aEarlier\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
-	"\x03row\x18\x02 \x01(\fR\x03row\x12\x16\n" +
-	"\x06opened\x18\x03 \x01(\x04R\x06opened\x129\n" +
-	"\trehearsed\x18\x04 \x01(\v2\x1b.ledgerlock.Patch.RehearsedR\trehearsed\x1a9\n" +
-	"\tRehearsed\x12\x1a\n" +
-	"\bmodified\x18\x01 \x01(\x04R\bmodified\x12\x10\n" +
-	"\x03row\x18\x02 \x01(\fR\x03rowB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\tlast_kept\x18\x06 \x01(\x06R\blastKept\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\fR\x05untilJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"4\n" +
+	"\x04Kept\x12\x18\n" +
+	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\t\n" +
+	"\aRestateB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once
@@ -1024,31 +970,29 @@ func file_storage_proto_rawDescGZIP() []byte {
 
 var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_storage_proto_goTypes = []any{
-	(*Retention)(nil),       // 0: ledgerlock.Retention
-	(*StoreStatus)(nil),     // 1: ledgerlock.StoreStatus
-	(*Halt)(nil),            // 2: ledgerlock.Halt
-	(*Loss)(nil),            // 3: ledgerlock.Loss
-	(*Release)(nil),         // 4: ledgerlock.Release
-	(*Versions)(nil),        // 5: ledgerlock.Versions
-	(*Progress)(nil),        // 6: ledgerlock.Progress
-	(*Patch)(nil),           // 7: ledgerlock.Patch
-	(*Retention_Mark)(nil),  // 8: ledgerlock.Retention.Mark
-	(*Patch_Earlier)(nil),   // 9: ledgerlock.Patch.Earlier
-	(*Patch_Rehearsed)(nil), // 10: ledgerlock.Patch.Rehearsed
+	(*Retention)(nil),      // 0: ledgerlock.Retention
+	(*StoreStatus)(nil),    // 1: ledgerlock.StoreStatus
+	(*Halt)(nil),           // 2: ledgerlock.Halt
+	(*Loss)(nil),           // 3: ledgerlock.Loss
+	(*Release)(nil),        // 4: ledgerlock.Release
+	(*Versions)(nil),       // 5: ledgerlock.Versions
+	(*Progress)(nil),       // 6: ledgerlock.Progress
+	(*Patch)(nil),          // 7: ledgerlock.Patch
+	(*Kept)(nil),           // 8: ledgerlock.Kept
+	(*Restate)(nil),        // 9: ledgerlock.Restate
+	(*Retention_Mark)(nil), // 10: ledgerlock.Retention.Mark
 }
 var file_storage_proto_depIdxs = []int32{
-	8,  // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
+	10, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
 	0,  // 1: ledgerlock.StoreStatus.retention:type_name -> ledgerlock.Retention
 	2,  // 2: ledgerlock.StoreStatus.halt:type_name -> ledgerlock.Halt
 	3,  // 3: ledgerlock.Loss.earlier:type_name -> ledgerlock.Loss
 	7,  // 4: ledgerlock.Progress.patch:type_name -> ledgerlock.Patch
-	9,  // 5: ledgerlock.Patch.earlier:type_name -> ledgerlock.Patch.Earlier
-	10, // 6: ledgerlock.Patch.Earlier.rehearsed:type_name -> ledgerlock.Patch.Rehearsed
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }

@@ -23,12 +23,3 @@ func TestTwoReplicasWithoutRoomGetPastAnEntryThatNeitherCanApply(t *testing.T) {
 	v, _ := c.newClient().put("next").wait()
 	known.Issue(t, "repair-needs-room-for-a-copy", v.Cause)
 }
-
-func TestWorseDamageInAnotherTableOfHeadsOnEveryReplicaLosesNothing(t *testing.T) {
-	c := newSites(t)
-	c.damageThreeTables(0b11)
-	each(c.nodes, (*server).start)
-	c.RunFor(time.Minute)
-	v, _ := c.beginPut(c.newClient(), 17).wait()
-	known.Issue(t, "heads-damaged-in-overlapping-tables", v.Cause)
-}

@@ -360,7 +360,7 @@ func TestHeadsThatHaveChangedBetweenTheStoresAreBroughtForward(t *testing.T) {
 	c.recovers()
 }
 
-// The last sessions leave no record. They must still be able to commit afterwards, and the ones that they replaced must not.
+// The last sessions have committed nothing. They must still be able to commit afterwards, and the ones that they replaced must not.
 func TestHeadsWhoseSessionsHaveChangedBetweenTheStoresAreRebuilt(t *testing.T) {
 	c := newSites(t)
 	first, last := c.newClient(), c.newClient()

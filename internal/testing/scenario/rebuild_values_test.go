@@ -1,13 +1,8 @@
 package scenario
 
 import (
-	"bytes"
-	"maps"
 	"testing"
 	"time"
-
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
-	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // rotateOnlyInA stops the nodes once a's store alone has a rotation, a new retention, and the next version of one site.
@@ -31,26 +26,16 @@ func TestEarlierStoresPatchTheFirstHeadsAcrossARotation(t *testing.T) {
 	}
 }
 
-// The earlier stores can't be rebuilt, since their damaged head has changed since.
-func TestEarlierStoresBringTheirValuesForwardAcrossARotation(t *testing.T) {
-	c := newSites(t)
-	changed := c.headRow(15)
-	c.rotateOnlyInA(15)
-	each(c.anchors, (*server).kill)
-	salvaged := func(nodes ...*server) map[string][]byte {
-		each(nodes, (*server).start)
-		defer each(nodes, (*server).kill)
-		d := c.newDesk()
-		b := d.backUp(true)
-		must.Equal(t, b.Parts[0].RemadeHeads, false)
-		return d.census(b).Values
+// The later store has lost both rows of some values, and the earlier ones a head that has changed since.
+func TestEarlierStoresStandInForOneWithoutValuesAcrossARotation(t *testing.T) {
+	for _, anchored := range []bool{true, false} {
+		c := newSites(t)
+		changed := c.headRow(15)
+		c.rotateOnlyInA(15)
+		c.a.rotInStore([]byte("shard"))
+		each(c.nodes[1:], func(s *server) { s.rotInStore(changed) })
+		c.losesNothing(anchored)
 	}
-	intact := salvaged(c.a)
-	c.a.rotInStore([]byte("tenure/"))
-	each(c.nodes[1:], func(s *server) { s.rotInStore(changed) })
-	must.Equal(t, maps.EqualFunc(salvaged(c.nodes...), intact, bytes.Equal), true)
-	each(c.anchors, (*server).start)
-	c.losesNothing(true)
 }
 
 // Only a's store is early. The others can't read their split snapshots, and their values have changed since.
@@ -73,7 +58,5 @@ func TestTheNewestRecordsAndTheHeadsBeforeThemAreDamaged(t *testing.T) {
 	c.a.rotInStore(c.verdicts[15].Receipt.Binding[:])
 	each(c.nodes[1:], func(s *server) { s.rotInStore(changed) })
 	each(c.nodes, (*server).start)
-	c.RunFor(time.Minute)
-	_, err := c.newClient().head()
-	known.Issue(t, "rotation-between-checkpoints-stops-rebuild", err)
+	c.recovers()
 }

@@ -55,12 +55,18 @@ func TestASalvageTakesNoHeadOfAChildFromAPeer(t *testing.T) {
 
 // One disk is left, and a head is damaged there. Its log has a commit to a sound object, and then perhaps one to that.
 func TestASalvageRemakesAHeadThatNoStoreCanRead(t *testing.T) {
-	for _, logged := range []bool{false, true} {
-		c := newSites(t)
+	for _, test := range []struct{ logged, complete bool }{{false, false}, {true, false}, {true, true}} {
+		c := newSites(t, func(m *pb.ClusterMap) {
+			if !test.complete {
+				beingUpgraded(m)
+			}
+		})
 		k, damaged := c.newClient(), c.headRow(17)
 		each(c.nodes, (*server).stopCheckpoints)
-		if c.verdicts[3] = c.ends(c.beginPut(k, 3), "v2"); logged {
-			c.ends(c.beginPut(k, 17), "v2")
+		if c.verdicts[3] = c.ends(c.beginPut(k, 3), "v2"); test.logged {
+			if v := c.ends(c.beginPut(k, 17), "v2"); test.complete {
+				c.verdicts[17] = v
+			}
 		}
 		c.ends(c.beginPut(k, 99), "v1") // It tells the disk that those are committed.
 		each(c.servers(), (*server).kill)
@@ -69,9 +75,9 @@ func TestASalvageRemakesAHeadThatNoStoreCanRead(t *testing.T) {
 		c.a.start()
 		d := c.newDesk()
 		b := d.backUp(true)
-		must.Equal(t, slices.ContainsFunc(b.Parts[0].Unread, func(line string) bool { return strings.HasPrefix(line, "its log from entry") }), logged)
+		must.Equal(t, slices.ContainsFunc(b.Parts[0].Unread, func(line string) bool { return strings.HasPrefix(line, "its log from entry") }), test.logged && !test.complete)
 		d.Do(adminID, patience, func(p *machine.Process) {
-			must.Equal(t, errors.Is(rescue.Seed(p.Dir(d.disk), b.Parts[0], p.Dir(d.disk), 1), backup.ErrRemade), true)
+			must.Equal(t, errors.Is(rescue.Seed(p.Dir(d.disk), b.Parts[0], p.Dir(d.disk), 1), backup.ErrRemade), !test.complete)
 		})
 		c.switchTo(c.writeFolders(d, b))
 		k = c.newClient()
@@ -82,9 +88,9 @@ func TestASalvageRemakesAHeadThatNoStoreCanRead(t *testing.T) {
 	}
 }
 
-// A session may have moved the fence since the last record, so the shard that lives on must not take such a head.
+// At feature level 1 a session may have moved the fence since the last record, so the shard that lives on must not take such a head.
 func TestRemadeHeadsSeedNoRepair(t *testing.T) {
-	c := newSites(t)
+	c := newSites(t, beingUpgraded)
 	each(c.nodes, (*server).kill)
 	c.a.rotInStore(c.headRow(17))
 	c.a.start()

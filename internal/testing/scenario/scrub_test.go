@@ -60,10 +60,12 @@ func (s *server) rotInLog(piece []byte) {
 // rotInStore damages a row in a stopped node's Pebble, by more than a checksum can undo.
 func (s *server) rotInStore(piece []byte) { s.flipInStore(piece, 0b11) }
 
-func (s *server) flipInStore(piece []byte, bits byte) {
+func (s *server) flipInStore(piece []byte, bits byte) { s.flipIn("store/shard-1", piece, bits) }
+
+func (s *server) flipIn(dir string, piece []byte, bits byte) {
 	flipped := false
-	for _, name := range must.Get(s.store.List("store/shard-1")) {
-		if path := "store/shard-1/" + name; strings.HasSuffix(name, ".sst") {
+	for _, name := range must.Get(s.store.List(dir)) {
+		if path := dir + "/" + name; strings.HasSuffix(name, ".sst") {
 			data := flippingBits(piece, bits, &flipped)(must.Get(io.ReadAll(must.Get(s.store.Open(path)))))
 			must.Get(must.Get(s.store.Create(path, vfs.WriteCategoryUnspecified)).Write(data))
 		}

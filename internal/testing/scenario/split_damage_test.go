@@ -35,14 +35,7 @@ func (c *sites) in(shard uint32) (found []int) {
 // rotShard damages a row in a stopped node's store of a shard.
 func (s *server) rotShard(shard uint32, piece []byte) {
 	s.tableErr.Store(nil)
-	if shard != 1 {
-		own := "store/" + s.storesNamed(fmt.Sprint("shard-", shard))
-		s.move("store/shard-1", "parent")
-		s.move(own, "store/shard-1")
-		defer s.move("parent", "store/shard-1")
-		defer s.move("store/shard-1", own)
-	}
-	s.rotInStore(piece)
+	s.flipIn("store/"+s.storesNamed(fmt.Sprint("shard-", shard)), piece, 0b11)
 }
 
 // losesNothing starts the nodes. With their anchors they have to serve every head again, and without them a salvage has to take every commit.

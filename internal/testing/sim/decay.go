@@ -15,6 +15,8 @@ import (
 
 type decay struct {
 	struck map[entryName]*member // the one node on which an entry may be damaged
+	// storesDecay is set if the stores are struck in place of the segments (decay_stores.go).
+	storesDecay bool
 }
 
 type entryName struct {
@@ -30,9 +32,13 @@ type loggedBatch struct {
 }
 
 func (s *sim) startDecay() {
-	if s.Chance(0.15) {
+	if draw := s.Rand.Float64(); draw < 0.3 {
 		s.victims, s.rotting, s.struck = nil, nil, map[entryName]*member{}
-		s.After(s.elections(2, 15), s.damageEveryNode)
+		strike := s.damageEveryNode
+		if s.storesDecay = draw >= 0.15; s.storesDecay {
+			strike = s.damageEveryStore
+		}
+		s.After(s.elections(2, 15), strike)
 	}
 }
 

@@ -36,8 +36,9 @@ func (s *sim) compareStores() *machine.Process {
 			stores := map[uint64][]*pb.Transfer_Row{} // by the index of their checkpoints
 			for _, member := range shard.Members {
 				index, rows := s.fetchStore(p, s.nodes[member.Node-1], shard)
+				s.checkHeads(shard.Id, member.Node, rows)
 				for _, otherIndex := range slices.Sorted(maps.Keys(stores)) {
-					if !agree(index, rows, otherIndex, stores[otherIndex]) {
+					if !s.agree(index, rows, otherIndex, stores[otherIndex]) {
 						s.failf("the store of shard %d on node %d, at entry %d, disagrees with a peer's at entry %d", shard.Id, member.Node, index, otherIndex)
 					}
 					s.counts["stores compared"]++

@@ -61,8 +61,12 @@ func readRows(rows []*pb.Transfer_Row) storeRows {
 
 // agree reports whether two stores have the same records, up to the index of the one that is behind,
 // but for those that one of them had a right to drop. At one index their states must be the same too.
-func agree(aIndex uint64, aRows []*pb.Transfer_Row, bIndex uint64, bRows []*pb.Transfer_Row) bool {
+func (s *sim) agree(aIndex uint64, aRows []*pb.Transfer_Row, bIndex uint64, bRows []*pb.Transfer_Row) bool {
 	a, b := readRows(aRows), readRows(bRows)
+	if s.storesDecay || s.rotting != nil && s.rotting.rotted { // Either may have remade its heads.
+		a.forgetDropped()
+		b.forgetDropped()
+	}
 	return a.within(b, bIndex) && b.within(a, aIndex) && (aIndex != bIndex || maps.Equal(a.state, b.state))
 }
 

@@ -80,6 +80,7 @@ func TestSeeds(t *testing.T) {
 		"invitations to move", "provisional requests overtaken", "reads that wrote nothing", "broken links named",
 		"contents read compressed", "compressed contents read plain",
 		"anchors that filled themselves", "words given", "anchors' newest disks returned", "fault: anchor twin",
+		"tables of heads damaged", "tables of records damaged", "tables of values damaged", "heads compared with records",
 	} {
 		if count >= 250 && total[rare] == 0 {
 			t.Errorf("%d seeds never reached %q", count, rare)

@@ -10,22 +10,18 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// UnflipRecords takes a snapshot past the damaged records that have stopped it, up to about size bytes of them.
-// It does so only if each bit that it undoes lies in a receipt, whose chain shows that the bit was wrong (unflip.go).
-func (s *Snapshot) UnflipRecords(size int) (rows []*pb.Transfer_Row, moved bool) {
-	if s.AtNamed() {
-		return nil, false
-	}
+// correctRecords is Correct for a bit in a receipt, whose chain shows that the bit was wrong.
+func (s *Snapshot) correctRecords(size int) (rows []*pb.Transfer_Row, moved bool) {
 	if s.contents >= firstOf(s.Index+1) {
 		rows, s.records = s.confirmedRecords(s.records, size)
 		return rows, len(rows) > 0
 	}
 	// Only their receipts lead past contents that are damaged as well.
-	records := slices.DeleteFunc(s.unflipped, func(row *pb.Transfer_Row) bool { return positionIn(row.Key) < s.contents })
+	records := slices.DeleteFunc(s.corrected, func(row *pb.Transfer_Row) bool { return positionIn(row.Key) < s.contents })
 	if len(records) == 0 {
-		records, s.unflippedTo = s.confirmedRecords(s.contents, size)
+		records, s.correctedTo = s.confirmedRecords(s.contents, size)
 	}
-	if s.unflipped = records; len(records) == 0 {
+	if s.corrected = records; len(records) == 0 {
 		return nil, false
 	}
 	var f frame
@@ -35,42 +31,33 @@ func (s *Snapshot) UnflipRecords(size int) (rows []*pb.Transfer_Row, moved bool)
 	}); err != nil {
 		return nil, false
 	}
-	if s.contents = s.unflippedTo; len(records) > 1 {
+	if s.contents = s.correctedTo; len(records) > 1 {
 		s.contents = positionIn(records[1].Key)
 	}
 	return f.rows, true
 }
 
 // confirmedRecords returns rows of records from a position on, and the position that follows them. It returns none if it would have to guess.
-func (s *Snapshot) confirmedRecords(from position, size int) (rows []*pb.Transfer_Row, next position) {
-	u := new(unflipper)
-	view, err := s.store.viewThrough(u)
-	if err != nil {
-		return nil, from
-	}
-	defer view.Close() // This closes its snapshot too.
-	guess, err := view.Snapshot(0)
-	if err != nil || guess.Point != s.Point {
-		return nil, from
-	}
-	for guess.contents, guess.records = firstOf(s.Index+1), from; size > 0 && !guess.AtNamed(); {
-		next, err := guess.Next(1)
-		for _, row := range next {
-			rows, size = append(rows, row), size-len(row.Value)
+func (s *Snapshot) confirmedRecords(from position, size int) (confirmed []*pb.Transfer_Row, next position) {
+	next = from
+	s.unflipped(func(view *Snapshot, u *unflipper) {
+		var rows []*pb.Transfer_Row
+		for view.contents, view.records = firstOf(s.Index+1), from; size > 0 && !view.AtNamed(); {
+			more, err := view.Next(1)
+			for _, row := range more {
+				rows, size = append(rows, row), size-len(row.Value)
+			}
+			if _, damage := s.store.read(view.records); err != nil || damage == nil && len(rows) > 0 {
+				break
+			}
 		}
-		if _, damage := s.store.read(guess.records); err != nil || damage == nil && len(rows) > 0 {
-			break
+		if u.allProved(rows, func(row *pb.Transfer_Row, bit undoneBit) bool {
+			return bit.liesIn(row.Value) && view.store.chainConfirms(row, bit)
+		}) {
+			confirmed, next = rows, view.records
 		}
-	}
-	u.mu.Lock()
-	bits := slices.Clone(u.bits)
-	u.mu.Unlock()
-	for _, bit := range bits {
-		if !slices.ContainsFunc(rows, func(row *pb.Transfer_Row) bool { return bit.liesIn(row.Value) && view.chainConfirms(row, bit) }) {
-			return nil, from
-		}
-	}
-	return rows, guess.records
+	})
+	return confirmed, next
 }
 
 // chainConfirms reports whether a bit lies in one of a row's receipts, which has its place in a chain with the bit undone, and none without.

@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"maps"
 	"slices"
 	"testing"
@@ -16,7 +18,7 @@ func unflippedRecords(s *store.Store) map[string]string {
 	for !snapshot.AtNamed() {
 		rows, err := snapshot.Next(1 << 20)
 		if err != nil {
-			more, moved := snapshot.UnflipRecords(1 << 20)
+			more, moved := snapshot.Correct(1 << 20)
 			if rows = append(rows, more...); !moved {
 				return nil
 			}
@@ -42,4 +44,20 @@ func TestAChainConfirmsOnlyABitThatHadFlipped(t *testing.T) {
 	}
 	t.Log(confirmed, "bits were confirmed in a row of", len(row), "bytes")
 	must.Equal(t, confirmed >= 20, true)
+}
+
+// garbled returns a store, open for reading, in which the bytes from some offset to a row on have been XORed with others.
+func garbled(t *testing.T, row string, offset int, change ...byte) *store.Store {
+	r := storedInSmallBlocks(t, 10)
+	r.crash()
+	for _, path := range r.files(".sst") {
+		if data := r.read(path); bytes.Contains(data, []byte(row)) {
+			rest := data[bytes.Index(data, []byte(row))+offset:]
+			subtle.XORBytes(rest, rest, change)
+			r.overwrite(path, data)
+		}
+	}
+	r.config.FS = r.fs
+	r.Store = must.Get(store.OpenReadOnly(r.config))
+	return r.Store
 }

@@ -1,0 +1,92 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+// checkpoint has a node write a checkpoint of a group, and returns the entry that its store has then reached.
+func (c cluster) checkpoint(node string, shard uint32) uint64 {
+	p, who := c.AdminProfile(), pki.Identity{Role: pki.Node, Name: node}
+	address := p.Addresses[slices.Index(c.Nodes(), node)]
+	conn := must(transport.DialMachine(patient(c.t), host.Real, transport.TLS{Credentials: p.Credentials}, address, who, pb.Hello_TRANSFER, patience))
+	defer conn.Close()
+	conn.Send(&pb.TransferRequest{Promise: &pb.Promise{Shard: shard}, Applied: math.MaxUint64, Unhurried: true})
+	must(conn.ReceiveHello())
+	var first pb.Transfer
+	check(c.t, conn.Receive(&first, transport.MaxFrame))
+	return first.Offer.StoreIndex
+}
+
+// zeroBlock zeroes the start of the newest table of a stopped node's store that has some bytes, up to the end of those.
+func (c cluster) zeroBlock(node string, piece []byte) {
+	for _, path := range slices.Backward(must(filepath.Glob(filepath.Join(c.DataDir(node), "store", "shard-1", "*.sst")))) {
+		table := must(os.ReadFile(path))
+		if at := bytes.Index(table, piece); at >= 0 {
+			clear(table[:at+len(piece)])
+			check(c.t, os.WriteFile(path, table, 0o600))
+			return
+		}
+	}
+	c.t.Fatal("no table has those bytes")
+}
+
+func TestAShardReturnsByItselfWithHeadsAndValuesZeroedInEveryStore(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c, ctx := start(t, local.Options{Shards: 1}), patient(t)
+	writer, fenced := c.client(), c.client()
+	held := must(must(fenced.Open(ctx, "site/held")).Prepare(ctx, ledgerlock.Head{}, []byte("late"))) // A connection in a proxy would not outlive the nodes.
+	must(writer.Open(ctx, "site/held"))
+	c.each(c.Nodes(), c.Kill) // The next checkpoints then delete the first segments, from which a node could replay everything.
+	c.each(c.Nodes(), c.restart)
+
+	var all []ledgerlock.Verdict
+	heads, entries := map[string][]byte{}, map[uint64]bool{}
+	for _, node := range c.Nodes() {
+		c.admin().run(ok, "keys", "rotate")
+		for i := range 20 {
+			all = append(all, must(writer.Put(ctx, fmt.Sprintf("site/%02d", i), []byte(node))))
+		}
+		c.checkpoint(node, 0)
+		last := all[len(all)-1]
+		eventually(t, "the store has the last commit", func() bool { return c.checkpoint(node, 1) >= last.Receipt.Index })
+		heads[node], entries[c.checkpoint(node, 1)] = slices.Concat(last.Receipt.Hash[:], last.ID[:]), true
+	}
+	if len(entries) != len(c.Nodes()) {
+		t.Fatalf("the stores are at the entries %v", entries)
+	}
+	c.each(c.Nodes(), c.Kill)
+	for _, node := range c.Nodes() {
+		c.zeroBlock(node, heads[node])
+		c.zeroBlock(node, []byte("hard")) // The key of the shard's state may share its start with the one before.
+	}
+	c.each(c.Nodes(), c.restart)
+
+	reader := c.client()
+	for _, v := range all {
+		again := must(reader.Resolve(ctx, v.Object, v.ID))
+		if again.Receipt == nil || again.Receipt.Head() != v.Receipt.Head() || again.Receipt.Index != v.Receipt.Index || !again.Receipt.Time.Equal(v.Receipt.Time) {
+			t.Fatalf("%s: got %+v, want %+v", v.Object, again, v.Receipt)
+		}
+	}
+	if !slices.ContainsFunc(c.Nodes(), func(node string) bool { return strings.Contains(c.Log(node), "rebuilt a damaged store") }) {
+		t.Fatal("no node has rebuilt its store")
+	}
+	if v := must(fenced.Submit(ctx, held)); v.Outcome != ledgerlock.Closed || v.Closure.Reason != ledgerlock.Fenced {
+		t.Fatalf("the held request is %v %+v", v.Outcome, v.Closure)
+	}
+}

@@ -1,0 +1,27 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// holesPrefix starts the names of the values that list a salvage's holes, as pairs of positions. The epoch that began with them follows.
+const holesPrefix = "holes/"
+
+// MarkSalvaged edits a frame of a copy that has holes or inexact heads, as it starts a new epoch at an entry.
+// The store then knows its holes, and is not complete until it has restated its objects.
+func MarkSalvaged(frame *pb.Transfer, at Point, epoch uint32, holes Holes) {
+	restated := string(namedKey(valueRow, restatedName))
+	frame.Rows = slices.DeleteFunc(frame.Rows, func(row *pb.Transfer_Row) bool { return string(row.Key) == restated })
+	if !frame.End || len(holes) == 0 {
+		return
+	}
+	var list []byte
+	for _, hole := range holes {
+		list = binary.AppendUvarint(binary.AppendUvarint(list, hole.From), hole.To)
+	}
+	frame.Rows = append(frame.Rows, ValueRow(at, fmt.Sprint(holesPrefix, epoch), list))
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// checkHeads fails unless the records of a complete store give its heads.
+func (s *sim) checkHeads(shard, node uint32, rows []*pb.Transfer_Row) {
+	values, remaker := map[string][]byte{}, store.NewRemaker()
+	var others []*pb.Transfer_Row
+	for _, row := range rows {
+		if store.NoteValue(values, row); row.Key[0] == 's' {
+			others = append(others, row)
+		} else if row.Key[0] != 'h' {
+			s.must(remaker.Note([]*pb.Transfer_Row{row}))
+		}
+	}
+	if !store.CompleteIn(values) {
+		return
+	}
+	stored, remade := readRows(rows), readRows(append(others, remaker.Heads(nil, math.MaxUint64)...))
+	stored.forgetDropped()
+	remade.forgetDropped()
+	owned := ledger.StateIn(values)
+	for _, key := range slices.Sorted(maps.Keys(stored.state)) {
+		if at := proof.Locate(key[1:]); stored.state[key] != remade.state[key] && owned.First <= at && at <= owned.Last {
+			s.failf("the store of shard %d on node %d has the row %x for %q, and its records give %x", shard, node, stored.state[key], key, remade.state[key])
+		}
+	}
+	s.counts["heads compared with records"]++
+}
+
+// forgetDropped takes out of the heads what only a closure that a retention has dropped could tell:
+// an entry before the horizon, an ID below the floor, and that a fence has been brought up to the shard's epoch.
+func (r storeRows) forgetDropped() {
+	if r.horizon == 0 {
+		return
+	}
+	state := wal.NewCursor([]byte(r.state["sshard"]))
+	state.Number()
+	epoch := uint64(ledger.StateIn(map[string][]byte{"shard": state.Rest()}).GetEpoch())
+	for key, row := range r.state {
+		if key[0] != 'h' {
+			continue
+		}
+		in := wal.NewCursor([]byte(row))
+		modified, version, fenceEpoch, fence, nonce, receipt := in.Number(), in.Number(), in.Number(), in.Number(), in.Number(), in.Number()
+		if fenceEpoch != epoch {
+			nonce = 0
+		}
+		highestID := in.Rest()[len(proof.Hash{}):][:len(proof.ID{})]
+		if bytes.Compare(highestID, r.floor) < 0 {
+			clear(highestID)
+		}
+		r.state[key] = fmt.Sprint(max(modified, r.horizon), version, fence, nonce, receipt, in.Rest())
+		if fence == 0 && proof.ID(highestID) == (proof.ID{}) { // It is like an object that was never written.
+			delete(r.state, key)
+		}
+	}
+}
