@@ -34,3 +34,20 @@ func (v vectors) compressedSealing(id ID) fields {
 		"compressed_form": hexOf(must.Get(t.MarshalVT())), "plain_form": hexOf(must.Get(plain.MarshalVT())),
 	}
 }
+
+// difference makes one from the first sealing's version as the document says, and requires that the code opens it.
+func (v vectors) difference(base proof.Statement, id ID) fields {
+	const contents = "mtu = 1500\n"
+	next := base
+	next.ID, next.Digest, next.Previous, next.Head.Version = id, v.keys.Secret.Salt(vectorObject, id).Digest([]byte(contents)), base.Head.Hash, 2
+	next.Head.Hash = next.Link()
+	patch, nonce := []byte("\x06\x02\x03"+"\x28\xb5\x2f\xfd\x20\x02\x11\x00\x00"+"15"), counting(0xa0, 12)
+	label := slices.Concat([]byte("ledgerlock/1/difference\x00"), base.Head.Hash[:], next.Head.Hash[:])
+	sealed := must.Get(chacha20poly1305.New(v.keys.ActiveKey[:])).Seal(nonce, nonce, patch, label)
+	reader := seal.Base{Head: base.Head, Contents: []byte(vectorContents)}
+	must.Equal(v, string(must.Get(reader.OpenDifference(&next, sealed, v.keys.ActiveKey, v.keys.Secret))), contents)
+	return fields{
+		"base_hash": base.Head.Hash, "receipt": hexOf(next.Encode(v.cluster)), "key": hexOf(v.keys.ActiveKey[:]),
+		"patch": hexOf(patch), "difference": hexOf(sealed), "contents": hexOf([]byte(contents)),
+	}
+}

@@ -127,6 +127,7 @@ func makeVectors(t *testing.T, c vectorCertificates) fields {
 		"hello_frame":      frame(&pb.Hello{WireFormat: transport.Format}),
 		"node_hello_frame": frame(&pb.Hello{WireFormat: transport.Format, TimeMs: receipt.TimeMillis, Nodes: &pb.NodeList{Edition: 3, Addresses: []string{"node-2.example:7000"}}}),
 		"compressed":       v.compressedSealing(first),
+		"difference":       v.difference(receipt, second),
 		"read":             v.read(put, proofs[5], proofs[0]),
 		"locate":           fields{"object": vectorObject, "hash": fmt.Sprint(proof.Locate(vectorObject))},
 		"sealings":         sealings, "statements": v.describe(withBareLosses(statements)), "bad_statements": v.badStatements(receipt),

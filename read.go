@@ -159,6 +159,9 @@ func (k *call) value(p page, i int) (Value, error) {
 		return Value{}, fmt.Errorf("%w: it came without its contents", ErrBadProof)
 	}
 	receipt, sealed := &p.receipts[i], p.sealed[i]
+	if len(sealed.Difference) > 0 {
+		return k.patch(receipt, sealed)
+	}
 	if sealed.Transaction == nil {
 		return Value{}, fmt.Errorf("version %d of %q: %w", receipt.Head.Version, k.object, ErrDropped)
 	}

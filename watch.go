@@ -62,11 +62,11 @@ func GiveUpAfter(outage time.Duration) WatchOption { return func(w *watch) { w.p
 func (c *Client) Watch(ctx context.Context, object string, after Head, opts ...WatchOption) iter.Seq2[Value, error] {
 	return func(yield func(Value, error) bool) {
 		w := &watch{at: after, yield: yield, contents: true, heartbeat: DefaultHeartbeat, report: func(error) {}}
-		for _, opt := range opts {
-			opt(w)
-		}
 		var err error
 		if w.call, err = c.begin(ctx, object); err == nil {
+			for _, opt := range opts {
+				opt(w)
+			}
 			err = w.run(ctx)
 		}
 		if !errors.Is(err, errEnough) {
@@ -84,6 +84,7 @@ type watch struct {
 	call
 	contents, newest bool
 	authors          bool
+	differences      bool
 	heartbeat        time.Duration
 	patience         time.Duration // This is 0 if the watch never gives up.
 	report           func(error)
@@ -180,6 +181,7 @@ func (w *watch) next(ctx context.Context) error {
 	_, w.seenEpoch = w.known.heads.Seen()
 	reply, err := w.pool.Hold(ctx, &pb.Request{Object: w.object, Told: w.toldOf(w.object), Call: &pb.Request_Watch{Watch: &pb.Watch{
 		Version: at.Version, Hash: at.Hash, Contents: w.contents, Newest: w.newest, Authors: w.authors, TakesCompressed: w.contents && !w.plainReads,
+		IsBase: w.baseMessage() != nil && w.base.Head == w.at,
 	}}}, w.heartbeat)
 	if w.rt.Elapsed()-start > 4*contactTimeout {
 		w.failures = 0
@@ -218,7 +220,7 @@ func (w *watch) readOn(ctx context.Context) error {
 			return fmt.Errorf("%w: the chain of %q has no version %d with the hash %s", ErrNotFound, w.object, w.at.Version, w.at.Hash)
 		}
 	}
-	read := &pb.Read{From: uint64(w.at.Version) + 1, Limit: historyPage, Contents: w.contents, Authors: w.authors}
+	read := &pb.Read{From: uint64(w.at.Version) + 1, Limit: historyPage, Contents: w.contents, Authors: w.authors, Base: w.baseMessage()}
 	if w.newest {
 		read.From = 0
 	}
@@ -256,21 +258,34 @@ func (w *watch) pass(ctx context.Context, p page) error {
 		if w.prove(r) {
 			return errLate
 		}
+		value, err := w.open(p, i)
+		if errors.Is(err, errWrongBase) {
+			return nil // The watch asks for this version again, and has no base now.
+		}
 		if w.at, w.failures = r.Head, 0; w.newest && w.at.Version < w.head.Version {
 			continue // This version was read for other watchers, just before this watch made contact.
 		}
-		if err := w.show(ctx, p, i); err != nil {
+		if err := w.show(ctx, r, value, err); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *watch) show(ctx context.Context, p page, i int) (err error) {
-	r, value := &p.receipts[i], Value{}
-	if w.contents {
-		value, err = w.value(p, i)
+// open returns the contents of one of a page's versions, if the watch is for contents.
+func (w *watch) open(p page, i int) (Value, error) {
+	if !w.contents {
+		return Value{}, nil
 	}
+	value, err := w.value(p, i)
+	if err == nil {
+		w.keepBase(value.Head(), value.Contents)
+	}
+	return value, err
+}
+
+// show yields a version, given what came of opening it.
+func (w *watch) show(ctx context.Context, r *fact, value Value, err error) error {
 	switch dropped := errors.Is(err, ErrDropped); {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)

@@ -140,7 +140,11 @@ type noWrites struct{ ledgerlock.IntentStore }
 
 func (t *tally) watch(ctx context.Context, client *ledgerlock.Client, object string) {
 	trouble := ledgerlock.OnTrouble(func(cause error) { log.Println("a watcher's trouble:", cause) })
-	for value, err := range client.Watch(ctx, object, ledgerlock.Head{}, ledgerlock.WithHeartbeat(*heartbeat), trouble) {
+	options := []ledgerlock.WatchOption{ledgerlock.WithHeartbeat(*heartbeat), trouble}
+	if *differences {
+		options = append(options, ledgerlock.WithDifferences(nil))
+	}
+	for value, err := range client.Watch(ctx, object, ledgerlock.Head{}, options...) {
 		if err != nil {
 			log.Fatal(err)
 		}

@@ -7,8 +7,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"flag"
 	"fmt"
@@ -158,17 +156,14 @@ func peakMemory(pid int) int {
 	return kiB << 10
 }
 
-// commitToAll makes one round. The contents begin with the time.
+// commitToAll makes one round.
 func commitToAll(ctx context.Context, admin *ledgerlock.Client) error {
 	var writers sync.WaitGroup
 	failures, start := make([]error, *objects), time.Now()
 	for i := range *objects {
 		time.Sleep(time.Until(start.Add(time.Duration(i) * time.Second / time.Duration(*rate))))
 		writers.Go(func() {
-			contents := make([]byte, max(*size, 8))
-			rand.Read(contents)
-			binary.BigEndian.PutUint64(contents, uint64(time.Now().UnixNano()))
-			if v, err := admin.Put(ctx, objectName(i), contents); v.Outcome != ledgerlock.Committed {
+			if v, err := admin.Put(ctx, objectName(i), nextContents()); v.Outcome != ledgerlock.Committed {
 				failures[i] = errors.Join(err, errors.New(v.String()))
 			}
 		})

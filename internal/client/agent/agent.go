@@ -135,7 +135,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	// Its proofs are its own. A loss that it passes must still reach an application that shares the state directory.
 	f := &follower{
 		Config: a.Config, proofs: a.records.proofs(),
-		had: a.record.Version, lacksContents: a.contents == nil, newest: make(chan offer, 1),
+		had: a.record.Version, base: a.contents, lacksContents: a.contents == nil, newest: make(chan offer, 1),
 	}
 	if f.recorded = f.had.Epoch; !a.explained {
 		f.unexplained = a.atStart

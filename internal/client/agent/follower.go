@@ -27,6 +27,7 @@ type follower struct {
 	newest        chan offer                           // This holds the newest value that the agent has not taken.
 	withdrawals   atomic.Int64                         // This counts the times that the cluster may have lost what the agent was offered.
 	had           Version                              // This is the last version that the agent was given, or found in its record.
+	base          []byte                               // These are that version's contents, or nil. The next version comes as a difference from them.
 	lacksContents bool                                 // The agent may lack that version's contents.
 	state         *intent.Directory                    // This is that client's state.
 	reached       bool                                 // The cluster has answered this process.
@@ -215,7 +216,11 @@ func (f *follower) outlastLoss(ctx context.Context) error {
 // watch passes on each newest version that was committed in an epoch or later.
 func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint32) error {
 	options := []ledgerlock.WatchOption{ledgerlock.OnlyNewest(), ledgerlock.WithHeartbeat(f.Heartbeat), ledgerlock.OnTrouble(f.report), ledgerlock.GiveUpAfter(f.Patience)}
-	for value, err := range f.client.Load().Watch(ctx, f.Object, after, options...) {
+	var base []byte
+	if after == f.had.Head {
+		base = f.base
+	}
+	for value, err := range f.client.Load().Watch(ctx, f.Object, after, append(options, ledgerlock.WithDifferences(base))...) {
 		if err != nil && !errors.Is(err, ledgerlock.ErrDeleted) {
 			return err
 		}
@@ -223,7 +228,7 @@ func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint3
 			continue
 		}
 		f.report(nil)
-		f.had, f.lacksContents, f.unexplained = f.versionOf(value), false, ledgerlock.Hash{}
+		f.had, f.base, f.lacksContents, f.unexplained = f.versionOf(value), value.Contents, false, ledgerlock.Hash{}
 		select {
 		case <-f.newest:
 		default:

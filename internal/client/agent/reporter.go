@@ -24,6 +24,7 @@ type reporter struct {
 	Config
 	follower *follower // Its client is shared, so that an appliance has one connection.
 	wake     chan struct{}
+	last     ledgerlock.Value // This is the report as its goroutine last read or committed it, or zero.
 
 	mu   sync.Mutex
 	told []fleet.Outcome // These are the latest outcomes, oldest first.
@@ -94,6 +95,7 @@ func (r *reporter) run(ctx context.Context) {
 // keep brings the marker and the report up to date, and keeps them so until something fails.
 func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 	client := r.follower.client.Load()
+	r.last = ledgerlock.Value{}
 	heads, err := r.prepare(ctx, client)
 	if err != nil {
 		return err
@@ -139,31 +141,52 @@ func (r *reporter) commit(ctx context.Context, client *ledgerlock.Client) error 
 	if len(owed) == 0 {
 		return nil
 	}
-	v, err := client.Update(ctx, r.Report, []byte("report"), func(current ledgerlock.Value) ([]byte, error) {
-		if other := fleet.ReportedObject(current.Contents); other != "" && other != r.Object {
-			r.Note("replacing the report on %.200q in %q, so rollouts will count that object as silent: give each agent a --report of its own", other, r.Report)
-		}
-		contents, changed := current.Contents, false
-		for _, o := range owed {
-			if next := fleet.AddToReport(contents, r.Object, o); next != nil {
-				contents, changed = next, true
-			}
-		}
-		if !changed {
-			return nil, errNoNews
-		}
-		return contents, nil
-	})
-	if err == nil {
-		err = v.Err()
-	}
-	if err != nil && !errors.Is(err, errNoNews) {
+	if err := r.add(ctx, client, owed); err != nil && !errors.Is(err, errNoNews) {
 		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.owed = slices.DeleteFunc(r.owed, func(o fleet.Outcome) bool { return slices.Contains(owed, o) })
 	return nil
+}
+
+// add commits outcomes on the report as it was last seen, which spares the link a read.
+// It reads the report only if another writer has closed that commit, or if the outcomes seem to be no news.
+func (r *reporter) add(ctx context.Context, client *ledgerlock.Client, outcomes []fleet.Outcome) error {
+	var v ledgerlock.Verdict
+	contents, err := r.extend(r.last.Contents, outcomes)
+	blind := err == nil && r.last.Contents != nil
+	if blind {
+		v, err = client.Commit(ctx, r.Report, r.last.Head(), contents)
+	}
+	if !blind || v.Outcome == ledgerlock.Closed {
+		v, err = client.Update(ctx, r.Report, []byte("report"), func(current ledgerlock.Value) (_ []byte, err error) {
+			if other := fleet.ReportedObject(current.Contents); other != "" && other != r.Object {
+				r.Note("replacing the report on %.200q in %q, so rollouts will count that object as silent: give each agent a --report of its own", other, r.Report)
+			}
+			r.last = current
+			contents, err = r.extend(current.Contents, outcomes)
+			return contents, err
+		})
+	}
+	if err == nil {
+		err = v.Err()
+	}
+	if err == nil {
+		r.last = ledgerlock.Value{Contents: contents, Verdict: v}
+	}
+	return err
+}
+
+// extend returns a report's contents with more outcomes, or errNoNews.
+func (r *reporter) extend(contents []byte, outcomes []fleet.Outcome) (_ []byte, err error) {
+	err = errNoNews
+	for _, o := range outcomes {
+		if next := fleet.AddToReport(contents, r.Object, o); next != nil {
+			contents, err = next, nil
+		}
+	}
+	return contents, err
 }
 
 // prepare creates the marker by which rollouts know the report. It also fences any report that an earlier agent left in

@@ -19,30 +19,45 @@ func (s *Set) maxReads() int64 { return int64(max(s.Budget/8192, 1)) }
 
 // readers do the work of calls that need the disk, so that no replica or event loop waits for that.
 type readers struct {
-	set     *Set
-	queues  [readerGoroutines]*host.Mailbox[func()]
-	next    atomic.Uint64
-	waiting atomic.Int64
-	recent  recentHeads
-	lists   atomic.Int64 // This many are under way, each in a goroutine of its own.
+	workers
+	set         *Set
+	differences differences
+	recent      recentHeads
+	lists       atomic.Int64 // This many are under way, each in a goroutine of its own.
 }
 
 // StartReaders starts the goroutines that read the disk. It must come before the first call.
 func (s *Set) StartReaders() {
-	r := &s.reads
-	r.set = s
-	for i := range r.queues {
+	s.reads.set = s
+	s.reads.start(s, readerGoroutines)
+	s.reads.differences.start(s, differenceGoroutines)
+}
+
+// workers are goroutines that are given jobs in turn.
+type workers struct {
+	queues  []*host.Mailbox[func()]
+	next    atomic.Uint64
+	waiting atomic.Int64 // This many jobs have not ended.
+}
+
+func (w *workers) start(s *Set, count int) {
+	for range count {
 		queue := host.NewMailbox[func()](s.Runtime)
-		r.queues[i] = queue
+		w.queues = append(w.queues, queue)
 		s.Goroutines.Go(func() {
 			for queue.Wait(s.Ctx, host.Forever) && s.Ctx.Err() == nil {
-				for _, read := range queue.Take() {
-					read()
-					r.waiting.Add(-1)
+				for _, job := range queue.Take() {
+					job()
+					w.waiting.Add(-1)
 				}
 			}
 		})
 	}
+}
+
+func (w *workers) run(job func()) {
+	w.waiting.Add(1)
+	w.queues[w.next.Add(1)%uint64(len(w.queues))].Put(job)
 }
 
 // add takes a call over. Read has to answer it.
@@ -51,17 +66,20 @@ func (r *readers) add(c *frontend.Call, read func()) {
 		c.Busy("too many reads are waiting for the disk")
 		return
 	}
-	r.waiting.Add(1)
-	r.queues[r.next.Add(1)%readerGoroutines].Put(read)
+	r.run(read)
 }
 
 // addHistory is for a read that has its fresh statement, and still needs history up to that head.
 // It takes the call over, unless it can complete it at once.
 func (r *readers) addHistory(c *frontend.Call) (complete bool) {
-	if asksForHead(c.Request.GetRead()) && r.recent.complete(c) {
+	switch {
+	case r.recent.complete(c):
 		return true
+	case namesBase(c.Request.GetRead()):
+		r.addWithBase(c)
+	default:
+		r.add(c, func() { r.readHistory(c) })
 	}
-	r.add(c, func() { r.readHistory(c) })
 	return false
 }
 
@@ -74,6 +92,9 @@ func (r *readers) readHistory(c *frontend.Call) {
 	} else if err := l.Rotations(s.Cluster, request, c.Reply); err != nil {
 		s.Get(c.Shard).ReadFailed(c, err)
 	} else {
+		if namesBase(request.GetRead()) && len(c.Reply.Contents) > 0 {
+			r.shorten(c)
+		}
 		if asksForHead(request.GetRead()) {
 			r.recent.note(c)
 		}

@@ -20,14 +20,16 @@ type recentHeads struct {
 	size       int // This is the size of young.
 }
 
-// recentKey keeps apart the two forms of compressed contents.
+// recentKey keeps apart the two forms of compressed contents, and their differences from each base.
 type recentKey struct {
 	object          string
 	takesCompressed bool
+	base            proof.Head
 }
 
 func recentKeyOf(request *pb.Request) recentKey {
-	return recentKey{request.Object, request.GetRead().GetTakesCompressed()}
+	read := request.GetRead()
+	return recentKey{request.Object, read.TakesCompressed, proof.HeadOf(read.Base)}
 }
 
 type recentHead struct {
@@ -42,8 +44,11 @@ func asksForHead(read *pb.Read) bool {
 	return read.From == 0 && read.Contents && !read.Rotations && !read.Authors
 }
 
-// complete adds the head to a read's reply, if it has that.
+// complete adds the head to a read's reply, if the read asks for no more, and it has that.
 func (c *recentHeads) complete(r *frontend.Call) bool {
+	if !asksForHead(r.Request.GetRead()) {
+		return false
+	}
 	key := recentKeyOf(r.Request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -65,6 +70,9 @@ func (c *recentHeads) note(r *frontend.Call) {
 	const overhead = 1 << 10
 	if len(r.Reply.Proofs) != 2 || len(r.Reply.Contents) != 1 || r.Reply.Contents[0].SizeVT() > maxRecentHead {
 		return
+	}
+	if r.Request.GetRead().Base != nil && r.Reply.Contents[0].Difference == nil {
+		return // A caller could fill the cache by making up bases.
 	}
 	sealed := r.Reply.Contents[0].CloneVT() // Otherwise it would keep its whole entry in memory.
 	h := &recentHead{r.Result.Object.Head, r.Reply.Proofs[1].Statement, []*pb.Sealed{sealed}, sealed.SizeVT() + overhead}

@@ -82,6 +82,7 @@ type key struct {
 	contents, newest bool
 	authors          bool
 	takesCompressed  bool
+	isBase           bool // The watchers have the contents of that head.
 	// epoch is the latest that the watchers' names are known to have been told of. They get no news of a later one.
 	epoch uint32
 }
@@ -111,7 +112,7 @@ func (h *Hub) Watch(from *Conn, c *frontend.Call, epoch uint32) {
 	m, tag := c.Request.GetWatch(), c.Request.Tag
 	v := key{
 		object: c.Request.Object, head: proof.Head{Version: proof.Version(m.GetVersion()), Hash: proof.HashOf(m.GetHash())}, epoch: epoch,
-		contents: m.GetContents(), newest: m.GetNewest(), authors: m.GetAuthors(), takesCompressed: m.GetTakesCompressed(),
+		contents: m.GetContents(), newest: m.GetNewest(), authors: m.GetAuthors(), takesCompressed: m.GetTakesCompressed(), isBase: m.GetIsBase(),
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -233,6 +234,9 @@ func (g *group) read() *pb.Request {
 	// The state statement is never passed on, so its nonce is of no use.
 	read := &pb.Read{Nonce: make([]byte, len(proof.ID{})), From: uint64(g.head.Version) + 1, Limit: watchPage, Contents: g.contents, Authors: g.authors}
 	read.TakesCompressed = g.takesCompressed
+	if g.isBase {
+		read.Base = g.head.Message()
+	}
 	if g.newest {
 		read.From = 0
 	}

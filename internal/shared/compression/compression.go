@@ -6,14 +6,15 @@ package compression
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
 
-// window covers the largest contents, with a base of the same size before them.
-const window = 2 << 20
+// window covers the largest contents.
+const window = 1 << 20
 
 // Slack is the room after its output with which Decompress neither allocates nor takes a slower path.
 const Slack = 32
@@ -21,14 +22,16 @@ const Slack = 32
 // The collector empties these pools, so an idle process holds no tables.
 var (
 	// The fastest level gives up on contents that don't shrink after about 1 µs for 1 KiB. See journal/compression.md.
-	encoders = sync.Pool{New: func() any { return newEncoder(zstd.WithEncoderLevel(zstd.SpeedFastest)) }}
+	encoders = sync.Pool{New: func() any { return newEncoder(window, zstd.WithEncoderLevel(zstd.SpeedFastest)) }}
 	decoders = sync.Pool{New: func() any { return newDecoder() }}
 )
 
-// newEncoder returns one that starts no goroutine. Its frames have no checksum, since a digest covers the contents.
-func newEncoder(options ...zstd.EOption) *zstd.Encoder {
+// newEncoder returns one that looks back at least so many bytes, and starts no goroutine.
+// Its frames have no checksum, since a digest covers the contents.
+func newEncoder(reach int, options ...zstd.EOption) *zstd.Encoder {
+	reach = max(1<<bits.Len(uint(reach-1)), zstd.MinWindowSize)
 	e, err := zstd.NewWriter(nil, append(options, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-		zstd.WithSingleSegment(true), zstd.WithZeroFrames(true), zstd.WithWindowSize(window), zstd.WithLowerEncoderMem(true))...)
+		zstd.WithSingleSegment(true), zstd.WithZeroFrames(true), zstd.WithWindowSize(reach), zstd.WithLowerEncoderMem(true))...)
 	if err != nil {
 		panic(err) // Only the options can be wrong.
 	}

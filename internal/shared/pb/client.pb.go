@@ -1761,6 +1761,7 @@ type Read struct {
 	Authors         bool   `protobuf:"varint,5,opt,name=authors,proto3" json:"authors,omitempty"`                                        // each receipt is followed by the statement of its author, if it has one
 	Room            uint32 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`                                              // for a node's own reads: unless it is 0, a reply of more bytes comes without its contents
 	TakesCompressed bool   `protobuf:"varint,7,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"` // otherwise each compressed transaction comes in its plain form
+	Base            *Head  `protobuf:"bytes,8,opt,name=base,proto3" json:"base,omitempty"`                                               // the reader has the contents of this version of the object, so contents may come as differences
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1849,6 +1850,13 @@ func (x *Read) GetTakesCompressed() bool {
 		return x.TakesCompressed
 	}
 	return false
+}
+
+func (x *Read) GetBase() *Head {
+	if x != nil {
+		return x.Base
+	}
+	return nil
 }
 
 type Reply struct {
@@ -2405,8 +2413,9 @@ func (x *Keys) GetDueInMs() int64 {
 
 type Sealed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"` // absent for a deletion, and once a retention has dropped the contents
+	Transaction   *Transaction           `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"` // absent for a deletion, with a difference, and once a retention has dropped the contents
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`                 // the object's key for the receipt's generation
+	Difference    []byte                 `protobuf:"bytes,3,opt,name=difference,proto3" json:"difference,omitempty"`   // from the last contents before these in the reply, or else from the base that the request named
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2451,6 +2460,13 @@ func (x *Sealed) GetTransaction() *Transaction {
 func (x *Sealed) GetKey() []byte {
 	if x != nil {
 		return x.Key
+	}
+	return nil
+}
+
+func (x *Sealed) GetDifference() []byte {
+	if x != nil {
+		return x.Difference
 	}
 	return nil
 }
@@ -2679,7 +2695,7 @@ const file_client_proto_rawDesc = "" +
 	"\aResolve\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x18\n" +
 	"\x06Lookup\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\xd9\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\xff\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
@@ -2688,7 +2704,8 @@ const file_client_proto_rawDesc = "" +
 	"\trotations\x18Z \x01(\bR\trotations\x12\x18\n" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
-	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\"\x93\r\n" +
+	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\x93\r\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2772,10 +2789,13 @@ const file_client_proto_rawDesc = "" +
 	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12)\n" +
 	"\x10takes_compressed\x18\b \x01(\bR\x0ftakesCompressed\x12\x1b\n" +
-	"\tdue_in_ms\x18\xdc\x01 \x01(\x03R\adueInMs\"U\n" +
+	"\tdue_in_ms\x18\xdc\x01 \x01(\x03R\adueInMs\"u\n" +
 	"\x06Sealed\x129\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x17.ledgerlock.TransactionR\vtransaction\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"u\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1e\n" +
+	"\n" +
+	"difference\x18\x03 \x01(\fR\n" +
+	"difference\"u\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
@@ -2890,30 +2910,31 @@ var file_client_proto_depIdxs = []int32{
 	12, // 36: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
 	5,  // 37: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
 	5,  // 38: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	1,  // 39: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 40: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 41: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 42: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 43: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 44: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 45: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	41, // 46: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	42, // 47: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	43, // 48: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	44, // 49: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	45, // 50: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	46, // 51: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	47, // 52: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	48, // 53: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	49, // 54: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	50, // 55: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 56: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 57: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	4,  // 39: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	1,  // 40: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 41: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 42: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 43: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 44: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 45: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 46: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	41, // 47: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	42, // 48: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	43, // 49: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	44, // 50: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	45, // 51: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	46, // 52: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	47, // 53: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	48, // 54: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	49, // 55: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	50, // 56: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 57: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 58: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

@@ -112,6 +112,7 @@ func (m *Watch) CloneVT() *Watch {
 	r.Newest = m.Newest
 	r.Authors = m.Authors
 	r.TakesCompressed = m.TakesCompressed
+	r.IsBase = m.IsBase
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -357,6 +358,9 @@ func (this *Watch) EqualVT(that *Watch) bool {
 		return false
 	}
 	if this.TakesCompressed != that.TakesCompressed {
+		return false
+	}
+	if this.IsBase != that.IsBase {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -745,6 +749,16 @@ func (m *Watch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBase {
+		i--
+		if m.IsBase {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.TakesCompressed {
 		i--
@@ -1152,6 +1166,9 @@ func (m *Watch) SizeVT() (n int) {
 		n += 2
 	}
 	if m.TakesCompressed {
+		n += 2
+	}
+	if m.IsBase {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1940,6 +1957,26 @@ func (m *Watch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakesCompressed = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBase", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBase = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3231,6 +3268,26 @@ func (m *Watch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TakesCompressed = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBase", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBase = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -78,11 +78,21 @@ func (c *Client) Head(ctx context.Context, object string) (ledgerlock.Head, erro
 
 // Get records the library's. An object that is not found was read at version 0, or at its deletion.
 func (c *Client) Get(ctx context.Context, object string) (ledgerlock.Value, error) {
-	e := c.begin(Read, object, ledgerlock.ID{})
-	read := c.library.Get
 	if c.pipelined != nil {
-		read = c.pipelined.get
+		return c.get(ctx, object, c.pipelined.get)
 	}
+	return c.get(ctx, object, c.library.Get)
+}
+
+// GetSince records the library's, as Get does.
+func (c *Client) GetSince(ctx context.Context, object string, head ledgerlock.Head, contents []byte) (ledgerlock.Value, error) {
+	return c.get(ctx, object, func(ctx context.Context, object string) (ledgerlock.Value, error) {
+		return c.library.GetSince(ctx, object, head, contents)
+	})
+}
+
+func (c *Client) get(ctx context.Context, object string, read func(context.Context, string) (ledgerlock.Value, error)) (ledgerlock.Value, error) {
+	e := c.begin(Read, object, ledgerlock.ID{})
 	v, err := read(ctx, object)
 	if errors.Is(err, ledgerlock.ErrNotFound) {
 		c.read(e, v.Head(), nil)

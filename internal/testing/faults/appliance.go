@@ -34,6 +34,8 @@ type appliance struct {
 	memory
 	session *check.Session
 	saved   *snapshot
+
+	lastRead ledgerlock.Value
 }
 
 // process is one run of an appliance's program.

@@ -13,7 +13,7 @@ import (
 var calls = []func(*appliance, context.Context){
 	(*appliance).commitInSession, (*appliance).commitInSession,
 	(*appliance).put, (*appliance).commit, (*appliance).prepareAndSubmit,
-	(*appliance).read, (*appliance).read, (*appliance).reconcile,
+	(*appliance).read, (*appliance).read, (*appliance).readDifference, (*appliance).reconcile,
 	(*appliance).retryOld, (*appliance).reuseOld,
 	(*appliance).updateShared, (*appliance).raceOnID,
 }
@@ -73,6 +73,16 @@ func (a *appliance) read(ctx context.Context) {
 	} else {
 		_, err = a.client().Get(ctx, object)
 	}
+	a.acknowledge(err)
+}
+
+// readDifference reads the appliance's own object, with what it last read as the base. That may have been lost since, or is damaged here.
+func (a *appliance) readDifference(ctx context.Context) {
+	if base := a.lastRead.Contents; len(base) > 0 && a.random.IntN(8) == 0 {
+		base[a.random.IntN(len(base))]++
+	}
+	var err error
+	a.lastRead, err = a.client().GetSince(ctx, a.object, a.lastRead.Head(), a.lastRead.Contents)
 	a.acknowledge(err)
 }
 

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"crypto/rand"
+	"slices"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
@@ -50,10 +52,25 @@ func (s *sim) checkCompression(at scene, t *pb.Transaction) {
 func (s *sim) countForms(reply *pb.Reply) {
 	for _, sealed := range reply.Contents {
 		switch {
+		case sealed.Difference != nil:
+			s.counts["contents read as differences"]++
 		case seal.IsCompressed(sealed.Transaction):
 			s.counts["contents read compressed"]++
 		case len(sealed.Transaction.GetChange()) > len(proof.Hash{}):
 			s.counts["compressed contents read plain"]++
 		}
 	}
+}
+
+// baseFor returns some version of an object that has been read, with contents that are sometimes not that version's.
+func (s *sim) baseFor(object string) (ledgerlock.Head, []byte) {
+	return s.values[object].Head(), s.mayCorrupt(s.values[object].Contents)
+}
+
+func (s *sim) mayCorrupt(contents []byte) []byte {
+	if len(contents) > 0 && s.Chance(0.2) {
+		contents = slices.Clone(contents)
+		contents[s.Rand.IntN(len(contents))]++
+	}
+	return contents
 }

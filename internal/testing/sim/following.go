@@ -14,8 +14,9 @@ import (
 
 // follower is an application that watches one object through the storm. The checker sees every version that it is shown.
 type follower struct {
-	object string
-	at     ledgerlock.Head
+	object   string
+	at       ledgerlock.Head
+	contents []byte // These are that version's, or nil.
 }
 
 // startFollowers starts some, or none. The result requires them to hear of one more commit, and ends them.
@@ -55,10 +56,10 @@ func (s *sim) follow(alive context.Context, c *caller, f *follower) {
 		}
 		err := c.Watch(ctx, f.object, f.at, skips, func(v ledgerlock.Value, dropped error) bool {
 			s.judge(c, dropped)
-			f.at = v.Head()
+			f.at, f.contents = v.Head(), v.Contents
 			s.counts["versions watched"]++
 			return s.calm || s.Chance(0.9) || host.Sleep(ctx, c.process, s.elections(0.1, 4))
-		}, options...)
+		}, pick(s, options, append(options, ledgerlock.WithDifferences(s.mayCorrupt(f.contents))))...)
 		withdraw()
 		if errors.Is(err, check.ErrOutOfOrder) || errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped) {
 			s.failf("%s: %w", c.process.Machine.Name, err)

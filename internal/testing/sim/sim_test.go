@@ -78,7 +78,7 @@ func TestSeeds(t *testing.T) {
 		"aimed at: rows sent", "stated: key_retired", "calls: reused", "stores compared", "fault: restore of every node and anchor",
 		"segments damaged", "a replaced anchor forgets", "reshape: anchor set added", "reshape: a node stays down", "reshape: replacement refused for the budget",
 		"invitations to move", "provisional requests overtaken", "reads that wrote nothing", "broken links named",
-		"contents read compressed", "compressed contents read plain",
+		"contents read compressed", "compressed contents read plain", "contents read as differences",
 		"anchors that filled themselves", "words given", "anchors' newest disks returned", "fault: anchor twin",
 		"tables of heads damaged", "tables of records damaged", "tables of values damaged", "heads compared with records",
 	} {

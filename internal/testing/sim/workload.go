@@ -27,6 +27,8 @@ type workload struct {
 	callers uint32
 	// template is what contents are edited from. It is nil if they are random.
 	template []byte
+	// values are the last that anyone got. They serve as bases for differences.
+	values map[string]ledgerlock.Value
 	deletions
 }
 
@@ -47,6 +49,7 @@ func (s *sim) drawWorkload() {
 	s.heads, s.writes = map[string]ledgerlock.Head{}, map[ledgerlock.ID]int{}
 	s.applied = map[application]ledgerlock.Head{}
 	s.deletionIDs, s.isDeletion = map[string][]ledgerlock.ID{}, map[ledgerlock.Head]bool{}
+	s.values = map[string]ledgerlock.Value{}
 	s.drawTemplate()
 	for i := range s.objects {
 		s.names = append(s.names, fmt.Sprint(objectPrefix, i))
@@ -193,12 +196,15 @@ func (s *sim) submit(ctx context.Context, c *caller) {
 
 func (s *sim) read(ctx context.Context, c *caller) {
 	var err error
-	switch object := pick(s, s.names...); s.Rand.IntN(5) {
+	switch object := pick(s, s.names...); s.Rand.IntN(6) {
 	case 0:
 		_, err = c.GetVersion(ctx, object, 1+ledgerlock.Version(s.Rand.IntN(int(s.heads[object].Version)+1)))
 	case 1:
-		_, err = c.Get(ctx, object)
+		s.values[object], err = c.Get(ctx, object)
 	case 2:
+		head, contents := s.baseFor(object)
+		s.values[object], err = c.GetSince(ctx, object, head, contents)
+	case 3:
 		if err = c.History(ctx, object, max(s.heads[object].Version, 3)-2, nil); errors.Is(err, ledgerlock.ErrDropped) {
 			return // The checker judges the horizon.
 		}
