@@ -22,7 +22,9 @@ type bounds struct {
 	autoResume bool
 	// replacement makes each twin an empty anchor that replaces its original. That runs on, but its peers allow it no new life.
 	replacement bool
-	flaw        flaw
+	// relays has the anchors tell a leader of each promise that they store. The leader counts for itself.
+	relays bool
+	flaw   flaw
 }
 
 // flaw is a variant of the rules, or of the admin's word, that must lose a promise.
@@ -40,6 +42,10 @@ const (
 	falseWord      flaw = "the word is false"
 	shortWord      flaw = "the word covers only what was put back since the last word"
 	freshCopy      flaw = "the word does not count a fresh copy whose original runs"
+	ranklessRelays flaw = "relays have no ranks"
+	refusedRelays  flaw = "anchors relay for a write that they refuse"
+	mixedRelays    flaw = "the leader counts the relays of two processes together"
+	fewerRelays    flaw = "one relay fewer convinces the leader"
 )
 
 const maxProcesses, maxLives = 3, MaxAnchors
@@ -75,6 +81,9 @@ type process struct {
 	acknowledged    record
 	tooLate         bool // It first sent its record after a later process had joined.
 	tally           Tally
+	// relays is the leader's count for the process's promise, and relayed is set once that has made a majority.
+	relays  Tally
+	relayed bool
 }
 
 type world struct {
@@ -155,6 +164,7 @@ func (m *model) next(w *world) {
 	for p := range m.processes {
 		for i := range m.anchors + m.twins {
 			m.request(w, to, p, i)
+			m.relay(w, to, p, i)
 		}
 		if me := &w.processes[p]; me.joined && me.record.counter == 0 {
 			*to = *w
@@ -222,6 +232,37 @@ func (m *model) request(w, to *world, p, i int) {
 		to.send(p, record{uint8(p), 0, asker.record.promises})
 		m.emit(to, step{"$process claims $anchor, which makes a majority", p, i, 0})
 	}
+}
+
+// relay delivers the write of a process's promise, and the anchor's word of that to the leader. The process itself hears nothing.
+func (m *model) relay(w, to *world, p, i int) {
+	me, a := &w.processes[p], &w.anchors[i]
+	refused := uint8(p) < a.claimed
+	if !m.relays || me.record.counter == 0 || !me.writing || me.relayed || a.State != Warm || refused && m.flaw != refusedRelays {
+		return
+	}
+	*to = *w
+	if b := &to.anchors[i]; !refused {
+		if b.claimed, b.record = uint8(p), newer(a.record, me.record); *b != *a {
+			m.changed(to, i)
+		}
+	}
+	word, count := a.Standing, &to.processes[p].relays
+	if m.flaw == ranklessRelays {
+		word.Ranks = Ranks{}
+	} else if m.flaw == mixedRelays {
+		count = &to.processes[0].relays
+	}
+	needed := Majority(m.anchors)
+	if m.flaw == fewerRelays {
+		needed--
+	}
+	if count.Add(a.Place, &word); m.counted(count) < needed {
+		m.emit(to, step{"$anchor relays for $process", p, i, 0})
+		return
+	}
+	to.processes[p].relayed, *count = true, Tally{}
+	m.emit(to, step{"$anchor relays for $process, which convinces the leader", p, i, 0})
 }
 
 func (m *model) counted(t *Tally) (n int) {
@@ -368,8 +409,10 @@ func (m *model) check(w *world) string {
 		case !p.joined:
 		case promised&^p.acknowledged.promises != 0:
 			return "a process has joined without an acknowledged promise"
-		case p.tooLate && p.acknowledged == p.record:
+		case p.tooLate && (p.acknowledged == p.record || p.relayed):
 			return "a superseded process has had a record acknowledged"
+		case p.relayed:
+			promised |= p.record.promises
 		default:
 			promised |= p.acknowledged.promises
 		}

@@ -19,6 +19,8 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 		{anchors: 5, processes: 1, reboots: 1},
 		{anchors: 6, processes: 1, reboots: 1, autoResume: true},
 		{anchors: 9, processes: 1, reboots: 1},
+		{anchors: 3, processes: 2, relays: true},
+		{anchors: 3, processes: 1, reboots: 1, relays: true},
 	}
 	if !testing.Short() {
 		all = append(all, []bounds{
@@ -33,6 +35,14 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 	if *large {
 		all = append(all, []bounds{
 			{anchors: 3, processes: 2, reboots: 3},
+			{anchors: 3, processes: 2, reboots: 1, relays: true},
+			{anchors: 3, processes: 2, reboots: 2, relays: true},
+			{anchors: 3, processes: 3, relays: true},
+			{anchors: 3, processes: 1, reboots: 2, words: 1, relays: true},
+			{anchors: 3, processes: 1, reboots: 1, twins: 1, relays: true},
+			{anchors: 5, processes: 1, reboots: 1, relays: true},
+			{anchors: 6, processes: 1, reboots: 1, relays: true},
+			{anchors: 9, processes: 1, reboots: 1, relays: true},
 			{anchors: 3, processes: 3, reboots: 1},
 			{anchors: 3, processes: 2, reboots: 2, words: 1},
 			{anchors: 3, processes: 1, reboots: 3, words: 2},
@@ -75,6 +85,10 @@ func TestTheSearchBreaksEveryUnsafeVariant(t *testing.T) {
 		{anchors: 3, processes: 1, reboots: 3, words: 2, flaw: shortWord},
 		{anchors: 3, processes: 1, reboots: 1, twins: 1, words: 1, flaw: freshCopy},
 		{anchors: 4, processes: 1, reboots: 1, twins: 1, flaw: halfForAll},
+		{anchors: 3, processes: 1, reboots: 1, relays: true, flaw: ranklessRelays},
+		{anchors: 3, processes: 2, relays: true, flaw: refusedRelays},
+		{anchors: 3, processes: 2, relays: true, flaw: mixedRelays},
+		{anchors: 3, processes: 1, relays: true, flaw: fewerRelays},
 	}
 	if *large {
 		all = append(all, bounds{anchors: 3, processes: 1, reboots: 2, twins: 1, words: 1, flaw: earlyWord})
@@ -98,6 +112,9 @@ func (b bounds) String() string {
 	anchors := "anchors"
 	if b.autoResume {
 		anchors += " with auto_resume"
+	}
+	if b.relays {
+		anchors += " that relay"
 	}
 	return strings.TrimSpace(fmt.Sprintf("%d %s, %d processes, %d reboots, %d %s, %d words %s", b.anchors, anchors, b.processes, b.reboots, b.twins, twins, b.words, b.flaw))
 }
@@ -178,7 +195,7 @@ func (m *model) hash(w *world) uint64 {
 	}
 	for i := range m.processes {
 		p := &w.processes[i]
-		k = k.flags(p.writing, p.joined, p.tooLate).record(p.record).record(p.acknowledged).ranks(w, &p.tally.known)
+		k = k.flags(p.writing, p.joined, p.tooLate, p.relayed).record(p.record).record(p.acknowledged).ranks(w, &p.tally.known).ranks(w, &p.relays.known)
 	}
 	return maphash.Comparable(hashSeed, [2]uint64{alike, maphash.Bytes(hashSeed, k)})
 }
@@ -190,7 +207,7 @@ func (m *model) place(k key, w *world, place int) key {
 		k = append(k, byte(a.State), byte(a.Rank), a.claimed).flags(a.Alone, a.putBack, a.covered).record(a.record).ranks(w, &a.Ranks).ranks(w, &a.copied.known)
 	}
 	for i := range m.processes {
-		k = k.vote(w.processes[i].tally.votes[place])
+		k = k.vote(w.processes[i].tally.votes[place]).vote(w.processes[i].relays.votes[place])
 	}
 	for _, struck := range w.struck[:w.strikes] {
 		for i := int(struck); i < m.anchors+m.twins; i += m.anchors {
