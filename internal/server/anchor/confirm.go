@@ -2,6 +2,7 @@ package anchor
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -26,15 +27,17 @@ type confirmations struct {
 // linkConfirmations is a link's state for this file.
 type linkConfirmations struct {
 	confirmSent, confirmAccepted uint64
-	confirming                   bool // An answer is owed. Those that are asked for meanwhile share the next request.
+	confirmSentAt                time.Duration
+	confirming                   int // This many answers are owed. Those that are asked for while there is no room share the next request.
 }
 
 // Confirm asks the anchors whether this node still has its incarnation, and returns a number by which Confirmed will tell.
-// Done is called once they have said so, with the Set's lock held, unless that takes very long.
-func (s *Set) Confirm(done func()) uint64 {
+// Done is called once they have said so, with the Set's lock held, unless that takes very long. The relays are messages that wait only for that.
+func (s *Set) Confirm(done func(), relays ...*pb.Relay) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.asked++
+	s.queueRelays(&s.confirmationRelays, s.asked, relays)
 	if s.callbacks = append(s.callbacks, done); len(s.callbacks) > maxUnconfirmed {
 		s.callbacks = s.callbacks[1:]
 	}
@@ -52,21 +55,23 @@ func (s *Set) Confirmed(number uint64) bool {
 }
 
 func (s *Set) sendConfirmation(l *link) {
-	if l.conn != nil && l.listed() && !l.confirming && max(l.confirmSent, s.confirmed) < s.asked {
-		l.confirmSent, l.confirming = s.asked, true
-		s.send(l, confirmTag|s.asked, nil)
+	if l.conn != nil && l.listed() && max(l.confirmSent, s.confirmed) < s.asked && s.hasRoom(l.confirming, 1, l.confirmSentAt) {
+		relays := s.confirmationRelays.after(l.confirmSent)
+		l.confirmSent, l.confirmSentAt, l.confirming = s.asked, s.Runtime.Elapsed(), l.confirming+1
+		s.send(l, confirmTag|s.asked, nil, relays...)
 	}
 }
 
 // countConfirmation takes an anchor's acceptance, which holds for every earlier number too.
 func (s *Set) countConfirmation(l *link, reply *pb.AnchorReply) {
-	l.confirmAccepted, l.confirming = reply.Tag&^confirmTag, false
+	l.confirmAccepted, l.confirming = reply.Tag&^confirmTag, l.confirming-1
 	s.confirm()
 }
 
 // confirm calls back for the numbers that a majority has accepted.
 func (s *Set) confirm() {
 	s.confirmed = max(s.confirmed, s.reached(func(l *link) uint64 { return l.confirmAccepted }))
+	s.confirmationRelays.dropUpTo(s.confirmed)
 	due := max(len(s.callbacks)-int(s.asked-s.confirmed), 0)
 	for _, done := range s.callbacks[:due] {
 		done()
@@ -74,10 +79,5 @@ func (s *Set) confirm() {
 	s.callbacks = slices.Delete(s.callbacks, 0, due)
 }
 
-// writesOwed leaves out a confirmation, which must never hold up a record.
-func (l *link) writesOwed() int {
-	if l.confirming {
-		return l.owed - 1
-	}
-	return l.owed
-}
+// writesOwed leaves out the confirmations, which must never hold up a record.
+func (l *link) writesOwed() int { return l.owed - l.confirming }

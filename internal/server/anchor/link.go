@@ -22,10 +22,11 @@ var errSilent = errors.New("it does not answer")
 // link is a node's connection to one anchor. The Set's lock guards it.
 type link struct {
 	*pb.AnchorInfo
-	greeting *transport.Conn // This connection is open, and is waiting for the Hello.
-	conn     *transport.Conn // This is nil unless the anchor's boot is known.
-	boot     uint64          // This is the boot of the anchor at the other end of conn.
-	problem  string          // This says why conn is nil.
+	greeting   *transport.Conn // This connection is open, and is waiting for the Hello.
+	conn       *transport.Conn // This is nil unless the anchor's boot is known.
+	boot       uint64          // This is the boot of the anchor at the other end of conn.
+	connection uint64          // This counts the connections, conn included.
+	problem    string          // This says why conn is nil.
 
 	owed  int           // The anchor owes this many answers.
 	heard time.Duration // This is when the wait for the next answer began.
@@ -50,6 +51,10 @@ type link struct {
 	sentAt time.Duration // This is when it was last sent one.
 	delay  delay
 
+	zone     string        // This is as in the newest map.
+	distance time.Duration // This is that of its zone.
+	trip     roundTrip
+
 	history health.Anchor
 	linkConfirmations
 }
@@ -62,7 +67,7 @@ func (l *link) disconnect(problem string) {
 	}
 	l.conn, l.problem, l.owed, l.sent = nil, problem, 0, 0
 	l.claim, l.stored, l.life, l.refusal, l.current = nil, 0, nil, 0, false
-	l.written, l.holdings, l.delay, l.linkConfirmations = false, nil, delay{}, linkConfirmations{}
+	l.written, l.holdings, l.delay, l.trip, l.linkConfirmations = false, nil, delay{}, roundTrip{}, linkConfirmations{}
 }
 
 func (s *Set) keepConnected(ctx context.Context, l *link) {
@@ -72,6 +77,7 @@ func (s *Set) keepConnected(ctx context.Context, l *link) {
 		l.greeting = nil
 		l.disconnect(err.Error())
 		s.compareRanks()
+		s.measureDistances()
 		s.mu.Unlock()
 		if !host.Sleep(ctx, s.Runtime, host.Jitter(redialAfter)) {
 			return
@@ -102,7 +108,7 @@ func (s *Set) runConnection(ctx context.Context, l *link) error {
 		s.mu.Unlock()
 		return errors.New("it has moved")
 	}
-	l.greeting, l.conn, l.boot = nil, conn, hello.Boot
+	l.greeting, l.conn, l.boot, l.connection = nil, conn, hello.Boot, l.connection+1
 	s.connected(l)
 	s.mu.Unlock()
 	for {

@@ -34,6 +34,7 @@ type loop struct {
 
 // caller is a node's connection.
 type caller struct {
+	name    string
 	stream  transport.Stream
 	release func()
 	socket  transport.Socket // It is nil once the connection is closed.
@@ -41,6 +42,10 @@ type caller struct {
 	input   []byte // This is the start of a frame.
 	told    int    // This is the server's edition as of the last reply, or 0.
 	level   uint32 // This is the feature level of the node's release.
+
+	// hasClaimed is set for a node that runs. An admin that registers one expects no relays.
+	hasClaimed bool
+	relayed    []*pb.Relayed // These are sent at the end of the turn.
 }
 
 type request struct {
@@ -77,7 +82,7 @@ func (s *server) accept(stream transport.Stream) {
 	switch {
 	case err != nil:
 	case hello.Purpose == pb.Hello_ANCHOR && peer.Role == pki.Node && conn.Drain(s.ctx, 0) == nil:
-		s.do(func() { s.adopt(&caller{stream: stream, release: release, level: hello.Level}) })
+		s.do(func() { s.adopt(&caller{name: peer.Name, stream: stream, release: release, level: hello.Level}) })
 		return
 	case hello.Purpose == pb.Hello_ANCHOR_PEER && peer.Role == pki.Anchor:
 		err = s.answerGreetings(conn)
@@ -113,7 +118,7 @@ func (s *server) run() error {
 			}
 		}
 		began := s.Runtime.Elapsed()
-		if err := s.turn(s.chores.Take()); err != nil {
+		if err := s.turn(s.chores.Take(), began); err != nil {
 			return err
 		}
 		if round := s.pace.round(began, len(s.requests), len(s.callers)); round > 0 {
@@ -126,27 +131,30 @@ func (s *server) run() error {
 
 // turn does the chores and handles the requests with one fsync, and only then replies.
 // If the mode has changed meanwhile, the nodes' connections are closed, and no reply reaches them.
-func (s *server) turn(chores []*chore) error {
+func (s *server) turn(chores []*chore, began time.Duration) error {
 	for _, c := range chores {
 		c.run()
 	}
 	for i, r := range s.requests {
-		s.requests[i].reply = s.handle(r.from.stream.Peer().Name, r.AnchorRequest)
+		s.requests[i].reply = s.handle(r.from.name, r.AnchorRequest)
 	}
 	if err := s.settle(); err != nil || s.unsaved {
 		return err
 	}
+	held := s.Runtime.Elapsed() - began
 	for _, r := range s.requests {
-		r.reply.SyncUs = max(slices.Max(s.saves[:]).Microseconds(), 1)
-		switch {
-		case r.from.told == s.edition:
-		case s.mode.level2:
-			r.reply.Life = s.describeLife()
-		default:
-			r.reply.Holdings = s.holdings(r.Moves)
+		r.from.hasClaimed = r.Incarnation > 0
+		s.passOn(r)
+	}
+	for _, c := range s.callers {
+		if c != nil && c.relayed != nil {
+			s.reply(c, &pb.AnchorReply{Status: pb.AnchorReply_RELAYED, Relayed: c.relayed}, 0)
+			c.relayed = nil
 		}
-		r.from.told = s.edition
-		s.reply(r.from, r.reply)
+	}
+	for _, r := range s.requests {
+		r.reply.SyncUs, r.reply.HeldUs = max(slices.Max(s.saves[:]).Microseconds(), 1), held.Microseconds()
+		s.reply(r.from, r.reply, r.Moves)
 	}
 	for _, c := range chores {
 		c.done.Notify()
@@ -196,7 +204,16 @@ func (s *server) parse(c *caller) error {
 	}
 }
 
-func (s *server) reply(c *caller, reply *pb.AnchorReply) {
+// reply adds what has changed since the connection's last one. Moves is the count under which the anchor was addressed.
+func (s *server) reply(c *caller, reply *pb.AnchorReply, moves uint32) {
+	switch {
+	case c.told == s.edition:
+	case s.mode.level2:
+		reply.Life = s.describeLife()
+	default:
+		reply.Holdings = s.holdings(moves)
+	}
+	c.told = s.edition
 	s.out = transport.AppendFrame(s.out[:0], reply, 0)
 	s.write(c, s.out)
 }

@@ -30,6 +30,8 @@ type SetConfig struct {
 	Timeout time.Duration // This limits a dial, and the wait for an answer.
 	// Anchored is called, with the Set's lock held, when a majority has stored a record's counter.
 	Anchored func(counter uint64)
+	// Relayed is called, with the Set's lock held, when a majority has passed on another node's relay.
+	Relayed func(from string, relay *pb.Relay)
 	// Superseded is called if the node must stop.
 	Superseded func(error)
 	// AskPeers, if it is set, is called with the Set's lock held, perhaps again and again. The node then joins only after PeersAsked: see move.go.
@@ -64,6 +66,8 @@ type Set struct {
 	level2             bool          // The anchors are known to have level 2.
 	spares
 	confirmations
+	relays
+	distances
 }
 
 // Claims have tags with this bit. A write's tag is its record's counter.
@@ -102,11 +106,13 @@ func (s *Set) Join(ctx context.Context) (*pb.Record, error) {
 
 // Store sends the node's promises, which must already be on its disk and never change afterwards,
 // and returns the counter by which Anchored will know them. Roster is a record of the map that they go with.
-func (s *Set) Store(roster *pb.Record, promises []*pb.Promise) uint64 {
+// The relays are messages that wait only until this record is anchored.
+func (s *Set) Store(roster *pb.Record, promises []*pb.Promise, relays ...*pb.Relay) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	version := &pb.Stamp{Incarnation: s.incarnation, Counter: s.record.Version.Counter + 1}
 	s.record = roster.With(version, promises)
+	s.queueRelays(&s.recordRelays, version.Counter, relays)
 	s.chooseMajority()
 	s.writeWhereDue()
 	return s.record.Version.Counter
@@ -131,11 +137,13 @@ func (s *Set) startRound() {
 	}
 }
 
-func (s *Set) send(l *link, tag uint64, record *pb.Record) {
+func (s *Set) send(l *link, tag uint64, record *pb.Record, relays ...*pb.Relay) {
+	now := s.Runtime.Elapsed()
 	if l.owed++; l.owed == 1 {
-		l.heard = s.Runtime.Elapsed()
+		l.heard = now
 	}
-	request := &pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record, Moves: l.Moves}
+	l.trip.sent(l.owed, now)
+	request := &pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record, Moves: l.Moves, Relays: relays}
 	if request.Confirm = tag&confirmTag == confirmTag; record == nil {
 		request.Moved = s.moved
 	}
@@ -156,25 +164,28 @@ func (s *Set) lacksRecord(l *link) bool {
 	return l.conn != nil && l.listed() && l.sent < s.record.Version.Counter
 }
 
-// write sends the newest record and confirmation, if they are due. A slow anchor skips those that come while two are on their way.
+// write sends the newest record and confirmation, if they are due. A slow anchor skips those that come while it has no room.
 func (s *Set) write(l *link) {
-	if s.lacksRecord(l) && l.writesOwed() < 2 && s.due(l) {
+	if s.lacksRecord(l) && s.hasRoom(l.writesOwed(), 2, l.sentAt) && s.due(l) {
+		relays := s.recordRelays.after(l.sent)
 		l.sent, l.sentAt = s.record.Version.Counter, s.Runtime.Elapsed()
 		l.delay.sent(l.sent, l.sentAt)
-		s.send(l, l.sent, s.record)
+		s.send(l, l.sent, s.record, relays...)
 	}
 	s.sendConfirmation(l)
 }
 
 func (s *Set) received(l *link, reply *pb.AnchorReply) {
-	l.owed--
-	l.heard = s.Runtime.Elapsed()
-	l.noteReply(reply)
+	if reply.Status != pb.AnchorReply_RELAYED {
+		s.noteAnswer(l, reply)
+	}
 	l.holdings = cmp.Or(reply.Holdings, l.holdings)
 	if reply.Life != nil {
 		s.noteLife(l, reply.Life)
 	}
 	switch {
+	case reply.Status == pb.AnchorReply_RELAYED:
+		s.countRelays(l, reply.Relayed)
 	case reply.Status == pb.AnchorReply_OTHER_BOOT:
 		l.conn.Close()
 	case s.move(reply.Moved):
@@ -198,6 +209,15 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 		s.count()
 	}
 	s.write(l)
+}
+
+// noteAnswer times the answer to a link's oldest request.
+func (s *Set) noteAnswer(l *link, reply *pb.AnchorReply) {
+	l.owed, l.heard = l.owed-1, s.Runtime.Elapsed()
+	if l.trip.answered(reply, l.heard) {
+		s.measureDistances()
+	}
+	l.noteReply(reply)
 }
 
 // raiseIncarnation starts afresh, on new connections, so that no answer to the old incarnation counts.
@@ -286,6 +306,7 @@ func (s *Set) count() {
 		s.changed.Notify()
 	}
 	s.anchored, s.waitingSince = counter, s.Runtime.Elapsed()
+	s.recordRelays.dropUpTo(counter)
 	s.Anchored(counter)
 }
 

@@ -19,6 +19,8 @@ import (
 //   - when it has been sent none for spareEvery, so a quiet node writes to all, and each anchor's delay stays known;
 //   - for a moment after it has been slow, until it is clear whether the status should name it;
 //   - when the majority is late. That is a hedge.
+//
+// A node whose majority is distant has no spares, since the anchors that are quickest for it need not be the quickest to relay.
 
 const (
 	spareEvery = 100 * time.Millisecond
@@ -78,7 +80,7 @@ func (s *Set) chooseMajority() {
 	}
 	slices.SortStableFunc(s.ranked, func(a, b *link) int { return cmp.Compare(cost(a), cost(b)) })
 	for i, l := range s.ranked {
-		l.spare = i >= s.majority()
+		l.spare = i >= s.majority() && s.Distance() == 0
 	}
 	s.hedgeWait = min(max(2*s.ranked[s.majority()-1].delay.usual, minHedgeWait), maxHedgeWait)
 	if s.anchored+1 == s.record.Version.Counter {

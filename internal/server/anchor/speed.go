@@ -7,13 +7,13 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// This file keeps each anchor's history, by which the status names a slow one.
+// This file keeps each anchor's history, by which the status names a slow one. The distance of its zone is not held against it.
 
 // noteReply must see a reply before the link's delay does.
 func (l *link) noteReply(reply *pb.AnchorReply) {
 	sync := time.Duration(reply.SyncUs) * time.Microsecond
 	if l.delay.timed == reply.Tag {
-		l.history.Answered(l.heard, l.heard-l.delay.timedAt, sync)
+		l.history.Answered(l.heard, max(l.heard-l.delay.timedAt-l.distance, 1), sync)
 	} else if !l.written { // A write that took too long may have cost it the last connection.
 		l.history.Answered(l.heard, sync, sync)
 	}
@@ -40,7 +40,7 @@ func (s *Set) Sample(election time.Duration) {
 	for _, l := range s.links {
 		var waiting time.Duration
 		if l.delay.timed != 0 {
-			waiting = now - l.delay.timedAt
+			waiting = max(now-l.delay.timedAt-l.distance, 0)
 		}
 		l.history.EndInterval(now, waiting)
 	}

@@ -27,6 +27,8 @@ const (
 type Sample struct {
 	// These are the worst of the interval, finished or not. They are 0 if there was no write.
 	Write, Sync time.Duration
+	// Distance is the part of a write that is the way to anchors in other sites and back.
+	Distance time.Duration
 	// Lateness is how long a goroutine has waited for a processor.
 	Lateness time.Duration
 	// These are as in Condition.
@@ -39,6 +41,8 @@ type Sample struct {
 type Peer struct {
 	ID          uint32
 	SameAnchors bool
+	// Distance is the part of a round trip that any machine of its site would take.
+	Distance time.Duration
 }
 
 // Judge is one node's view of its own speed, and of its peers'.
@@ -78,7 +82,7 @@ func Slower(delay, other, election time.Duration) bool {
 func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]uint32) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.write.add(s.Write)
+	j.write.add(beyond(s.Write, s.Distance))
 	j.sync.add(s.Sync)
 	j.lateness.add(max(s.Lateness, 1))
 
@@ -87,8 +91,9 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 	for _, info := range peers {
 		if p := j.lately(info.ID, now); p != nil {
 			p.roundTrips.add(p.worstTrip)
-			if p.worstTrip = 0; p.roundTrips.added > 0 && (trip == 0 || p.roundTrips.figure < trip) {
-				trip, trustedTrip = p.roundTrips.figure, p.roundTrips.trusted
+			figure := beyond(p.roundTrips.figure, info.Distance)
+			if p.worstTrip = 0; p.roundTrips.added > 0 && (trip == 0 || figure < trip) {
+				trip, trustedTrip = figure, beyond(p.roundTrips.trusted, info.Distance)
 			}
 			heard = append(heard, info)
 		}
@@ -103,6 +108,11 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 	}
 	j.decide(now, j.compare(j.write.trusted+trustedTrip, trustedTrip, s, heard))
 	j.own.Slow = j.slowness != nil
+}
+
+// beyond takes a distance out of a delay. It returns 0 only for 0, which means that nothing was measured.
+func beyond(delay, distance time.Duration) time.Duration {
+	return max(delay-distance, min(delay, time.Microsecond))
 }
 
 // quorumTrip is the round trip within which enough of a group's other members answer to make a majority with this node.

@@ -46,7 +46,7 @@ func (r *rig) run(d time.Duration) {
 		r.now += interval
 		var reports [3][3]*pb.HealthReport
 		for i, j := range r.judges {
-			others := []Peer{{uint32(i+1) % 3, r.sameAnchors}, {uint32(i+2) % 3, r.sameAnchors}}
+			others := []Peer{{ID: uint32(i+1) % 3, SameAnchors: r.sameAnchors}, {ID: uint32(i+2) % 3, SameAnchors: r.sameAnchors}}
 			sample := r.samples[i]
 			r.lastWrites[i] = cmp.Or(sample.Write, r.lastWrites[i])
 			sample.LastWrite = r.lastWrites[i]

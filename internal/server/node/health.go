@@ -35,6 +35,9 @@ func (n *node) watchHealth() {
 		if m := n.Map(); m != known {
 			known, peers, groups = m, groupMates(m, n.ID), otherMembers(m, n.ID)
 		}
+		for i, mate := range peers {
+			peers[i].Distance = n.anchors.DistanceTo(known.Node(mate.ID).GetZone())
+		}
 		n.Health.Observe(now, sample, peers, groups)
 		n.anchors.Sample(n.Election)
 		var unreached []uint32
@@ -54,7 +57,7 @@ func (n *node) watchHealth() {
 // groupMates lists the nodes that share a group with one.
 func groupMates(m *pb.ClusterMap, id uint32) (mates []health.Peer) {
 	for _, mate := range m.GroupMates(id) {
-		mates = append(mates, health.Peer{ID: mate, SameAnchors: slices.Equal(m.Node(id).GetAnchors(), m.Node(mate).GetAnchors())})
+		mates = append(mates, health.Peer{ID: mate, SameAnchors: m.Node(id).SharesAnchors(m.Node(mate))})
 	}
 	return mates
 }

@@ -99,11 +99,11 @@ func (p *sourcePacer) rest(ctx context.Context, frame *pb.Transfer) {
 	}
 }
 
-// WriteTime is how long the slowest of the latest writes has waited for the disk and the anchors.
+// WriteTime is how long the slowest of the latest writes has waited for the disk and the anchors, beyond their distance.
 func (l *Log) WriteTime() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return max(l.lastWrite, l.worstWrite, l.Waiting())
+	return max(max(l.lastWrite, l.worstWrite, l.Waiting())-l.Distance(), 0)
 }
 
 // claimNode runs on each tick. While callers wait for this member to start or to apply, background work leaves it the machine.

@@ -22,10 +22,6 @@ import (
 // confirms its incarnation with its anchors after the round has begun:
 //   - A follower holds back its answer to the round's heartbeat until then.
 //   - The leader holds back the reads.
-//
-
-// maxReadRounds is how many may be under way. Reads gather meanwhile, as calls do for an entry.
-const maxReadRounds = maxUncommitted
 
 type readRounds struct {
 	rounds      []readRound   // These are under way, oldest first.
@@ -59,14 +55,14 @@ func (m *member) onlyReadsWait() bool {
 // startReads begins a round for the queue's reads, and reports false if that has to wait.
 func (m *member) startReads() bool {
 	now := m.Runtime.Elapsed()
-	if len(m.rounds) >= maxReadRounds {
+	if len(m.rounds) >= m.batchesUnderWay() {
 		return false
 	}
 	if now < m.nextReads {
 		m.restUntil = m.nextReads
 		return false
 	}
-	m.serial, m.nextReads = m.serial+1, now+m.Log.pace.Round()
+	m.serial, m.nextReads = m.serial+1, now+m.batchSpacing()
 	m.rounds = append(m.rounds, readRound{serial: m.serial, calls: m.dequeue(), began: now, confirmation: m.Log.anchors.Load().Confirm(m.inbox.Notify)})
 	m.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, m.serial))
 	return true
@@ -125,7 +121,7 @@ func (m *member) sendOnceConfirmed(message *raftpb.Message) {
 		plain.Context = nil
 		send(pb.NodeOf(plain.GetTo()), plain)
 	}
-	if number := anchors.Confirm(func() { send(pb.NodeOf(message.GetTo()), message) }); !waiting {
+	if number := anchors.Confirm(func() { send(pb.NodeOf(message.GetTo()), message) }, m.relaysOf(message)...); !waiting {
 		m.heldBack, m.heldBackAt = number, now
 	}
 }

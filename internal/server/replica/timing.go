@@ -29,7 +29,7 @@ func (l *Log) Sample() health.Sample {
 	if i := slices.IndexFunc(l.outstanding, func(w *write) bool { return w.counter == 0 }); i >= 0 {
 		l.noteSync(l.outstanding[i])
 	}
-	s := health.Sample{Write: l.worstWrite, Sync: l.worstSync, Waiting: l.Waiting(), LastWrite: l.lastWrite}
+	s := health.Sample{Write: l.worstWrite, Sync: l.worstSync, Waiting: l.Waiting(), LastWrite: l.lastWrite, Distance: l.Distance()}
 	if len(l.outstanding) > 0 && l.outstanding[0].submitted > l.fullAt {
 		s.Write = max(s.Write, min(s.Waiting, l.rt.Elapsed()-l.outageAt))
 	}

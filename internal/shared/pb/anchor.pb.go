@@ -88,6 +88,7 @@ const (
 	AnchorReply_OK         AnchorReply_Status = 0
 	AnchorReply_OTHER_BOOT AnchorReply_Status = 1
 	AnchorReply_SUPERSEDED AnchorReply_Status = 2
+	AnchorReply_RELAYED    AnchorReply_Status = 3   // at level 2: it answers no request
 	AnchorReply_NOT_WARM   AnchorReply_Status = 310 // the life says why
 	AnchorReply_RETIRED    AnchorReply_Status = 311
 )
@@ -98,6 +99,7 @@ var (
 		0:   "OK",
 		1:   "OTHER_BOOT",
 		2:   "SUPERSEDED",
+		3:   "RELAYED",
 		310: "NOT_WARM",
 		311: "RETIRED",
 	}
@@ -105,6 +107,7 @@ var (
 		"OK":         0,
 		"OTHER_BOOT": 1,
 		"SUPERSEDED": 2,
+		"RELAYED":    3,
 		"NOT_WARM":   310,
 		"RETIRED":    311,
 	}
@@ -134,7 +137,7 @@ func (x AnchorReply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AnchorReply_Status.Descriptor instead.
 func (AnchorReply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{4, 0}
+	return file_anchor_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Stamp orders a node's writes, by incarnation and then by counter.
@@ -406,6 +409,7 @@ type AnchorRequest struct {
 	Moved         []*AnchorInfo          `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`      // in a claim: the node's anchors that have ever moved
 	Confirm       bool                   `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"` // in place of a claim: the node asks only whether it is superseded
 	Set           *AnchorSet             `protobuf:"bytes,310,opt,name=set,proto3" json:"set,omitempty"`        // in a claim: the node knows that its anchors have level 2, and where they are
+	Relays        []*Relay               `protobuf:"bytes,9,rep,name=relays,proto3" json:"relays,omitempty"`    // with a record or a confirmation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +507,151 @@ func (x *AnchorRequest) GetSet() *AnchorSet {
 	return nil
 }
 
+func (x *AnchorRequest) GetRelays() []*Relay {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+// Relay is a Raft message that another node may take once a majority of anchors has accepted a request that carries it.
+type Relay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`          // a node of the same set
+	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"` // counts the relays of the sender's process
+	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Message       []byte                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_anchor_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Relay) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Relay) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Relay) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Relay) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+// Relayed is what an anchor passes on to one node, of a request that it has accepted.
+type Relayed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Relays        []*Relay               `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relayed) Reset() {
+	*x = Relayed{}
+	mi := &file_anchor_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relayed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relayed) ProtoMessage() {}
+
+func (x *Relayed) ProtoReflect() protoreflect.Message {
+	mi := &file_anchor_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
+func (*Relayed) Descriptor() ([]byte, []int) {
+	return file_anchor_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Relayed) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Relayed) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Relayed) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Relayed) GetRelays() []*Relay {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
 type AnchorReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -514,14 +663,16 @@ type AnchorReply struct {
 	Copied        bool                   `protobuf:"varint,100,opt,name=copied,proto3" json:"copied,omitempty"`             // answers a claim: the record was in a copy of the anchor's directory, so it may be old
 	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`          // in a connection's first reply, and whenever they have changed
 	SyncUs        int64                  `protobuf:"varint,7,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"` // how long the anchor's latest write to its disk took
-	Life          *AnchorLife            `protobuf:"bytes,310,opt,name=life,proto3" json:"life,omitempty"`                  // at level 2: in a connection's first reply, and whenever it has changed. It holds for the later replies too.
+	HeldUs        int64                  `protobuf:"varint,8,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"` // how long ago the anchor read the request
+	Relayed       []*Relayed             `protobuf:"bytes,9,rep,name=relayed,proto3" json:"relayed,omitempty"`
+	Life          *AnchorLife            `protobuf:"bytes,310,opt,name=life,proto3" json:"life,omitempty"` // at level 2: in a connection's first reply, and whenever it has changed. It holds for the later replies too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnchorReply) Reset() {
 	*x = AnchorReply{}
-	mi := &file_anchor_proto_msgTypes[4]
+	mi := &file_anchor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +684,7 @@ func (x *AnchorReply) String() string {
 func (*AnchorReply) ProtoMessage() {}
 
 func (x *AnchorReply) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[4]
+	mi := &file_anchor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +697,7 @@ func (x *AnchorReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorReply.ProtoReflect.Descriptor instead.
 func (*AnchorReply) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{4}
+	return file_anchor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AnchorReply) GetTag() uint64 {
@@ -612,6 +763,20 @@ func (x *AnchorReply) GetSyncUs() int64 {
 	return 0
 }
 
+func (x *AnchorReply) GetHeldUs() int64 {
+	if x != nil {
+		return x.HeldUs
+	}
+	return 0
+}
+
+func (x *AnchorReply) GetRelayed() []*Relayed {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
+}
+
 func (x *AnchorReply) GetLife() *AnchorLife {
 	if x != nil {
 		return x.Life
@@ -630,7 +795,7 @@ type AnchorSet struct {
 
 func (x *AnchorSet) Reset() {
 	*x = AnchorSet{}
-	mi := &file_anchor_proto_msgTypes[5]
+	mi := &file_anchor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +807,7 @@ func (x *AnchorSet) String() string {
 func (*AnchorSet) ProtoMessage() {}
 
 func (x *AnchorSet) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[5]
+	mi := &file_anchor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +820,7 @@ func (x *AnchorSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorSet.ProtoReflect.Descriptor instead.
 func (*AnchorSet) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{5}
+	return file_anchor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AnchorSet) GetAnchors() []*AnchorInfo {
@@ -689,7 +854,7 @@ type AnchorLife struct {
 
 func (x *AnchorLife) Reset() {
 	*x = AnchorLife{}
-	mi := &file_anchor_proto_msgTypes[6]
+	mi := &file_anchor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +866,7 @@ func (x *AnchorLife) String() string {
 func (*AnchorLife) ProtoMessage() {}
 
 func (x *AnchorLife) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[6]
+	mi := &file_anchor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +879,7 @@ func (x *AnchorLife) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorLife.ProtoReflect.Descriptor instead.
 func (*AnchorLife) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{6}
+	return file_anchor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AnchorLife) GetRank() uint64 {
@@ -785,7 +950,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_anchor_proto_msgTypes[7]
+	mi := &file_anchor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +962,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[7]
+	mi := &file_anchor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +975,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{7}
+	return file_anchor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Retirement) GetAdmin() string {
@@ -849,7 +1014,7 @@ type AnchorGreeting struct {
 
 func (x *AnchorGreeting) Reset() {
 	*x = AnchorGreeting{}
-	mi := &file_anchor_proto_msgTypes[8]
+	mi := &file_anchor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1026,7 @@ func (x *AnchorGreeting) String() string {
 func (*AnchorGreeting) ProtoMessage() {}
 
 func (x *AnchorGreeting) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[8]
+	mi := &file_anchor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1039,7 @@ func (x *AnchorGreeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorGreeting.ProtoReflect.Descriptor instead.
 func (*AnchorGreeting) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{8}
+	return file_anchor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AnchorGreeting) GetLevel() uint32 {
@@ -935,7 +1100,7 @@ type AnchorCall struct {
 
 func (x *AnchorCall) Reset() {
 	*x = AnchorCall{}
-	mi := &file_anchor_proto_msgTypes[9]
+	mi := &file_anchor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1112,7 @@ func (x *AnchorCall) String() string {
 func (*AnchorCall) ProtoMessage() {}
 
 func (x *AnchorCall) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[9]
+	mi := &file_anchor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1125,7 @@ func (x *AnchorCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorCall.ProtoReflect.Descriptor instead.
 func (*AnchorCall) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{9}
+	return file_anchor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AnchorCall) GetAction() isAnchorCall_Action {
@@ -1053,7 +1218,7 @@ type AnchorReport struct {
 
 func (x *AnchorReport) Reset() {
 	*x = AnchorReport{}
-	mi := &file_anchor_proto_msgTypes[10]
+	mi := &file_anchor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1230,7 @@ func (x *AnchorReport) String() string {
 func (*AnchorReport) ProtoMessage() {}
 
 func (x *AnchorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[10]
+	mi := &file_anchor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1243,7 @@ func (x *AnchorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorReport.ProtoReflect.Descriptor instead.
 func (*AnchorReport) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{10}
+	return file_anchor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AnchorReport) GetRefusal() string {
@@ -1169,7 +1334,7 @@ type AnchorState struct {
 
 func (x *AnchorState) Reset() {
 	*x = AnchorState{}
-	mi := &file_anchor_proto_msgTypes[11]
+	mi := &file_anchor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1346,7 @@ func (x *AnchorState) String() string {
 func (*AnchorState) ProtoMessage() {}
 
 func (x *AnchorState) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[11]
+	mi := &file_anchor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1359,7 @@ func (x *AnchorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorState.ProtoReflect.Descriptor instead.
 func (*AnchorState) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{11}
+	return file_anchor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AnchorState) GetSequence() uint64 {
@@ -1271,7 +1436,7 @@ type AnchorWitness struct {
 
 func (x *AnchorWitness) Reset() {
 	*x = AnchorWitness{}
-	mi := &file_anchor_proto_msgTypes[12]
+	mi := &file_anchor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1448,7 @@ func (x *AnchorWitness) String() string {
 func (*AnchorWitness) ProtoMessage() {}
 
 func (x *AnchorWitness) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[12]
+	mi := &file_anchor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1461,7 @@ func (x *AnchorWitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorWitness.ProtoReflect.Descriptor instead.
 func (*AnchorWitness) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{12}
+	return file_anchor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AnchorWitness) GetFiles() []string {
@@ -1324,7 +1489,7 @@ type AnchorCall_Attest struct {
 
 func (x *AnchorCall_Attest) Reset() {
 	*x = AnchorCall_Attest{}
-	mi := &file_anchor_proto_msgTypes[13]
+	mi := &file_anchor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1501,7 @@ func (x *AnchorCall_Attest) String() string {
 func (*AnchorCall_Attest) ProtoMessage() {}
 
 func (x *AnchorCall_Attest) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[13]
+	mi := &file_anchor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1514,7 @@ func (x *AnchorCall_Attest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorCall_Attest.ProtoReflect.Descriptor instead.
 func (*AnchorCall_Attest) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{9, 0}
+	return file_anchor_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *AnchorCall_Attest) GetLife() uint64 {
@@ -1383,7 +1548,7 @@ type AnchorCall_Prepare struct {
 
 func (x *AnchorCall_Prepare) Reset() {
 	*x = AnchorCall_Prepare{}
-	mi := &file_anchor_proto_msgTypes[14]
+	mi := &file_anchor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1560,7 @@ func (x *AnchorCall_Prepare) String() string {
 func (*AnchorCall_Prepare) ProtoMessage() {}
 
 func (x *AnchorCall_Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[14]
+	mi := &file_anchor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1573,7 @@ func (x *AnchorCall_Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorCall_Prepare.ProtoReflect.Descriptor instead.
 func (*AnchorCall_Prepare) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{9, 1}
+	return file_anchor_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *AnchorCall_Prepare) GetSet() *AnchorSet {
@@ -1435,7 +1600,7 @@ type AnchorReport_Peer struct {
 
 func (x *AnchorReport_Peer) Reset() {
 	*x = AnchorReport_Peer{}
-	mi := &file_anchor_proto_msgTypes[15]
+	mi := &file_anchor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1612,7 @@ func (x *AnchorReport_Peer) String() string {
 func (*AnchorReport_Peer) ProtoMessage() {}
 
 func (x *AnchorReport_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[15]
+	mi := &file_anchor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1625,7 @@ func (x *AnchorReport_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorReport_Peer.ProtoReflect.Descriptor instead.
 func (*AnchorReport_Peer) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{10, 0}
+	return file_anchor_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *AnchorReport_Peer) GetName() string {
@@ -1492,7 +1657,7 @@ type AnchorState_Node struct {
 
 func (x *AnchorState_Node) Reset() {
 	*x = AnchorState_Node{}
-	mi := &file_anchor_proto_msgTypes[16]
+	mi := &file_anchor_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1669,7 @@ func (x *AnchorState_Node) String() string {
 func (*AnchorState_Node) ProtoMessage() {}
 
 func (x *AnchorState_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[16]
+	mi := &file_anchor_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1682,7 @@ func (x *AnchorState_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorState_Node.ProtoReflect.Descriptor instead.
 func (*AnchorState_Node) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{11, 0}
+	return file_anchor_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *AnchorState_Node) GetName() string {
@@ -1599,7 +1764,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12 \n" +
 	"\vaccess_hash\x18\xdf\x02 \x01(\x06R\n" +
 	"accessHash\x12\x1c\n" +
-	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\"\xa1\x02\n" +
+	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\"\xcc\x02\n" +
 	"\rAnchorRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
@@ -1609,7 +1774,18 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05moves\x18\x06 \x01(\rR\x05moves\x12,\n" +
 	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x18\n" +
 	"\aconfirm\x18\b \x01(\bR\aconfirm\x12(\n" +
-	"\x03set\x18\xb6\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\"\xca\x03\n" +
+	"\x03set\x18\xb6\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12)\n" +
+	"\x06relays\x18\t \x03(\v2\x11.ledgerlock.RelayR\x06relays\"_\n" +
+	"\x05Relay\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\fR\amessage\"\x80\x01\n" +
+	"\aRelayed\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12)\n" +
+	"\x06relays\x18\x04 \x03(\v2\x11.ledgerlock.RelayR\x06relays\"\x9f\x04\n" +
 	"\vAnchorReply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.ledgerlock.AnchorReply.StatusR\x06status\x12\x18\n" +
@@ -1619,14 +1795,17 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05moved\x18\x06 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
 	"\x06copied\x18d \x01(\bR\x06copied\x126\n" +
 	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdings\x12\x17\n" +
-	"\async_us\x18\a \x01(\x03R\x06syncUs\x12+\n" +
-	"\x04life\x18\xb6\x02 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\"M\n" +
+	"\async_us\x18\a \x01(\x03R\x06syncUs\x12\x17\n" +
+	"\aheld_us\x18\b \x01(\x03R\x06heldUs\x12-\n" +
+	"\arelayed\x18\t \x03(\v2\x13.ledgerlock.RelayedR\arelayed\x12+\n" +
+	"\x04life\x18\xb6\x02 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\"Z\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OTHER_BOOT\x10\x01\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\x02\x12\r\n" +
+	"SUPERSEDED\x10\x02\x12\v\n" +
+	"\aRELAYED\x10\x03\x12\r\n" +
 	"\bNOT_WARM\x10\xb6\x02\x12\f\n" +
 	"\aRETIRED\x10\xb7\x02\"U\n" +
 	"\tAnchorSet\x120\n" +
@@ -1737,7 +1916,7 @@ func file_anchor_proto_rawDescGZIP() []byte {
 }
 
 var file_anchor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_anchor_proto_goTypes = []any{
 	(DiskEvidence)(0),          // 0: ledgerlock.DiskEvidence
 	(AnchorReply_Status)(0),    // 1: ledgerlock.AnchorReply.Status
@@ -1745,66 +1924,71 @@ var file_anchor_proto_goTypes = []any{
 	(*Promise)(nil),            // 3: ledgerlock.Promise
 	(*Record)(nil),             // 4: ledgerlock.Record
 	(*AnchorRequest)(nil),      // 5: ledgerlock.AnchorRequest
-	(*AnchorReply)(nil),        // 6: ledgerlock.AnchorReply
-	(*AnchorSet)(nil),          // 7: ledgerlock.AnchorSet
-	(*AnchorLife)(nil),         // 8: ledgerlock.AnchorLife
-	(*Retirement)(nil),         // 9: ledgerlock.Retirement
-	(*AnchorGreeting)(nil),     // 10: ledgerlock.AnchorGreeting
-	(*AnchorCall)(nil),         // 11: ledgerlock.AnchorCall
-	(*AnchorReport)(nil),       // 12: ledgerlock.AnchorReport
-	(*AnchorState)(nil),        // 13: ledgerlock.AnchorState
-	(*AnchorWitness)(nil),      // 14: ledgerlock.AnchorWitness
-	(*AnchorCall_Attest)(nil),  // 15: ledgerlock.AnchorCall.Attest
-	(*AnchorCall_Prepare)(nil), // 16: ledgerlock.AnchorCall.Prepare
-	(*AnchorReport_Peer)(nil),  // 17: ledgerlock.AnchorReport.Peer
-	(*AnchorState_Node)(nil),   // 18: ledgerlock.AnchorState.Node
-	(*Member)(nil),             // 19: ledgerlock.Member
-	(*AnchorInfo)(nil),         // 20: ledgerlock.AnchorInfo
-	(*AnchorHoldings)(nil),     // 21: ledgerlock.AnchorHoldings
-	(AnchorLifeState)(0),       // 22: ledgerlock.AnchorLifeState
+	(*Relay)(nil),              // 6: ledgerlock.Relay
+	(*Relayed)(nil),            // 7: ledgerlock.Relayed
+	(*AnchorReply)(nil),        // 8: ledgerlock.AnchorReply
+	(*AnchorSet)(nil),          // 9: ledgerlock.AnchorSet
+	(*AnchorLife)(nil),         // 10: ledgerlock.AnchorLife
+	(*Retirement)(nil),         // 11: ledgerlock.Retirement
+	(*AnchorGreeting)(nil),     // 12: ledgerlock.AnchorGreeting
+	(*AnchorCall)(nil),         // 13: ledgerlock.AnchorCall
+	(*AnchorReport)(nil),       // 14: ledgerlock.AnchorReport
+	(*AnchorState)(nil),        // 15: ledgerlock.AnchorState
+	(*AnchorWitness)(nil),      // 16: ledgerlock.AnchorWitness
+	(*AnchorCall_Attest)(nil),  // 17: ledgerlock.AnchorCall.Attest
+	(*AnchorCall_Prepare)(nil), // 18: ledgerlock.AnchorCall.Prepare
+	(*AnchorReport_Peer)(nil),  // 19: ledgerlock.AnchorReport.Peer
+	(*AnchorState_Node)(nil),   // 20: ledgerlock.AnchorState.Node
+	(*Member)(nil),             // 21: ledgerlock.Member
+	(*AnchorInfo)(nil),         // 22: ledgerlock.AnchorInfo
+	(*AnchorHoldings)(nil),     // 23: ledgerlock.AnchorHoldings
+	(AnchorLifeState)(0),       // 24: ledgerlock.AnchorLifeState
 }
 var file_anchor_proto_depIdxs = []int32{
-	19, // 0: ledgerlock.Promise.members:type_name -> ledgerlock.Member
+	21, // 0: ledgerlock.Promise.members:type_name -> ledgerlock.Member
 	2,  // 1: ledgerlock.Promise.stamp:type_name -> ledgerlock.Stamp
 	2,  // 2: ledgerlock.Record.version:type_name -> ledgerlock.Stamp
 	3,  // 3: ledgerlock.Record.promises:type_name -> ledgerlock.Promise
 	4,  // 4: ledgerlock.AnchorRequest.record:type_name -> ledgerlock.Record
-	20, // 5: ledgerlock.AnchorRequest.moved:type_name -> ledgerlock.AnchorInfo
-	7,  // 6: ledgerlock.AnchorRequest.set:type_name -> ledgerlock.AnchorSet
-	1,  // 7: ledgerlock.AnchorReply.status:type_name -> ledgerlock.AnchorReply.Status
-	4,  // 8: ledgerlock.AnchorReply.record:type_name -> ledgerlock.Record
-	20, // 9: ledgerlock.AnchorReply.moved:type_name -> ledgerlock.AnchorInfo
-	21, // 10: ledgerlock.AnchorReply.holdings:type_name -> ledgerlock.AnchorHoldings
-	8,  // 11: ledgerlock.AnchorReply.life:type_name -> ledgerlock.AnchorLife
-	20, // 12: ledgerlock.AnchorSet.anchors:type_name -> ledgerlock.AnchorInfo
-	22, // 13: ledgerlock.AnchorLife.state:type_name -> ledgerlock.AnchorLifeState
-	0,  // 14: ledgerlock.AnchorLife.disk:type_name -> ledgerlock.DiskEvidence
-	7,  // 15: ledgerlock.AnchorGreeting.set:type_name -> ledgerlock.AnchorSet
-	8,  // 16: ledgerlock.AnchorGreeting.life:type_name -> ledgerlock.AnchorLife
-	9,  // 17: ledgerlock.AnchorGreeting.retirement:type_name -> ledgerlock.Retirement
-	18, // 18: ledgerlock.AnchorGreeting.nodes:type_name -> ledgerlock.AnchorState.Node
-	15, // 19: ledgerlock.AnchorCall.attest:type_name -> ledgerlock.AnchorCall.Attest
-	9,  // 20: ledgerlock.AnchorCall.retire:type_name -> ledgerlock.Retirement
-	16, // 21: ledgerlock.AnchorCall.prepare:type_name -> ledgerlock.AnchorCall.Prepare
-	7,  // 22: ledgerlock.AnchorCall.start:type_name -> ledgerlock.AnchorSet
-	7,  // 23: ledgerlock.AnchorReport.set:type_name -> ledgerlock.AnchorSet
-	8,  // 24: ledgerlock.AnchorReport.life:type_name -> ledgerlock.AnchorLife
-	9,  // 25: ledgerlock.AnchorReport.retirement:type_name -> ledgerlock.Retirement
-	18, // 26: ledgerlock.AnchorReport.nodes:type_name -> ledgerlock.AnchorState.Node
-	17, // 27: ledgerlock.AnchorReport.peers:type_name -> ledgerlock.AnchorReport.Peer
-	18, // 28: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
-	7,  // 29: ledgerlock.AnchorState.set:type_name -> ledgerlock.AnchorSet
-	8,  // 30: ledgerlock.AnchorState.life:type_name -> ledgerlock.AnchorLife
-	9,  // 31: ledgerlock.AnchorState.retirement:type_name -> ledgerlock.Retirement
-	18, // 32: ledgerlock.AnchorCall.Attest.first:type_name -> ledgerlock.AnchorState.Node
-	7,  // 33: ledgerlock.AnchorCall.Prepare.set:type_name -> ledgerlock.AnchorSet
-	4,  // 34: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
-	20, // 35: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 5: ledgerlock.AnchorRequest.moved:type_name -> ledgerlock.AnchorInfo
+	9,  // 6: ledgerlock.AnchorRequest.set:type_name -> ledgerlock.AnchorSet
+	6,  // 7: ledgerlock.AnchorRequest.relays:type_name -> ledgerlock.Relay
+	6,  // 8: ledgerlock.Relayed.relays:type_name -> ledgerlock.Relay
+	1,  // 9: ledgerlock.AnchorReply.status:type_name -> ledgerlock.AnchorReply.Status
+	4,  // 10: ledgerlock.AnchorReply.record:type_name -> ledgerlock.Record
+	22, // 11: ledgerlock.AnchorReply.moved:type_name -> ledgerlock.AnchorInfo
+	23, // 12: ledgerlock.AnchorReply.holdings:type_name -> ledgerlock.AnchorHoldings
+	7,  // 13: ledgerlock.AnchorReply.relayed:type_name -> ledgerlock.Relayed
+	10, // 14: ledgerlock.AnchorReply.life:type_name -> ledgerlock.AnchorLife
+	22, // 15: ledgerlock.AnchorSet.anchors:type_name -> ledgerlock.AnchorInfo
+	24, // 16: ledgerlock.AnchorLife.state:type_name -> ledgerlock.AnchorLifeState
+	0,  // 17: ledgerlock.AnchorLife.disk:type_name -> ledgerlock.DiskEvidence
+	9,  // 18: ledgerlock.AnchorGreeting.set:type_name -> ledgerlock.AnchorSet
+	10, // 19: ledgerlock.AnchorGreeting.life:type_name -> ledgerlock.AnchorLife
+	11, // 20: ledgerlock.AnchorGreeting.retirement:type_name -> ledgerlock.Retirement
+	20, // 21: ledgerlock.AnchorGreeting.nodes:type_name -> ledgerlock.AnchorState.Node
+	17, // 22: ledgerlock.AnchorCall.attest:type_name -> ledgerlock.AnchorCall.Attest
+	11, // 23: ledgerlock.AnchorCall.retire:type_name -> ledgerlock.Retirement
+	18, // 24: ledgerlock.AnchorCall.prepare:type_name -> ledgerlock.AnchorCall.Prepare
+	9,  // 25: ledgerlock.AnchorCall.start:type_name -> ledgerlock.AnchorSet
+	9,  // 26: ledgerlock.AnchorReport.set:type_name -> ledgerlock.AnchorSet
+	10, // 27: ledgerlock.AnchorReport.life:type_name -> ledgerlock.AnchorLife
+	11, // 28: ledgerlock.AnchorReport.retirement:type_name -> ledgerlock.Retirement
+	20, // 29: ledgerlock.AnchorReport.nodes:type_name -> ledgerlock.AnchorState.Node
+	19, // 30: ledgerlock.AnchorReport.peers:type_name -> ledgerlock.AnchorReport.Peer
+	20, // 31: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
+	9,  // 32: ledgerlock.AnchorState.set:type_name -> ledgerlock.AnchorSet
+	10, // 33: ledgerlock.AnchorState.life:type_name -> ledgerlock.AnchorLife
+	11, // 34: ledgerlock.AnchorState.retirement:type_name -> ledgerlock.Retirement
+	20, // 35: ledgerlock.AnchorCall.Attest.first:type_name -> ledgerlock.AnchorState.Node
+	9,  // 36: ledgerlock.AnchorCall.Prepare.set:type_name -> ledgerlock.AnchorSet
+	4,  // 37: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
+	22, // 38: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_anchor_proto_init() }
@@ -1813,7 +1997,7 @@ func file_anchor_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
-	file_anchor_proto_msgTypes[9].OneofWrappers = []any{
+	file_anchor_proto_msgTypes[11].OneofWrappers = []any{
 		(*AnchorCall_Attest_)(nil),
 		(*AnchorCall_Retire)(nil),
 		(*AnchorCall_Prepare_)(nil),
@@ -1825,7 +2009,7 @@ func file_anchor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_anchor_proto_rawDesc), len(file_anchor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

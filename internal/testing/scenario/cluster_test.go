@@ -104,7 +104,7 @@ func newCluster(t *testing.T, changes ...func(*pb.ClusterMap)) *cluster {
 	for _, change := range changes {
 		change(c.layout)
 	}
-	for _, name := range anchors {
+	for _, name := range c.layout.Nodes[0].Anchors {
 		s := c.newServer(pki.Identity{Role: pki.Anchor, Name: name}, serveAnchor)
 		s.register(c.layout)
 		c.anchors = append(c.anchors, s)

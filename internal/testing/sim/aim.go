@@ -15,6 +15,7 @@ const (
 	logSynced     moment = "log synced, not anchored"
 	recordSent    moment = "record sent to one anchor"
 	recordStored  moment = "record stored, anchor answers"
+	relayPassed   moment = "anchor passes a relay on"
 	claimSent     moment = "claim sent"
 	claimAnswered moment = "claim answered"
 	peerCopied    moment = "anchor sends its state to a peer"

@@ -38,7 +38,7 @@ func (s *sim) newAnchorSet() (listed []*pb.AnchorInfo) {
 	for i := range max(size, 2*s.budget+1) {
 		m := s.newMember(pki.Identity{Role: pki.Anchor, Name: fmt.Sprint("anchor-", len(s.anchors)+1)}, i, s.runAnchor)
 		m.set, set.anchors, s.anchors = set, append(set.anchors, m), append(s.anchors, m)
-		listed = append(listed, &pb.AnchorInfo{Name: m.Name, Address: m.Name, Set: fmt.Sprint("set-", len(s.sets))})
+		listed = append(listed, &pb.AnchorInfo{Name: m.Name, Address: m.Name, Set: fmt.Sprint("set-", len(s.sets)), Zone: s.siteOf(i)})
 	}
 	for _, m := range set.anchors {
 		if m.newestDisk = m.programs[0].data; level2 {
@@ -49,9 +49,9 @@ func (s *sim) newAnchorSet() (listed []*pb.AnchorInfo) {
 }
 
 // enrol gives the set a node, and returns it as the map lists it.
-func (set *anchorSet) enrol(node *member) *pb.NodeInfo {
+func (set *anchorSet) enrol(node *member, zone string) *pb.NodeInfo {
 	node.set, set.nodes = set, append(set.nodes, node)
-	info := &pb.NodeInfo{Id: uint32(node.index + 1), Name: node.Name, Address: node.Name}
+	info := &pb.NodeInfo{Id: uint32(node.index + 1), Name: node.Name, Address: node.Name, Zone: zone}
 	for _, m := range set.anchors {
 		info.Anchors = append(info.Anchors, m.Name)
 	}

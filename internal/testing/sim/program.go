@@ -63,6 +63,7 @@ func (s *sim) newMember(id pki.Identity, index int, main func(*program) error) *
 
 func (s *sim) install(m *member, name string, d *data) *program {
 	p := &program{member: m, machine: s.NewMachine(name), data: d}
+	p.machine.Site = s.siteOf(m.index)
 	p.machine.Rate = pick(s, 1, 1, 1, 0.8+0.4*s.Rand.Float64())
 	m.programs = append(m.programs, p)
 	return p

@@ -140,7 +140,7 @@ func (a reshaper) addNodeTo(set *anchorSet) {
 		s.victims = append(s.victims, m)
 	}
 	s.nodes, s.incarnations = append(s.nodes, m), append(s.incarnations, nil)
-	info := set.enrol(m)
+	info := set.enrol(m, s.siteOf(m.index))
 	for registered := false; !registered; host.Sleep(context.Background(), a.process, s.election/2) {
 		registrar := s.NewMachine("registrar").Start(id, func(p *machine.Process) {
 			err := anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: s.current.AnchorsOf(info), Budget: s.budget, Level: s.current.LevelInUse(), Timeout: s.election})

@@ -31,6 +31,8 @@ type shape struct {
 	minContents, maxContents   int
 	retention                  time.Duration // of replaced contents; 0 is for ever
 	reshapes, splitsWithGrowth bool
+	hasSites                   bool
+	leaderZone                 string
 	beingUpgraded              bool          // It starts at level 1.
 	neverFinished              bool          // It stays there.
 	anchorsRemember            bool          // through a restart of their processes
@@ -88,6 +90,7 @@ func (s *sim) build() {
 	s.cluster = &pb.ClusterMap{Settings: &pb.Settings{
 		RotateEveryMs: s.rotateEvery.Milliseconds(), ElectionTimeoutMs: s.election.Milliseconds(), AnchorBudget: uint32(s.budget),
 		ContentsRetentionMs: s.retention.Milliseconds(), Replicas: uint32(s.replicas), SplitWithGrowth: s.reshapes && s.splitsWithGrowth,
+		LeaderZone: s.leaderZone,
 	}}
 	s.retain(s.cluster.Settings)
 	if s.cluster.Values = pb.LevelValues(pb.PreviousLevel); !s.beingUpgraded {
@@ -101,7 +104,7 @@ func (s *sim) build() {
 		m := s.newMember(pki.Identity{Role: pki.Node, Name: fmt.Sprint("node-", i+1)}, i, s.runNode)
 		m.credentials, m.signer = s.issue(m.Identity), s.issue(pki.Identity{Role: pki.Signer, Name: m.Name})
 		s.nodes = append(s.nodes, m)
-		s.cluster.Nodes = append(s.cluster.Nodes, s.sets[i%s.setCount].enrol(m))
+		s.cluster.Nodes = append(s.cluster.Nodes, s.sets[i%s.setCount].enrol(m, s.siteOf(i)))
 	}
 	s.cluster.Shards = control.Place(s.cluster.Nodes, s.shards, s.replicas)
 	for i := range s.applianceCount {

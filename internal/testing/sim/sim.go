@@ -1,6 +1,6 @@
 // Package sim runs the real client, node and anchor on simulated machines, under faults that a seed draws.
 //
-// A run draws a cluster (shape.go, anchors.go) and starts it (program.go, appliance.go). Appliances work (workload.go)
+// A run draws a cluster (shape.go, anchors.go, sites.go) and starts it (program.go, appliance.go). Appliances work (workload.go)
 // while faults strike (faults.go, damage.go, lives.go, replay.go), many of them in the protocol's narrow windows (aim.go).
 // Then the faults stop, the cluster must recover, and the history must pass the checker (operator.go).
 // All along, watchers check the protocol's rules from outside, by its frames and disks (tap.go, watch_*.go).
@@ -64,8 +64,10 @@ func Run(t *testing.T, seed uint64, out io.Writer) Result { return newSim(t, see
 
 func (s *sim) runSeed(seed uint64) Result {
 	s.collectEagerly()
+	s.drawSites(seed)
 	s.begin()
 	s.startFaults()
+	s.addSiteFaults()
 	s.startDecay()
 	s.startOfficer()
 	s.startReshaper()

@@ -18,6 +18,7 @@ import (
 type watchers struct {
 	blind bool // set for a fault that is beyond the design
 	anchorWatcher
+	relayWatcher
 	raftWatcher
 	requestWatcher
 	readWatcher

@@ -55,7 +55,7 @@ type recordWrite struct {
 }
 
 func (s *sim) startAnchorWatcher() {
-	s.incarnations = make([][]*incarnation, s.nodeCount)
+	s.incarnations, s.relays = make([][]*incarnation, s.nodeCount), map[relayName]sentRelay{}
 }
 
 // checkAdmitted checks a record or a confirmation on its way to an anchor.
@@ -76,6 +76,7 @@ func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 	}
 	if request.Confirm {
 		s.checkAdmitted(at)
+		s.sawRelays(at, request)
 		l.claims = append(l.claims, claim{sentAt: s.Now(), confirm: true})
 		return
 	}
@@ -91,6 +92,7 @@ func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 		s.incarnations[node.index] = append(s.incarnations[node.index], node.incarnation)
 	}
 	s.checkAdmitted(at)
+	s.sawRelays(at, request)
 	w := recordWrite{incarnation: node.incarnation, record: record}
 	if !at.other.replaced() {
 		at.other.unfilled = slices.DeleteFunc(at.other.unfilled, func(m *member) bool { return m == node.member })
@@ -169,10 +171,13 @@ func (p *program) holdsDurably(node string, version *pb.Stamp) bool {
 }
 
 func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
+	if l.life = cmp.Or(reply.Life, l.life); reply.Status == pb.AnchorReply_RELAYED {
+		s.relaysPassed(at, l.life, reply.Relayed)
+		return
+	}
 	anchor, node := at.actor, at.other
 	w, isWrite := l.writes[reply.Tag]
 	delete(l.writes, reply.Tag)
-	l.life = cmp.Or(reply.Life, l.life)
 	var c claim
 	if !isWrite {
 		c, l.claims = l.claims[0], l.claims[1:]
@@ -185,11 +190,8 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 		s.failf("%s answered %s in the life {%v}", anchor, node, l.life)
 	}
 	if c.confirm {
-		if node.confirmed == nil {
-			node.confirmed = map[int]time.Duration{}
-		}
 		if at.pipe.To == node.process {
-			node.confirmed[anchor.index] = max(node.confirmed[anchor.index], c.sentAt)
+			node.noteConfirmed(anchor, c.sentAt)
 		}
 		return
 	}
@@ -205,6 +207,19 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 		}
 		return
 	}
+	s.sawStored(at, l.life, w)
+}
+
+func (p *program) noteConfirmed(by *program, sentAt time.Duration) {
+	if p.confirmed == nil {
+		p.confirmed = map[int]time.Duration{}
+	}
+	p.confirmed[by.index] = max(p.confirmed[by.index], sentAt)
+}
+
+// sawStored follows an anchor's word, in a life, that it has stored a record of the scene's other program.
+func (s *sim) sawStored(at scene, life *pb.AnchorLife, w recordWrite) {
+	anchor, node := at.actor, at.other
 	if !anchor.holdsDurably(node.Name, w.record.Version) {
 		s.failf("%s acknowledged record {%v} of %s without an fsync", anchor, w.record.Version, node)
 	}
@@ -214,12 +229,12 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 	if w.record.Version.Compare(anchor.data.acknowledged[node.member]) > 0 {
 		anchor.data.acknowledged[node.member] = w.record.Version
 	}
-	if !anchor.replaced() && l.life == nil {
+	if !anchor.replaced() && life == nil {
 		if anchor.owed = slices.DeleteFunc(anchor.owed, func(m *member) bool { return m == node.member || m == s.dead }); len(anchor.owed) == 0 {
 			anchor.newestDisk = anchor.data
 		}
 	}
-	w.stored = append(w.stored, acknowledgement{node.set.place(anchor.member), w.record, l.life})
+	w.stored = append(w.stored, acknowledgement{node.set.place(anchor.member), w.record, life})
 	w.stored = slices.DeleteFunc(w.stored, func(a acknowledgement) bool { return a.record.Version.Compare(w.anchored.GetVersion()) <= 0 })
 	majority := newestAnchored(w.stored, len(node.set.anchors))
 	if majority == nil {

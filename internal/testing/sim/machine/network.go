@@ -28,6 +28,15 @@ func (w *World) Cut(from, to *Machine) (heal func()) {
 
 func (w *World) isCut(from, to *Machine) bool { return w.cuts[[2]*Machine{from, to}] > 0 }
 
+// SetRoundTrip delays the bytes between the machines of two sites, by half of a round trip each way.
+func (w *World) SetRoundTrip(a, b string, trip time.Duration) {
+	w.roundTrips[[2]string{a, b}], w.roundTrips[[2]string{b, a}] = trip, trip
+}
+
+func (w *World) roundTrip(a, b *Machine) time.Duration {
+	return w.roundTrips[[2]string{a.Site, b.Site}]
+}
+
 // Pipes returns both directions of every connection that has an open end.
 func (w *World) Pipes() []*Pipe {
 	w.pipes = slices.DeleteFunc(w.pipes, func(p *Pipe) bool { return p.closed && p.Back.closed })

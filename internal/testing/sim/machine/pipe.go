@@ -82,7 +82,7 @@ func (p *Pipe) Reset() {
 }
 
 func (p *Pipe) send(c chunk) {
-	c.due = p.world.now + p.world.around(p.world.Latency) + p.From.Machine.Delay
+	c.due = p.world.now + p.world.around(p.world.Latency) + p.From.Machine.Delay + p.world.roundTrip(p.From.Machine, p.To.Machine)/2
 	loss := max(p.From.Machine.Loss, p.To.Machine.Loss)
 	for wait := retransmission; loss > 0 && p.world.Chance(loss); wait *= 2 {
 		c.due += wait

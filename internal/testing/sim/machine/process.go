@@ -17,6 +17,8 @@ type Machine struct {
 	Skew time.Duration
 	// Rate is how fast its clocks run; 1 is right. Set it before anything starts.
 	Rate float64
+	// Site is where it stands, for SetRoundTrip. It may be empty.
+	Site string
 	// DialTime is added to each of its dials, as by a slow name lookup.
 	DialTime time.Duration
 	// Delay is added to all that it sends. Loss is the share of its packets, sent or received, that TCP must send again.

@@ -38,7 +38,8 @@ type World struct {
 	// Rand is the source of every choice.
 	Rand *rand.Rand
 	// Latency is the usual time that bytes take from one machine to another.
-	Latency time.Duration
+	Latency    time.Duration
+	roundTrips map[[2]string]time.Duration
 	// A task that is woken is slow with probability SlowChance: it runs up to SlowFor later.
 	SlowChance float64
 	SlowFor    time.Duration
@@ -67,7 +68,7 @@ type World struct {
 // When the test ends, every process is killed, and the test fails if Err is set.
 func NewWorld(t *testing.T, seed uint64) *World {
 	cryptotest.SetGlobalRandom(t, seed)
-	w := &World{Rand: rand.New(rand.NewPCG(seed, 1)), Latency: 200 * time.Microsecond, cuts: map[[2]*Machine]int{}}
+	w := &World{Rand: rand.New(rand.NewPCG(seed, 1)), Latency: 200 * time.Microsecond, cuts: map[[2]*Machine]int{}, roundTrips: map[[2]string]time.Duration{}}
 	t.Cleanup(func() {
 		for _, p := range slices.Clone(w.processes) {
 			p.Kill()

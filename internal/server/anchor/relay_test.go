@@ -1,0 +1,113 @@
+package anchor_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+var leaderID = pki.Identity{Role: pki.Node, Name: "leader"}
+
+// settled is enough for any exchange, and too short for a time-out.
+const settled = 100 * time.Millisecond
+
+// newRelayRig has three warm anchors, and a second node to relay to.
+func newRelayRig(t *testing.T) (r *rig, follower, leader *node) {
+	r = newWarmRig(t, 3)
+	r.as(leaderID, func(p *machine.Process, _ anchoradmin.Caller) {
+		must.Do(anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: 1, Level: r.level, Timeout: time.Second}))
+	})
+	follower, leader = r.start().joinsWith(1), r.startAs(leaderID)
+	must.Equal(t, leader.joins(), true)
+	r.RunFor(settled)
+	return r, follower, leader
+}
+
+func relayOf(text string) *pb.Relay { return &pb.Relay{To: leaderID.Name, Message: []byte(text)} }
+
+// relay stores a record with a message for the leader.
+func (n *node) relay(text string) {
+	n.set.Store(new(pb.Record), []*pb.Promise{{Term: 2}}, relayOf(text))
+}
+
+// hasTaken checks all the relays that a node has taken so far.
+func (n *node) hasTaken(want string) {
+	n.t.Helper()
+	n.RunFor(settled)
+	must.Equal(n.t, strings.Join(n.relayed, " "), want)
+}
+
+func TestALeaderTakesARelayOnceAMajorityHasPassedItOn(t *testing.T) {
+	r, follower, leader := newRelayRig(t)
+	second, third := follower.part(1), follower.part(2)
+	follower.relay("stored")
+	follower.set.Confirm(func() {}, relayOf("confirmed"), &pb.Relay{To: "another", Message: []byte("stray")})
+	leader.hasTaken("")
+	resume := r.anchors[1].disk.Stall()
+	second()
+	leader.hasTaken("")
+	resume()
+	leader.hasTaken("stored confirmed")
+	third()
+	leader.hasTaken("stored confirmed")
+	follower.hasTaken("")
+}
+
+func TestARecordCarriesTheRelaysOfThoseThatAnAnchorSkips(t *testing.T) {
+	_, follower, leader := newRelayRig(t)
+	for i := range 5 {
+		follower.relay(fmt.Sprint(i))
+	}
+	leader.hasTaken("0 1 2 3 4")
+}
+
+func TestAnchorsRelayNothingForASupersededClone(t *testing.T) {
+	r, original, leader := newRelayRig(t)
+	r.start().joinsWith(1)
+	original.relay("stored")
+	original.set.Confirm(func() {}, relayOf("confirmed"))
+	leader.hasTaken("")
+}
+
+// The original and its clone each reach one anchor with their first relay.
+func TestRelaysOfTwoProcessesDoNotAddUp(t *testing.T) {
+	r, original, leader := newRelayRig(t)
+	original.part(1, 2)
+	original.relay("original")
+	r.RunFor(settled)
+	clone := r.start(0).joinsWith(1)
+	clone.part(2)
+	clone.relay("clone")
+	leader.hasTaken("")
+}
+
+// Anchor 0 passes a relay on, and loses the record. It copies the others before that reaches anchor 1.
+func TestARelayDoesNotCountALifeThatHasEnded(t *testing.T) {
+	for _, reconnects := range []bool{false, true} {
+		t.Run(fmt.Sprint("the leader reaches the new life: ", reconnects), func(t *testing.T) {
+			r, follower, leader := newRelayRig(t)
+			follower.part(2)
+			deliver := r.Cut(follower.machine, r.anchors[1].Machine)
+			follower.relay("lost")
+			r.RunFor(settled)
+
+			if follower.part(0); !reconnects {
+				leader.part(0)
+			}
+			r.anchors[0].disk = r.NewDisk("empty")
+			r.reboot(r.anchors[0])
+			r.become(warm, r.anchors[0])
+			r.RunFor(settled)
+			deliver()
+			leader.hasTaken("")
+		})
+	}
+}
