@@ -24,6 +24,10 @@ type Status struct {
 	Level             uint32 `json:"level"`
 	UpgradeUnfinished bool   `json:"upgrade_unfinished,omitempty"`
 
+	// Zones is empty if no machine has one. LeaderZone is where the leaders are kept, if anywhere.
+	Zones      []ZoneLoss `json:"zones,omitempty"`
+	LeaderZone string     `json:"leader_zone,omitempty"`
+
 	BrokenLinks []BrokenLink `json:"broken_links,omitempty"`
 	Removals    []Removal    `json:"unfinished_removals,omitempty"`
 	// AccessUnconfirmed is set while a restored cluster serves only its first admin. See ConfirmAccess.
@@ -37,6 +41,7 @@ type NodeStatus struct {
 	Zone        string        `json:"zone,omitempty"`
 	Leaving     bool          `json:"leaving,omitempty"` // Leaving is set while the node is being removed.
 	Problem     string        `json:"problem,omitempty"`
+	Silent      bool          `json:"silent,omitempty"` // Silent is set if the node does not answer at all.
 	Incarnation uint64        `json:"incarnation"`
 	Connections int           `json:"connections"`
 	CPU         time.Duration `json:"cpu_ns"` // CPU is the processor time that the node's process has used so far.
@@ -71,6 +76,8 @@ type LatencyBucket struct {
 type AnchorStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
+	Silent  bool   `json:"silent,omitempty"` // Silent is set if some of its nodes answer, and none of them reaches it.
 	Problem string `json:"problem,omitempty"`
 	// Slow is set while it is much slower than the others of its set.
 	Slow *Slowness `json:"slow,omitempty"`
@@ -174,8 +181,9 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		s.Nodes = append(s.Nodes, nodeStatus(info, pb.ByID(m.Nodes, info.Id)))
 	}
 	for _, info := range m.GetMap().GetAnchors() {
-		s.Anchors = append(s.Anchors, AnchorStatus{info.Name, info.Address, anchorProblem(m, info.Name), anchorSlowness(m, info.Name)})
+		s.Anchors = append(s.Anchors, anchorStatus(m, info))
 	}
+	s.Zones, s.LeaderZone = m.ZoneLosses(), m.GetMap().GetSettings().GetLeaderZone()
 	s.BrokenLinks, s.Removals = brokenLinks(m), unfinishedRemovals(m)
 	for _, info := range m.GetMap().GetShards() {
 		s.Shards = append(s.Shards, shardStatus(m, info))
@@ -190,7 +198,7 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		Connections: int(n.GetConnections()), CPU: time.Duration(n.GetCpuUs()) * time.Microsecond, MemoryBytes: n.GetMemoryBytes(),
 		Release: link.Printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
 		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(), DiskReserveBytes: f.GetDiskReserveBytes(), ShortOfSpace: f.GetShortOfSpace(),
-		Slow: slowness(n.GetSlowness()),
+		Slow: slowness(n.GetSlowness()), Silent: n.GetClockMs() == 0,
 	}
 	if at := n.GetIdentity().GetExpiresMs(); at > 0 && at < n.GetClockMs()-n.GetClockSkewMs() && s.Problem == "" {
 		s.Problem = fmt.Sprintf("its certificate expired at %s, so no new connection can be made: renew it", time.UnixMilli(at).UTC().Format(time.RFC3339))
@@ -216,10 +224,18 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 	return s
 }
 
-func anchorProblem(m *pb.ClusterStatus, name string) string {
+func anchorStatus(m *pb.ClusterStatus, info *pb.AnchorInfo) AnchorStatus {
+	review := m.ReviewAnchor(m.Map, info.Name)
+	return AnchorStatus{
+		Name: info.Name, Address: info.Address, Zone: info.Zone, Silent: review.Reported && !review.Answers,
+		Problem: anchorProblem(review), Slow: anchorSlowness(m, info.Name),
+	}
+}
+
+func anchorProblem(review pb.AnchorReview) string {
 	const counts = ", so it counts against anchor_budget until that node returns or is removed"
 	var problem string
-	switch review := m.ReviewAnchor(m.Map, name); {
+	switch {
 	case review.OK() && review.FolderLacksSet:
 		return folderLacksSet
 	case review.OK():

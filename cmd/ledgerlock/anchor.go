@@ -25,6 +25,7 @@ If the nodes wait for the dead anchor, first run: ledgerlock resume --without NA
 	}
 	var machine topology.Machine
 	addPlaceFlags(cmd, &machine, "the old one")
+	cmd.Flags().StringVar(&machine.Zone, "zone", "", "its `zone` (default: the old one)")
 	autoResume := addAutoResumeFlag(cmd)
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
 		if r.dir == "" {
@@ -51,6 +52,7 @@ In a cluster on loopback, no address means three on free ports.`,
 		Args: func(cmd *cobra.Command, args []string) error { return arguments("SET")(cmd, args[:min(len(args), 1)]) },
 	}
 	autoResume := addAutoResumeFlag(cmd)
+	zones := cmd.Flags().StringSlice("zones", nil, "the anchors' `zones`, dealt to the addresses in turn, such as a,b,c")
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
 		if _, _, err := net.SplitHostPort(args[0]); err == nil {
 			return usageErrorf("%s is an address: put a name for the set before it", quote(args[0]))
@@ -62,7 +64,7 @@ In a cluster on loopback, no address means three on free ports.`,
 		if len(addresses) == 0 {
 			addresses = make([]string, 3)
 		}
-		anchors, err := r.resizer.AddAnchors(r.ctx, r.dir, args[0], addresses, *autoResume)
+		anchors, err := r.resizer.AddAnchors(r.ctx, r.dir, args[0], addresses, *zones, *autoResume)
 		if err != nil {
 			return err
 		}

@@ -146,8 +146,12 @@ func (f *layoutFlags) report(cmd *cobra.Command, output *clientFlags, t *topolog
 	}
 	if t.HasSetOfThree() {
 		note(cmd, "a set of three anchors can't survive another anchor's reboot while one of them is dead: "+
-			"its nodes then wait for an admin. A set of five survives that, so use five in production")
+			"its nodes then wait for an admin. A set of five survives that, so use five in production, or nine over three sites")
 	}
-	return output.print(cmd, map[string]any{"profile": f.adminProfile(), "machines": machines},
-		fmt.Sprintf("%s\n%s\nThe admin's profile is %s. The CA's key is beside it, in ca.key.", &table, next, quote(f.adminProfile())))
+	result, losses := map[string]any{"profile": f.adminProfile(), "machines": machines}, t.ZoneLosses()
+	if losses != nil {
+		result["zones"] = losses
+	}
+	return output.print(cmd, result,
+		fmt.Sprintf("%s%s\n%s\nThe admin's profile is %s. The CA's key is beside it, in ca.key.", &table, describeZoneLosses(losses), next, quote(f.adminProfile())))
 }

@@ -18,6 +18,7 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show nodes, anchors, shards and keys",
 		Long: `Show nodes, anchors, shards and keys, with the reason for anything unhealthy.
+With zones, it also says what the loss of each would leave, and how to replace machines that don't answer.
 It exits 0 only if every shard serves and every replica has joined.`,
 		Args: arguments(),
 	}
@@ -42,7 +43,7 @@ It exits 0 only if every shard serves and every replica has joined.`,
 				Healthy bool `json:"healthy"`
 				*admin.Status
 			}{status.Healthy(), status}
-			if err := f.print(cmd, report, describeStatus(status)); err != nil || good(status) {
+			if err := f.print(cmd, report, describeStatus(status)+describeReplacements(status, f.profile)); err != nil || good(status) {
 				return err
 			}
 			if report.Healthy {
@@ -77,16 +78,23 @@ func describeStatus(s *admin.Status) string {
 		}
 		return state(problem == "")
 	}
-	machines.row("MACHINE", "ADDRESS", "STATE")
+	machine := func(name, address, zone, state string) {
+		if len(s.Zones) == 0 {
+			machines.row(name, address, state)
+		} else {
+			machines.row(name, address, state, cmp.Or(zone, "-"))
+		}
+	}
+	machine("MACHINE", "ADDRESS", "ZONE", "STATE")
 	for _, n := range s.Nodes {
 		shown := machineState(n.Problem, n.Slow)
 		if n.Leaving && n.Problem == "" {
 			shown = "leaving"
 		}
-		machines.row(n.Name, n.Address, shown)
+		machine(n.Name, n.Address, n.Zone, shown)
 	}
 	for _, a := range s.Anchors {
-		machines.row(a.Name, a.Address, machineState(a.Problem, a.Slow))
+		machine(a.Name, a.Address, a.Zone, machineState(a.Problem, a.Slow))
 	}
 	shards.row("SHARD", "LEADER", "JOINED", "KEY GENERATION", "STATE")
 	for _, shard := range s.Shards {
@@ -102,7 +110,10 @@ func describeStatus(s *admin.Status) string {
 		}
 		shards.row(shard.Name(), cmp.Or(shard.Leader, "-"), fmt.Sprintf("%d of %d", joined, len(shard.Replicas)), generation, state(shard.Serving && shard.Problem == ""))
 	}
-	text := fmt.Sprintf("Cluster %s\n\n%s\n%s\n%s", s.Cluster, &machines, &shards, describeKeys(s.Keys))
+	text := fmt.Sprintf("Cluster %s\n\n%s%s\n%s\n%s", s.Cluster, &machines, describeZoneLosses(s.Zones), &shards, describeKeys(s.Keys))
+	if s.LeaderZone != "" {
+		text += "\nLeaders are kept in the zone " + quote(s.LeaderZone) + ", where they can be."
+	}
 	text += describeExpiries(s.Nodes) + describeDamagedVersions(s.Shards)
 	if s.AccessUnconfirmed {
 		text += "\n\nThe cluster was restored, and serves only admin.toml until its access is confirmed. Run: ledgerlock clients"

@@ -25,8 +25,8 @@ import (
 const replacedDir = "replaced"
 
 // AddAnchors makes a new anchor set, for nodes that are added later, and writes its folders in dir.
-// An empty address is a free port on loopback.
-func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []string, autoResume bool) (anchors []topology.Machine, _ error) {
+// An empty address is a free port on loopback. The anchors get the zones in turn, if there are any.
+func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses, zones []string, autoResume bool) (anchors []topology.Machine, _ error) {
 	m, err := r.Change(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -50,13 +50,18 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 		return nil, fmt.Errorf("the set %q has the anchors %v, and a set never changes its size", set, members)
 	}
 	change := new(pb.MapChange)
-	for _, address := range addresses {
+	for i, address := range addresses {
 		a := topology.Machine{Name: topology.FreeName(m, "anchor", len(m.Anchors)), AnchorSet: set}
 		if a.Address, err = topology.AddressOrFreePort(t, address); err != nil {
 			return nil, err
 		}
 		if err := MustBeFree(filepath.Join(dir, a.Name)); err != nil {
 			return nil, err
+		}
+		if len(zones) > 0 {
+			if err := putInZone(change, m, a.Name, zones[i%len(zones)]); err != nil {
+				return nil, err
+			}
 		}
 		info := &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: set}
 		t.Anchors, m.Anchors, change.Anchors = append(t.Anchors, a), append(m.Anchors, info), append(change.Anchors, info)
@@ -80,6 +85,12 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses []s
 		return nil, err
 	}
 	return anchors, c.installAnchors(dir, anchors)
+}
+
+// putInZone adds a machine's zone to a change of a map.
+func putInZone(change *pb.MapChange, m *pb.ClusterMap, name, zone string) error {
+	change.Zones = append(change.Zones, &pb.MapChange_Zone{Name: name, Zone: zone})
+	return cmp.Or(m.RequireLevel(pb.ZonesLevel), topology.Of(m).CheckZone(zone))
 }
 
 // halfAddedSet returns a set's anchors if the same command was cut short before it had written all their folders in dir, and otherwise nil.
@@ -124,6 +135,9 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Mac
 	}
 	for written := false; ; written = true {
 		change, err := wish.Plan(status, m)
+		if err == nil && a.Zone != "" {
+			err = putInZone(change, m, a.Name, a.Zone)
+		}
 		if err == nil && !written {
 			err = r.writeAnchor(dir, m, a, autoResume)
 		}

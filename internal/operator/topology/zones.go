@@ -3,6 +3,8 @@ package topology
 import (
 	"fmt"
 	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // DealZones puts the nodes in the zones zone-1, zone-2, ... in turn, and the anchors likewise. With no zones it does nothing.
@@ -32,4 +34,16 @@ func (t *Topology) CheckZone(zone string) error {
 		return fmt.Errorf("the zone %q is not 1 to 63 letters, digits, dots, dashes and underscores", zone)
 	}
 	return nil
+}
+
+// ZoneLosses judges the loss of each zone of a topology that is complete.
+func (t *Topology) ZoneLosses() []pb.ZoneLoss {
+	if !slices.ContainsFunc(slices.Concat(t.Nodes, t.Anchors), func(m Machine) bool { return m.Zone != "" }) {
+		return nil
+	}
+	autoResume := map[string]bool{}
+	for _, a := range t.Anchors {
+		autoResume[a.Name] = t.AutoResume
+	}
+	return t.ClusterMap().ZoneLosses(nil, autoResume)
 }

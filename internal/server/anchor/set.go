@@ -143,7 +143,7 @@ func (s *Set) send(l *link, tag uint64, record *pb.Record, relays ...*pb.Relay) 
 		l.heard = now
 	}
 	l.trip.sent(l.owed, now)
-	request := &pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record, Moves: l.Moves, Relays: relays}
+	request := &pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record, Relays: relays, Moves: l.Moves}
 	if request.Confirm = tag&confirmTag == confirmTag; record == nil {
 		request.Moved = s.moved
 	}

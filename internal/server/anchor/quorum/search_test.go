@@ -1,3 +1,5 @@
+//go:build !race
+
 package quorum
 
 import (
@@ -8,7 +10,11 @@ import (
 	"testing"
 )
 
-var large = flag.Bool("large", false, "search within larger bounds too, which takes about an hour and over 10 GB")
+// The search shares nothing between goroutines, so it is not built for the race detector.
+var (
+	medium = flag.Bool("medium", false, "search within wider bounds too, which takes a few minutes")
+	large  = flag.Bool("large", false, "search within the widest bounds too, which takes about an hour and over 10 GB")
+)
 
 func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 	all := []bounds{
@@ -22,7 +28,7 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 		{anchors: 3, processes: 2, relays: true},
 		{anchors: 3, processes: 1, reboots: 1, relays: true},
 	}
-	if !testing.Short() {
+	if *medium || *large {
 		all = append(all, []bounds{
 			{anchors: 3, processes: 2, reboots: 2},
 			{anchors: 3, processes: 1, reboots: 1, twins: 1, words: 1},
@@ -30,11 +36,6 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 			{anchors: 4, processes: 1, reboots: 1, twins: 1},
 			{anchors: 4, processes: 1, twins: 2},
 			{anchors: 5, processes: 1, reboots: 2},
-		}...)
-	}
-	if *large {
-		all = append(all, []bounds{
-			{anchors: 3, processes: 2, reboots: 3},
 			{anchors: 3, processes: 2, reboots: 1, relays: true},
 			{anchors: 3, processes: 2, reboots: 2, relays: true},
 			{anchors: 3, processes: 3, relays: true},
@@ -43,6 +44,11 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 			{anchors: 5, processes: 1, reboots: 1, relays: true},
 			{anchors: 6, processes: 1, reboots: 1, relays: true},
 			{anchors: 9, processes: 1, reboots: 1, relays: true},
+		}...)
+	}
+	if *large {
+		all = append(all, []bounds{
+			{anchors: 3, processes: 2, reboots: 3},
 			{anchors: 3, processes: 3, reboots: 1},
 			{anchors: 3, processes: 2, reboots: 2, words: 1},
 			{anchors: 3, processes: 1, reboots: 3, words: 2},
