@@ -123,6 +123,7 @@ func (c *Client) Serve(loops *frontend.Server, stream transport.Stream, hello *p
 	c.keys.warnsTwice = hello.Level > 0
 	served := loops.NewConn(stream, c)
 	served.WantsProgress = hello.ReportsProgress
+	c.describeFootprint(served)
 	c.served.Store(served)
 	c.keys.replied.Store(hello.KeyGeneration) // A client that has moved here may have missed a rotation meanwhile.
 	served.Serve()

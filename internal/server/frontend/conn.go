@@ -28,7 +28,8 @@ type Conn struct {
 	// turnReads has, for each object, the one read of an Update that is charged for its reply.
 	turnReads map[string]*Call
 	// reads has the calls under way that bring history, by tag.
-	reads map[uint64][]*Call
+	reads     map[uint64][]*Call
+	footprint footprint
 
 	input        []byte // These bytes have been read, and are not yet calls. See inputCharge.
 	needs        int    // Invariant: this is positive exactly while the connection is paused, and is the credit that it waits for.

@@ -42,6 +42,8 @@ type Socket interface {
 	Write(p []byte) (unsent int, err error)
 	// WithinRecord reports whether bytes have arrived that Read can't deliver until more follow. Only epoll can tell.
 	WithinRecord() bool
+	// Footprint says what memory its calls touch. It is slow, so the caller keeps the result.
+	Footprint() Footprint
 	// Pause stops or resumes the events for bytes that arrive.
 	Pause(paused bool)
 	// Close ends the connection, and drops what is unsent.

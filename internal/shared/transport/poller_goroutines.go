@@ -134,6 +134,8 @@ func (s *goroutineSocket) send(batch []byte) {
 	}
 }
 
+func (*goroutineSocket) Footprint() Footprint { return Footprint{} }
+
 func (*goroutineSocket) WithinRecord() bool { return false }
 
 func (s *goroutineSocket) Pause(paused bool) {
