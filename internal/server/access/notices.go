@@ -11,16 +11,36 @@ import (
 // maxAddresses is the number of nodes that a client is told of.
 const maxAddresses = 8
 
+// Notices go out in bursts, with a pause after each.
+const (
+	leastBurst, mostBurst = 8, 64
+	burstPause            = 2 * time.Millisecond
+)
+
+// burstFor is the size of burst that tells so many connections in about a time, or as quickly as allowed if that is 0.
+func burstFor(connections int, within time.Duration) int {
+	if within <= 0 {
+		return mostBurst
+	}
+	return min(max(int(time.Duration(connections)*burstPause/within), leastBurst), mostBurst)
+}
+
 // announce offers each connection a notice, which is a reply to no request. It leaves time for the node's other work.
 func (s *Clients) announce(tell func(*Client) (sent bool)) {
-	const burst, pause = 64, 2 * time.Millisecond
-	sent := 0
-	for _, owner := range s.Conns.Owners() {
+	s.announceWithin(tell, func() time.Duration { return 0 })
+}
+
+// announceWithin is announce for notices that may take some time in all. It asks for that again after each burst.
+func (s *Clients) announceWithin(tell func(*Client) (sent bool), leisure func() time.Duration) {
+	owners := s.Conns.Owners()
+	left := burstFor(len(owners), leisure())
+	for _, owner := range owners {
 		if !tell(owner.(*Client)) {
 			continue
 		}
-		if sent++; sent%burst == 0 {
-			s.Sleep(pause)
+		if left--; left == 0 {
+			s.Sleep(burstPause)
+			left = burstFor(len(owners), leisure())
 		}
 	}
 }

@@ -77,9 +77,23 @@ func (s *Clients) dueIn(generation uint64) int64 {
 
 // AnnounceRotations tells clients that their keys are no longer the newest.
 func (s *Clients) AnnounceRotations() {
+	var last uint64
 	for s.rotated.Wait(s.Ctx, host.Forever) && s.Ctx.Err() == nil {
-		s.announce((*Client).tellRotation)
+		next := last + 1
+		last = s.generation.Load()
+		s.announceWithin((*Client).tellRotation, func() time.Duration {
+			return rotationLeisure(next, s.generation.Load(), time.Duration(s.Map().Settings.RotateEveryMs)*time.Millisecond)
+		})
 	}
+}
+
+// rotationLeisure is how long the notices of a generation may take. A request that is sealed for it as the next one
+// still commits, so there is no hurry, and a fleet's notices cost as much as its replies. Any other generation closes such requests.
+func rotationLeisure(next, generation uint64, period time.Duration) time.Duration {
+	if generation != next {
+		return 0
+	}
+	return min(period/2, 3*time.Second)
 }
 
 func (c *Client) tellRotation() (sent bool) {

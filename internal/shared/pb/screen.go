@@ -19,24 +19,36 @@ var (
 	ErrGroup         = errors.New("the request has a protobuf group, which this protocol does not use")
 )
 
-// layout has those fields of a message that hold more fields. A packed list of numbers has a nil layout.
-type layout map[protowire.Number]layout
+// layout has those fields of a message that hold more fields, by their numbers. The others are nil.
+type layout struct{ fields []*layout }
 
-var requestLayout = sync.OnceValue(func() layout {
-	return layoutOf(new(Request).ProtoReflect().Descriptor(), map[protoreflect.FullName]layout{})
+// packedNumbers is the layout of a packed list of numbers.
+var packedNumbers = new(layout)
+
+func (l *layout) of(field protowire.Number) *layout {
+	if int(field) < len(l.fields) {
+		return l.fields[field]
+	}
+	return nil
+}
+
+var requestLayout = sync.OnceValue(func() *layout {
+	return layoutOf(new(Request).ProtoReflect().Descriptor(), map[protoreflect.FullName]*layout{})
 })
 
-func layoutOf(message protoreflect.MessageDescriptor, known map[protoreflect.FullName]layout) layout {
+func layoutOf(message protoreflect.MessageDescriptor, known map[protoreflect.FullName]*layout) *layout {
 	if l, ok := known[message.FullName()]; ok {
 		return l
 	}
-	l, fields := layout{}, message.Fields()
+	l, fields := new(layout), message.Fields()
 	known[message.FullName()] = l
 	for i := range fields.Len() {
-		if f := fields.Get(i); f.Message() != nil {
-			l[f.Number()] = layoutOf(f.Message(), known)
+		f := fields.Get(i)
+		l.fields = append(l.fields, make([]*layout, max(int(f.Number())+1-len(l.fields), 0))...)
+		if f.Message() != nil {
+			l.fields[f.Number()] = layoutOf(f.Message(), known)
 		} else if f.IsPacked() {
-			l[f.Number()] = nil
+			l.fields[f.Number()] = packedNumbers
 		}
 	}
 	return l
@@ -54,7 +66,7 @@ type screening struct {
 	tag  uint64
 }
 
-func (s *screening) walk(data []byte, l layout, outermost bool) error {
+func (s *screening) walk(data []byte, l *layout, outermost bool) error {
 	const tagField = 1
 	for len(data) > 0 {
 		if s.left--; s.left < 0 {
@@ -70,13 +82,13 @@ func (s *screening) walk(data []byte, l layout, outermost bool) error {
 		case kind == protowire.BytesType:
 			var value []byte
 			value, n = protowire.ConsumeBytes(data)
-			if inner, nests := l[field]; inner != nil {
-				if err := s.walk(value, inner, false); err != nil {
-					return err
-				}
-			} else if nests {
+			if inner := l.of(field); inner == packedNumbers {
 				if s.left -= len(value); s.left < 0 {
 					return ErrTooManyFields
+				}
+			} else if inner != nil {
+				if err := s.walk(value, inner, false); err != nil {
+					return err
 				}
 			}
 		case outermost && field == tagField && kind == protowire.VarintType:

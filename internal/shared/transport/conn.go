@@ -67,7 +67,7 @@ type Conn struct {
 	inFlight int           // This counts the bytes in the write that is under way.
 	gap      time.Duration // This is the gap that the last message allows.
 	writing  bool          // A goroutine is running flush.
-	drained  host.Signal   // This is nil until somebody waits.
+	drained  host.Signal   // This is nil unless somebody waits.
 	err      error         // This says why the connection was closed.
 }
 
@@ -177,18 +177,21 @@ func (c *Conn) Backlog() int {
 
 // Drain waits until the backlog is at most limit. One goroutine at a time may call it.
 func (c *Conn) Drain(ctx context.Context, limit int) error {
-	for c.Backlog() > limit && c.Err() == nil && ctx.Err() == nil {
-		c.mu.Lock()
-		first := c.drained == nil
-		if first {
-			c.drained = c.rt.NewSignal()
-		}
-		c.mu.Unlock()
-		if !first {
-			c.drained.Wait(ctx, host.Forever)
+	if c.Backlog() > limit {
+		drained := c.rt.NewSignal()
+		c.notifyOfWrites(drained)
+		defer c.notifyOfWrites(nil)
+		for c.Backlog() > limit && c.Err() == nil && ctx.Err() == nil {
+			drained.Wait(ctx, host.Forever)
 		}
 	}
 	return errors.Join(c.Err(), ctx.Err())
+}
+
+func (c *Conn) notifyOfWrites(drained host.Signal) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.drained = drained
 }
 
 // Receive reads the next frame into m. A frame over limit is refused before any of it is read.

@@ -27,12 +27,11 @@ type sockets struct {
 
 type socket struct {
 	net.Conn
-	owner                *sockets
-	unauthenticatedEntry *list.Element
-	member               *list.Element
-	client               bool
-	closed               bool
-	shutdown             func() // This ends the connection in place of Conn, once a poller has it.
+	owner    *sockets
+	entry    *list.Element // This is its place in one of the owner's two lists.
+	client   bool
+	closed   bool
+	shutdown func() // This ends the connection in place of Conn, once a poller has it.
 
 	// These are set when it is admitted. The issuer is the key of the CA by which its peer counts.
 	role   pki.Role
@@ -86,7 +85,7 @@ func (s *sockets) clientSlots() int {
 func (s *sockets) add(conn net.Conn) *socket {
 	c := &socket{Conn: conn, owner: s}
 	s.mu.Lock()
-	c.unauthenticatedEntry = s.unauthenticated.PushBack(c)
+	c.entry = s.unauthenticated.PushBack(c)
 	s.open++
 	oldest, full := s.unauthenticated.Front().Value.(*socket), s.open > s.limit
 	s.mu.Unlock()
@@ -111,8 +110,8 @@ func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, key pki.Clie
 		}
 		return false
 	}
-	s.unauthenticated.Remove(c.unauthenticatedEntry)
-	c.member, c.role, c.name, c.issuer, c.key = s.admitted.PushBack(c), role, peer.Name, issuer, key
+	s.unauthenticated.Remove(c.entry)
+	c.entry, c.role, c.name, c.issuer, c.key = s.admitted.PushBack(c), role, peer.Name, issuer, key
 	if c.client = role == pki.Client; c.client {
 		s.clients++
 	}
@@ -124,10 +123,8 @@ func (c *socket) Close() error {
 	s.mu.Lock()
 	if !c.closed {
 		c.closed = true
-		s.unauthenticated.Remove(c.unauthenticatedEntry)
-		if c.member != nil {
-			s.admitted.Remove(c.member)
-		}
+		s.unauthenticated.Remove(c.entry)
+		s.admitted.Remove(c.entry)
 		if s.open--; c.client {
 			s.clients--
 		}

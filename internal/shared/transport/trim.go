@@ -10,6 +10,9 @@ import (
 // noCertificate stands in for those that trim has dropped.
 var noCertificate = new(x509.Certificate)
 
+// handshakeOnly names the fields that run the handshake, export keying material, and make session tickets.
+var handshakeOnly = []string{"handshakeFn", "ekm", "resumptionSecret"}
+
 // trim drops what crypto/tls keeps of an accepted connection's handshake, and never reads again. That is a third of
 // the connection's memory, and half of what the garbage collector has to mark. Nothing else may be using the connection.
 //
@@ -21,6 +24,11 @@ func trim(conn *tls.Conn) {
 	}
 	if buffer := handshakeBuffer(conn); buffer != nil && buffer.Len() == 0 {
 		*buffer = bytes.Buffer{}
+	}
+	for _, name := range handshakeOnly {
+		if field := reflect.ValueOf(conn).Elem().FieldByName(name); field.IsValid() {
+			reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().SetZero()
+		}
 	}
 }
 
