@@ -145,6 +145,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 	h.joined.Store(true)
 	h.evidence.Store(&pb.NodeEvidence{Incarnation: record.Version.Incarnation})
 	h.Goroutines.Go(h.reviewLeftovers)
+	h.Goroutines.Go(h.repeatHeartbeats)
 
 	for saved, anchored := h.FolderMap, record.MapVersion; h.Ctx.Err() == nil; h.awaitMap() {
 		m := h.Map()

@@ -232,6 +232,10 @@ func (p *Peer) ReceiveRaft(conn *transport.Conn, replicaOf func(group uint32) *r
 			if err := p.hearHealth(f.message.Context); err != nil {
 				return err
 			}
+		} else if f.group == DormantGroups {
+			if err := p.hearHeartbeats(f.message.Context, replicaOf); err != nil {
+				return err
+			}
 		} else if r := replicaOf(f.group); r != nil {
 			r.Step(p.Id, f.message)
 		}

@@ -78,6 +78,14 @@ func (m *member) checkpointIfDue() {
 	}
 }
 
+// nextChore is when a checkpoint or a step of collection may next be due, if no entry comes.
+func (m *member) nextChore() time.Duration {
+	if m.unstored > 0 {
+		return min(m.deadline, m.nextCollect)
+	}
+	return m.nextCollect
+}
+
 // checkpointDue also counts what the whole log has taken of a disk with little room, since one small entry can hold a segment.
 func (m *member) checkpointDue(now time.Duration) bool {
 	return m.unstored > 0 && (m.unstored >= min(m.limit, m.Sizes.Checkpoint) || now >= m.deadline || m.overdue ||

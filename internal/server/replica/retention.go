@@ -41,6 +41,11 @@ func (m *member) confirmRetention() {
 	}
 }
 
+// confirmsRetention reports whether confirmRetention has anything to do.
+func (m *member) confirmsRetention() bool {
+	return m.question != nil || m.state.Unconfirmed() && !m.answered
+}
+
 func (m *member) noteRetentionIndex(state raft.ReadState) {
 	if string(state.RequestCtx) == string(m.question) {
 		m.awaitIndex = state.Index

@@ -35,6 +35,9 @@ func (m *member) noteRival(message *raftpb.Message) {
 	}
 	_, last := m.tail.end()
 	lead := cmp.Or(cmp.Compare(message.GetLogTerm(), last.Term), cmp.Compare(message.GetIndex(), last.Index))
+	if lead < 0 && status.RaftState == raft.StateFollower && m.quietTicks >= electionTicks { // The rival can't have this vote, so waiting gains nothing.
+		m.campaignIfFit()
+	}
 	if lead < 0 || lead == 0 && status.RaftState == raft.StatePreCandidate && m.id < message.GetFrom() {
 		return
 	}

@@ -49,6 +49,8 @@ type link struct {
 	shard   uint32                 // of a transfer
 	heir    uint32                 // that asks its parent for one
 	sent    point                  // the last entry of a transfer so far
+
+	heartbeats []byte // the last frame for dormant replicas
 }
 
 // tap follows both directions of a new connection.
@@ -61,6 +63,10 @@ func (s *sim) tap(out *machine.Pipe) {
 	s.frames(out, func(hello *pb.Hello) { l.purpose = hello.Purpose }, func(frame []byte) {
 		if group, _ := binary.Uvarint(frame); group == peer.HealthGroup {
 			return // It carries no promise, and so many would crowd out the frames that are worth repeating.
+		}
+		if group, _ := binary.Uvarint(frame); group == peer.DormantGroups {
+			s.repeatedHeartbeats(scene{dialer, listener, out}, l, frame)
+			return
 		}
 		if l.purpose != pb.Hello_TRANSFER && l.purpose != pb.Hello_ANCHOR_ADMIN && l.purpose != pb.Hello_ANCHOR_PEER && len(frame) > 0 && !s.calm && !testsLink(dialer, l, frame) {
 			s.recorded = append(s.recorded, recording{dialer.member, listener.member, l.purpose, frame})

@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/peer"
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -45,6 +47,26 @@ func (s *sim) raftFrame(at scene, frame []byte) {
 	for in.More() {
 		m.Entries = append(m.Entries, in.Entry())
 	}
+	s.raftMessage(at, l, m)
+}
+
+// repeatedHeartbeats holds what a node repeats for its dormant replicas to the same rules as their own messages.
+// A frame is checked, and kept for replaying, only if it differs from the one before.
+func (s *sim) repeatedHeartbeats(at scene, l *link, frame []byte) {
+	if slices.Equal(frame, l.heartbeats) {
+		return
+	}
+	if l.heartbeats = frame; !s.calm {
+		s.recorded = append(s.recorded, recording{at.actor.member, s.running[at.pipe.To].member, l.purpose, frame})
+	}
+	in, m := wal.NewCursor(frame), new(raftpb.Message)
+	in.Number()
+	s.must(proto.Unmarshal(in.Sized(), m))
+	s.must(peer.Heartbeats(m.Context).Each(func(h replica.Heartbeat) { s.raftMessage(at, s.logs[h.Shard], h.Message()) }))
+	s.counts["frames for dormant replicas"]++
+}
+
+func (s *sim) raftMessage(at scene, l *shardLog, m *raftpb.Message) {
 	kind, term := m.GetType(), m.GetTerm()
 	promise := at.actor.anchoredPromise(l.id)
 	if s.deleted[replicaName{l.id, m.GetFrom()}] && promise.GetReplica() != m.GetFrom() {
