@@ -1,11 +1,7 @@
 package replica
 
 import (
-	"math"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/background"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -21,13 +17,6 @@ const maxStartsHeld = 4
 // collectEvery is how often a store with a retention looks for what has become due, in election time-outs.
 const collectEvery = 3
 
-// A leader keeps up to so many times its usual log, for so many election time-outs after it has outrun a follower.
-// The first few times don't count, since a long copy is usually followed by shorter ones.
-const maxKeeps, outrunFor, usualRounds = 4, 100, 3
-
-// expectedFor is for how many election time-outs it keeps as much for a follower that has fallen silent.
-const expectedFor = 30
-
 type checkpointer struct {
 	unstored      int           // This is the weight of the entries applied since the last checkpoint began.
 	limit         int           // The next checkpoint begins when unstored reaches this weight.
@@ -38,8 +27,6 @@ type checkpointer struct {
 	checkpointing bool          // A checkpoint or a collection step is running. The two take turns.
 	nextCollect   time.Duration // The next collection step is due at this time.
 	contents      time.Duration // This is the retention of contents, as last seen.
-	outrun        int           // This counts how often a follower has lately been found behind the log's start.
-	outrunAt      time.Duration // This is when that last happened.
 }
 
 // checkpoint is the outcome of one, or of a step of collection.
@@ -65,6 +52,7 @@ func (m *member) checkpointIfDue() {
 	case m.checkpointDue(now) && m.fitsCheckpoint(m.unstored):
 		m.unstored, m.limit, m.overdue = 0, 0, false
 		m.advise(m.state)
+		m.keepSegments()
 		write := m.state.Checkpoint()
 		m.inBackground(write)
 	case now >= m.nextCollect:
@@ -72,8 +60,11 @@ func (m *member) checkpointIfDue() {
 		if contents := m.state.Retention().Contents; contents != m.contents {
 			m.contents, m.overdue = contents, m.overdue || m.unstored > 0
 		}
+		freed := m.keeping && m.keepSegments()
 		if m.nextCollect = m.elections(collectEvery); m.advise(m.state) && m.fitsCheckpoint(0) {
 			m.inBackground(m.state.Collect)
+		} else if freed {
+			m.inBackground(func() error { return nil })
 		}
 	}
 }
@@ -126,41 +117,8 @@ func (m *member) checkpointed(c *checkpoint) error {
 
 func (m *member) compact() {
 	m.compacted = m.unstored
-	through := min(m.state.Stored().Index, m.slowestInStep())
-	m.tail.compact(through, maxKeeps*m.Sizes.Keep)
-	m.tail.compact(min(through, m.slowestExpected()), m.keep())
-}
-
-// slowestExpected returns the index up to which all followers have the log that may yet catch up from it.
-// One that has to copy a store is out of its group for much longer than its fault lasted, and the group then has none to spare.
-func (m *member) slowestExpected() uint64 {
-	slowest := uint64(math.MaxUint64)
-	if m.raft.BasicStatus().RaftState != raft.StateLeader {
-		return slowest
-	}
-	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		heardAt, heard := m.heard[id]
-		// A new leader does not know how much a silent follower has.
-		withinLog := p.Match >= m.tail.base.Index || p.Match == 0
-		if heard && m.Runtime.Elapsed()-heardAt < expectedFor*m.ElectionTimeout && withinLog && !p.IsLearner && !m.short[id] {
-			slowest = min(slowest, p.Match)
-		}
-	})
-	return slowest
-}
-
-// noteOutrun notes that a follower must copy a store.
-func (m *member) noteOutrun() {
-	m.outrun, m.outrunAt = m.outrun+1, m.Runtime.Elapsed()
-}
-
-// keep is how much of the log stays in memory. A follower that is behind again as soon as it has copied
-// a store would never rejoin, so for a while it gets more.
-func (m *member) keep() int {
-	if m.Runtime.Elapsed()-m.outrunAt > outrunFor*m.ElectionTimeout {
-		m.outrun = 0
-	}
-	return m.Sizes.Keep * min(max(m.outrun-usualRounds, 1), maxKeeps)
+	m.tail.compact(min(m.state.Stored().Index, m.slowestInStep()), m.Sizes.Keep)
+	m.history.limit(m.Sizes.Keep / entryOverhead)
 }
 
 // swamped reports whether entries come much faster than they are applied, or than the store takes them.

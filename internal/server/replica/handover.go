@@ -14,9 +14,11 @@ const (
 	settleTicks = 4 * electionTicks
 	// closeEnough is how many entries a follower may lack and still count as keeping up.
 	closeEnough = 2 * maxUnapplied
+	// awaitedTimeouts is for how many election time-outs a silent follower puts a handover off.
+	awaitedTimeouts = 30
 )
 
-// handover moves the leadership on purpose: to the group's preferred leader, which spreads the work
+// handover moves the leadership on purpose: to the group's preferred leader or its deputy, which spreads the work
 // over the nodes, or away from a replica that is leaving, stopping or slow. Calls wait meanwhile, so none is proposed twice.
 type handover struct {
 	retiring  bool
@@ -50,7 +52,7 @@ func (m *member) balance() {
 	successor := m.fitSuccessor()
 	if successor == 0 {
 		m.keptUp = min(m.keptUp+1, 0)
-	} else if m.keptUp++; m.keptUp >= settleTicks && !m.neededToCatchUp() || m.mustGo() || m.Log.Disk().Short {
+	} else if m.keptUp++; m.keptUp >= settleTicks && !m.neededToCatchUp() || m.wonInPlaceOf(successor) || m.mustGo() || m.Log.Disk().Short {
 		m.successor, m.ticksLeft = successor, 2*electionTicks
 	}
 }
@@ -58,14 +60,20 @@ func (m *member) balance() {
 // preferred is the replica that the map would have lead.
 func (m *member) preferred() uint64 { return m.Shard().Members[0].Replica }
 
-// neededToCatchUp reports whether a follower can catch up only from this leader's log, since the others keep less.
-func (m *member) neededToCatchUp() bool { return m.tooFarBehind(m.slowestExpected()) }
+// wonInPlaceOf reports whether this leader has just been elected, and a successor is the deputy that should have been.
+func (m *member) wonInPlaceOf(successor uint64) bool {
+	return successor != m.preferred() && m.keptUp > 0 && m.Tenure() < 2*m.Timeout()
+}
+
+// neededToCatchUp reports whether a follower may need the segments that only this leader keeps for it. A leader waits that long
+// for a follower that is catching up, but not for one that has been silent for awaitedTimeouts.
+func (m *member) neededToCatchUp() bool { return m.tooFarBehind(m.slowestHeardWithin(awaitedTimeouts)) }
 
 // mustGo reports whether any successor will do.
 func (m *member) mustGo() bool { return m.retiring || m.nextToGo || m.unsound }
 
 func (m *member) fitSuccessor() (successor uint64) {
-	preferred, short := m.preferred(), m.Log.Disk().Short
+	preferred, short := m.rightfulLeader(), m.Log.Disk().Short
 	if !m.mustGo() && !short && preferred == m.id {
 		return 0
 	}

@@ -29,6 +29,7 @@ type succession struct {
 
 // Deputy returns the replica that should lead a group while its preferred leader is away, or 0 if there is none.
 // It deals out the groups of that leader's node in the map's order, each to the member that has got the least so far.
+// Members in the leaders' zone come first.
 func Deputy(m *pb.ClusterMap, group *pb.ShardInfo) uint64 {
 	got := map[uint32]float64{}
 	for _, s := range m.Shards {
@@ -38,6 +39,9 @@ func Deputy(m *pb.ClusterMap, group *pb.ShardInfo) uint64 {
 		others := slices.DeleteFunc(slices.Clone(s.Members[1:]), func(m *pb.Member) bool { return m.Joining || m.Leaving })
 		if len(others) == 0 {
 			continue
+		}
+		if near := slices.DeleteFunc(slices.Clone(others), func(other *pb.Member) bool { return !m.InLeaderZone(other.Node) }); len(near) > 0 {
+			others = near
 		}
 		deputy := slices.MinFunc(others, func(a, b *pb.Member) int { return cmp.Compare(got[a.Node], got[b.Node]) })
 		if got[deputy.Node] += s.Share(); s.Id == group.Id {

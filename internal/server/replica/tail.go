@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 )
 
-// tail is the end of a replica's log, in memory. It is Raft's Storage, so Raft never reads the disk.
+// tail is the end of a replica's log, in memory. It has all that Raft needs, except for a follower that is far behind (history.go).
 // In a replica that has joined, it starts at or before the store's last checkpoint.
 // The replica's goroutine changes it; a transfer may read it at any time.
 type tail struct {
@@ -72,8 +72,11 @@ func (t *tail) compact(through uint64, keep int) {
 	}
 }
 
+// entryOverhead is about the memory that an entry takes beside its data.
+const entryOverhead = 256
+
 // weight is about the memory that an entry takes.
-func weight(e *raftpb.Entry) int { return len(e.Data) + 256 }
+func weight(e *raftpb.Entry) int { return len(e.Data) + entryOverhead }
 
 // outweighs reports whether the entries after one index, through another, weigh more than a limit, or have left the log.
 // It is for the replica's goroutine.

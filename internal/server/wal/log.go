@@ -34,6 +34,8 @@ type Log struct {
 	segments []*segment        // The oldest is first. The last is never removed.
 	stored   map[uint32]uint64 // Each shard's store is durable up to this index.
 	holds    map[uint32]*Hold  // This is the last hold of each shard.
+	// keptAfter has the index after which a follower lacks a shard's entries.
+	keptAfter map[uint32]uint64
 	// fragments are what Open found of each shard's log, until its replica has joined.
 	fragments map[uint32][]*Record
 	// current has the shards that had not been dropped, as far as Open could tell. It is never changed.
@@ -53,7 +55,7 @@ type segment struct {
 func newLog(dir host.Dir, segmentSize int) *Log {
 	return &Log{
 		dir: dir, segmentSize: segmentSize, promises: map[uint32]*pb.Promise{}, stored: map[uint32]uint64{}, holds: map[uint32]*Hold{},
-		overlooked: overlooked{searched: map[uint32]bool{}},
+		keptAfter: map[uint32]uint64{}, overlooked: overlooked{searched: map[uint32]bool{}},
 	}
 }
 
@@ -182,7 +184,7 @@ func (l *Log) Collect() (err error) {
 	if n := len(l.segments); n > 0 && l.segments[n-1].used > 0 {
 		last := l.segments[n-1]
 		l.segments = slices.DeleteFunc(l.segments, func(s *segment) bool {
-			if s == last || len(s.pinnedBy) > 0 || l.needed(s) || l.held(s) {
+			if s == last || len(s.pinnedBy) > 0 || l.needed(s) || l.held(s) || l.kept(s) {
 				return false
 			}
 			unused = append(unused, s.id)

@@ -1,0 +1,22 @@
+package wal
+
+import "math"
+
+// KeepAfter keeps the segments with a shard's entries after an index, though its store may have them, so that a follower can be
+// sent them. They are not replayed at a start. The largest index keeps none.
+func (l *Log) KeepAfter(shard uint32, index uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.keptAfter[shard] = index; index == math.MaxUint64 {
+		delete(l.keptAfter, shard)
+	}
+}
+
+func (l *Log) kept(s *segment) bool {
+	for shard, index := range l.keptAfter {
+		if s.highest[shard] > index {
+			return true
+		}
+	}
+	return false
+}
