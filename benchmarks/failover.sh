@@ -55,7 +55,7 @@ until (($(cat "$LOG_DIR"/part-*.log 2>/dev/null | grep --count --line-regexp rea
 	kill -0 "$point" 2>/dev/null || exit 1
 	sleep 0.05
 done
-sleep 4 # The load starts after a second, and warms up for another.
+sleep 5 # The load starts after a second, and warms up for another.
 
 victim=$(<"$LOG_DIR/node-2.pid")
 case $fault in
