@@ -32,6 +32,9 @@ func (d decision) judge(request *pb.Request) (finding, error) {
 	if head.Version == 0 || head.Version >= d.Object.Head.Version {
 		return inChainIf(head.Version == 0 || head == d.Object.Head), nil
 	}
+	if repeats, err := d.repeatsCommitOn(head, request); repeats || err != nil {
+		return inChain, err
+	}
 	switch receipt, err := d.ledger.store.ByVersion(d.object, head.Version); {
 	case err != nil || receipt.Head.Version == head.Version && !receipt.Head.Hash.IsZero():
 		return inChainIf(receipt.Head == head), err
@@ -45,6 +48,17 @@ func (d decision) judge(request *pb.Request) (finding, error) {
 		return inDoubt, err
 	}
 	return d.judgeDropped(&evidence)
+}
+
+// repeatsCommitOn reports whether a request's ID has committed directly on a head of this epoch. Its receipt then shows that head
+// to be in the chain, which spares a late copy of a commit the walk back through the receipts.
+func (d decision) repeatsCommitOn(head proof.Head, request *pb.Request) (bool, error) {
+	id, hasID := idIn(request)
+	if !hasID || request.SeenEpoch != d.shard.Epoch {
+		return false, nil
+	}
+	own, err := d.ledger.store.ByID(d.object, id)
+	return own.Kind == proof.Receipt && own.Head.Version == head.Version+1 && own.Previous == head.Hash, err
 }
 
 // judgeDropped judges another epoch's proof of a head whose version has been dropped.

@@ -46,6 +46,7 @@ type Env struct {
 	// Dialer is the network. It allows more time for a dial after slow ones.
 	Dialer *transport.AdaptiveDialer
 
+	standstill
 	stretch atomic.Int64 // This is how much longer than usual the node waits. Only MeasureLoad writes it.
 	moved   sync.Map     // By name, this has the *pb.NewAddress that a node has last given as its own.
 }

@@ -36,6 +36,7 @@ func (e *Env) MeasureLoad() {
 	for start := e.Runtime.Elapsed(); e.Sleep(period); {
 		runtime.Gosched() // A timer's goroutine jumps the queue.
 		now := e.Runtime.Elapsed()
+		e.noteRunning(now)
 		late := now - start - period
 		stretch -= time.Duration(float64(stretch) * min(float64(now-start)/float64(relaxOver*e.Election), 1))
 		needed := max(turnsPerRound*min(late, before), loopTurns*e.LongestTurn(), tripsPerTimeout*e.Health.MajorityTrip())

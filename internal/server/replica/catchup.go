@@ -18,11 +18,12 @@ import (
 const expectedFor = 200
 
 type catchUp struct {
-	history history
-	decoded Entry  // This is scratch space for the history.
-	loading bool   // A goroutine is reading entries back.
-	keeping bool   // The node's log keeps segments that this member's store no longer needs.
-	keptFor uint64 // It does so for a follower that has the entries up to this index.
+	history  history
+	joinedAt time.Duration
+	decoded  Entry  // This is scratch space for the history.
+	loading  bool   // A goroutine is reading entries back.
+	keeping  bool   // The node's log keeps segments that this member's store no longer needs.
+	keptFor  uint64 // It does so for a follower that has the entries up to this index.
 }
 
 // loadedEntries is the outcome of reading entries back.
@@ -56,7 +57,7 @@ func (m *member) loadForFollowers() {
 	run := h.from(next.first)
 	m.loading = true
 	m.Runtime.Go(func() {
-		next.entries, next.err = readBack(m.Log.wal.Pins(m.shard), next.first, run)
+		next.entries, next.err = readBack(m.Log.wal, next.first, run)
 		m.inbox.Put(event{loaded: &next})
 	})
 }
@@ -64,7 +65,7 @@ func (m *member) loadForFollowers() {
 // sendLoaded takes the entries that have been read back, and has Raft send them.
 func (m *member) sendLoaded(l *loadedEntries) {
 	if m.loading = false; l.err != nil {
-		m.Logger.Warn("a follower must copy a store, since the log can't be read back", "follower_replica", l.follower, "error", l.err)
+		m.Logger.Info("a follower must copy a store, since the log can't be read back", "follower_replica", l.follower, "error", l.err)
 		m.history.forgetThrough(l.first + uint64(len(l.entries)))
 		return
 	}
@@ -74,16 +75,17 @@ func (m *member) sendLoaded(l *loadedEntries) {
 	}
 }
 
-// slowestHeardWithin returns the index up to which all followers have the log that were heard within so many election time-outs.
+// slowestHeardWithin returns the index up to which all followers have the log that were heard within so many election time-outs,
+// where none counts as heard before the time earliest.
 // One that lacks even the history's start counts as having that much: it is copying a store, and will need what follows.
 // The same goes for one that has been silent since before this leader's term.
-func (m *member) slowestHeardWithin(timeouts time.Duration) uint64 {
+func (m *member) slowestHeardWithin(timeouts, earliest time.Duration) uint64 {
 	slowest := uint64(math.MaxUint64)
 	if m.raft.BasicStatus().RaftState != raft.StateLeader {
 		return slowest
 	}
 	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if heardAt, heard := m.heard[id]; heard && m.Runtime.Elapsed()-heardAt < timeouts*m.ElectionTimeout && !m.short[id] {
+		if heardAt := max(m.heard[id], earliest); heardAt != 0 && m.Runtime.Elapsed()-heardAt < timeouts*m.ElectionTimeout && !m.short[id] {
 			slowest = min(slowest, max(p.Match, m.history.start()))
 		}
 	})
@@ -93,7 +95,7 @@ func (m *member) slowestHeardWithin(timeouts time.Duration) uint64 {
 // keepSegments tells the node's log which entries the followers lack, and reports whether that has freed any segments.
 // A disk that has less than another reserve to spare keeps none for them.
 func (m *member) keepSegments() (freed bool) {
-	slowest := m.slowestHeardWithin(expectedFor)
+	slowest := m.slowestHeardWithin(expectedFor, m.joinedAt)
 	if disk := m.Log.Disk(); slowest >= m.applied.Load() || disk.spare() < disk.Reserve {
 		slowest = math.MaxUint64
 	}

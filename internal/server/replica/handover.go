@@ -67,7 +67,9 @@ func (m *member) wonInPlaceOf(successor uint64) bool {
 
 // neededToCatchUp reports whether a follower may need the segments that only this leader keeps for it. A leader waits that long
 // for a follower that is catching up, but not for one that has been silent for awaitedTimeouts.
-func (m *member) neededToCatchUp() bool { return m.tooFarBehind(m.slowestHeardWithin(awaitedTimeouts)) }
+func (m *member) neededToCatchUp() bool {
+	return m.tooFarBehind(m.slowestHeardWithin(awaitedTimeouts, 0))
+}
 
 // mustGo reports whether any successor will do.
 func (m *member) mustGo() bool { return m.retiring || m.nextToGo || m.unsound }

@@ -89,13 +89,13 @@ func (h *history) from(index uint64) []writtenEntry {
 var errEntryDamaged = errors.New("it is damaged")
 
 // readBack reads entries from the segments, starting at an index. With an error come those before the one that it could not read.
-func readBack(segments *wal.Pins, index uint64, run []writtenEntry) (entries []*raftpb.Entry, _ error) {
+func readBack(segments *wal.Log, index uint64, run []writtenEntry) (entries []*raftpb.Entry, _ error) {
 	var decoded Entry
 	damaged := func(request store.Request) bool { return store.Checksum(request.Data) != request.Checksum }
 	for i, w := range run {
 		e := &raftpb.Entry{Index: new(index + uint64(i)), Term: new(w.term), Type: w.kind.Enum()}
 		var err error
-		e.Data, err = segments.Read(w.place, int(w.size))
+		e.Data, err = segments.ReadIfKept(w.place, int(w.size))
 		if err != nil || store.Checksum(headerOf(e, &decoded)) != w.checksum || slices.ContainsFunc(decoded.Requests, damaged) {
 			return entries, fmt.Errorf("entry %d in %s: %w", e.GetIndex(), w.place.Segment, cmp.Or(err, errEntryDamaged))
 		}

@@ -128,6 +128,8 @@ func openDB(c Config) (*db, error) {
 	}
 	// Dropped contents keep their space until their deletions reach the last level, so the levels above it are kept small.
 	options.Experimental.LevelMultiplier = 100
+	// Pebble's default scheduler wakes ten times a second in every store, in case the number of compactions at a time has risen. Here that is fixed.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	if c.Tune != nil {
 		c.Tune(options)

@@ -18,5 +18,15 @@ func (l *Log) kept(s *segment) bool {
 			return true
 		}
 	}
-	return false
+	return s.readers > 0
+}
+
+// ReadIfKept returns bytes of a segment, unchecked, or ErrMissing if the log has let that go.
+func (l *Log) ReadIfKept(at Place, size int) ([]byte, error) {
+	p := &Pins{log: l}
+	if !p.with(at.Segment, func(s *segment) { s.readers++ }) {
+		return nil, ErrMissing
+	}
+	defer p.with(at.Segment, func(s *segment) { s.readers-- })
+	return p.Read(at, size)
 }

@@ -48,6 +48,7 @@ type segment struct {
 	id            SegmentID
 	highest       map[uint32]uint64 // This is the highest index of each shard that has entries here.
 	pinnedBy      []uint32          // These shards have pinned the segment.
+	readers       int               // This counts the calls of ReadIfKept that are under way.
 	stray         bool              // Open did not replay it, and no store has been found to point into it.
 	used, payload int               // This process wrote this many bytes of batches, and of entries in them.
 }
