@@ -33,8 +33,8 @@ func TestASalvageThatRemakesHeadsBorrowsOnlyItsOwnRecords(t *testing.T) {
 	c.RunFor(3 * time.Minute)
 	before := slices.Clone(c.verdicts)
 	c.putAll()
-	each(c.nodes[:2], (*server).restart) // The logs then drop what the stores have.
-	c.RunFor(time.Minute)
+	each(c.nodes[:2], (*server).restart) // The logs then drop what the stores have, once they no longer expect node c.
+	c.RunFor(2 * time.Minute)
 	each(c.nodes[:2], (*server).kill)
 	for _, s := range c.nodes[:2] {
 		s.rotShard(1, before[c.in(1)[5]].Receipt.Binding[:])
