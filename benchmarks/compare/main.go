@@ -25,7 +25,7 @@ import (
 )
 
 var (
-	systems = flag.String("systems", "ledgerlock,ledgerlock=9e0e394,postgres-grouped,valkey,fleet,fleet=9e0e394",
+	systems = flag.String("systems", "fleet,fleet=a6a137e1,valkey-fleet,valkey-gateway-fleet,ledgerlock,ledgerlock=a6a137e1,valkey",
 		"what to compare: ledgerlock, fleet or a peer. NAME=BUILD takes another build: a binary, a source directory or a git revision.\n"+
 			"NAME@RATE,RATE measures only those rates (0 is saturation), and NAME@RATE.. starts the search at that rate")
 	runs       = flag.Int("runs", 3, "how many runs at a rate must all meet the goal")
@@ -33,12 +33,12 @@ var (
 	duration   = flag.Duration("duration", 15*time.Second, "of each run")
 	sustained  = flag.Duration("sustained", time.Minute, "repeat each search, except a fleet's, with runs this long; 0 skips that")
 	clients    = flag.Int("clients", 60_000, "the size of a fleet")
+	useText    = flag.Bool("text", false, "commit configurations, which a peer's clients compress too, in place of random bytes")
 	sameLoad   = flag.Bool("same-load", false, "load the servers of other builds with this build's bench, in place of their own")
-	olderSetup = flag.Duration("older-setup", time.Minute, "how long another build's own bench gets to connect a fleet, since it may be unable to say when it is ready")
 	diskRate   = flag.Float64("disk-rate", 500, "the `MB/s` that the disk sustains; a pause makes up for what a run writes beyond it, and 0 is no pause")
 	serverCPUs = flag.String("server-cpus", "0-11", "the servers' `cores`")
 	loadCPUs   = flag.String("load-cpus", "12-31", "the load's `cores`")
-	basePort   = flag.Int("base-port", 22000, "the first of 50 loopback ports")
+	basePort   = flag.Int("base-port", 22000, "the first of 100 loopback ports")
 	dataDir    = flag.String("dir", os.TempDir(), "where servers keep their data; it must be on a real disk")
 	out        = flag.String("out", "", "the `directory` for runs.jsonl, summary.txt and latency.svg (default: results, beside run.sh)")
 	onlyBuild  = flag.Bool("prepare", false, "build and install what the systems need, and measure nothing")
@@ -102,11 +102,9 @@ func (c *comparison) run(ctx context.Context) error {
 		return err
 	}
 	// Latencies compare only at one rate, so each build also runs at the best peer's.
-	if peer := bestPeer(c.searches, *duration, *runs); peer != nil {
-		for _, s := range c.searches {
-			if s.name == fewConnections && s.bisect {
-				s.required = append(s.required, peer.result(*runs))
-			}
+	for _, s := range c.searches {
+		if peer := bestPeer(c.searches, s, *runs); peer != nil && !s.isPeer() && s.bisect {
+			s.required = append(s.required, peer.result(*runs))
 		}
 	}
 	if err := c.takeTurns(ctx); err != nil {
@@ -116,7 +114,7 @@ func (c *comparison) run(ctx context.Context) error {
 		return err
 	}
 	for _, s := range slices.Clone(c.searches) {
-		if best := s.result(*runs); *sustained > 0 && s.bisect && s.name != fleet && best > 0 {
+		if best := s.result(*runs); *sustained > 0 && s.bisect && !s.isFleet() && best > 0 {
 			long := newSearch(s.system, *sustained)
 			long.first = best
 			c.searches = append(c.searches, long)
@@ -145,10 +143,10 @@ func (c *comparison) takeTurns(ctx context.Context) error {
 	return nil
 }
 
-// measureWithoutFleets repeats each fleet's lowest rate over a few connections. The difference in memory is that of the connections.
+// measureWithoutFleets repeats the lowest rate of each fleet's search over a few connections. The difference in memory is that of the connections.
 func (c *comparison) measureWithoutFleets(ctx context.Context) (err error) {
 	for _, s := range c.searches {
-		if rates := s.rates(); s.name == fleet && len(rates) > 0 && !c.onePoint {
+		if rates := s.rates(); s.name == fleet && len(rates) > 0 && s.bisect {
 			if s.withoutFleet, err = c.measure(ctx, point{system: s.system, rate: rates[0], duration: s.duration, withoutFleet: true}); err != nil {
 				return err
 			}

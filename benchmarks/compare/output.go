@@ -68,7 +68,7 @@ func summary(searches []*search, runs int) string {
 		fmt.Fprintf(&b, " saturated=%.0f\n", s.runs[0][0].Committed)
 	}
 	for _, s := range searches {
-		if peer := bestPeer(searches, s.duration, runs); s.name == fewConnections && peer != nil {
+		if peer := bestPeer(searches, s, runs); !s.isPeer() && peer != nil {
 			fmt.Fprintf(&b, "%v %gs is %.2fx %v\n", s.system, s.duration.Seconds(), s.result(runs)/peer.result(runs), peer.system)
 		}
 	}

@@ -51,15 +51,22 @@ func (p point) measure(ctx context.Context, binaries map[string]string) (*load.R
 func (p point) command(ctx context.Context, binaries map[string]string) *exec.Cmd {
 	offered, port := fmt.Sprintf("%.0f", p.rate), strconv.Itoa(*basePort)
 	if p.isPeer() {
-		return exec.CommandContext(ctx, "taskset", "--cpu-list", *loadCPUs, "peer", "--json", "--duration", p.duration.String(),
-			"--server-cpus", *serverCPUs, "--base-port", port, "--dir", *dataDir, p.name, offered)
+		cmd := exec.CommandContext(ctx, "taskset", "--cpu-list", *loadCPUs, "peer", "--json", "--duration", p.duration.String(),
+			"--server-cpus", *serverCPUs, "--base-port", port, "--dir", *dataDir, "--text="+strconv.FormatBool(*useText))
+		if p.isFleet() {
+			cmd.Args = append(cmd.Args, "--objects", strconv.Itoa(*clients))
+		}
+		cmd.Args = append(cmd.Args, p.name, offered)
+		return cmd
 	}
 	bench := binaries[p.build]
 	if *sameLoad {
 		bench = binaries[""]
 	}
-	cmd := exec.CommandContext(ctx, filepath.Join(*scripts, "ledgerlock.sh"), offered, "--json", "--duration", p.duration.String())
-	cmd.Args = append(cmd.Args, flag.Args()...)
+	cmd := exec.CommandContext(ctx, filepath.Join(*scripts, "ledgerlock.sh"), offered, "--json", "--keep", "--duration", p.duration.String())
+	if cmd.Args = append(cmd.Args, flag.Args()...); *useText {
+		cmd.Args = append(cmd.Args, "--text")
+	}
 	cmd.Env = append(os.Environ(), "LEDGERLOCK="+binaries[p.build], "BENCH="+bench,
 		"SERVER_CPUS="+*serverCPUs, "LOAD_CPUS="+*loadCPUs, "BASE_PORT="+port, "DATA_DIR="+*dataDir)
 	if p.name == fleet {
@@ -68,9 +75,6 @@ func (p point) command(ctx context.Context, binaries map[string]string) *exec.Cm
 			cmd.Env = append(cmd.Env, "PARTS=1")
 		} else {
 			cmd.Args = append(cmd.Args, "--fleet")
-		}
-		if p.build != "" && !*sameLoad {
-			cmd.Env = append(cmd.Env, fmt.Sprintf("SETUP_S=%.0f", olderSetup.Seconds()))
 		}
 	}
 	return cmd

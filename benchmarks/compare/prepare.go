@@ -41,8 +41,13 @@ func install(ctx context.Context, peer string) error {
 	if err != nil {
 		return err
 	}
-	product, _, _ := strings.Cut(peer, "-")
-	if err := execute(ctx, filepath.Join(*scripts, "install-peers.sh"), *peersDir, product); err != nil {
+	name, _, _ := strings.Cut(peer, "/")
+	product, _, _ := strings.Cut(name, "-")
+	args := []string{*peersDir, product}
+	if name == "postgres-fleet" {
+		args = append(args, "pgbouncer")
+	}
+	if err := execute(ctx, filepath.Join(*scripts, "install-peers.sh"), args...); err != nil {
 		return err
 	}
 	return os.Setenv("PATH", bin+string(os.PathListSeparator)+os.Getenv("PATH"))

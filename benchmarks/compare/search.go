@@ -53,11 +53,11 @@ func (s *search) result(runs int) (best float64) {
 	return best
 }
 
-// bestPeer returns the peer with the highest result in runs of that duration, or nil.
-func bestPeer(searches []*search, duration time.Duration, runs int) (best *search) {
+// bestPeer returns the peer with the highest result under the same load as a search, or nil.
+func bestPeer(searches []*search, like *search, runs int) (best *search) {
 	highest := 0.0
 	for _, s := range searches {
-		if rate := s.result(runs); s.isPeer() && s.duration == duration && rate > highest {
+		if rate := s.result(runs); s.isPeer() && s.duration == like.duration && s.isFleet() == like.isFleet() && rate > highest {
 			best, highest = s, rate
 		}
 	}

@@ -24,6 +24,12 @@ type system struct {
 
 func (s system) isPeer() bool { return s.name != fewConnections && s.name != fleet }
 
+// isFleet reports whether each object has a client with its own connection. A peer's name says so before its settings.
+func (s system) isFleet() bool {
+	name, _, _ := strings.Cut(s.name, "/")
+	return strings.HasSuffix(name, fleet)
+}
+
 func (s system) String() string { return strings.TrimSuffix(s.name+"="+s.build, "=") }
 
 // parseSystems reads the list of --systems. An entry that starts with a digit is a further rate of the system before it.

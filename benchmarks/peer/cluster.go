@@ -16,21 +16,49 @@ import (
 
 // A cluster is a set of pinned server processes, and their directory.
 type cluster struct {
-	dir, cpus string
-	basePort  int
-	user      *syscall.Credential // whom the programs run as; nil is the caller
-	quit      os.Signal           // ends a server and its children at once
-	pids      []int
+	location
+	cpus string
+	user *syscall.Credential // The programs run as this user, or as the caller if it is nil.
+	pids []int
 
 	end     context.CancelCauseFunc
 	running sync.WaitGroup
 }
 
-const portCount = 50
+// A location is what another process needs to reach a cluster.
+type location struct {
+	ports
+	dir string
+}
+
+// ports numbers a cluster's ports from its first. Servers listen for the benchmark from there, for each other
+// from firstPeerPort, and for a fleet from firstFleetPort.
+type ports int
+
+const firstPeerPort, firstFleetPort, portCount = 50, 75, 100
+
+const (
+	loopback = "127.0.0.1"
+	// readableByServers is the mode of the files in a cluster's private directory, which may change hands.
+	readableByServers = 0o644
+)
+
+func (p ports) port(i int) string         { return strconv.Itoa(int(p) + i) }
+func (p ports) address(i int) string      { return loopback + ":" + p.port(i) }
+func (p ports) peerAddress(i int) string  { return p.address(firstPeerPort + i) }
+func (p ports) fleetPort(i int) string    { return p.port(firstFleetPort + i) }
+func (p ports) fleetAddress(i int) string { return p.address(firstFleetPort + i) }
+
+func (p ports) fleetAddresses(n int) (list []string) {
+	for i := range n {
+		list = append(list, p.fleetAddress(i))
+	}
+	return list
+}
 
 // newCluster returns a context that ends, with the reason, if a server does.
-func newCluster(ctx context.Context, parent, cpus string, basePort int) (*cluster, context.Context, error) {
-	c := &cluster{cpus: cpus, basePort: basePort, quit: os.Kill}
+func newCluster(ctx context.Context, parent, cpus string, p ports) (*cluster, context.Context, error) {
+	c := &cluster{location: location{ports: p}, cpus: cpus}
 	// If a port were taken, the load would go to somebody else's server.
 	for i := range portCount {
 		l, err := new(net.ListenConfig).Listen(ctx, "tcp", c.address(i))
@@ -46,21 +74,20 @@ func newCluster(ctx context.Context, parent, cpus string, basePort int) (*cluste
 	if c.dir, err = os.MkdirTemp(parent, "peer-"); err != nil {
 		return nil, nil, err
 	}
+	if err := createAuthority(c.dir); err != nil {
+		return nil, nil, errors.Join(err, os.RemoveAll(c.dir))
+	}
 	ctx, c.end = context.WithCancelCause(ctx)
 	return c, ctx, nil
 }
-
-func (c *cluster) port(i int) string    { return strconv.Itoa(c.basePort + i) }
-func (c *cluster) address(i int) string { return "127.0.0.1:" + c.port(i) }
-
-// peerAddress is where server i listens for the other servers.
-func (c *cluster) peerAddress(i int) string { return c.address(portCount/2 + i) }
 
 func (c *cluster) command(ctx context.Context, argv ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", c.cpus}, argv...)...)
 	cmd.Dir = c.dir
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: c.user}
-	cmd.Cancel = func() error { return cmd.Process.Signal(c.quit) }
+	if argv[0] == "postgres" { // This signal ends its children too.
+		cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
+	}
 	return cmd
 }
 
@@ -102,6 +129,18 @@ func (c *cluster) close() {
 // goRuntime is the environment of a server that is written in Go.
 func goRuntime(threads int) []string {
 	return []string{"GOGC=400", "GOMAXPROCS=" + strconv.Itoa(threads)}
+}
+
+// awaitListeners returns once every address accepts connections.
+func awaitListeners(ctx context.Context, addresses []string) error {
+	for _, address := range addresses {
+		conn, err := eventually(ctx, func(ctx context.Context) (net.Conn, error) { return quietDialer.DialContext(ctx, "tcp", address) })
+		if err != nil {
+			return err
+		}
+		_ = conn.Close()
+	}
+	return nil
 }
 
 // eventually retries a step that fails while servers are starting.

@@ -5,14 +5,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
 const (
-	objects      = 60_000
 	contentsSize = 1024
 	// fence is the writer generation that every object has.
 	fence = 7
@@ -30,40 +30,79 @@ type change struct {
 }
 
 type head struct {
-	version int64
-	// position is the store's own name for the version, if it doesn't compare versions.
-	position uint64
-	digest   [sha256.Size]byte
+	Version int64
+	// Position is the store's own name for the version, if it doesn't compare versions.
+	Position uint64
+	Digest   [sha256.Size]byte
 }
 
 var errRefused = errors.New("the change was refused")
 
-// A store is a connected peer. Its objects start at version 0.
-type store interface {
-	// commit returns errRefused if a condition did not hold.
+// A committer is a client of a peer.
+type committer interface {
+	// commit returns once the change is on two disks of three. It returns errRefused if a condition did not hold.
 	commit(context.Context, *change) (position uint64, err error)
-	get(ctx context.Context, object int) (version int64, contents []byte, err error)
-	countRecords(context.Context) (int64, error)
 	checksFence() bool
 }
 
+// A store is a client that takes many calls at once, and can read too.
+type store interface {
+	committer
+	get(ctx context.Context, object int) (version int64, contents []byte, err error)
+	countRecords(context.Context) (int64, error)
+}
+
+// A share is the objects whose numbers are Index, modulo Of.
+type share struct{ Index, Of int }
+
+func (s share) size() int        { return (*objects + s.Of - 1 - s.Index) / s.Of }
+func (s share) object(i int) int { return i*s.Of + s.Index }
+
+// A job is one process's load. Its slices have a place for each object of its share.
 type job struct {
-	store store
-	heads []head // as acknowledged
+	share
+	clients    []committer
+	heads      []head // These are as acknowledged.
+	compressor *zstd.Encoder
+}
+
+// newJob gets a client for each object, commits once to it, and makes sure that the peer refuses what it should.
+func newJob(ctx context.Context, s share, clientOf func(ctx context.Context, object int) (committer, error)) (*job, error) {
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderCRC(false))
+	if err != nil {
+		return nil, err
+	}
+	j := &job{s, make([]committer, s.size()), make([]head, s.size()), compressor}
+	err = load.Each(ctx, s.size(), 1024/s.Of, func(ctx context.Context, at load.Job) (err error) {
+		if j.clients[at.Object], err = clientOf(ctx, s.object(at.Object)); err != nil {
+			return err
+		}
+		return j.commit(ctx, j.next(at))
+	})
+	if err != nil {
+		return nil, fmt.Errorf("creating the objects: %w", err)
+	}
+	load.Collect()
+	return j, j.checkConditions(ctx)
 }
 
 func (j *job) next(at load.Job) *change {
-	c := &change{object: at.Object, expected: j.heads[at.Object], fence: fence}
+	c := &change{object: j.object(at.Object), expected: j.heads[at.Object], fence: fence}
 	c.id = [16]byte(at.Contents(len(c.id)))
-	c.contents = at.Contents(contentsSize)
+	if *useText {
+		c.contents = j.compressor.EncodeAll(at.Text(contentsSize), nil)
+	} else {
+		c.contents = at.Contents(contentsSize)
+	}
 	c.digest = sha256.Sum256(c.contents)
 	return c
 }
 
 func (j *job) commit(ctx context.Context, c *change) error {
-	position, err := j.store.commit(ctx, c)
+	place := c.object / j.Of
+	position, err := j.clients[place].commit(ctx, c)
 	if err == nil {
-		j.heads[c.object] = head{c.expected.version + 1, position, c.digest}
+		j.heads[place] = head{c.expected.Version + 1, position, c.digest}
 	}
 	return err
 }
@@ -79,7 +118,7 @@ func (j *job) checkConditions(ctx context.Context) error {
 		"an old head": func(c *change) { c.expected = done.expected },
 		"a used ID":   func(c *change) { c.id = done.id },
 	}
-	if j.store.checksFence() {
+	if j.clients[0].checksFence() {
 		flaws["an old fence"] = func(c *change) { c.fence-- }
 	}
 	for flaw, spoil := range flaws {
@@ -92,43 +131,14 @@ func (j *job) checkConditions(ctx context.Context) error {
 	return nil
 }
 
-// checkStore compares what the peer holds with what it acknowledged.
-func (j *job) checkStore(ctx context.Context) error {
-	var commits int64
-	for _, h := range j.heads {
-		commits += h.version
-	}
-	if records, err := j.store.countRecords(ctx); err != nil || records != commits {
-		return errors.Join(err, fmt.Errorf("%d commits were acknowledged, and %d records were found", commits, records))
-	}
-	return load.Each(ctx, objects, 512, func(ctx context.Context, at load.Job) error {
-		want := j.heads[at.Object]
-		version, contents, err := j.store.get(ctx, at.Object)
-		if err == nil && (version != want.version || sha256.Sum256(contents) != want.digest) {
-			return fmt.Errorf("object %d does not hold its acknowledged version %d", at.Object, want.version)
-		}
-		return err
-	})
-}
-
-func measure(ctx context.Context, s store, pids []int, rate float64, inFlight int, duration time.Duration) (*load.Report, error) {
-	j := &job{s, make([]head, objects)}
-	commit := func(ctx context.Context, at load.Job) error { return j.commit(ctx, j.next(at)) }
-	if err := load.Each(ctx, objects, 1024, commit); err != nil {
-		return nil, fmt.Errorf("creating the objects: %w", err)
-	}
-	if err := j.checkConditions(ctx); err != nil {
-		return nil, err
-	}
-
-	w := load.Window{From: time.Now().Add(load.Warmup), Duration: duration, Warmup: load.Warmup, Interval: time.Second}
-	report := &load.Report{Offered: rate, Objects: objects, From: w.From, Seconds: duration.Seconds(), ServerScope: load.ScopeProcesses}
-	var meters sync.WaitGroup
-	meters.Go(func() { report.Server = load.Processes(pids...).Measure(ctx, w) })
-	meters.Go(func() { report.Load = load.Self().Measure(ctx, w) })
+// offer offers the job's share of the rate.
+func (j *job) offer(ctx context.Context, o offer) (*load.Report, error) {
+	w, rate := o.Window, o.Rate/float64(j.Of)
+	cost := make(chan *load.Cost, 1)
+	go func() { cost <- load.Self().Measure(ctx, w) }()
 	recorder := load.NewRecorder(w)
-	load.Stream{Rate: rate, InFlight: inFlight, Objects: load.NewObjects(objects), Call: func(ctx context.Context, at load.Job) (load.Outcome, error) {
-		switch err := commit(ctx, at); {
+	load.Stream{Rate: rate, InFlight: *inFlight, Objects: load.NewObjects(j.size()), Call: func(ctx context.Context, at load.Job) (load.Outcome, error) {
+		switch err := j.commit(ctx, j.next(at)); {
 		case err == nil:
 			return load.Done, nil
 		case errors.Is(err, errRefused):
@@ -137,19 +147,13 @@ func measure(ctx context.Context, s store, pids []int, rate float64, inFlight in
 			return load.Unknown, err
 		}
 	}}.Run(ctx, recorder)
-	meters.Wait()
-	report.Summary = recorder.Summary(false)
-	report.Derive()
-
-	// Without an answer to every call, there is nothing to compare the store with.
-	if report.Unknown == 0 {
-		if err := j.checkStore(ctx); err != nil {
-			return nil, err
-		}
-		report.HeadsChecked = objects
-	}
-	return report, ctx.Err()
+	return &load.Report{
+		Offered: rate, Summary: recorder.Summary(j.Of > 1), Objects: j.size(), From: w.From, Seconds: w.Duration.Seconds(),
+		Parts: []int{j.Index + 1}, Of: j.Of, Load: <-cost,
+	}, ctx.Err()
 }
+
+func (j *job) finish() ([]head, error) { return j.heads, nil }
 
 // whileBusy repeats a call for as long as the peer turns it away unread.
 func whileBusy[T any](busy func(error) bool, call func() (T, error)) (T, error) {

@@ -1,8 +1,9 @@
-// Command peer measures one load point on a fresh cluster of a system that Ledgerlock is compared with.
+// Command peer measures a fresh cluster of a system that Ledgerlock is compared with.
 //
-//	peer [flags] SYSTEM RATE
+//	peer [flags] SYSTEM[/SETTING:NUMBER]... RATE...
 //
 // The load, and the report, are those of "ledgerlock bench". A rate of 0 is saturation.
+// Several rates are offered to the same cluster, one after another, which is a quick way to try a setting.
 package main
 
 import (
@@ -11,33 +12,27 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
 	"os"
 	"os/signal"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
-// A system starts its servers, and connects to them once they can commit.
-type system func(context.Context, *cluster) (store, error)
-
-// systems has each peer in the settings that served it best. journal/valkey.md has those of Valkey and grouped PostgreSQL.
-var systems = map[string]system{
-	"postgres":         postgres{connections: 256, group: 1, commitDelay: 200}.start,
-	"postgres-grouped": postgres{connections: 16, group: 256}.start,
-	"valkey":           valkey{shards: 8, connections: 4, group: 512}.start,
-	"valkey-6":         valkey{shards: 6, connections: 4, group: 512}.start,
-	"valkey-4":         valkey{shards: 4, connections: 4, group: 512}.start,
-	"etcd":             etcd{clusters: 1, threads: 12, connections: 2}.start,
-	"etcd-3":           etcd{clusters: 3, threads: 4, connections: 1}.start,
-	"nats":             jetStream{streams: 1, threads: 8, connections: 2}.start,
-	"nats-3":           jetStream{streams: 3, threads: 8, connections: 2}.start,
-}
+var (
+	cpus     = flag.String("server-cpus", "0-11", "the `cores` of the servers, poolers and gateways, as taskset takes them")
+	basePort = flag.Int("base-port", 22000, "the first of 100 loopback ports")
+	parent   = flag.String("dir", os.TempDir(), "where the servers' data goes while they run")
+	duration = flag.Duration("duration", 15*time.Second, "how long to measure each rate")
+	objects  = flag.Int("objects", 60_000, "how many objects; a fleet has a client for each")
+	inFlight = flag.Int("in-flight", 16384, "the most calls at once in one process, up to half its objects; later ones wait, and the wait counts")
+	useText  = flag.Bool("text", false, "commit configurations, compressed with Zstandard, in place of random bytes")
+	asJSON   = flag.Bool("json", false, "print the reports as JSON")
+	role     = flag.String("role", "", "set by the program for the processes that it starts: part, or the address of a gateway")
+)
 
 func main() {
 	if err := run(); err != nil {
@@ -47,42 +42,66 @@ func main() {
 }
 
 func run() error {
-	var (
-		cpus     = flag.String("server-cpus", "0-11", "the servers' `cores`, as taskset takes them")
-		port     = flag.Int("base-port", 22000, "the first of 50 loopback ports")
-		parent   = flag.String("dir", os.TempDir(), "where the servers' data goes while they run")
-		duration = flag.Duration("duration", 15*time.Second, "how long to measure")
-		inFlight = flag.Int("in-flight", 16384, "the most calls at once; later ones wait, and the wait counts")
-		asJSON   = flag.Bool("json", false, "print the report as JSON")
-	)
-	flag.Parse()
-	start, known := systems[flag.Arg(0)]
-	rate, err := strconv.ParseFloat(flag.Arg(1), 64)
-	if !known || err != nil || !(rate >= 0) || flag.NArg() != 2 || *duration <= 0 {
-		return fmt.Errorf("usage: peer [flags] %s RATE", strings.Join(slices.Sorted(maps.Keys(systems)), "|"))
+	if flag.Parse(); flag.NArg() < 2 || *duration <= 0 || *objects < 100 {
+		return errors.New("usage: peer [flags] SYSTEM[/SETTING:NUMBER]... RATE..., with a positive --duration and at least 100 --objects")
 	}
-	defer load.SpaceCollections(rate)()
+	s, err := parseSystem(flag.Arg(0))
+	if err != nil {
+		return err
+	}
+	var rates []float64
+	for _, text := range flag.Args()[1:] {
+		rate, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return fmt.Errorf("%q is not a rate", text)
+		}
+		rates = append(rates, float64(rate))
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	ctx, cancel := context.WithTimeout(ctx, *duration+3*time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(rates))*(*duration+10*time.Second)+3*time.Minute)
 	defer cancel()
 
-	c, ctx, err := newCluster(ctx, *parent, *cpus, *port)
+	if *role == rolePart || s.front == nil {
+		highest := slices.Max(rates)
+		if slices.Contains(rates, 0) {
+			highest = 0
+		} else if s.front != nil {
+			highest /= float64(partCount())
+		}
+		defer load.SpaceCollections(highest)()
+	}
+	switch *role {
+	case "":
+		return measureAndPrint(ctx, s, rates)
+	case rolePart:
+		return servePart(ctx, s.front)
+	}
+	return serveGateway(ctx, s.product, *role)
+}
+
+// inRole is the command line that runs this program again, for the same system.
+func inRole(role string) ([]string, error) {
+	self, err := os.Executable()
+	return append([]string{self, "--role", role}, os.Args[1:]...), err
+}
+
+func measureAndPrint(ctx context.Context, s system, rates []float64) error {
+	c, ctx, err := newCluster(ctx, *parent, *cpus, ports(*basePort))
 	if err != nil {
 		return err
 	}
 	defer c.close()
-	s, err := start(ctx, c)
+	reports, err := measure(ctx, c, s, rates)
 	if err != nil {
 		return errors.Join(err, context.Cause(ctx))
 	}
-	report, err := measure(ctx, s, c.pids, rate, *inFlight, *duration)
-	if err != nil {
-		return errors.Join(err, context.Cause(ctx))
+	for _, report := range reports {
+		if !*asJSON {
+			fmt.Println(report)
+		} else if err := json.NewEncoder(os.Stdout).Encode(report); err != nil {
+			return err
+		}
 	}
-	if *asJSON {
-		return json.NewEncoder(os.Stdout).Encode(report)
-	}
-	fmt.Println(report)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"github.com/jackc/pgx/v5"
@@ -15,18 +16,18 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
-// postgres is a primary and two standbys. A commit waits for the primary's disk and one standby's.
+// postgres is some primaries, which divide the objects, with two standbys each. A commit waits for the primary's disk and one standby's.
+// A connection sends the waiting changes as one statement.
 type postgres struct {
-	connections int
-	// group is how many waiting changes a connection sends as one statement.
-	group       int
-	commitDelay int // microseconds
+	grouping
+	primaries   int
+	commitDelay int // This is in microseconds.
 }
 
 const postgresSettings = `
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
-max_connections = 600
+max_connections = 1100
 synchronous_commit = on
 synchronous_standby_names = 'ANY 1 (*)'
 commit_delay = %d
@@ -46,16 +47,12 @@ const postgresTables = `
 create table object (number int primary key, version bigint not null, fence bigint not null, contents bytea not null)
   with (fillfactor = 50);
 create table record (id uuid primary key, digest bytea not null, version bigint not null);
-insert into object select n, 0, %d, decode(repeat('00', %d), 'hex') from generate_series(0, %d) as n;
+insert into object select n, 0, %d, decode(repeat('00', %d), 'hex') from generate_series(%d, %d, %d) as n;
 analyze object`
 
-const postgresChange = `
-with advanced as (
-  update object set version = version + 1, contents = $1
-  where number = $2 and version = $3 and fence = $4
-  returning version
-)
-insert into record (id, digest, version) select $5, $6, version from advanced`
+const postgresChange = `with advanced as (update object set version = version + 1, contents = $1` +
+	` where number = $2 and version = $3 and fence = $4 returning version)` +
+	` insert into record (id, digest, version) select $5, $6, version from advanced`
 
 // postgresGroup does the same for a group, and returns the places of the changes that it made.
 const postgresGroup = `
@@ -70,62 +67,55 @@ with advanced as (
 )
 select array_agg(place) from advanced`
 
-func (p postgres) start(ctx context.Context, c *cluster) (store, error) {
-	url := "postgres://bench@" + c.address(0) + "/postgres?sslmode=disable"
-	admin, err := p.startServers(ctx, c, url)
-	if err != nil {
-		return nil, err
-	}
-	_, err = eventually(ctx, func(ctx context.Context) (standbys int, err error) {
-		err = admin.QueryRow(ctx, `select count(*) from pg_stat_replication where sync_state = 'quorum'`).Scan(&standbys)
-		if err == nil && standbys != 2 {
-			err = fmt.Errorf("%d of 2 standbys are synchronous", standbys)
-		}
-		return standbys, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if _, err := admin.Exec(ctx, fmt.Sprintf(postgresTables, fence, contentsSize, objects-1)); err != nil {
-		return nil, err
-	}
-	s := &postgresStore{waiting: newQueue(), admin: make(chan *pgx.Conn, 1)}
-	s.admin <- admin
-	for range p.connections {
-		conn, err := pgx.Connect(ctx, url)
-		if err != nil {
-			return nil, err
-		}
-		send := sendGroup
-		if p.group == 1 {
-			send = sendAlone
-		}
-		go s.waiting.serve(p.group, func(calls []*call) error { return send(conn, calls) })
-	}
-	return s, nil
+func postgresURL(address string) string {
+	return "postgres://bench@" + address + "/postgres?sslmode=disable"
 }
 
-func (p postgres) startServers(ctx context.Context, c *cluster, url string) (*pgx.Conn, error) {
-	c.quit = syscall.SIGQUIT
+func (p postgres) start(ctx context.Context, c *cluster) error {
 	if err := leaveRoot(c); err != nil {
-		return nil, err
+		return err
 	}
-	err := c.run(ctx, "initdb", "--pgdata=0", "--username=bench", "--auth=trust", "--locale=C", "--no-data-checksums", "--no-sync")
+	for i := range p.primaries {
+		admin, err := p.startServers(ctx, c, 3*i)
+		if err != nil {
+			return err
+		}
+		_, err = eventually(ctx, func(ctx context.Context) (standbys int, err error) {
+			err = admin.QueryRow(ctx, `select count(*) from pg_stat_replication where sync_state = 'quorum'`).Scan(&standbys)
+			if err == nil && standbys != 2 {
+				err = fmt.Errorf("%d of 2 standbys are synchronous", standbys)
+			}
+			return standbys, err
+		})
+		if err == nil {
+			_, err = admin.Exec(ctx, fmt.Sprintf(postgresTables, fence, contentsSize, i, *objects-1, p.primaries))
+		}
+		if err := errors.Join(err, admin.Close(ctx)); err != nil {
+			return err
+		}
+	}
+	return c.run(ctx, "sync", "--file-system", ".")
+}
+
+// startServers starts the server with the primary's number, and the two after it as its standbys.
+func (p postgres) startServers(ctx context.Context, c *cluster, primary int) (*pgx.Conn, error) {
+	url, dir := postgresURL(c.address(primary)), strconv.Itoa(primary)
+	err := c.run(ctx, "initdb", "--pgdata", dir, "--username=bench", "--auth=trust", "--locale=C", "--no-data-checksums", "--no-sync")
 	if err != nil {
 		return nil, err
 	}
-	err = os.WriteFile(filepath.Join(c.dir, "0", "postgresql.auto.conf"), fmt.Appendf(nil, postgresSettings, p.commitDelay), 0o600)
+	err = os.WriteFile(filepath.Join(c.dir, dir, "postgresql.auto.conf"), fmt.Appendf(nil, postgresSettings, p.commitDelay), 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.serve(ctx, nil, "postgres", "-D", "0", "-p", c.port(0)); err != nil {
+	if err := c.serve(ctx, nil, "postgres", "-D", dir, "-p", c.port(primary)); err != nil {
 		return nil, err
 	}
 	admin, err := eventually(ctx, func(ctx context.Context) (*pgx.Conn, error) { return pgx.Connect(ctx, url) })
 	if err != nil {
 		return nil, err
 	}
-	for i := 1; i <= 2; i++ {
+	for i := primary + 1; i <= primary+2; i++ {
 		dir := strconv.Itoa(i)
 		if err := c.run(ctx, "pg_basebackup", "--dbname", url, "--pgdata", dir, "--write-recovery-conf", "--checkpoint=fast", "--no-sync"); err != nil {
 			return nil, err
@@ -134,7 +124,27 @@ func (p postgres) startServers(ctx context.Context, c *cluster, url string) (*pg
 			return nil, err
 		}
 	}
-	return admin, c.run(ctx, "sync", "--file-system", ".")
+	return admin, nil
+}
+
+func (p postgres) connect(ctx context.Context, at location) (store, error) {
+	s := make(postgresStore, p.primaries)
+	for i := range s {
+		url := postgresURL(at.address(3 * i))
+		reader, err := pgx.Connect(ctx, url)
+		if err != nil {
+			return nil, err
+		}
+		s[i] = &postgresPrimary{waiting: newQueue(p.grouping), reader: reader}
+		for range p.connections {
+			conn, err := pgx.Connect(ctx, url)
+			if err != nil {
+				return nil, err
+			}
+			go s[i].waiting.serve(func(calls []*call) error { return sendGroup(conn, calls) })
+		}
+	}
+	return s, nil
 }
 
 // leaveRoot hands the cluster to the user nobody, because PostgreSQL does not run as root.
@@ -155,18 +165,13 @@ func leaveRoot(c *cluster) error {
 	return os.Chown(c.dir, int(uid), int(gid))
 }
 
-type postgresStore struct {
-	waiting queue
-	admin   chan *pgx.Conn // holds the one connection for reads while it is free
+type postgresPrimary struct {
+	waiting *queue
+	reading sync.Mutex // This guards the reader.
+	reader  *pgx.Conn
 }
 
-// sendAlone sends a group of one, as a plain statement.
-func sendAlone(conn *pgx.Conn, calls []*call) error {
-	c := calls[0]
-	tag, err := conn.Exec(context.Background(), postgresChange, c.contents, c.object, c.expected.version, c.fence, c.id, c.digest[:])
-	c.refused = tag.RowsAffected() == 0
-	return err
-}
+type postgresStore []*postgresPrimary
 
 // sendGroup sends one statement for the whole group. A used ID fails all of it, which the load never causes.
 func sendGroup(conn *pgx.Conn, calls []*call) error {
@@ -174,7 +179,7 @@ func sendGroup(conn *pgx.Conn, calls []*call) error {
 	numbers, versions, fences := make([]int32, n), make([]int64, n), make([]int64, n)
 	ids, digests, contents := make([]pgtype.UUID, n), make([][]byte, n), make([][]byte, n)
 	for i, c := range calls {
-		numbers[i], versions[i], fences[i] = int32(c.object), c.expected.version, c.fence
+		numbers[i], versions[i], fences[i] = int32(c.object), c.expected.Version, c.fence
 		ids[i], digests[i], contents[i] = pgtype.UUID{Bytes: c.id, Valid: true}, c.digest[:], c.contents
 		c.refused = true
 	}
@@ -186,27 +191,36 @@ func sendGroup(conn *pgx.Conn, calls []*call) error {
 	return err
 }
 
-func (s *postgresStore) commit(ctx context.Context, c *change) (uint64, error) {
-	const duplicateKey = "23505"
-	err := s.waiting.commit(ctx, c)
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == duplicateKey {
+func isDuplicateKey(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == "23505"
+}
+
+func (s postgresStore) commit(_ context.Context, c *change) (uint64, error) {
+	err := s[c.object%len(s)].waiting.commit(c)
+	if isDuplicateKey(err) {
 		return 0, errRefused
 	}
 	return 0, err
 }
 
-func (s *postgresStore) get(ctx context.Context, object int) (version int64, contents []byte, err error) {
-	conn := <-s.admin
-	defer func() { s.admin <- conn }()
-	err = conn.QueryRow(ctx, `select version, contents from object where number = $1`, object).Scan(&version, &contents)
+func (s postgresStore) get(ctx context.Context, object int) (version int64, contents []byte, err error) {
+	primary := s[object%len(s)]
+	primary.reading.Lock()
+	defer primary.reading.Unlock()
+	err = primary.reader.QueryRow(ctx, `select version, contents from object where number = $1`, object).Scan(&version, &contents)
 	return version, contents, err
 }
 
-func (s *postgresStore) countRecords(ctx context.Context) (n int64, err error) {
-	conn := <-s.admin
-	defer func() { s.admin <- conn }()
-	err = conn.QueryRow(ctx, `select count(*) from record`).Scan(&n)
-	return n, err
+func (s postgresStore) countRecords(ctx context.Context) (total int64, err error) {
+	for _, primary := range s {
+		var n int64
+		primary.reading.Lock()
+		err = errors.Join(err, primary.reader.QueryRow(ctx, `select count(*) from record`).Scan(&n))
+		primary.reading.Unlock()
+		total += n
+	}
+	return total, err
 }
 
-func (*postgresStore) checksFence() bool { return true }
+func (postgresStore) checksFence() bool { return true }

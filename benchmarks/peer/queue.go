@@ -1,9 +1,29 @@
 package main
 
-import "context"
+import (
+	"sync"
+	"time"
+)
+
+// grouping is how a client sends many changes at once.
+type grouping struct {
+	connections int           // It has this many to each primary.
+	most        int           // A group has at most this many changes.
+	round       time.Duration // One that is not full follows the last by at least this time.
+}
+
+func tunedGrouping(t tuning, connections, most, roundMicros int) grouping {
+	return grouping{t("connections", connections), t("group", most), time.Duration(t("round-us", roundMicros)) * time.Microsecond}
+}
 
 // A queue holds the changes that wait for one server. Each connection sends those that are waiting as one group.
-type queue chan *call
+type queue struct {
+	grouping
+	calls chan *call
+
+	taking  sync.Mutex // One connection at a time gathers a group.
+	takenAt time.Time
+}
 
 type call struct {
 	*change
@@ -12,27 +32,27 @@ type call struct {
 }
 
 // newQueue has room for every call, because an object has at most one in flight.
-func newQueue() queue { return make(queue, objects) }
+func newQueue(g grouping) *queue { return &queue{grouping: g, calls: make(chan *call, *objects)} }
+
+var spareCalls = sync.Pool{New: func() any { return &call{ended: make(chan error, 1)} }}
 
 // commit queues a change, and waits for the end of its group.
-func (q queue) commit(ctx context.Context, c *change) error {
-	call := &call{change: c, ended: make(chan error, 1)}
-	q <- call
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case err := <-call.ended:
-		if err == nil && call.refused {
-			return errRefused
-		}
-		return err
+func (q *queue) commit(c *change) error {
+	call := spareCalls.Get().(*call)
+	defer spareCalls.Put(call)
+	call.change = c
+	q.calls <- call
+	err := <-call.ended
+	if err == nil && call.refused {
+		return errRefused
 	}
+	return err
 }
 
-// serve feeds one connection with groups of up to most calls. send returns once its group is durable.
-func (q queue) serve(most int, send func([]*call) error) {
+// serve feeds one connection. send returns once its group is durable.
+func (q *queue) serve(send func([]*call) error) {
 	for {
-		calls := q.take(most)
+		calls := q.take()
 		err := send(calls)
 		for _, call := range calls {
 			call.ended <- err
@@ -40,16 +60,18 @@ func (q queue) serve(most int, send func([]*call) error) {
 	}
 }
 
-// take waits for one call, and adds those that are already waiting.
-func (q queue) take(most int) []*call {
-	calls := []*call{<-q}
-	for len(calls) < most {
-		select {
-		case call := <-q:
-			calls = append(calls, call)
-		default:
-			return calls
-		}
+// take waits for one call and for the round, and adds the calls that are waiting by then.
+func (q *queue) take() []*call {
+	q.taking.Lock()
+	defer q.taking.Unlock()
+	first := <-q.calls
+	if len(q.calls) < q.most {
+		time.Sleep(q.round - time.Since(q.takenAt))
+	}
+	q.takenAt = time.Now()
+	calls := append(make([]*call, 0, min(1+len(q.calls), q.most)), first)
+	for len(calls) < cap(calls) {
+		calls = append(calls, <-q.calls)
 	}
 	return calls
 }

@@ -18,9 +18,9 @@ import (
 // valkey is some primaries, which divide the objects, with two replicas each. Every server syncs each write to its log.
 // A connection sends the waiting changes as one call of a function, and then waits for the primary's disk and one replica's.
 type valkey struct {
-	shards      int
-	connections int // to each primary
-	group       int // the most changes in one call
+	grouping
+	primaries, ioThreads int
+	tls                  bool // The primaries listen for a fleet too.
 }
 
 const valkeySettings = `
@@ -36,11 +36,17 @@ client-output-buffer-limit replica 0 0 0
 latency-tracking no
 `
 
+// valkeyTLS follows the port on which a primary listens for a fleet.
+var valkeyTLS = strings.Fields(`--tls-cert-file ../server.pem --tls-key-file ../server.pem --tls-ca-cert-file ../ca.pem --tls-auth-clients yes
+	--tls-protocols TLSv1.3 --tls-ciphersuites TLS_AES_128_GCM_SHA256 --tls-session-caching no
+	--maxclients 19000 --tcp-backlog 4096 --tcp-keepalive 0`)
+
 // An object's head (its version and fence) has a key of its own, so that the function never reads contents.
 const headKey = 'h'
 
 // The function takes three keys for each change (head, record and contents) and four values (the expected head, and the three
 // new ones). It reads once and writes once for the whole group. It answers with a y or an n for each change.
+// The second function does the same for a single change, with less work.
 const valkeyFunction = `#!lua name=bench
 server.register_function('commit', function(keys, values)
   local n, reads = #keys / 3, {}
@@ -63,42 +69,73 @@ server.register_function('commit', function(keys, values)
   end
   if w > 0 then server.call('MSET', unpack(writes)) end
   return table.concat(answers)
+end)
+server.register_function('commit_one', function(keys, values)
+  local stored = server.call('MGET', keys[1], keys[2])
+  if stored[1] ~= values[1] or stored[2] then return 0 end
+  server.call('MSET', keys[1], values[2], keys[2], values[3], keys[3], values[4])
+  return 1
 end)`
 
-func (v valkey) start(ctx context.Context, c *cluster) (store, error) {
+func (v valkey) start(ctx context.Context, c *cluster) error {
 	settings := filepath.Join(c.dir, "valkey.conf")
 	if err := os.WriteFile(settings, []byte(valkeySettings), 0o600); err != nil {
-		return nil, err
+		return err
 	}
-	for i := range 3 * v.shards {
+	for i := range 3 * v.primaries {
 		dir := filepath.Join(c.dir, strconv.Itoa(i))
 		if err := os.Mkdir(dir, 0o700); err != nil {
-			return nil, err
+			return err
 		}
-		argv := []string{"valkey-server", settings, "--port", c.port(i), "--dir", dir}
-		if primary := i - i%3; i != primary {
-			argv = append(argv, "--replicaof", "127.0.0.1", c.port(primary))
-		}
-		if err := c.serve(ctx, nil, argv...); err != nil {
-			return nil, err
+		if err := c.serve(ctx, nil, append([]string{"valkey-server", settings, "--port", c.port(i), "--dir", dir}, v.flags(c, i)...)...); err != nil {
+			return err
 		}
 	}
-	s := make(valkeyStore, v.shards)
-	for i := range s {
-		primary, err := eventually(ctx, func(ctx context.Context) (vk.Client, error) { return dialPrimary(ctx, c.address(3*i)) })
-		if err != nil {
-			return nil, err
-		}
-		s[i] = valkeyShard{primary, newQueue()}
-		for range v.connections {
-			conn, _ := primary.Dedicate() // WAITAOF covers only the writes of its own connection.
-			go s[i].waiting.serve(v.group, func(calls []*call) error { return sendToValkey(conn, calls) })
-		}
+	s, err := v.dialPrimaries(ctx, c.ports)
+	if err != nil {
+		return err
 	}
-	return s, load.Each(ctx, objects, 1024, func(ctx context.Context, at load.Job) error {
+	for _, shard := range s {
+		defer shard.primary.Close()
+	}
+	return load.Each(ctx, *objects, 1024, func(ctx context.Context, at load.Job) error {
 		primary := s.shard(at.Object).primary
 		return primary.Do(ctx, primary.B().Set().Key(valkeyKey(headKey, at.Object)).Value(valkeyHead(0, fence)).Build()).Error()
 	})
+}
+
+// flags makes every third server a primary, and the two after it its replicas.
+func (v valkey) flags(c *cluster, server int) []string {
+	if primary := server - server%3; server != primary {
+		return []string{"--replicaof", loopback, c.port(primary)}
+	}
+	flags := []string{"--io-threads", strconv.Itoa(v.ioThreads)}
+	if v.tls {
+		flags = append(append(flags, "--tls-port", c.fleetPort(server/3)), valkeyTLS...)
+	}
+	return flags
+}
+
+func (v valkey) connect(ctx context.Context, at location) (store, error) {
+	s, err := v.dialPrimaries(ctx, at.ports)
+	for _, shard := range s {
+		for range v.connections {
+			conn, _ := shard.primary.Dedicate() // WAITAOF covers only the writes of its own connection.
+			go shard.waiting.serve(func(calls []*call) error { return sendToValkey(conn, calls) })
+		}
+	}
+	return s, err
+}
+
+func (v valkey) dialPrimaries(ctx context.Context, p ports) (s valkeyStore, _ error) {
+	for i := range v.primaries {
+		primary, err := eventually(ctx, func(ctx context.Context) (vk.Client, error) { return dialPrimary(ctx, p.address(3*i)) })
+		if err != nil {
+			return nil, err
+		}
+		s = append(s, valkeyShard{primary, newQueue(v.grouping)})
+	}
+	return s, nil
 }
 
 // dialPrimary connects and loads the function. It fails until both replicas are in step.
@@ -126,13 +163,18 @@ func valkeyHead(version, fence int64) string {
 	return string(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(version)), uint32(fence)))
 }
 
+// appendValkeyChange adds a change's arguments for the function.
+func appendValkeyChange(keys, values []string, c *change) (_, _ []string) {
+	next := c.expected.Version + 1
+	return append(keys, valkeyKey(headKey, c.object), string(recordKey)+string(c.id[:]), valkeyKey(contentsKey, c.object)),
+		append(values, valkeyHead(c.expected.Version, c.fence), valkeyHead(next, c.fence),
+			string(binary.AppendVarint(c.digest[:], next)), vk.BinaryString(c.contents))
+}
+
 func sendToValkey(conn vk.DedicatedClient, calls []*call) error {
 	keys, values := make([]string, 0, 3*len(calls)), make([]string, 0, 4*len(calls))
 	for _, c := range calls {
-		next := c.expected.version + 1
-		keys = append(keys, valkeyKey(headKey, c.object), string(recordKey)+string(c.id[:]), valkeyKey(contentsKey, c.object))
-		values = append(values, valkeyHead(c.expected.version, c.fence), valkeyHead(next, c.fence),
-			string(binary.AppendVarint(c.digest[:], next)), vk.BinaryString(c.contents))
+		keys, values = appendValkeyChange(keys, values, c.change)
 	}
 	// A replica reports its synced offset only when it is asked, or once a second, and it answers before it syncs what came with the question.
 	// So WAIT asks first, and WAITAOF asks again once the sync is over.
@@ -156,15 +198,15 @@ func sendToValkey(conn vk.DedicatedClient, calls []*call) error {
 
 type valkeyShard struct {
 	primary vk.Client
-	waiting queue
+	waiting *queue
 }
 
 type valkeyStore []valkeyShard
 
 func (s valkeyStore) shard(object int) valkeyShard { return s[object%len(s)] }
 
-func (s valkeyStore) commit(ctx context.Context, c *change) (uint64, error) {
-	return 0, s.shard(c.object).waiting.commit(ctx, c)
+func (s valkeyStore) commit(_ context.Context, c *change) (uint64, error) {
+	return 0, s.shard(c.object).waiting.commit(c)
 }
 
 func (s valkeyStore) get(ctx context.Context, object int) (int64, []byte, error) {
@@ -182,7 +224,7 @@ func (s valkeyStore) countRecords(ctx context.Context) (n int64, err error) {
 		keys, failed := shard.primary.Do(ctx, shard.primary.B().Dbsize().Build()).AsInt64()
 		n, err = n+keys, errors.Join(err, failed)
 	}
-	return n - 2*objects, err
+	return n - 2*int64(*objects), err
 }
 
 func (valkeyStore) checksFence() bool { return true }
