@@ -77,7 +77,9 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	if !c.sharesState || !s.Isolated {
 		c.pool.Remember(c.state)
 	}
-	if !c.sharesState {
+	if s.Home != nil {
+		c.pool.RememberHome(s.Home)
+	} else if !c.sharesState {
 		c.pool.RememberHome(c.state)
 	}
 	c.pool.RememberProofs(c.state.LatestProofs)

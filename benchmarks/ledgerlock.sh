@@ -12,8 +12,8 @@
 #   DATA_DIR      holds the cluster, and must be on a real disk (the temporary directory)
 #   STATE_DIR     holds the clients' intents (/dev/shm)
 #   CLIENTS       the size of a fleet (60000, with --fleet). Unless they are set, NODES and PARTS fit it to "ulimit -n".
-#   PARTS         how many processes share the load (1)
-#   SETUP_S       start several parts after so many seconds, not when all are ready. An older bench needs it.
+#   PARTS         how many processes share the load, and divide its cores if they can do so evenly (1)
+#   LOAD_PROFILE  each of several parts writes its CPU profile to this path, followed by its number
 #   LOG_DIR       where to keep the servers' logs and process IDs (not kept)
 set -euo pipefail
 
@@ -57,16 +57,21 @@ done
 client=(--profile "$work/cluster/admin.toml" --state "$state")
 "$ledgerlock" status "${client[@]}" --wait 30s >"$logs/status.log" 2>&1 || fail
 
-bench=(taskset --cpu-list "${LOAD_CPUS:-12-31}" "$loader" bench "${client[@]}" "${servers[@]}" "${rate[@]}" "${objects[@]}" --duration 15s "$@")
+# cores_of PART lists its share of the load's cores. Go processes that share cores waste much of them.
+cores_of() {
+	local range cores=() IFS=,
+	for range in ${LOAD_CPUS:-12-31}; do mapfile -t -O ${#cores[@]} cores < <(seq "${range%-*}" "${range#*-}"); done
+	local from=$((($1 - 1) * ${#cores[@]} / parts))
+	((${#cores[@]} % parts != 0)) || cores=("${cores[@]:from:${#cores[@]}/parts}")
+	echo "${cores[*]}"
+}
+
+bench=("$loader" bench "${client[@]}" "${servers[@]}" "${rate[@]}" "${objects[@]}" --duration 15s "$@")
 if ((parts == 1)); then
-	"${bench[@]}" &
+	taskset --cpu-list "$(cores_of 1)" "${bench[@]}" &
 	wait $! || fail
 	exit
 fi
-
-in_seconds() { date --utc --date "+$1 seconds" +%FT%T.%3NZ; }
-start=-
-[[ -z ${SETUP_S-} ]] || start=$(in_seconds "$SETUP_S")
 
 # With "--start -", a part says "ready" on its standard error, and then reads the start time.
 loads=() inputs=()
@@ -74,19 +79,18 @@ for ((part = 1; part <= parts; part++)); do
 	mkfifo "$work/start-$part"
 	exec {input}<>"$work/start-$part"
 	: >"$logs/part-$part.log"
-	"${bench[@]}" --part "$part/$parts" --start "$start" --json <&"$input" >"$work/part-$part.json" 2>"$logs/part-$part.log" &
+	taskset --cpu-list "$(cores_of "$part")" "${bench[@]}" --part "$part/$parts" --start - --json \
+		${LOAD_PROFILE:+--cpu-profile "$LOAD_PROFILE.$part"} <&"$input" >"$work/part-$part.json" 2>"$logs/part-$part.log" &
 	loads+=($!) inputs+=("$input")
 done
-if [[ $start == - ]]; then
-	for ((part = 1; part <= parts; part++)); do
-		until grep --quiet --line-regexp ready "$logs/part-$part.log"; do
-			kill -0 "${loads[part - 1]}" 2>/dev/null || fail
-			sleep 0.1
-		done
+for ((part = 1; part <= parts; part++)); do
+	until grep --quiet --line-regexp ready "$logs/part-$part.log"; do
+		kill -0 "${loads[part - 1]}" 2>/dev/null || fail
+		sleep 0.1
 	done
-	start=$(in_seconds 1)
-	for input in "${inputs[@]}"; do echo "$start" >&"$input"; done
-fi
+done
+start=$(date --utc --date "+1 second" +%FT%T.%3NZ)
+for input in "${inputs[@]}"; do echo "$start" >&"$input"; done
 for pid in "${loads[@]}"; do wait "$pid" || true; done # the merge fails for a part that did
 format=()
 for flag in --json --series; do

@@ -8,7 +8,11 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
+	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
@@ -50,7 +54,7 @@ func startFleet(ctx context.Context, c *cluster, front front) (fleet, error) {
 	}
 	f := make(fleet, partCount())
 	for i := range f {
-		if f[i], err = startPart(ctx, c); err != nil {
+		if f[i], err = startPart(ctx, c, i); err != nil {
 			return nil, err
 		}
 		if err := f[i].Encode(assignment{share{i, len(f)}, addresses, c.dir}); err != nil {
@@ -61,12 +65,16 @@ func startFleet(ctx context.Context, c *cluster, front front) (fleet, error) {
 	return f, err
 }
 
-func startPart(ctx context.Context, c *cluster) (part, error) {
+func startPart(ctx context.Context, c *cluster, index int) (part, error) {
 	argv, err := inRole(rolePart)
 	if err != nil {
 		return part{}, err
 	}
-	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	cores, err := coresOf(index)
+	if err != nil {
+		return part{}, err
+	}
+	cmd := exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", cores}, argv...)...)
 	cmd.Stderr = os.Stderr
 	input, err1 := cmd.StdinPipe()
 	output, err2 := cmd.StdoutPipe()
@@ -78,6 +86,22 @@ func startPart(ctx context.Context, c *cluster) (part, error) {
 		_ = cmd.Wait()
 	})
 	return part{input, gob.NewEncoder(input), gob.NewDecoder(output)}, nil
+}
+
+// coresOf lists a part's share of this process's cores, or all of them if they don't divide evenly, as ledgerlock.sh does.
+func coresOf(index int) (string, error) {
+	var allowed unix.CPUSet
+	err := unix.SchedGetaffinity(0, &allowed)
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	if each := len(cores) / partCount(); len(cores)%partCount() == 0 {
+		cores = cores[index*each:][:each]
+	}
+	return strings.Join(cores, ","), err
 }
 
 // answers reads the next answer of every part.

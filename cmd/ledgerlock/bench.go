@@ -54,7 +54,7 @@ Intents go in a folder under --state, which is then removed.`,
 	flags.BoolVar(&c.Fleet, "fleet", false, "give each object a client with its own identity and connection (needs the admin's profile)")
 	flags.IntVar(&c.ObjectsEach, "objects-each", c.ObjectsEach, "give each client of a fleet this many objects, and as many commits at once; --objects then counts the clients")
 	flags.BoolVar(&c.Isolated, "isolated", false, "the clients share no caches or dial limits, so each checks every signature itself")
-	flags.BoolVar(&c.Fresh, "fresh", false, "load a fleet at once, without first letting its clients move to their leaders")
+	flags.BoolVar(&c.Fresh, "fresh", false, "a fleet's clients start at any node, as new ones do, and not at their leaders'")
 	flags.BoolVar(&c.Blocking, "blocking", false, "make blocking calls in place of pipelines, and give each client of a fleet its own state directory")
 	flags.StringVar(&c.Prefix, "prefix", "", `of the objects' names (default "bench/", after the profile's first write prefix)`)
 	flags.BoolVar(&c.Keep, "keep", false, "don't delete the objects afterwards")

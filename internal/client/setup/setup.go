@@ -6,6 +6,7 @@ import (
 	"context"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -30,6 +31,8 @@ type Client struct {
 	// Isolated makes the client share no checked signatures or certificates, addresses of nodes or limit on dials with the others
 	// in its process. It is for a load that stands for separate appliances.
 	Isolated bool
+	// Home replaces the state directory's memory of the node to dial first.
+	Home link.HomeMemory
 	// OnState is given the state directory, before its first use.
 	OnState func(*intent.Directory)
 	// OnMarkers is given the client's way to make a report's marker.

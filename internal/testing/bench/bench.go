@@ -26,7 +26,8 @@ const (
 )
 
 // setupWidth is how many objects are prepared, or checked, at once.
-const setupWidth = 1024
+// A fleet takes fewer, so that no handshake waits long enough for its client to try another node than its home.
+const setupWidth, fleetSetupWidth = 1024, 256
 
 type run struct {
 	Config
@@ -76,12 +77,6 @@ func Run(ctx context.Context, profile *ledgerlock.Profile, c Config) (*load.Repo
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
-	if c.Fleet && !c.Fresh {
-		c.Progress("letting the fleet move to its leaders")
-		if err := r.settleFleet(ctx); err != nil {
-			return nil, err
-		}
-	}
 	load.Collect()
 	if c.AwaitStart != nil {
 		if r.Start, err = c.AwaitStart(); err != nil {
@@ -109,7 +104,11 @@ func (r *run) each(ctx context.Context, visit func(context.Context, *object, loa
 
 // eachOf is each for the first n objects.
 func (r *run) eachOf(ctx context.Context, n int, visit func(context.Context, *object, load.Job) error) error {
-	return load.Each(ctx, n, r.atOnce(setupWidth), func(ctx context.Context, job load.Job) error {
+	width := setupWidth
+	if r.Fleet {
+		width = fleetSetupWidth
+	}
+	return load.Each(ctx, n, r.atOnce(width), func(ctx context.Context, job load.Job) error {
 		ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 		defer cancel()
 		o := &r.objects[job.Object]

@@ -83,14 +83,14 @@ func (c *clients) several(n int) ([]*ledgerlock.Client, error) {
 	return list, nil
 }
 
-// appliance returns a client with a new identity, which may write only the object.
-func (c *clients) appliance(object string, shareState bool) (*ledgerlock.Client, error) {
+// appliance returns a client with a new identity, which may write only the object. It dials its home first, unless that is "".
+func (c *clients) appliance(object, home string, shareState bool) (*ledgerlock.Client, error) {
 	profile, err := enrolment.Enroll(c.profile, object, nil, []string{object})
 	if err != nil {
 		return nil, err
 	}
 	return c.add(profile, ledgerlock.WithDialer(c.dial), func(s *setup.Client) {
-		if shareState {
+		if s.Home = fixedHome(home); shareState {
 			s.SharedState = c.shared
 		}
 	})

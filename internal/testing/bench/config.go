@@ -53,7 +53,7 @@ type Config struct {
 	ObjectsEach int
 	// Isolated makes the clients share no caches or dial limits. Each then checks every signature itself.
 	Isolated bool
-	// Fresh loads a fleet as soon as it has connected, before its clients have moved to their leaders.
+	// Fresh has a fleet's clients start at any node, as new appliances do, and not at their leaders'.
 	Fresh bool
 	// InFlight is the most calls of each kind that one part makes at once.
 	InFlight int

@@ -2,28 +2,37 @@ package bench
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
-const (
-	// A fleet has settled once each client has made settleReads reads, and none has dialed for settleQuiet.
-	// Both are above what a client needs to ask for a move, and to make it.
-	settleReads, settleQuiet = 20, 1500 * time.Millisecond
-	// A fleet gets maxSettle at most, and stops startMargin before a fixed start.
-	maxSettle, startMargin = time.Minute, 5 * time.Second
-	// minPass keeps a small fleet from reading as fast as it can.
-	minPass = 50 * time.Millisecond
-)
+// A new cluster's shards get this long to pass to their preferred leaders, and are looked at this often.
+const maxSettle, settlePoll = 5 * time.Second, 100 * time.Millisecond
 
 // enrollFleet makes the clients. The first objects are one of each client, and the names of its others start with that one's.
-func (r *run) enrollFleet(ctx context.Context) error {
+//
+// An appliance moves to its leader's node once, early in its life, and remembers that node as its home.
+// Unless the fleet is fresh, its clients start with that memory.
+func (r *run) enrollFleet(ctx context.Context) (err error) {
+	var cluster *pb.ClusterStatus
+	if !r.Fresh {
+		if cluster, err = r.settledStatus(ctx); err != nil {
+			return fmt.Errorf("a fleet needs the cluster's status: %w", err)
+		}
+	}
 	clients := r.share(r.Objects)
 	return r.eachOf(ctx, clients, func(_ context.Context, first *object, job load.Job) (err error) {
 		first.name = r.objectName(job.Object)
-		first.client, err = r.clients.appliance(first.name, !r.Blocking)
+		first.client, err = r.clients.appliance(first.name, leaderOf(cluster, first.name), !r.Blocking)
 		for i := 1; i < r.ObjectsEach; i++ {
 			o := &r.objects[i*clients+job.Object]
 			o.name, o.client = first.name+"-"+strconv.Itoa(i), first.client
@@ -32,26 +41,38 @@ func (r *run) enrollFleet(ctx context.Context) error {
 	})
 }
 
-// settleFleet has every client read its object until they have all moved to their leaders' nodes, as appliances do once, early in their lives.
-func (r *run) settleFleet(ctx context.Context) error {
-	end := time.Now().Add(maxSettle)
-	if latest := r.Start.Add(-startMargin); !r.Start.IsZero() && latest.Before(end) {
-		end = latest
-	}
-	dialed, quietSince := r.clients.dialed.Load(), time.Now()
-	for pass := 0; time.Now().Before(end) && (pass < settleReads || time.Since(quietSince) < settleQuiet); pass++ {
-		began := time.Now()
-		err := r.eachOf(ctx, r.share(r.Objects), func(ctx context.Context, o *object, _ load.Job) error {
-			_, err := o.client.Head(ctx, o.name)
-			return err
-		})
-		if err != nil {
-			return err
+// settledStatus returns the status once every shard has its preferred leader, or else after maxSettle.
+func (r *run) settledStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxSettle+r.Timeout)
+	defer cancel()
+	admin := r.clients.profile
+	network := transport.TLS{Credentials: admin.Credentials, DialFunc: link.Reporting(transport.DialAsClient)}
+	pool := link.New(host.Real, network, admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
+	defer pool.Close()
+	for end := time.Now().Add(maxSettle); ; time.Sleep(settlePoll) {
+		status, err := pool.ClusterStatus(ctx)
+		misplaced := func(shard *pb.ShardInfo) bool {
+			return pb.ByID(status.Shards, shard.Id).GetLeader() != shard.Members[0].Node
 		}
-		time.Sleep(minPass - time.Since(began))
-		if now := r.clients.dialed.Load(); now != dialed || pass < settleReads {
-			dialed, quietSince = now, time.Now()
+		if err != nil || time.Now().After(end) || !slices.ContainsFunc(status.Map.GetShards(), misplaced) {
+			return status, err
 		}
 	}
-	return nil
 }
+
+// leaderOf returns the address of the node that leads an object's shard, or "" if the status, which may be nil, names none.
+func leaderOf(status *pb.ClusterStatus, object string) string {
+	hash := proof.Locate(object)
+	for _, shard := range status.GetMap().GetShards() {
+		if holdsObjects := shard.Id != 0 && !shard.Unborn; holdsObjects && shard.First <= hash && hash <= shard.Last {
+			return status.Map.Node(pb.ByID(status.Shards, shard.Id).GetLeader()).GetAddress()
+		}
+	}
+	return ""
+}
+
+// fixedHome is a client's memory of its home.
+type fixedHome string
+
+func (h fixedHome) Home(string) string    { return string(h) }
+func (fixedHome) KeepHome(string, string) {}
