@@ -43,7 +43,9 @@ func WithDifferences(contents []byte) WatchOption {
 
 // keepBase copies the contents, since the caller may change its own.
 func (w *watch) keepBase(head Head, contents []byte) {
-	if w.differences {
+	if w.base != nil {
+		w.base = newBase(head, append(w.base.Contents[:0], contents...))
+	} else if w.differences {
 		w.base = newBase(head, slices.Clone(contents))
 	}
 }

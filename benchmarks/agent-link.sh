@@ -7,6 +7,7 @@
 #   LEDGERLOCK   the binary (default: ledgerlock, from PATH)
 #   AGENT        the agent's binary (default: the same)
 #   ROUND_TRIP   the link's delay (default: 100ms)
+#   LOAD         other clients' commits a second, which make each proof longer (default: none)
 #   DATA_DIR     holds the cluster and the agent's files (the temporary directory)
 set -euo pipefail
 
@@ -28,6 +29,8 @@ ledgerlock=${LEDGERLOCK:-ledgerlock}
 # shellcheck source=benchmarks/linked-cluster.sh
 source "$(dirname "$0")/linked-cluster.sh" "${ROUND_TRIP:-100ms}" 0
 export LEDGERLOCK_PROFILE=$work/cluster/admin.toml LEDGERLOCK_STATE=$work/state
+
+[[ -z ${LOAD-} ]] || "$ledgerlock" bench --rate "$LOAD" --size 16 --objects 10000 --duration 1h >/dev/null &
 
 # Every packet leaves through the device once, whichever way it goes.
 counters() { awk '$1 == "slow:" { print $10, $11 }' /proc/net/dev; }

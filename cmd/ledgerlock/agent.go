@@ -98,5 +98,6 @@ func (c *invocation) runAgent(config agent.Config) error {
 		_ = c.print(c.cmd, v, fmt.Sprintf("%s holds version %d, ID %s", quote(v.File), v.Version, v.ID))
 	}
 	agent.SaveMemory()
+	config.Idle = agent.ReleaseMemory
 	return agent.Run(c.ctx, config)
 }

@@ -47,6 +47,8 @@ type Config struct {
 
 	// Installed is called each time that the file has been given a version.
 	Installed func(Version)
+	// Idle, unless it is nil, is called once a few seconds have passed since the start, or since the latest version came.
+	Idle func()
 	// Note tells the operator something. Trouble is as for ledgerlock.OnTrouble. Both may be called concurrently.
 	Note    func(format string, args ...any)
 	Trouble func(cause error)
@@ -68,6 +70,8 @@ const (
 	// lookEvery is how often the file is checked for changes that the agent didn't make. It is also the first pause after a failure.
 	lookEvery = time.Second
 	maxPause  = 5 * time.Minute
+	// The agent is idle after this many looks at the file with no new version.
+	idleLooks = 3
 )
 
 type agent struct {
@@ -160,7 +164,10 @@ func Run(ctx context.Context, c Config) (err error) {
 	notifyOfChildren(childEnded)
 	defer signal.Stop(childEnded)
 	var recalled chan ledgerlock.Value // This is set once the record's version is needed, because the head fails its check.
-	for ctx.Err() == nil {
+	for looks := 0; ctx.Err() == nil; looks++ {
+		if looks == idleLooks && a.Idle != nil {
+			a.Idle()
+		}
 		a.attempt(&a.checks, a.admit)
 		if last := a.record.Version; a.checks.pause > 0 && a.contents == nil && last.Version > 0 && recalled == nil {
 			recalled = make(chan ledgerlock.Value, 1)
@@ -181,7 +188,7 @@ func Run(ctx context.Context, c Config) (err error) {
 			a.candidate = nil
 			a.Note("%q was deleted, in version %d: %s stays as it is until a new version is committed", a.Object, value.Head().Version, a.File)
 		default:
-			a.candidate, a.checks = &value, retry{}
+			a.candidate, a.checks, looks = &value, retry{}, 0
 		}
 	}
 	return context.Cause(ctx)

@@ -11,3 +11,10 @@ func SaveMemory() {
 	debug.SetGCPercent(25)
 	releaseProgram()
 }
+
+// ReleaseMemory gives back what that process needed only to connect, or for a change.
+func ReleaseMemory() {
+	runtime.GC() // A sync.Pool outlasts one collection.
+	debug.FreeOSMemory()
+	releaseProgram()
+}
