@@ -35,7 +35,7 @@ If the nodes wait for the dead anchor, first run: ledgerlock resume --without NA
 		if err := r.resizer.ReplaceAnchor(r.ctx, r.dir, &machine, *autoResume); err != nil {
 			return err
 		}
-		return r.printFolders([]topology.Machine{machine}, "It then fills itself. Wait until status shows it as ok before you touch another anchor of its set.")
+		return r.printFolders([]topology.Machine{machine}, "It then fills itself. Wait until status shows it as ok before you stop another anchor of its set.")
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor/quorum"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -22,22 +23,30 @@ var ErrKnown = errors.New("knows a node of that name already")
 func Introduce(ctx context.Context, c SetConfig) error {
 	first, set := &pb.Record{Version: &pb.Stamp{Counter: 1}}, pb.NewAnchorSet(c.Anchors, uint32(c.Budget))
 	asks, replies := make([]func(*pb.Record) (*pb.AnchorReply, error), len(set.Anchors)), make([]*pb.AnchorReply, len(set.Anchors))
-	var failures error
+	errs, releases, visits := make([]error, len(asks)), make([]func(), len(asks)), host.NewGroup(c.Runtime)
+	for place, a := range set.Anchors { // The anchors of a lost site then cost one time-out together.
+		visits.Go(func() {
+			asks[place], releases[place] = visit(ctx, c, set, a)
+			replies[place], errs[place] = asks[place](nil)
+		})
+	}
+	visits.Wait()
+	for _, release := range releases {
+		defer release()
+	}
 	answers := 0
 	for place, a := range set.Anchors {
-		ask, release := visit(ctx, c, set, a)
-		defer release()
-		switch reply, err := ask(nil); {
-		case err != nil:
-			failures = errors.Join(failures, err)
+		switch reply := replies[place]; {
+		case reply == nil:
+			asks[place] = nil
 		case reply.Status == pb.AnchorReply_SUPERSEDED || reply.Record != nil && !reply.Record.EqualVT(first):
 			return fmt.Errorf("%s %w", a.Name, ErrKnown)
 		default:
-			asks[place], replies[place], answers = ask, reply, answers+1
+			answers++
 		}
 	}
 	if !c.suffice(replies) {
-		return errors.Join(fmt.Errorf("only %d of the node's %d anchors answer, which can't prove that it is new", answers, len(c.Anchors)), failures)
+		return errors.Join(fmt.Errorf("only %d of the node's %d anchors answer, which can't prove that it is new", answers, len(c.Anchors)), errors.Join(errs...))
 	}
 	for place, ask := range asks {
 		if ask == nil {

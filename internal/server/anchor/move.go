@@ -3,6 +3,7 @@ package anchor
 import (
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/health"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -39,7 +40,7 @@ func (s *Set) move(anchors []*pb.AnchorInfo) (news bool) {
 		if i := slices.IndexFunc(anchors, func(a *pb.AnchorInfo) bool { return a.Name == l.Name && a.Moves > l.Moves }); i >= 0 {
 			l.AnchorInfo, l.roster, l.fenced, news = anchors[i], 0, 0, true
 			l.disconnect("it has moved to " + l.Address)
-			s.moved = latest(s.moved, anchors[i:i+1])
+			l.history, s.moved = health.Anchor{}, latest(s.moved, anchors[i:i+1])
 		}
 	}
 	if news {
