@@ -22,7 +22,7 @@ type Ledger struct {
 	store   *store.Store
 	roots   seal.Roots
 	state   atomic.Pointer[state]
-	oldKeys [256]atomic.Pointer[oldKey] // These are indexed by the generation's last byte.
+	oldKeys oldKeys
 }
 
 // state is never changed, only replaced.
@@ -113,6 +113,11 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 		result.Readmit = s.disowns(request)
 		result.Status, result.Detail = s.refuses(result.Readmit)
 		return nil
+	}
+	if request.GetCommit() != nil && encoded != nil {
+		if s, err = l.noteUse(s); err != nil {
+			return err
+		}
 	}
 	if err := l.find(s, request.Object, result); err != nil || result.Status != pb.Reply_OK {
 		return err

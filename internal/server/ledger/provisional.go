@@ -6,7 +6,7 @@ import (
 )
 
 // KeyForRewrap returns what a client needs to wrap a provisional transaction again: the key of its first wrap.
-// It returns nil if that generation has not been active here. It may read the disk.
+// It returns nil if the shard has not kept that generation. It may read the disk.
 func (l *Ledger) KeyForRewrap(request *pb.Request) []*pb.Sealed {
 	key, err := l.objectKey(request.Object, proof.KeyGeneration(request.GetCommit().Wraps[0].Generation))
 	if err != nil {
@@ -26,19 +26,7 @@ func (l *Ledger) skipsSecondWrap(s *state, t *pb.Transaction) bool {
 	if !retired(t, active) || since == 0 || since > first {
 		return false
 	}
-	ended := l.tenureIndex(first, proof.Retirement)
-	return ended != 0 && ended == l.tenureIndex(active, proof.Activation)
-}
-
-// tenureIndex returns the entry at one end of a generation's time as the active one, or 0 if that can't be read.
-func (l *Ledger) tenureIndex(generation proof.KeyGeneration, end proof.Kind) uint64 {
-	body, err := l.store.Value(tenureName(generation, end))
-	if err != nil {
-		return 0
-	}
-	s, err := proof.ParseBody(body)
-	if err != nil {
-		return 0
-	}
-	return s.Index
+	ended, _ := l.tenure(s, uint64(first), proof.Retirement) // Without either record, the verdict table decides.
+	began, _ := l.tenure(s, uint64(active), proof.Activation)
+	return ended != nil && ended.Index == began.GetIndex()
 }

@@ -1,16 +1,16 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
-// rewrapStep is the number of generations whose keys one entry wraps afresh. It keeps commits from waiting for years of them.
-const rewrapStep = 256
+// One entry wraps so many keys afresh, below level 2 and from then on. That keeps commits from waiting for years of them.
+const unpagedRewrapStep, rewrapStep = 256, 1024
+
+func rootOf(shard *pb.ShardState) string { return seal.RootOf(shard.Keyring.Secret) }
 
 // adopt gives a shard a later keyring. If that is under another root key, the old generations have to follow.
 func (l *Ledger) adopt(shard *pb.ShardState, keyring *pb.Keyring) (err error) {
@@ -18,12 +18,18 @@ func (l *Ledger) adopt(shard *pb.ShardState, keyring *pb.Keyring) (err error) {
 		return err
 	}
 	old := shard.Keyring
+	if shard.Level >= 2 && shard.Kept == nil {
+		shard.Kept = &pb.KeptKeys{Unpaged: old.GetActive()}
+	}
 	if shard.Keyring = keyring.CloneVT(); old == nil {
 		return nil
 	}
 	from, to := seal.RootOf(old.Secret), seal.RootOf(keyring.Secret)
 	if from != to {
-		shard.Rewrap = &pb.Rewrap{Next: 1, Roots: append(shard.Rewrap.GetRoots(), from)}
+		shard.Rewrap = &pb.Rewrap{Next: 1, Page: shard.Kept.GetLastPage(), Roots: append(shard.Rewrap.GetRoots(), from)}
+		if err := l.rewrapRecent(shard); err != nil {
+			return err
+		}
 	}
 	shard.Keyring.Secret, err = l.roots.Current().Rewrap(0, old.Secret, to) // The secret stays the same, whatever the request holds.
 	return err
@@ -41,35 +47,31 @@ func (l *Ledger) revise(s *state, keyring *pb.Keyring) error {
 			return err
 		}
 	}
+	steps := rewrapStep
+	if shard.Kept == nil {
+		steps = unpagedRewrapStep
+	}
 	// A child copies the old generations' keys from any later state of its parent, so they stay as they are until it has.
-	for step := 0; shard.Rewrap != nil && shard.Heir == 0 && step < rewrapStep; step++ {
-		next, err := l.rewrap(proof.KeyGeneration(shard.Rewrap.Next), seal.RootOf(shard.Keyring.Secret))
-		if err != nil {
+	for step := 0; shard.Rewrap != nil && shard.Heir == 0 && step < steps; step++ {
+		if err := l.rewrapNext(shard); err != nil {
 			return err
-		}
-		if shard.Rewrap.Next = next; shard.Rewrap.Next > shard.Keyring.Active {
-			shard.Rewrap = nil
 		}
 	}
 	return l.save(shard)
 }
 
-// rewrap returns the next generation to look at.
-func (l *Ledger) rewrap(generation proof.KeyGeneration, root string) (next uint64, err error) {
-	next = uint64(generation) + 1
-	wrapped, err := l.store.Value(keyName(generation))
-	if err != nil {
-		return 0, err
+// rewrapNext puts one more stored key under the root key of a state that is about to be saved.
+func (l *Ledger) rewrapNext(shard *pb.ShardState) (err error) {
+	r := shard.Rewrap
+	if r.Page != 0 {
+		r.Page, err = l.rewrapPage(r.Page, rootOf(shard))
+	} else {
+		r.Next, err = l.rewrapUnpaged(r.Next, rootOf(shard))
 	}
-	if wrapped == nil { // That generation was never active here.
-		gap, err := l.store.Value(gapName(generation))
-		end, _ := binary.Uvarint(gap)
-		return max(next, end), err
+	if r.Page == 0 && r.Next > lastUnpaged(shard) {
+		shard.Rewrap = nil
 	}
-	if wrapped, err = l.roots.Current().Rewrap(generation, wrapped, root); err == nil {
-		l.store.SetValue(keyName(generation), wrapped)
-	}
-	return next, err
+	return err
 }
 
 // Installed returns the keyring once the shard has done all that it asks for, and nil until then.

@@ -13,7 +13,7 @@ import (
 func TestEveryGenerationFollowsTheRootKey(t *testing.T) {
 	s := newShard(t)
 	var keys []seal.ObjectKey // by generation, from 1
-	for generation := range proof.KeyGeneration(2*rewrapStep + 9) {
+	for generation := range proof.KeyGeneration(2*unpagedRewrapStep + 9) {
 		if generation > 0 {
 			s.rotate(false)
 		}
@@ -57,7 +57,7 @@ func TestAChangeOfRootKeyPassesOverSkippedGenerations(t *testing.T) {
 	must.Do(s.apply(install(s.keyring)))
 	must.Equal(t, s.Installed() != nil, true)
 	for _, generation := range generations {
-		must.Equal(t, seal.RootOf(must.Get(s.store.Value(keyName(generation)))), all[1].ID())
+		must.Equal(t, seal.RootOf(must.Get(s.store.Value(keyName(uint64(generation))))), all[1].ID())
 	}
 }
 

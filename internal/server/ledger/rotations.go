@@ -1,29 +1,29 @@
 package ledger
 
 import (
-	"fmt"
-
-	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// tenureName names the value that holds one end of a generation's time as the active one: a statement with no object.
-func tenureName(generation proof.KeyGeneration, end proof.Kind) string {
-	return fmt.Sprintf("tenure/%d/%d", generation, end)
+// rotationStatement states one end of a generation's time as the active one, for no object.
+func rotationStatement(end proof.Kind, generation uint64, at *pb.RotationPoint) *proof.Statement {
+	return &proof.Statement{Kind: end, KeyGeneration: proof.KeyGeneration(generation), Shard: at.Shard, Epoch: at.Epoch, Index: at.Index, TimeMillis: at.TimeMs}
 }
 
-// recordRotation keeps for good where the shard left one generation for the next.
-func (l *Ledger) recordRotation(from *state, to proof.KeyGeneration, at Position) {
-	record := func(end proof.Kind, generation proof.KeyGeneration) {
-		s := proof.Statement{Kind: end, KeyGeneration: generation, Shard: l.shard, Epoch: from.Epoch, Index: at.Index, TimeMillis: at.TimeMillis}
-		l.store.SetValue(tenureName(generation, end), s.AppendBody(nil))
+// tenure returns the rotation at one end of a generation's time as the active one, or nil if the shard has no record of it.
+func (l *Ledger) tenure(s *state, generation uint64, end proof.Kind) (*pb.RotationPoint, error) {
+	switch {
+	case generation <= lastUnpaged(s.ShardState):
+		return l.unpagedTenure(generation, end)
+	case generation == s.Keyring.GetActive() && end == proof.Activation:
+		return s.Kept.Activation, nil
 	}
-	if from.generation() != 0 {
-		record(proof.Retirement, from.generation())
+	g, _, err := l.findRetired(s, generation)
+	if end == proof.Activation {
+		return g.GetActivation(), err
 	}
-	record(proof.Activation, to)
+	return g.GetRetirement(), err
 }
 
 // Rotations adds to the reply to a read, if that asks for them, the activation and the retirement of each generation
@@ -43,17 +43,14 @@ func (l *Ledger) Rotations(cluster pki.ClusterID, request *pb.Request, reply *pb
 		}
 		last = receipt.KeyGeneration
 		for _, end := range [...]proof.Kind{proof.Activation, proof.Retirement} {
-			body, err := l.store.Value(tenureName(last, end))
+			at, err := l.tenure(l.state.Load(), uint64(last), end)
 			if err != nil {
 				return err
 			}
-			if body == nil {
+			if at == nil {
 				continue
 			}
-			s, err := proof.ParseBody(body)
-			if err != nil {
-				return fmt.Errorf("%w: the rotations of key generation %d: %w", store.ErrCorrupt, last, err)
-			}
+			s := rotationStatement(end, uint64(last), at)
 			s.Object = request.Object
 			reply.Proofs = append(reply.Proofs, &pb.Proof{Statement: s.Encode(cluster)})
 		}

@@ -24,6 +24,9 @@ func (r *Replica) copyFrom(ctx context.Context, node uint32) error {
 	}
 }
 
+// CheckpointSoon has the store take what has been applied, without waiting for more to gather.
+func (r *Replica) CheckpointSoon() { r.put(event{flush: true}) }
+
 // flush waits a while for the store to take what has been applied, so that a transfer has few entries.
 func (r *Replica) flush(ctx context.Context) {
 	applied := r.applied.Load()

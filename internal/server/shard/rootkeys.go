@@ -34,6 +34,8 @@ func (m *machine) noteRoots(index uint64) error {
 	r.revision, r.index = keyring.GetRootRevision(), index
 	if old := m.roots.Load(); old != nil && index != 0 && old.revision == r.revision {
 		r.index = old.index
+	} else if replica := m.replica.Load(); replica != nil && index != 0 {
+		replica.CheckpointSoon() // An admin is waiting to give up the old key.
 	}
 	m.roots.Store(&r)
 	if err := m.set.RootKeys.Current().Require(r.needs...); err != nil {

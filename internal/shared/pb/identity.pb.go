@@ -79,7 +79,8 @@ func (x *UseRoot) GetRevision() uint64 {
 // Rewrap is how far a shard is with wrapping its old generations' keys under a new root key.
 type Rewrap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`  // the generations below this one are done
+	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`  // the unpaged generations below this one are done
+	Page          uint64                 `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`  // the pages after this one are done
 	Roots         []string               `protobuf:"bytes,2,rep,name=roots,proto3" json:"roots,omitempty"` // that the others may be under
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -118,6 +119,13 @@ func (*Rewrap) Descriptor() ([]byte, []int) {
 func (x *Rewrap) GetNext() uint64 {
 	if x != nil {
 		return x.Next
+	}
+	return 0
+}
+
+func (x *Rewrap) GetPage() uint64 {
+	if x != nil {
+		return x.Page
 	}
 	return 0
 }
@@ -323,9 +331,10 @@ const file_identity_proto_rawDesc = "" +
 	"ledgerlock\"9\n" +
 	"\aUseRoot\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"2\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"F\n" +
 	"\x06Rewrap\x12\x12\n" +
-	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x14\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\x04R\x04page\x12\x14\n" +
 	"\x05roots\x18\x02 \x03(\tR\x05roots\"\x93\x01\n" +
 	"\rKeyringStatus\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12-\n" +

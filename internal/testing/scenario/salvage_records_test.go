@@ -59,7 +59,7 @@ func TestASalvageUndoesAFlippedBitThatAChainOrAWrappedKeyConfirms(t *testing.T) 
 			c.stopWithShortLogs()
 			c.a.flipInStore(map[string][]byte{
 				"head's receipt": inRecord(c.verdicts[7].Receipt), "earlier receipt": inRecord(earlier), "receipt and contents": earlier.Binding[:],
-				"secret": ledger.StateIn(values).Keyring.Secret[20:], "retired key": values["key/1"][20:],
+				"secret": ledger.StateIn(values).Keyring.Secret[20:], "retired key": ledger.StateIn(values).Kept.Recent[0].Key[20:],
 			}[name], 1)
 			c.a.start()
 			d = c.newDesk()
