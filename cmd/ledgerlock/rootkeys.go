@@ -82,7 +82,7 @@ func rootUseCommand() *cobra.Command {
 					note(cmd, "waiting for %s to have the root key %s", n.Name, id)
 				}
 			}
-			note(cmd, "once every node has the key, this takes about half a minute")
+			note(cmd, "once every node has the key, this takes a few seconds")
 			if err := c.Admin().UseRootKey(c.ctx, id); err != nil {
 				return err
 			}

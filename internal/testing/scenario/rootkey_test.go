@@ -106,8 +106,10 @@ func TestOvertakenChangeSaysSo(t *testing.T) {
 	c.fill(1, 1) // Calls that waited for an election might arrive in either order.
 	c.rotate(false)
 	k := c.officer()
+	c.c.stopCheckpoints() // The earlier call has to wait for this disk.
 	earlier := begin(k, func(ctx context.Context) (bool, error) { return true, k.Admin().UseRootKey(ctx, newRoot.ID()) })
 	c.RunFor(moment)
+	c.After(moment, func() { c.c.tableErr.Store(nil) })
 	must.Do(c.useRoot(oldRoot))
 	must.Fail(t, earlier.err, "another call has changed the root key to "+oldRoot.ID())
 }
