@@ -20,7 +20,7 @@ func TestEveryRestoreFollowsAChangeOfRootKeyThatWasInterrupted(t *testing.T) {
 	colleague.profile = c.Path("colleague.toml")
 	check(t, os.WriteFile(colleague.profile, read(admin.profile), 0o600))
 	change := colleague.spawn("keys", "root", "use", newID) // It waits, since no node has the key.
-	eventually(t, "the change has been asked for", func() bool { return change.said("takes about half a minute") })
+	eventually(t, "the change has been asked for", func() bool { return change.said("takes a few seconds") })
 	check(t, change.Signal(syscall.SIGKILL))
 	c.each(c.Machines(), c.Kill)
 

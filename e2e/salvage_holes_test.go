@@ -40,7 +40,7 @@ func TestASalvageOfALastStoreGoesPastItsFirstBlockOfRecordsAndADamagedValue(t *t
 	c.each(c.Machines(), c.Kill)
 	c.each(must(filepath.Glob(filepath.Join(c.DataDir("node-1"), "log", "*.log"))), os.Remove)
 	c.zeroInStore("node-1", slices.Concat(all[0].Receipt.Binding[:], all[0].Receipt.Digest[:]))
-	c.zeroInStore("node-1", []byte("members"))
+	c.zeroInStore("node-1", bytes.Fields(read(keys))[2]) // Only the values have the root key's ID.
 	check(t, c.Restart("node-1"))
 
 	admin.run(ok, "backup", "create", left, "--salvage").says("HOLE: no copy of shard 1", `NO RECEIPT: version 1 of "site/00"`, "is incomplete")

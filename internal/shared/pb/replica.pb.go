@@ -80,6 +80,7 @@ type ShardState struct {
 	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
 	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Keyring       *Keyring               `protobuf:"bytes,4,opt,name=keyring,proto3" json:"keyring,omitempty"`
+	Kept          *KeptKeys              `protobuf:"bytes,540,opt,name=kept,proto3" json:"kept,omitempty"` // from level 2 on
 	Floor         []byte                 `protobuf:"bytes,5,opt,name=floor,proto3" json:"floor,omitempty"` // an ID; empty if there is none
 	Alarm         string                 `protobuf:"bytes,6,opt,name=alarm,proto3" json:"alarm,omitempty"` // set, for good, by evidence of a rollback
 	Heir          uint32                 `protobuf:"varint,50,opt,name=heir,proto3" json:"heir,omitempty"` // a child that may still need this shard's rows of its range
@@ -146,6 +147,13 @@ func (x *ShardState) GetEpoch() uint32 {
 func (x *ShardState) GetKeyring() *Keyring {
 	if x != nil {
 		return x.Keyring
+	}
+	return nil
+}
+
+func (x *ShardState) GetKept() *KeptKeys {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -1034,13 +1042,14 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\"\xec\x02\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\x1a\x0fkept_keys.proto\"\x97\x03\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12-\n" +
-	"\akeyring\x18\x04 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12\x14\n" +
+	"\akeyring\x18\x04 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12)\n" +
+	"\x04kept\x18\x9c\x04 \x01(\v2\x14.ledgerlock.KeptKeysR\x04kept\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\fR\x05floor\x12\x14\n" +
 	"\x05alarm\x18\x06 \x01(\tR\x05alarm\x12\x12\n" +
 	"\x04heir\x182 \x01(\rR\x04heir\x123\n" +
@@ -1158,38 +1167,40 @@ var file_replica_proto_goTypes = []any{
 	(*Transfer_Row)(nil),    // 9: ledgerlock.Transfer.Row
 	(*Transfer_Entry)(nil),  // 10: ledgerlock.Transfer.Entry
 	(*Keyring)(nil),         // 11: ledgerlock.Keyring
-	(*Retention)(nil),       // 12: ledgerlock.Retention
-	(*Rewrap)(nil),          // 13: ledgerlock.Rewrap
-	(*Value)(nil),           // 14: ledgerlock.Value
-	(*Promise)(nil),         // 15: ledgerlock.Promise
-	(*ShardInfo)(nil),       // 16: ledgerlock.ShardInfo
-	(*Progress)(nil),        // 17: ledgerlock.Progress
-	(*Kept)(nil),            // 18: ledgerlock.Kept
+	(*KeptKeys)(nil),        // 12: ledgerlock.KeptKeys
+	(*Retention)(nil),       // 13: ledgerlock.Retention
+	(*Rewrap)(nil),          // 14: ledgerlock.Rewrap
+	(*Value)(nil),           // 15: ledgerlock.Value
+	(*Promise)(nil),         // 16: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 17: ledgerlock.ShardInfo
+	(*Progress)(nil),        // 18: ledgerlock.Progress
+	(*Kept)(nil),            // 19: ledgerlock.Kept
 }
 var file_replica_proto_depIdxs = []int32{
 	11, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
-	12, // 1: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
-	13, // 2: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
-	2,  // 3: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
-	14, // 4: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
-	15, // 5: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	16, // 6: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	17, // 7: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
-	15, // 8: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
-	18, // 9: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
-	6,  // 10: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	9,  // 11: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	10, // 12: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	17, // 13: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	10, // 14: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
-	0,  // 15: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
-	8,  // 16: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
-	15, // 17: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 1: ledgerlock.ShardState.kept:type_name -> ledgerlock.KeptKeys
+	13, // 2: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
+	14, // 3: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
+	2,  // 4: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
+	15, // 5: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	16, // 6: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	17, // 7: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	18, // 8: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
+	16, // 9: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
+	19, // 10: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
+	6,  // 11: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	9,  // 12: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	10, // 13: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	18, // 14: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	10, // 15: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
+	0,  // 16: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
+	8,  // 17: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
+	16, // 18: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1201,6 +1212,7 @@ func file_replica_proto_init() {
 	file_cluster_proto_init()
 	file_storage_proto_init()
 	file_identity_proto_init()
+	file_kept_keys_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -172,7 +172,7 @@ func TestDamagedHeadsAndDamagedValuesLoseNothing(t *testing.T) {
 	c := newSites(t)
 	each(c.nodes, (*server).kill)
 	c.a.rotInStore(c.headRow(17))
-	each([]*server{c.b, c.c}, func(s *server) { s.rotInStore([]byte("members")) })
+	each([]*server{c.b, c.c}, func(s *server) { s.rotInStore([]byte(oldRoot.ID())) })
 	each(c.nodes, (*server).start)
 	c.recovers()
 }
