@@ -43,6 +43,9 @@ func (l *Ledger) History(cluster pki.ClusterID, object string, read *pb.Read, he
 	if len(receipts) > 0 && receipts[0].Kind == store.Missing {
 		return &MissingError{&pb.Versions{First: uint64(receipts[0].First), Last: uint64(receipts[0].Head.Version)}}
 	}
+	if read.Contents && len(receipts) > 1 {
+		l.store.LoadRequests(receipts, maxPageBytes)
+	}
 	for size := 0; len(receipts) > 0 && receipts[0].Kind != store.Missing && size < maxPageBytes; receipts = receipts[1:] {
 		added, err := l.addVersion(cluster, &receipts[0], read, reply)
 		if errors.As(err, new(*store.ContentsError)) && len(reply.Contents) > 0 {

@@ -120,7 +120,7 @@ func everything(position) bool { return true }
 // Request returns the request that a receipt committed, or nil if a retention has dropped it.
 func (s *Store) Request(receipt *Found) ([]byte, error) {
 	request, at := receipt.request, receipt.position
-	if request != nil {
+	if request != nil || receipt.dropped {
 		return request, nil
 	}
 	err := s.db.use(func(p *pebble.DB) (err error) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -17,7 +18,8 @@ type Found struct {
 	First    proof.Version
 	position position
 	previous position // For a receipt, this is the position of the one before it, or 0.
-	request  []byte   // This is set if the request is still in memory.
+	request  []byte   // This is set if the request is in memory.
+	dropped  bool     // The request is known to have been dropped.
 }
 
 // ByID returns the newest record of an ID.
@@ -63,33 +65,71 @@ func (s *Store) ByVersion(object string, version proof.Version) (Found, error) {
 // Receipts returns those of an object's versions from first to last that exist and are kept, oldest first.
 // One record of the kind Missing stands for several, which may reach beyond that range.
 // What is kept depends on the horizon, and not on how far this store has come with collecting.
-func (s *Store) Receipts(object string, first, last proof.Version) (receipts []Found, err error) {
+func (s *Store) Receipts(object string, first, last proof.Version) ([]Found, error) {
 	if first = max(first, 1); first > last {
 		return nil, nil
 	}
-	receipt, err := s.receiptAtOrAfter(object, first, last)
-	for version := receipt.Head.Version; err == nil && version >= first; version-- {
-		if !receipt.isLink() || receipt.Object != object || receipt.Head.Version != version {
-			return nil, corrupt("a chain of receipts is broken")
-		}
-		if receipt.Kind == Missing {
-			receipt.withinHorizon(s.horizon())
-		}
-		if version = receipt.First; version <= last {
-			receipts = append(receipts, receipt)
-		}
-		if version > first {
-			at := receipt.position
-			if receipt, err = s.read(receipt.previous); at < s.horizon() { // The horizon is checked after the read, since it may move meanwhile.
-				break
-			}
-		}
-	}
-	if err != nil {
+	newest, err := s.receiptAtOrAfter(object, first, last)
+	if err != nil || newest.Head.Version < first {
 		return nil, err
 	}
-	slices.Reverse(receipts)
-	return receipts, nil
+	chain, err := s.walkBack(newest, first)
+	horizon, version := s.horizon(), newest.Head.Version // The horizon is read after the chain, since it may move meanwhile.
+	for i := range chain {
+		receipt := &chain[i]
+		if !receipt.isLink() || receipt.Object != object || receipt.Head.Version != version {
+			break
+		}
+		if receipt.Kind == Missing {
+			receipt.withinHorizon(horizon)
+		}
+		if version = receipt.First - 1; version < first || receipt.position < horizon {
+			chain = slices.DeleteFunc(chain[:i+1], func(r Found) bool { return r.First > last })
+			slices.Reverse(chain)
+			return chain, nil
+		}
+	}
+	return nil, cmp.Or(err, corrupt("a chain of receipts is broken"))
+}
+
+// walkBack follows the links from a record back to a version, or as far as they lead. With an error come the records before it.
+func (s *Store) walkBack(newest Found, first proof.Version) ([]Found, error) {
+	chain := append(make([]Found, 0, min(newest.Head.Version-first+1, 1<<12)), newest)
+	follow := func(from position, read func(position) (Found, error)) error {
+		for last := &chain[len(chain)-1]; last.isLink() && last.First > first && from <= last.previous && last.previous < last.position; last = &chain[len(chain)-1] {
+			found, err := read(last.previous)
+			if err != nil {
+				return err
+			}
+			chain = append(chain, found)
+		}
+		return nil
+	}
+	err := follow(firstOf(s.Stored().Index+1), s.read)
+	if err == nil && chain[len(chain)-1].First > first {
+		err = s.db.lookUp(func(p *pebble.DB) error {
+			rows := nearbyRows{db: p, kind: recordsRow}
+			defer rows.close()
+			return follow(1, func(at position) (Found, error) {
+				row, err := rows.get(at.chunk())
+				if row == nil {
+					return Found{}, err
+				}
+				return recordIn(row, at)
+			})
+		})
+	}
+	return chain, err
+}
+
+// recordIn returns the record at a position of a row.
+func recordIn(row []byte, at position) (Found, error) {
+	in := wal.NewCursor(row)
+	for range at - at.chunk() {
+		in.Number()
+		in.Sized()
+	}
+	return parseRecord(in, at)
 }
 
 // receiptAtOrAfter returns the milestone that follows last, or else the head's receipt, or none if the head is below first
@@ -168,12 +208,7 @@ func (s *Store) read(at position) (found Found, err error) {
 			return err
 		}
 		defer closer.Close()
-		in := wal.NewCursor(chunk)
-		for range at - at.chunk() {
-			in.Number()
-			in.Sized()
-		}
-		found, err = parseRecord(in, at)
+		found, err = recordIn(chunk, at)
 		return err
 	})
 	if errors.Is(err, pebble.ErrNotFound) && at < s.horizon() {
