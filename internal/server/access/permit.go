@@ -26,6 +26,8 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		return pb.Reply_OK, nil
 	case *pb.Request_List:
 		return permitList(who, request)
+	case *pb.Request_ReadRecords:
+		return permitRecords(who, request)
 	case *pb.Request_Commit, *pb.Request_Open, *pb.Request_Resolve:
 		allowed, act = who.CanWrite(request.Object), "write"
 	case *pb.Request_Prepare, *pb.Request_Read, *pb.Request_Lookup, *pb.Request_Evidence, *pb.Request_Watch:
@@ -85,6 +87,18 @@ func permitList(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) 
 		return pb.Reply_INVALID, errors.New("the range of hashes is empty")
 	case !who.CanRead(string(list.GetPrefix())):
 		return pb.Reply_DENIED, fmt.Errorf("%s may not list %q", who, list.GetPrefix())
+	}
+	return pb.Reply_OK, nil
+}
+
+// permitRecords is permit for a ReadRecords.
+func permitRecords(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
+	from := request.GetReadRecords().GetFrom()
+	switch request.Object = ""; {
+	case who.Role != pki.Admin && who.Role != pki.Node:
+		return pb.Reply_DENIED, fmt.Errorf("%s may not read the cluster's records", who)
+	case from == nil || from.First > from.Last:
+		return pb.Reply_INVALID, errors.New("the range of hashes is empty")
 	}
 	return pb.Reply_OK, nil
 }

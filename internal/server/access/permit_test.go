@@ -24,7 +24,7 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 		"use_root": "a", "access": "a",
 		"show_proof": "srwan", "resume": "a", "node_evidence": "n",
 		"acknowledge": "srwa", "acknowledgements": "n",
-		"change_map": "a", "split": "n",
+		"change_map": "a", "split": "n", "restate": "n", "read_records": "an",
 	}
 	calls := new(pb.Request).ProtoReflect().Descriptor().Oneofs().ByName("call").Fields()
 	for i := range calls.Len() {
@@ -32,6 +32,9 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 		for _, who := range callers {
 			request := &pb.Request{Object: "config"}
 			request.ProtoReflect().Mutable(calls.Get(i))
+			if call := request.GetReadRecords(); call != nil {
+				call.From = new(pb.RecordsPosition)
+			}
 			if _, err := permit(who, request); err == nil {
 				got += who.Name
 			}

@@ -38,7 +38,9 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 	case c.Request.GetPrepare() != nil:
 		g.prepare(c)
 	case c.Request.GetList() != nil:
-		g.list(c)
+		g.page(c, g.answerList)
+	case c.Request.GetReadRecords() != nil:
+		g.page(c, g.answerRecords)
 	case c.Request.GetFollow() != nil && g.Id != control.Group:
 		g.watchers.Serve(c, c.Request.GetFollow())
 	case g.splitNotReady(c.Request.GetSplit()):

@@ -9,8 +9,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// list answers a List on the node that leads its shard.
-func (g *Shard) list(c *frontend.Call) {
+// page has a call for a page of objects or records answered on the node that leads its shard, once that has begun to apply a new entry.
+func (g *Shard) page(c *frontend.Call, answer func(*frontend.Call, *ledger.Ledger)) {
 	s, l := g.set, g.ledger.Load()
 	if s.reads.lists.Add(1) > access.MaxLists {
 		s.reads.lists.Add(-1)
@@ -28,7 +28,7 @@ func (g *Shard) list(c *frontend.Call) {
 			case unwanted != "":
 				c.Busy(unwanted)
 			default:
-				g.answerList(c, l)
+				answer(c, l)
 			}
 		})
 	})

@@ -17,7 +17,7 @@ const unacknowledged = `an admin has accepted a loss that may have taken version
 // The epoch is the one in which the call will be decided, which a new shard's ledger may not have entered yet.
 func (g *Shard) passesNotice(c *frontend.Call) bool {
 	s, l := g.set, g.ledger.Load()
-	if g.Id == control.Group || l == nil || c.Request.GetEvidence() != nil {
+	if g.Id == control.Group || l == nil || c.Request.GetEvidence() != nil || c.Request.GetReadRecords() != nil { // A page reports a loss itself.
 		return true
 	}
 	epoch := max(l.Epoch(), s.Map().EpochOf(g.Info()))

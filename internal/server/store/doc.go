@@ -9,7 +9,7 @@
 //	Rows       keys, applied, author, missing
 //	Memory     store, table, records, objects, cache, values, fences, live, live_authors
 //	Writing    checkpoint, ingest, index, contents, pins
-//	Reading    find, list
+//	Reading    find, list, scan, nearby
 //	Dropping   collect, superseded, sweep, splitoff
 //	Copying    snapshot, split, import, size
 //	Pebble     db, buffer, compaction, full, blockcheck, sector, manifest, manifestcopy, mended, unlisted

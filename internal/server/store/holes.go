@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -24,4 +27,17 @@ func MarkSalvaged(frame *pb.Transfer, at Point, epoch uint32, holes Holes) {
 		list = binary.AppendUvarint(binary.AppendUvarint(list, hole.From), hole.To)
 	}
 	frame.Rows = append(frame.Rows, ValueRow(at, fmt.Sprint(holesPrefix, epoch), list))
+}
+
+// Holes returns those of every salvage in the store's past. Their values come only with a copy, so they are all in Pebble.
+func (s *Store) Holes() (holes Holes, err error) {
+	err = s.db.lookUp(func(p *pebble.DB) error {
+		return scan(p, namedKey(valueRow, holesPrefix), namedKey(valueRow, holesPrefix+"\xff"), func(_, row []byte) error {
+			for in := wal.NewCursor(namedValue(row)); in.More(); {
+				holes = append(holes, &pb.Hole{From: in.Number(), To: in.Number()})
+			}
+			return nil
+		})
+	})
+	return holes, err
 }

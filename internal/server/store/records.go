@@ -85,3 +85,9 @@ func (rs *records) reset() {
 	}
 	*rs = records{pages: rs.pages[:0]}
 }
+
+// from returns the pages that may hold a position or later ones.
+func (rs *records) from(at position) *records {
+	n := sort.Search(len(rs.pages), func(i int) bool { return rs.pages[i].list[0].position > at })
+	return &records{pages: rs.pages[max(n-1, 0):]}
+}

@@ -533,6 +533,7 @@ type Request struct {
 	//	*Request_UseRoot
 	//	*Request_Resume
 	//	*Request_Access
+	//	*Request_ReadRecords
 	//	*Request_NodeStatus
 	//	*Request_NodeEvidence
 	//	*Request_InstallKeys
@@ -919,6 +920,15 @@ func (x *Request) GetAccess() *AccessCall {
 	return nil
 }
 
+func (x *Request) GetReadRecords() *ReadRecords {
+	if x != nil {
+		if x, ok := x.Call.(*Request_ReadRecords); ok {
+			return x.ReadRecords
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetNodeStatus() *NodeStatusCall {
 	if x != nil {
 		if x, ok := x.Call.(*Request_NodeStatus); ok {
@@ -1094,6 +1104,10 @@ type Request_Access struct {
 	Access *AccessCall `protobuf:"bytes,350,opt,name=access,proto3,oneof"`
 }
 
+type Request_ReadRecords struct {
+	ReadRecords *ReadRecords `protobuf:"bytes,501,opt,name=read_records,json=readRecords,proto3,oneof"`
+}
+
 type Request_NodeStatus struct {
 	// For nodes:
 	NodeStatus *NodeStatusCall `protobuf:"bytes,30,opt,name=node_status,json=nodeStatus,proto3,oneof"`
@@ -1174,6 +1188,8 @@ func (*Request_UseRoot) isRequest_Call() {}
 func (*Request_Resume) isRequest_Call() {}
 
 func (*Request_Access) isRequest_Call() {}
+
+func (*Request_ReadRecords) isRequest_Call() {}
 
 func (*Request_NodeStatus) isRequest_Call() {}
 
@@ -1886,6 +1902,7 @@ type Reply struct {
 	Acknowledged         *Acknowledged  `protobuf:"bytes,371,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	WantsAcknowledgement bool           `protobuf:"varint,372,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"` // with the loss that answers evidence: the caller's name has to acknowledge its epoch too
 	Listing              *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
+	RecordPage           []byte         `protobuf:"bytes,500,opt,name=record_page,json=recordPage,proto3" json:"record_page,omitempty"`              // an encoded RecordPage
 	LevelInUse           uint32         `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`           // answers a Ping
 	TakesDeletions       bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
 	Followed             *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
@@ -2090,6 +2107,13 @@ func (x *Reply) GetWantsAcknowledgement() bool {
 func (x *Reply) GetListing() *Listing {
 	if x != nil {
 		return x.Listing
+	}
+	return nil
+}
+
+func (x *Reply) GetRecordPage() []byte {
+	if x != nil {
+		return x.RecordPage
 	}
 	return nil
 }
@@ -2553,7 +2577,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\fresume.proto\"\x87\x04\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x87\x04\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2588,7 +2612,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xaf\x11\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xee\x11\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2641,6 +2665,7 @@ const file_client_proto_rawDesc = "" +
 	"\buse_root\x18G \x01(\v2\x13.ledgerlock.UseRootH\x00R\auseRoot\x12-\n" +
 	"\x06resume\x18\xcb\x02 \x01(\v2\x12.ledgerlock.ResumeH\x00R\x06resume\x121\n" +
 	"\x06access\x18\xde\x02 \x01(\v2\x16.ledgerlock.AccessCallH\x00R\x06access\x12=\n" +
+	"\fread_records\x18\xf5\x03 \x01(\v2\x17.ledgerlock.ReadRecordsH\x00R\vreadRecords\x12=\n" +
 	"\vnode_status\x18\x1e \x01(\v2\x1a.ledgerlock.NodeStatusCallH\x00R\n" +
 	"nodeStatus\x12@\n" +
 	"\rnode_evidence\x18\xcc\x02 \x01(\v2\x18.ledgerlock.EvidenceCallH\x00R\fnodeEvidence\x128\n" +
@@ -2705,7 +2730,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\x93\r\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xb5\r\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2731,7 +2756,9 @@ const file_client_proto_rawDesc = "" +
 	"\amissing\x18\xf2\x02 \x01(\v2\x14.ledgerlock.VersionsR\amissing\x12=\n" +
 	"\facknowledged\x18\xf3\x02 \x01(\v2\x18.ledgerlock.AcknowledgedR\facknowledged\x124\n" +
 	"\x15wants_acknowledgement\x18\xf4\x02 \x01(\bR\x14wantsAcknowledgement\x12-\n" +
-	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12!\n" +
+	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12 \n" +
+	"\vrecord_page\x18\xf4\x03 \x01(\fR\n" +
+	"recordPage\x12!\n" +
 	"\flevel_in_use\x18\x90\x03 \x01(\rR\n" +
 	"levelInUse\x12(\n" +
 	"\x0ftakes_deletions\x18\xaa\x01 \x01(\bR\x0etakesDeletions\x120\n" +
@@ -2851,24 +2878,25 @@ var file_client_proto_goTypes = []any{
 	(*UseRoot)(nil),           // 30: ledgerlock.UseRoot
 	(*Resume)(nil),            // 31: ledgerlock.Resume
 	(*AccessCall)(nil),        // 32: ledgerlock.AccessCall
-	(*NodeStatusCall)(nil),    // 33: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),      // 34: ledgerlock.EvidenceCall
-	(*Keyring)(nil),           // 35: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 36: ledgerlock.ControlCall
-	(*Retention)(nil),         // 37: ledgerlock.Retention
-	(*Release)(nil),           // 38: ledgerlock.Release
-	(*Restate)(nil),           // 39: ledgerlock.Restate
-	(*Acknowledgements)(nil),  // 40: ledgerlock.Acknowledgements
-	(*Versions)(nil),          // 41: ledgerlock.Versions
-	(*Acknowledged)(nil),      // 42: ledgerlock.Acknowledged
-	(*Listing)(nil),           // 43: ledgerlock.Listing
-	(*Followed)(nil),          // 44: ledgerlock.Followed
-	(*ClusterStatus)(nil),     // 45: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 46: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),        // 47: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),      // 48: ledgerlock.NodeEvidence
-	(*ControlState)(nil),      // 49: ledgerlock.ControlState
-	(*AccessReply)(nil),       // 50: ledgerlock.AccessReply
+	(*ReadRecords)(nil),       // 33: ledgerlock.ReadRecords
+	(*NodeStatusCall)(nil),    // 34: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),      // 35: ledgerlock.EvidenceCall
+	(*Keyring)(nil),           // 36: ledgerlock.Keyring
+	(*ControlCall)(nil),       // 37: ledgerlock.ControlCall
+	(*Retention)(nil),         // 38: ledgerlock.Retention
+	(*Release)(nil),           // 39: ledgerlock.Release
+	(*Restate)(nil),           // 40: ledgerlock.Restate
+	(*Acknowledgements)(nil),  // 41: ledgerlock.Acknowledgements
+	(*Versions)(nil),          // 42: ledgerlock.Versions
+	(*Acknowledged)(nil),      // 43: ledgerlock.Acknowledged
+	(*Listing)(nil),           // 44: ledgerlock.Listing
+	(*Followed)(nil),          // 45: ledgerlock.Followed
+	(*ClusterStatus)(nil),     // 46: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 47: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),        // 48: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),      // 49: ledgerlock.NodeEvidence
+	(*ControlState)(nil),      // 50: ledgerlock.ControlState
+	(*AccessReply)(nil),       // 51: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -2894,47 +2922,48 @@ var file_client_proto_depIdxs = []int32{
 	30, // 20: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
 	31, // 21: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
 	32, // 22: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	33, // 23: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	34, // 24: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	35, // 25: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	36, // 26: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	8,  // 27: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	9,  // 28: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	37, // 29: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	38, // 30: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	39, // 31: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	40, // 32: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	4,  // 33: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 34: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 35: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 36: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 37: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 38: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	4,  // 39: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	1,  // 40: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 41: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 42: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 43: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 44: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 45: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 46: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	41, // 47: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	42, // 48: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	43, // 49: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	44, // 50: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	45, // 51: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	46, // 52: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	47, // 53: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	48, // 54: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	49, // 55: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	50, // 56: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 57: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 58: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	33, // 23: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
+	34, // 24: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	35, // 25: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	36, // 26: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	37, // 27: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 28: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 29: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	38, // 30: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	39, // 31: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	40, // 32: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	41, // 33: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	4,  // 34: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 35: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 36: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 37: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 38: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 39: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	4,  // 40: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	1,  // 41: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 42: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 43: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 44: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 45: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 46: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 47: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	42, // 48: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	43, // 49: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	44, // 50: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	45, // 51: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	46, // 52: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	47, // 53: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	48, // 54: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	49, // 55: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	50, // 56: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	51, // 57: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 58: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 59: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2948,6 +2977,7 @@ func file_client_proto_init() {
 	file_watch_proto_init()
 	file_identity_proto_init()
 	file_notice_proto_init()
+	file_records_proto_init()
 	file_resume_proto_init()
 	file_client_proto_msgTypes[4].OneofWrappers = []any{
 		(*Request_Ping)(nil),
@@ -2970,6 +3000,7 @@ func file_client_proto_init() {
 		(*Request_UseRoot)(nil),
 		(*Request_Resume)(nil),
 		(*Request_Access)(nil),
+		(*Request_ReadRecords)(nil),
 		(*Request_NodeStatus)(nil),
 		(*Request_NodeEvidence)(nil),
 		(*Request_InstallKeys)(nil),

@@ -49,6 +49,9 @@ const (
 // Authorship says who committed the receipt with its ID and head. It has no other hash, and no fence or key generation.
 const Authorship Kind = 11
 
+// Page says that a shard has made the page of records whose SHA-256 stands in the digest's place. It is about no object.
+const Page Kind = 12
+
 // Reason is why an ID was closed, or an attempt refused.
 type Reason byte
 
@@ -180,7 +183,7 @@ func ParseBody(body []byte) (s Statement, err error) {
 	}
 	s.Object = string(rest)
 	hasReason := s.Kind == Closure || s.Kind == Refusal
-	if s.Kind < Receipt || s.Kind > Authorship || s.Reason > Resolved || hasReason != (s.Reason != 0) ||
+	if s.Kind < Receipt || s.Kind > Page || s.Reason > Resolved || hasReason != (s.Reason != 0) ||
 		!bytes.Equal(s.AppendBody(make([]byte, 0, 320)), body) {
 		return Statement{}, errMalformed
 	}

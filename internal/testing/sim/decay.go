@@ -110,7 +110,7 @@ func (s *sim) damageSegment(p *program, name string, batches []*loggedBatch) {
 			s.counts["runs of batches zeroed"]++
 			lost = rest
 			// What the node has written since it was inspected stays.
-			clear(b[block : rest[len(rest)-1].offset&^(host.BlockSize-1)+host.BlockSize])
+			clear(b[block:min(rest[len(rest)-1].offset&^(host.BlockSize-1)+host.BlockSize, int64(len(b)))])
 		case kind == 1:
 			clear(b[block:][:host.BlockSize])
 		case kind == 2:

@@ -27,6 +27,7 @@ func disasters(t *testing.T, shape, start func(*sim), expected ...string) {
 			s.begin()
 			s.startFaults()
 			start(s)
+			s.startReadingRecords(seed)
 			s.RunFor(s.storm)
 			add(total, s.finish().Counts)
 		})

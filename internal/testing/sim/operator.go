@@ -188,6 +188,7 @@ func (s *sim) settle(c *caller) bool {
 			err = errors.Join(err, fmt.Errorf("the audit of %s: %w", object, failure))
 		}
 	}
+	s.finishRecords(c)
 	for inspector := s.compareStores(); inspector.Alive(); {
 		host.Sleep(context.Background(), c.process, s.election/10)
 	}

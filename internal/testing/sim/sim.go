@@ -51,6 +51,7 @@ type sim struct {
 	officer      *machine.Process // nil if the seed has none
 	revokedNames []string         // some of those that the officer was told are revoked
 	rationer     *machine.Process // nil if the seed has none
+	recordReader *recordReader    // nil if the seed has none
 	readsAll     bool             // The final audit reads the contents of every version, and not only of a few.
 	reshaping
 	copies
@@ -72,6 +73,7 @@ func (s *sim) runSeed(seed uint64) Result {
 	s.startOfficer()
 	s.startReshaper()
 	s.startRationing(seed)
+	s.startReadingRecords(seed)
 	s.RunFor(s.storm)
 	return s.finish()
 }

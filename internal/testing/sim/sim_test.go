@@ -80,8 +80,8 @@ func TestSeeds(t *testing.T) {
 		"invitations to move", "provisional requests overtaken", "reads that wrote nothing", "broken links named",
 		"contents read compressed", "compressed contents read plain", "contents read as differences",
 		"anchors that filled themselves", "words given", "anchors' newest disks returned", "fault: anchor twin",
-		"tables of heads damaged", "tables of records damaged", "tables of values damaged", "heads compared with records",
 		"acknowledgements relayed", "reads relayed", "fault: node site lost",
+		"tables of heads damaged", "tables of records damaged", "tables of values damaged", "heads compared with records", "records read", "gaps in the records: dropped",
 	} {
 		if count >= 250 && total[rare] == 0 {
 			t.Errorf("%d seeds never reached %q", count, rare)

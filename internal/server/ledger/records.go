@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// A caller reads the records of a range of hashes in the order of the log, a page at a time. They never change, so that needs no place in the log.
+//
+// Invariant: between its two positions, a page has every wanted record that was ever made, or a gap that covers it.
+// Only a refusal may be absent without one, once its ID has a later record.
+
+// ErrForeignPosition means that no page of this shard's history can have led to a position.
+var ErrForeignPosition = errors.New("the position is beyond the shard's history: it is from another restore of the cluster, or the shard has been rolled back")
+
+// Records returns a page of what this replica has applied, or nil if the shard doesn't own the first hash.
+// Lost reports whether an error is about contents that no replica has.
+func (l *Ledger) Records(call *pb.ReadRecords, lost func(error) bool) (*pb.RecordPage, error) {
+	// The end is read first. If the state then still has a range, no entry before the end has given it to a child, whose log has other entries there.
+	end := l.store.End()
+	s, from := l.state.Load(), call.From
+	if !s.covers(from.First) {
+		return nil, nil
+	}
+	page := &pb.RecordPage{Asked: call, Next: &pb.RecordsPosition{First: from.First, Last: min(from.Last, s.Last), Epoch: s.Epoch, Shard: l.info.Id}}
+	start := s.survivingPart(from)
+	switch {
+	case call.Skip:
+		start = end
+	case from.Epoch > s.Epoch || start > end:
+		return nil, ErrForeignPosition
+	case start < from.Next:
+		page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_REWIND, First: entryAt(start)})
+	}
+	if err := l.fill(page, start, end, lost); err != nil {
+		return nil, err
+	}
+	page.CaughtUp = page.Next.Next == end
+	return page, l.addGaps(page, s, start)
+}
+
+func entryAt(position uint64) uint64 { return position / store.MaxRecords }
+func startOf(entry uint64) uint64    { return entry * store.MaxRecords }
+
+// survivingPart returns how much of what a caller has read is certainly this shard's history.
+func (s *state) survivingPart(read *pb.RecordsPosition) uint64 {
+	if read.Epoch == s.Epoch {
+		return read.Next
+	}
+	cut := s.cutOf(read.Epoch)
+	if cut == nil || cut.Forked || cut.Shard < read.Shard { // Nothing says where the two histories part.
+		return 0
+	}
+	return min(read.Next, startOf(cut.Index+1))
+}
+
+// fill gives a page the records from a position on, and its next position.
+func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) bool) (err error) {
+	call, next, prefix := page.Asked, page.Next, string(page.Asked.Prefix)
+	var found []store.Found
+	next.Next, err = l.store.Scan(start, end, maxPageBytes, func(r *store.Found) {
+		if !strings.HasPrefix(r.Object, prefix) || call.VersionsOnly && r.Kind != proof.Receipt && r.Kind != store.Missing {
+			return
+		}
+		if at := proof.Locate(r.Object); next.First <= at && at <= next.Last {
+			found = append(found, *r)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	records, size := make([]pb.RecordPage_Record, len(found)), 0
+	if call.Requests {
+		err = l.store.Requests(found, func(i int, request []byte, err error) error {
+			switch size += len(request); {
+			case err != nil && lost(err):
+				records[i].Contents = pb.RecordPage_Record_DAMAGED
+			case i > 0 && (err != nil || size > maxPageBytes): // The next page starts with this record.
+				found, next.Next = found[:i], found[i].Position()
+				return store.ErrEnough
+			case err == nil && request == nil:
+				records[i].Contents = pb.RecordPage_Record_DROPPED
+			default:
+				records[i].Request = request
+				return err
+			}
+			return nil
+		})
+	}
+	bodies := make([]byte, 0, 192*len(found))
+	for i := range found {
+		r, record := &found[i], &records[i]
+		if r.Kind == store.Missing {
+			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_MISSING, Object: r.Object, First: uint64(r.First), Last: uint64(r.Head.Version)})
+			continue
+		}
+		bodies = r.AppendBody(bodies[len(bodies):])
+		record.Position, record.Previous, record.Statement, record.Author = r.Position(), r.PreviousPosition(), bodies, r.Author
+		page.Records = append(page.Records, record)
+	}
+	return err
+}
+
+// addGaps says what a page may lack. It follows the reading, since the horizon may move meanwhile.
+func (l *Ledger) addGaps(page *pb.RecordPage, s *state, start uint64) error {
+	add := func(cause pb.RecordPage_Gap_Cause, from, to uint64) {
+		if from, to = max(from, start), min(to, page.Next.Next); from < to {
+			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: cause, First: entryAt(from), Last: entryAt(to - 1)})
+		}
+	}
+	add(pb.RecordPage_Gap_RETENTION, 0, startOf(l.store.Retention().Horizon))
+	holes, err := l.store.Holes()
+	for _, hole := range holes {
+		add(pb.RecordPage_Gap_HOLE, hole.From, hole.To)
+	}
+	for _, cut := range s.Cuts {
+		add(pb.RecordPage_Gap_LOSS, startOf(cut.Index+1), startOf(cut.Index+1)+1)
+	}
+	return err
+}
