@@ -19,7 +19,13 @@ func AppendEntryHeader(b []byte, e *raftpb.Entry) []byte {
 
 // Entry reads an entry's header and its data.
 func (c *Cursor) Entry() *raftpb.Entry {
-	e := &raftpb.Entry{Index: new(c.Number()), Term: new(c.Number())}
+	// A replica keeps many thousands, and each allocation is one more for the collector to mark.
+	whole := &struct {
+		entry       raftpb.Entry
+		index, term uint64
+	}{index: c.Number(), term: c.Number()}
+	e := &whole.entry
+	e.Index, e.Term = &whole.index, &whole.term
 	if kind := raftpb.EntryType(c.Number()); kind != raftpb.EntryNormal {
 		e.Type = kind.Enum()
 	}

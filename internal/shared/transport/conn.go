@@ -59,6 +59,7 @@ type Conn struct {
 	length   [FrameHeader]byte
 	canDelay bool          // The connection carries requests, which can wait a moment. Every commit waits for the other kinds.
 	wroteAt  time.Duration // Only flush uses this.
+	member   membership
 	progress
 
 	mu       sync.Mutex

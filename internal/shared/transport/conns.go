@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"container/list"
 	"context"
 	"fmt"
 	"sync"
@@ -14,29 +13,53 @@ import (
 
 // Conns is a process's open connections, so that it can close them when it stops. The zero value is ready.
 type Conns struct {
-	mu     sync.Mutex
-	open   list.List // The elements are of type member.
-	closed bool
+	mu             sync.Mutex
+	oldest, newest *Conn // The open ones are linked by their memberships.
+	closed         bool
 }
 
-type member struct {
-	conn  *Conn
-	owner any
+// membership is a connection's place in a Conns, whose lock guards it. It is a part of the connection,
+// so that a fleet leaves the collector fewer objects to mark.
+type membership struct {
+	older, newer *Conn
+	owner        any
+	listed       bool
 }
 
-// Add keeps a connection, with its owner if that is of interest. The result closes and forgets it.
+// Add keeps a connection that is in no other Conns, with its owner if that is of interest. The result closes and forgets it.
 func (s *Conns) Add(c *Conn, owner any) (remove func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
 		c.Close()
 	}
-	element := s.open.PushBack(member{c, owner})
-	return func() {
-		c.Close()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.open.Remove(element)
+	if c.member = (membership{older: s.newest, owner: owner, listed: true}); s.newest == nil {
+		s.oldest = c
+	} else {
+		s.newest.member.newer = c
+	}
+	s.newest = c
+	return func() { s.Remove(c) }
+}
+
+// Remove is the same as calling the result of Add.
+func (s *Conns) Remove(c *Conn) {
+	c.Close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m := c.member
+	if c.member = (membership{}); !m.listed {
+		return
+	}
+	if m.older == nil {
+		s.oldest = m.newer
+	} else {
+		m.older.member.newer = m.newer
+	}
+	if m.newer == nil {
+		s.newest = m.older
+	} else {
+		m.newer.member.older = m.older
 	}
 }
 
@@ -44,9 +67,9 @@ func (s *Conns) Add(c *Conn, owner any) (remove func()) {
 func (s *Conns) Owners() (owners []any) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for e := s.open.Front(); e != nil; e = e.Next() {
-		if owner := e.Value.(member).owner; owner != nil {
-			owners = append(owners, owner)
+	for c := s.oldest; c != nil; c = c.member.newer {
+		if c.member.owner != nil {
+			owners = append(owners, c.member.owner)
 		}
 	}
 	return owners
@@ -57,8 +80,8 @@ func (s *Conns) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	for e := s.open.Front(); e != nil; e = e.Next() {
-		e.Value.(member).conn.Close()
+	for c := s.oldest; c != nil; c = c.member.newer {
+		c.Close()
 	}
 }
 

@@ -27,11 +27,11 @@ type sockets struct {
 
 type socket struct {
 	net.Conn
-	owner    *sockets
-	entry    *list.Element // This is its place in one of the owner's two lists.
-	client   bool
-	closed   bool
-	shutdown func() // This ends the connection in place of Conn, once a poller has it.
+	owner  *sockets
+	entry  *list.Element // This is its place in one of the owner's two lists.
+	client bool
+	closed bool
+	polled polledSocket // This ends the connection in place of Conn, once a poller has it.
 
 	// These are set when it is admitted. The issuer is the key of the CA by which its peer counts.
 	role   pki.Role
@@ -39,6 +39,8 @@ type socket struct {
 	issuer ed25519.PublicKey
 	key    pki.ClientKey
 }
+
+type polledSocket interface{ shutdown() }
 
 func newSockets() (*sockets, error) {
 	const maxFiles = 1 << 24
@@ -129,19 +131,19 @@ func (c *socket) Close() error {
 			s.clients--
 		}
 	}
-	shutdown := c.shutdown
+	polled := c.polled
 	s.mu.Unlock()
-	if shutdown != nil {
-		shutdown()
+	if polled != nil {
+		polled.shutdown()
 		return nil
 	}
 	return c.Conn.Close()
 }
 
 // handOver closes Go's descriptor of the connection, which a poller has duplicated. It fails if the socket was closed meanwhile.
-func (c *socket) handOver(shutdown func()) error {
+func (c *socket) handOver(polled polledSocket) error {
 	c.owner.mu.Lock()
-	c.shutdown = shutdown
+	c.polled = polled
 	closed := c.closed
 	c.owner.mu.Unlock()
 	if closed {
