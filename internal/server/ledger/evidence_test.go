@@ -64,3 +64,16 @@ func TestNothingIsDecidedForAClientThatHasSeenAnotherHead(t *testing.T) {
 		s.want(commit, "v3 under key 1")
 	})
 }
+
+func TestARepeatedCommitIsCheckedAgainstTheChainToo(t *testing.T) {
+	withTwoVersions(t, func(s *shard, v1, v2 proof.Statement) {
+		repeat := s.commit(tx{id: 3, on: 2, by: "1a"})
+		s.want(repeat, "v3 under key 1")
+		for seen, answer := range map[proof.Head]string{
+			v2.Head: "v3 under key 1", v1.Head: "v3 under key 1", elsewhere(v1, 2).Head: "DIVERGED", {Version: 1, Hash: v2.Head.Hash}: "DIVERGED",
+		} {
+			repeat.Seen = seen.Message()
+			s.want(repeat, answer)
+		}
+	})
+}
