@@ -43,10 +43,14 @@ func read(limit uint32) func() *pb.Request {
 	return func() *pb.Request { return request }
 }
 
+// zeros is sealed for each cluster.
+var zeros *pb.Request
+
 var floods = []flood{
 	{"nothing", nil, false},
 	{"1 MiB reads, unread", read(1), false},
 	{"1 MiB reads", read(1), true},
+	{"commits that unpack to 1 MiB", func() *pb.Request { return zeros }, true},
 	{"head reads", read(0), true},
 	{"pings", func() *pb.Request { return &pb.Request{Tag: 1, Call: &pb.Request_Ping{Ping: new(pb.Ping)}} }, true},
 	{"resolves", func() *pb.Request {
@@ -83,6 +87,9 @@ func (f flood) measure(ctx context.Context) error {
 	}
 	profile, err := enrolment.Enroll(cluster.AdminProfile(), "flood", nil, []string{object})
 	if err != nil {
+		return err
+	}
+	if zeros, err = sealZeros(ctx, profile); err != nil {
 		return err
 	}
 	for i, way := range []string{"to the leader", "forwarded"} {

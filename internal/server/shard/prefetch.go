@@ -42,11 +42,14 @@ func (m *machine) Prefetch(e *replica.Entry, later []store.Request) []func() {
 var errNeedsReader = errors.New("the call must be admitted by one of the disk's readers")
 
 func (g *Shard) submitFromReader(c *frontend.Call) {
-	g.set.reads.add(c, func() {
-		b := Batch{mayRead: true}
-		g.submit(c, &b)
-		b.Flush()
-	})
+	g.set.reads.add(c, func() { g.submitAlone(c) })
+}
+
+// submitAlone is submit for a goroutine that may wait.
+func (g *Shard) submitAlone(c *frontend.Call) {
+	b := Batch{mayRead: true}
+	g.submit(c, &b)
+	b.Flush()
 }
 
 // admitRepeat is Ledger.AdmitRepeat, which looks for the ID's record.

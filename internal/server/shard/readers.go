@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -22,6 +21,7 @@ type readers struct {
 	workers
 	set         *Set
 	differences differences
+	unpackers   fairWorkers
 	recent      recentHeads
 	lists       atomic.Int64 // This many are under way, each in a goroutine of its own.
 }
@@ -31,33 +31,7 @@ func (s *Set) StartReaders() {
 	s.reads.set = s
 	s.reads.start(s, readerGoroutines)
 	s.reads.differences.start(s, differenceGoroutines)
-}
-
-// workers are goroutines that are given jobs in turn.
-type workers struct {
-	queues  []*host.Mailbox[func()]
-	next    atomic.Uint64
-	waiting atomic.Int64 // This many jobs have not ended.
-}
-
-func (w *workers) start(s *Set, count int) {
-	for range count {
-		queue := host.NewMailbox[func()](s.Runtime)
-		w.queues = append(w.queues, queue)
-		s.Goroutines.Go(func() {
-			for queue.Wait(s.Ctx, host.Forever) && s.Ctx.Err() == nil {
-				for _, job := range queue.Take() {
-					job()
-					w.waiting.Add(-1)
-				}
-			}
-		})
-	}
-}
-
-func (w *workers) run(job func()) {
-	w.waiting.Add(1)
-	w.queues[w.next.Add(1)%uint64(len(w.queues))].Put(job)
+	s.reads.unpackers.start(s, unpackingGoroutines)
 }
 
 // add takes a call over. Read has to answer it.

@@ -12,7 +12,9 @@ func (g *Shard) submitInTurn(c *frontend.Call, b *Batch) {
 		return
 	}
 	proceed, next := g.set.turns.Enter(c)
-	if proceed {
+	if proceed && unpacksToMuch(c) {
+		g.submitFromUnpacker(c)
+	} else if proceed {
 		g.submit(c, b)
 	}
 	for _, c := range next {

@@ -18,7 +18,7 @@ func (s *sim) drawTemplate() {
 	s.template = make([]byte, s.maxContents)
 	rand.Read(s.template)
 	const line = 64
-	for at, blank := 0, pick(s, 0, line/4, line/2, line/2); at+line <= len(s.template); at += line {
+	for at, blank := 0, pick(s, 0, line/4, line/2, line/2, line); at+line <= len(s.template); at += line {
 		clear(s.template[at:][:blank])
 	}
 }
