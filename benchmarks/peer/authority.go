@@ -89,7 +89,8 @@ func (a *authority) clientConfig(name string) (*tls.Config, error) {
 	pair, err := issue(&a.Certificate, name, &x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}, RootCAs: a.roots, ServerName: loopback,
-		DynamicRecordSizingDisabled: true, // So a commit is one record.
+		CurvePreferences:            []tls.CurveID{tls.X25519}, // This only shortens the setup.
+		DynamicRecordSizingDisabled: true,                      // So a commit is one record.
 	}, err
 }
 

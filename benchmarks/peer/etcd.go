@@ -145,7 +145,9 @@ func (s *etcdStore) commit(ctx context.Context, c *change) (uint64, error) {
 		Compare: []*api.Compare{versionIs(record, 0), fenceHolds, versionIs(object, c.expected.Version)},
 		Success: []*api.RequestOp{put(object, c.contents), put(record, binary.AppendVarint(c.digest[:], c.expected.Version+1))},
 	}
-	busy := func(err error) bool { return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) }
+	busy := func(err error) bool {
+		return err != nil && rpctypes.ErrorDesc(err) == rpctypes.ErrTooManyRequests.Error()
+	}
 	reply, err := whileBusy(busy, func() (*api.TxnResponse, error) { return s.leader(c.object).Txn(ctx, txn) })
 	if err == nil && !reply.Succeeded {
 		err = errRefused

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"io"
 	"net"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
 // gateways are processes that hold a fleet's connections, and pass the waiting changes to the product in groups.
@@ -41,6 +43,7 @@ func (g gateways) open(ctx context.Context, c *cluster) ([]string, error) {
 
 // serveGateway is the life of a gateway, which runs in the cluster's directory.
 func serveGateway(ctx context.Context, p product, address string) error {
+	defer load.SpaceCollections(0)() // It gets a large heap on huge pages, so that it seldom collects.
 	behind, err1 := p.connect(ctx, location{ports(*basePort), "."})
 	ca, err2 := loadAuthority(".")
 	own, err3 := loadPair(serverFile)

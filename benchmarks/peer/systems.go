@@ -37,14 +37,19 @@ type tuning func(name string, best int) int
 // systems has each peer with the settings that served it best on 12 cores. See journal/valkey.md and journal/peers-as-a-fleet.md.
 var systems = map[string]func(tuning) system{
 	"valkey": func(t tuning) system {
-		return system{product: valkey{primaries: t("primaries", 8), ioThreads: t("io-threads", 1), grouping: tunedGrouping(t, 4, 512, 0)}}
+		v := tunedValkey(t, 8)
+		v.grouping = tunedGrouping(t, 4, 512, 0)
+		return system{product: v}
 	},
 	"valkey-fleet": func(t tuning) system {
-		v := valkey{primaries: t("primaries", 8), ioThreads: t("io-threads", 1), tls: true}
+		v := tunedValkey(t, 8)
+		v.tls = true
 		return system{v, valkeyFleet{primaries: v.primaries, waitFirst: t("wait-first", 1) > 0, oneReply: t("one-reply", 1) > 0}}
 	},
 	"valkey-gateway-fleet": func(t tuning) system {
-		return system{valkey{primaries: t("primaries", 4), ioThreads: 1, grouping: tunedGrouping(t, 4, 512, 0)}, tunedGateways(t)}
+		v := tunedValkey(t, 4)
+		v.grouping = tunedGrouping(t, 4, 512, 0)
+		return system{v, tunedGateways(t)}
 	},
 	"postgres": func(t tuning) system {
 		return system{product: postgres{primaries: t("primaries", 1), commitDelay: t("commit-delay", 0), grouping: tunedGrouping(t, 16, 256, 0)}}

@@ -20,7 +20,13 @@ import (
 type valkey struct {
 	grouping
 	primaries, ioThreads int
+	hz                   int // A primary looks after its clients so often in a second.
+	hugePages            bool
 	tls                  bool // The primaries listen for a fleet too.
+}
+
+func tunedValkey(t tuning, primaries int) valkey {
+	return valkey{primaries: t("primaries", primaries), ioThreads: t("io-threads", 1), hz: t("hz", 10), hugePages: t("huge-pages", 1) > 0}
 }
 
 const valkeySettings = `
@@ -34,12 +40,13 @@ save ""
 auto-aof-rewrite-percentage 0
 client-output-buffer-limit replica 0 0 0
 latency-tracking no
+disable-thp no
 `
 
 // valkeyTLS follows the port on which a primary listens for a fleet.
 var valkeyTLS = strings.Fields(`--tls-cert-file ../server.pem --tls-key-file ../server.pem --tls-ca-cert-file ../ca.pem --tls-auth-clients yes
 	--tls-protocols TLSv1.3 --tls-ciphersuites TLS_AES_128_GCM_SHA256 --tls-session-caching no
-	--maxclients 19000 --tcp-backlog 4096 --tcp-keepalive 0`)
+	--maxclients 19000 --tcp-backlog 4096 --tcp-keepalive 0 --max-new-tls-connections-per-cycle 100`)
 
 // An object's head (its version and fence) has a key of its own, so that the function never reads contents.
 const headKey = 'h'
@@ -82,12 +89,16 @@ func (v valkey) start(ctx context.Context, c *cluster) error {
 	if err := os.WriteFile(settings, []byte(valkeySettings), 0o600); err != nil {
 		return err
 	}
+	var env []string
+	if v.hugePages { // They are safe where nothing forks. OpenSSL uses the C library's allocator.
+		env = []string{"JE_MALLOC_CONF=thp:always", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"}
+	}
 	for i := range 3 * v.primaries {
 		dir := filepath.Join(c.dir, strconv.Itoa(i))
 		if err := os.Mkdir(dir, 0o700); err != nil {
 			return err
 		}
-		if err := c.serve(ctx, nil, append([]string{"valkey-server", settings, "--port", c.port(i), "--dir", dir}, v.flags(c, i)...)...); err != nil {
+		if err := c.serve(ctx, env, append([]string{"valkey-server", settings, "--port", c.port(i), "--dir", dir}, v.flags(c, i)...)...); err != nil {
 			return err
 		}
 	}
@@ -109,7 +120,7 @@ func (v valkey) flags(c *cluster, server int) []string {
 	if primary := server - server%3; server != primary {
 		return []string{"--replicaof", loopback, c.port(primary)}
 	}
-	flags := []string{"--io-threads", strconv.Itoa(v.ioThreads)}
+	flags := []string{"--io-threads", strconv.Itoa(v.ioThreads), "--hz", strconv.Itoa(v.hz)}
 	if v.tls {
 		flags = append(append(flags, "--tls-port", c.fleetPort(server/3)), valkeyTLS...)
 	}
