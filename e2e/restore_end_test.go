@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
@@ -158,7 +159,7 @@ func TestARestoredProductionClusterStartsOnce(t *testing.T) {
 	c := start(t, local.Options{Production: true})
 	lost := c.admin()
 	lost.put("object", "kept")
-	backup, dir, kept, ports := c.restoreArgs()[2], t.TempDir(), t.TempDir(), must(topology.ReservePorts(6))
+	taken, dir, kept, ports := c.restoreArgs()[2], t.TempDir(), t.TempDir(), must(topology.ReservePorts(6))
 	defer ports.Release()
 	lost.put("object", "lost")
 	c.each(c.Nodes(), c.Kill)
@@ -168,7 +169,7 @@ func TestARestoredProductionClusterStartsOnce(t *testing.T) {
 	layout.Development, layout.SharesHosts = false, true
 	rescuer := must(deploy.Rescuer(c.AdminProfile(), func(string) {}))
 	defer rescuer.Close()
-	r := must(deploy.PrepareRestore(patient(t), c.AdminProfile(), folder.ReadOnly(backup), deploy.RestoreOptions{RootKeysPath: c.Path("node-1/root-keys")}))
+	r := must(deploy.PrepareRestore(patient(t), c.AdminProfile(), backup.InDir(folder.ReadOnly(taken)), deploy.RestoreOptions{RootKeysPath: c.Path("node-1/root-keys")}))
 	check(t, r.FindOld(patient(t), rescuer, nil))
 	check(t, r.Write(patient(t), dir, layout))
 	check(t, local.CopyDir(dir, kept))

@@ -53,9 +53,9 @@ func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
 	c.each(c.Machines(), c.Kill)
 
 	// The first release's manifests name no root key.
-	manifest := must(rescue.Load(folder.ReadOnly(during)))
+	manifest := must(rescue.Load(backup.InDir(folder.ReadOnly(during))))
 	manifest.RootKey = ""
-	check(t, backup.SaveManifest(must(host.OpenDir(during)), manifest))
+	check(t, backup.SaveManifest(backup.InDir(must(host.OpenDir(during))), manifest))
 
 	// With a copy of the profile elsewhere, only the backup tells which key was in use.
 	noted := admin

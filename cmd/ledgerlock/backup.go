@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -28,19 +29,34 @@ func (f *clientFlags) rescue(cmd *cobra.Command, work func(*invocation, *rescue.
 		if err != nil {
 			return err
 		}
-		shown := time.Now()
-		admin, err := deploy.Rescuer(profile, func(step string) {
-			if c.timer.Reset(f.timeout); time.Since(shown) > 2*time.Second {
-				note(cmd, "%s", step)
-				shown = time.Now()
-			}
-		})
+		show := showSteps(cmd)
+		admin, err := deploy.Rescuer(profile, func(step string) { c.timer.Reset(f.timeout); show(step) })
 		if err != nil {
 			return err
 		}
 		defer admin.Close()
 		return work(c, admin)
 	})
+}
+
+// showSteps returns a function that prints a step of long work now and then.
+func showSteps(cmd *cobra.Command) func(step string) {
+	shown := time.Now()
+	return func(step string) {
+		if time.Since(shown) > 2*time.Second {
+			note(cmd, "%s", step)
+			shown = time.Now()
+		}
+	}
+}
+
+// backupAt returns the place of a backup that is only to be read.
+func backupAt(path string) backup.Place { return backup.InDir(folder.ReadOnly(path)) }
+
+// newBackupAt returns the place for a new backup.
+func newBackupAt(path string) (backup.Place, error) {
+	dir, err := host.OpenDir(path)
+	return backup.InDir(dir), err
 }
 
 // backupReport is what the backup commands print.
@@ -77,7 +93,7 @@ func reportPart(part *pb.Part, c rescue.Census) partReport {
 }
 
 // verifyBackup checks a backup, and prints what it holds.
-func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir host.Dir) error {
+func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir backup.Place) error {
 	b, err := rescue.Load(dir)
 	if err != nil {
 		return err
@@ -86,10 +102,11 @@ func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir host.Dir) error {
 	var t table
 	var gaps string
 	t.row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "BYTES", "")
-	for _, part := range b.Parts {
-		c, failure := rescue.Verify(dir, part)
+	censuses, err := rescue.Pass{Runtime: host.Real, From: dir, Parts: b.Parts, Progress: showSteps(cmd)}.Verify(cmd.Context())
+	for i, c := range censuses {
+		part := b.Parts[i]
 		p := reportPart(part, c)
-		report.Parts, err = append(report.Parts, p), errors.Join(err, failure)
+		report.Parts = append(report.Parts, p)
 		if gaps += describeGaps(part, c); !part.Current && p.Index == 0 {
 			gaps += fmt.Sprintf("EMPTY: it holds nothing of shard %d. If another backup has that, see `backup combine --help`.\n", p.Shard)
 		}
@@ -156,12 +173,16 @@ that was given before the command began. Contents stay sealed: keep the root key
 	cmd.Flags().Uint32Var(&scope.Shard, "shard", 0, "copy only this `shard`")
 	cmd.Flags().BoolVar(&scope.Salvage, "salvage", false, "of a shard that does not serve or is damaged, take all that is left")
 	cmd.Flags().StringArrayVar(&scope.Removed, "removed", nil, "with --salvage, trust what this removed `node` has kept; may be repeated")
+	rate := cmd.Flags().Uint32("max-rate", 0, "copy at most so many `MiB` a second, to leave room on a slow network (default: no limit)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if scope.MaxRate = int64(*rate) << 20; *rate != 0 && scope.MaxRate < rescue.MinRate {
+			return usageErrorf("--max-rate must be at least %d", rescue.MinRate>>20)
+		}
 		if len(scope.Removed) > 0 && !scope.Salvage {
 			return usageErrorf("--removed needs --salvage")
 		}
 		return f.rescue(cmd, func(c *invocation, admin *rescue.Admin) error {
-			dir, err := host.OpenDir(args[0])
+			dir, err := newBackupAt(args[0])
 			if err != nil {
 				return err
 			}
@@ -178,7 +199,7 @@ func backupVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "verify DIR", Short: "Check a backup's files, chains and contents, offline", Args: arguments("DIR")}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.verifyBackup(cmd, folder.ReadOnly(args[0]))
+		return f.verifyBackup(cmd, backupAt(args[0]))
 	}
 	return cmd
 }
@@ -193,11 +214,11 @@ records filled in from the other. Use it before a restore, if a salvage lacks an
 	}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dir, err := host.OpenDir(args[0])
+		dir, err := newBackupAt(args[0])
 		if err != nil {
 			return err
 		}
-		if err := rescue.Combine(dir, folder.ReadOnly(args[1]), folder.ReadOnly(args[2])); err != nil {
+		if err := rescue.Combine(dir, backupAt(args[1]), backupAt(args[2])); err != nil {
 			return err
 		}
 		return f.verifyBackup(cmd, dir)
@@ -215,7 +236,7 @@ the rest from their peers. A replica still rejoins only with all that it promise
 	}
 	output := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		shards, err := deploy.Seed(folder.ReadOnly(args[0]), args[1])
+		shards, err := deploy.Seed(cmd.Context(), backupAt(args[0]), args[1], showSteps(cmd))
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
-	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 )
 
 const lossConsequences = `Every ID from before now that has no verdict in the backup becomes too old to tell, and can never commit.
@@ -42,7 +41,7 @@ If the command is interrupted, run it again.`,
 			if err := admin.AvoidTroubledNodes(c.ctx); err != nil {
 				return err
 			}
-			plan, err := admin.Assess(c.ctx, uint32(shard), folder.ReadOnly(*from))
+			plan, err := admin.Assess(c.ctx, uint32(shard), backupAt(*from))
 			if err != nil {
 				return err
 			}

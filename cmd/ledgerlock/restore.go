@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
-	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -70,8 +69,8 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			if cmd.Flags().Changed("history-retention") {
 				options.HistoryRetention = new(layout.keepHistory.Duration())
 			}
-			options.Topology = t
-			r, err := deploy.PrepareRestore(c.ctx, profile, folder.ReadOnly(*from), options)
+			options.Topology, options.Progress = t, showSteps(cmd)
+			r, err := deploy.PrepareRestore(c.ctx, profile, backupAt(*from), options)
 			if err != nil {
 				return err
 			}

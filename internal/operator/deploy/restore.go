@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -46,7 +47,7 @@ func Rescuer(admin *profile.Profile, progress func(step string)) (*rescue.Admin,
 }
 
 // Seed verifies the parts of a backup that a node had replicas of, puts them in its folder, and returns their shards.
-func Seed(from host.Dir, path string) (shards []uint32, err error) {
+func Seed(ctx context.Context, from backup.Place, path string, progress func(step string)) (shards []uint32, err error) {
 	f, err := folder.Read(path)
 	if err != nil {
 		return nil, err
@@ -62,22 +63,19 @@ func Seed(from host.Dir, path string) (shards []uint32, err error) {
 	if self.Role != pki.Node || !bytes.Equal(b.Parts[0].Cluster, f.Credentials.CA.Cluster[:]) || b.Map.NodeNamed(self.Name) == nil {
 		return nil, fmt.Errorf("%s is not a node of the cluster that the backup was taken of", path)
 	}
+	pass := rescue.Pass{Runtime: host.Real, From: from, Progress: progress}
 	for _, part := range b.Parts {
-		if part.Shard.MemberOn(b.Map.NodeNamed(self.Name).GetId()) == nil {
-			continue
+		if part.Shard.MemberOn(b.Map.NodeNamed(self.Name).GetId()) != nil {
+			pass.Parts, shards = append(pass.Parts, part), append(shards, part.Shard.Id)
 		}
-		if _, err := rescue.Verify(from, part); err != nil {
-			return shards, err
-		}
-		if err := seed(from, part, path, part.Shard.Id); err != nil {
-			return shards, err
-		}
-		shards = append(shards, part.Shard.Id)
 	}
 	if len(shards) == 0 {
 		return nil, fmt.Errorf("%s had no replica of the backup's shards", self.Name)
 	}
-	return shards, nil
+	if _, err := pass.Verify(ctx); err != nil {
+		return nil, err
+	}
+	return shards, pass.Copy(ctx, func(from backup.Place, part *pb.Part) error { return seed(from, part, part.Shard.Id, path) })
 }
 
 // mustOwn refuses a user whose files a node could not read. Even root's would not do. A directory may be missing.
@@ -94,12 +92,25 @@ func mustOwn(dirs ...string) error {
 	return nil
 }
 
-func seed(from host.Dir, part *pb.Part, home string, shard uint32) error {
-	log, err := host.OpenDir(filepath.Join(home, folder.DataDir, folder.LogDir))
-	if err != nil {
-		return err
+// seed puts a part into some nodes' folders. No node changes a seed, so they share one file where the file system allows it.
+func seed(from backup.Place, part *pb.Part, shard uint32, homes ...string) error {
+	written := ""
+	for _, home := range homes {
+		path := filepath.Join(home, folder.DataDir, folder.LogDir)
+		log, err := host.OpenDir(path)
+		if err != nil {
+			return err
+		}
+		if file := filepath.Join(path, backup.SeedName(shard)); written != "" && os.Link(written, file) == nil {
+			err = log.SyncDir()
+		} else {
+			written, err = file, rescue.Seed(from, part, backup.InDir(log), shard)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return rescue.Seed(from, part, log, shard)
+	return nil
 }
 
 // Restore is a verified backup, with all that it takes to make a cluster of it.
@@ -120,7 +131,7 @@ type Restore struct {
 	RootKeyDoubt error
 	notes        rootNotes
 	backedUpKey  string
-	from         host.Dir
+	parts        rescue.Pass
 	tag          string
 	registrar    *enrolment.Registrar
 	newCluster
@@ -142,11 +153,13 @@ type RestoreOptions struct {
 	ContentsRetention, HistoryRetention *time.Duration
 	// Topology may set the periods, and lengthen the retentions. It may be the old cluster's, so it never shortens one. It may be nil.
 	Topology *topology.Topology
+	// Progress is called whenever the work on the backup has moved on. It may be nil.
+	Progress func(step string)
 }
 
 // PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys.
-func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, o RestoreOptions) (r *Restore, err error) {
-	r = &Restore{from: from, tag: strings.ToLower(rand.Text()[:topology.TagLength])}
+func PrepareRestore(ctx context.Context, admin *profile.Profile, from backup.Place, o RestoreOptions) (r *Restore, err error) {
+	r = &Restore{tag: strings.ToLower(rand.Text()[:topology.TagLength])}
 	r.record, r.OldClusterIsOff = lineageOf(admin), o.OldClusterIsOff
 	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
 		return nil, err
@@ -169,12 +182,9 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from host.Dir, 
 	if err := rescue.CheckWhole(r.Backup); err != nil {
 		return nil, err
 	}
-	for _, part := range r.Backup.Parts {
-		census, err := rescue.Verify(from, part)
-		if err = cmp.Or(context.Cause(ctx), err); err != nil {
-			return nil, err
-		}
-		r.Censuses = append(r.Censuses, census)
+	r.parts = rescue.Pass{Runtime: host.Real, From: from, Parts: r.Backup.Parts, Progress: o.Progress}
+	if r.Censuses, err = r.parts.Verify(ctx); err != nil {
+		return nil, err
 	}
 	if err := r.gatherAccess(); err != nil {
 		return nil, err
@@ -299,14 +309,8 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 		if c.clusterMap, err = rescue.Restored(r.Backup, t.ClusterMap(), time.Now()); err != nil {
 			return c, err
 		}
-		for _, shard := range c.clusterMap.Shards[1:] {
-			part := r.Backup.Parts[slices.IndexFunc(r.Backup.Parts, func(p *pb.Part) bool { return p.Shard.First == shard.First })]
-			for _, m := range shard.Members {
-				err := seed(r.from, part, filepath.Join(scratch, c.clusterMap.Node(m.Node).Name), shard.Id)
-				if err = cmp.Or(context.Cause(ctx), err); err != nil {
-					return c, err
-				}
-			}
+		if err := r.seedAll(ctx, c.clusterMap, scratch); err != nil {
+			return c, err
 		}
 		if c.issuer.CA.Rehearsal() == "" {
 			if err := r.endOld(ctx); err != nil {
@@ -325,4 +329,18 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 		_ = os.Remove(adminPath + rootNoteSuffix) // The first error is the one that matters.
 	}
 	return err
+}
+
+// seedAll puts each part into the folders, in a directory, of the nodes that a new map gives its range to.
+func (r *Restore) seedAll(ctx context.Context, m *pb.ClusterMap, dir string) error {
+	shards := m.Shards[1:]
+	err := r.parts.Copy(ctx, func(from backup.Place, part *pb.Part) error {
+		shard := shards[slices.IndexFunc(shards, func(s *pb.ShardInfo) bool { return s.First == part.Shard.First })]
+		var homes []string
+		for _, member := range shard.Members {
+			homes = append(homes, filepath.Join(dir, m.Node(member.Node).Name))
+		}
+		return seed(from, part, shard.Id, homes...)
+	})
+	return cmp.Or(context.Cause(ctx), err)
 }

@@ -5,10 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
@@ -19,14 +20,14 @@ import (
 const AccessFile = "access"
 
 // saveAccess takes the changes from whichever nodes have them, and needs no control group. A salvage keeps as many as it can get.
-func (a *Admin) saveAccess(ctx context.Context, dir host.Dir, v view, salvage bool) error {
+func (a *Admin) saveAccess(ctx context.Context, dir backup.Place, v view, salvage bool) error {
 	goal := v.Map.Access.GetNumber()
 	if goal == 0 {
 		return nil
 	}
-	return host.Replace(dir, AccessFile, AccessFile+".tmp", func(f host.File) error {
+	return dir.Write(AccessFile, func(file io.Writer) error {
 		var state *pb.AccessState
-		end, err := register.WriteChanges(f, 0, nil)
+		_, err := io.WriteString(file, register.Heading)
 		for looks := 0; err == nil && state.GetNumber() < goal; looks++ {
 			if salvage && looks == silentLooks {
 				a.Progress(fmt.Sprintf("no node has the access log beyond change %d, of %d", state.GetNumber(), goal))
@@ -38,7 +39,7 @@ func (a *Admin) saveAccess(ctx context.Context, dir host.Dir, v view, salvage bo
 			for _, node := range v.Map.Nodes {
 				if err == nil && state.GetNumber() < goal && pb.ByID(v.Nodes, node.Id).GetClockMs() != 0 {
 					a.fetchAccess(ctx, node, &state, goal, func(changes [][]byte) bool {
-						end, err = register.WriteChanges(f, end, changes)
+						err = writeChanges(file, changes)
 						return err == nil
 					})
 				}
@@ -81,15 +82,15 @@ func (a *Admin) fetchAccess(ctx context.Context, node *pb.NodeInfo, state **pb.A
 var ErrAccessShort = errors.New("its access log is incomplete")
 
 // readAccess visits the sound changes of a backup's access log. It fails with ErrAccessShort unless those are all.
-func readAccess(dir host.Dir, b *pb.Backup, visit func(encoded []byte)) error {
+func readAccess(dir backup.Place, b *pb.Backup, visit func(encoded []byte)) error {
 	goal, reached := b.Map.Access, (*pb.AccessState)(nil)
 	if goal.GetNumber() == 0 {
 		return nil
 	}
-	f, err := dir.Open(AccessFile)
+	f, err := dir.Read(AccessFile)
 	if err == nil {
 		defer f.Close()
-		err = register.ReadLog(f, func(_ *pb.AccessChange, encoded []byte, state *pb.AccessState) {
+		err = register.ReadStream(f, func(_ *pb.AccessChange, encoded []byte, state *pb.AccessState) {
 			reached = state
 			visit(encoded)
 		})
@@ -106,10 +107,10 @@ func readAccess(dir host.Dir, b *pb.Backup, visit func(encoded []byte)) error {
 }
 
 // VerifyAccess checks a backup's access log against its manifest.
-func VerifyAccess(dir host.Dir, b *pb.Backup) error { return readAccess(dir, b, func([]byte) {}) }
+func VerifyAccess(dir backup.Place, b *pb.Backup) error { return readAccess(dir, b, func([]byte) {}) }
 
 // soundAccess returns as much of a backup's access log as is sound.
-func soundAccess(dir host.Dir, b *pb.Backup) (changes [][]byte, err error) {
+func soundAccess(dir backup.Place, b *pb.Backup) (changes [][]byte, err error) {
 	if err = readAccess(dir, b, func(encoded []byte) { changes = append(changes, encoded) }); errors.Is(err, ErrAccessShort) {
 		err = nil
 	}
@@ -125,7 +126,7 @@ func shared(one, other [][]byte) (count int) {
 }
 
 // combineAccess writes the newer backup's access log, or the older one's if that has more of the same.
-func combineAccess(to host.Dir, newer, older loaded) error {
+func combineAccess(to backup.Place, newer, older loaded) error {
 	changes, err := soundAccess(newer.dir, newer.Backup)
 	if err != nil || newer.Map.Access == nil {
 		return err
@@ -133,5 +134,17 @@ func combineAccess(to host.Dir, newer, older loaded) error {
 	if other, _ := soundAccess(older.dir, older.Backup); shared(changes, other) == len(changes) && uint64(len(other)) <= newer.Map.Access.Number {
 		changes = other
 	}
-	return register.WriteFile(to, AccessFile, changes)
+	return to.Write(AccessFile, func(file io.Writer) error {
+		_, err := io.WriteString(file, register.Heading)
+		return errors.Join(err, writeChanges(file, changes))
+	})
+}
+
+func writeChanges(file io.Writer, changes [][]byte) error {
+	var frames []byte
+	for _, encoded := range changes {
+		frames = register.AppendFrame(frames, encoded)
+	}
+	_, err := file.Write(frames)
+	return err
 }

@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -26,7 +28,7 @@ type Config struct {
 	Addresses []string
 	// As returns a network on which the admin is a node, to speak to its anchors in its place.
 	As func(node string) (transport.Network, error)
-	// Progress is called whenever the work has moved on.
+	// Progress is called whenever the work has moved on, by one goroutine at a time.
 	Progress func(step string)
 }
 
@@ -42,6 +44,7 @@ type Admin struct {
 	removed   []*pb.NodeInfo // A salvage asks these too, though they have left the cluster.
 	// In a salvage, these are the unborn children that have logs but no store, and those whose logs it has given up.
 	onlyLogs, uselessLogs map[uint32]bool
+	traffic               *traffic // This is set during a backup.
 }
 
 // New returns an admin, which must be closed.
@@ -52,6 +55,18 @@ func New(c Config) *Admin {
 		Config: c, dialer: dialer, unreached: map[uint32]error{},
 		pool: link.New(c.Runtime, c.Network, c.Addresses, proof.NewVerifier(c.CA)),
 	}
+}
+
+// fork returns an admin for another goroutine, which starts from what this one knows. Forks that run together must share the lock.
+func (a *Admin) fork(progress *sync.Mutex) *Admin {
+	forked := *a
+	forked.unreached = maps.Clone(a.unreached)
+	forked.Progress = func(step string) {
+		progress.Lock()
+		defer progress.Unlock()
+		a.Progress(step)
+	}
+	return &forked
 }
 
 // Close ends its connections.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
@@ -25,11 +26,16 @@ type Scope struct {
 	Salvage bool
 	// Removed names the removed nodes that a salvage is to trust.
 	Removed []string
+	// MaxRate limits all copies together, in bytes a second. It is 0 for no limit, or at least MinRate.
+	MaxRate int64
 }
+
+// MinRate is the least rate of one copy, in bytes a second. A node would give up on a much slower one.
+const MinRate = 2 << 20
 
 // Backup copies a committed prefix of each shard's log into an empty directory, while the cluster runs.
 // Unless it is salvaged, that holds every verdict that was given before the call.
-func (a *Admin) Backup(ctx context.Context, dir host.Dir, scope Scope) (*pb.Backup, error) {
+func (a *Admin) Backup(ctx context.Context, dir backup.Place, scope Scope) (*pb.Backup, error) {
 	lock, err := lockEmpty(dir)
 	if err != nil {
 		return nil, err
@@ -62,7 +68,7 @@ func (a *Admin) Backup(ctx context.Context, dir host.Dir, scope Scope) (*pb.Back
 var errReshaped = errors.New("the shard was split or replaced while it was copied")
 
 // copyAll fills in a manifest, and saves it. If it fails, it removes the files that it has written.
-func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Backup) (err error) {
+func (a *Admin) copyAll(ctx context.Context, dir backup.Place, scope Scope, b *pb.Backup) (err error) {
 	v, shards, err := a.ready(ctx, scope)
 	if err = cmp.Or(err, mustBeEmpty(dir)); err != nil { // An earlier release takes no lock, and may have written there during the wait.
 		return err
@@ -73,35 +79,19 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Ba
 	var written []string
 	defer removeOnError(dir, &written, &err)
 	b.TakenMs, b.Map, b.KeyGeneration = v.timeMillis(a.Runtime.Now()), v.Map, v.KeyGeneration
-	nothingRead := 0
 	for _, shard := range shards {
 		written = append(written, backup.PartName(shard.Id))
-		c := a.newCopier(dir, v, shard.Id, shard)
-		part, err := c.copyShard(ctx, scope.Salvage)
-		unreadable := errors.As(err, new(unreadableError))
-		if (err == nil || unreadable) && a.givesUpLogs(shard.Id, part) {
-			return errUselessLogs
-		} else if unreadable {
-			// The other shards must not be lost with this one.
-			if nothingRead++; nothingRead < len(shards) {
-				part, err = a.newCopier(dir, v, shard.Id, shard).saveNothing(err)
-			} else {
-				err = fmt.Errorf("%w. Bring one back, or go on from an earlier backup%s", err, strings.Join(append([]string{""}, a.unasked(v)...), ". Not read: "))
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("shard %d: %w", shard.Id, err)
-		}
-		if child := v.Map.UninitializedChild(shard.Id); child != nil && child.First <= shard.Last {
-			part.Unread = append(part.Unread, fmt.Sprintf("shard %d, which is being split from it, and may have served", child.Id))
-		}
-		if !part.Current {
-			part.Unread = append(part.Unread, v.unmapped(shard)...)
-		}
-		if scope.Salvage && (c.lacks || !part.Current && part.Log.LastIndex == 0 || part.Source != nil) {
-			part.Unread = append(part.Unread, a.unasked(v)...)
-		}
-		b.Parts = append(b.Parts, part)
+	}
+	a.traffic = &traffic{maxRate: scope.MaxRate, shards: len(shards), sending: map[uint32]int{}}
+	if scope.Salvage {
+		b.Parts, err = a.salvageParts(ctx, dir, v, shards)
+	} else {
+		b.Parts, err = a.copyParts(ctx, dir, v, shards)
+	}
+	if err != nil {
+		return err
+	}
+	for _, shard := range shards {
 		for _, m := range shard.Members {
 			b.KeyGeneration = max(b.KeyGeneration, v.replica(m.Node, shard.Id).GetFigures().GetKeyGeneration())
 		}
@@ -119,6 +109,57 @@ func (a *Admin) copyAll(ctx context.Context, dir host.Dir, scope Scope, b *pb.Ba
 	}
 	b.RootKey, written = v.Keyring.GetRoot(), append(written, backup.Manifest)
 	return backup.SaveManifest(dir, b)
+}
+
+// copyParts copies shards that all served when the backup began, side by side.
+func (a *Admin) copyParts(ctx context.Context, dir backup.Place, v view, shards []*pb.ShardInfo) ([]*pb.Part, error) {
+	parts, width := make([]*pb.Part, len(shards)), partsAtOnce
+	if rate := a.traffic.maxRate; rate != 0 {
+		width = int(min(max(rate/MinRate, 1), partsAtOnce))
+	}
+	var progress sync.Mutex
+	return parts, inParallel(ctx, a.Runtime, width, len(shards), func(ctx context.Context, i int) (err error) {
+		if parts[i], err = a.fork(&progress).newCopier(dir, v, shards[i].Id, shards[i]).copyShard(ctx, false); err != nil {
+			return fmt.Errorf("shard %d: %w", shards[i].Id, err)
+		}
+		a.traffic.finishShard()
+		return nil
+	})
+}
+
+// salvageParts takes what is left of each shard. It takes them in turn, since the search for one may open the damaged stores of another.
+func (a *Admin) salvageParts(ctx context.Context, dir backup.Place, v view, shards []*pb.ShardInfo) (parts []*pb.Part, _ error) {
+	nothingRead := 0
+	for _, shard := range shards {
+		c := a.newCopier(dir, v, shard.Id, shard)
+		part, err := c.copyShard(ctx, true)
+		unreadable := errors.As(err, new(unreadableError))
+		if (err == nil || unreadable) && a.givesUpLogs(shard.Id, part) {
+			return nil, errUselessLogs
+		} else if unreadable {
+			// The other shards must not be lost with this one.
+			if nothingRead++; nothingRead < len(shards) {
+				part, err = a.newCopier(dir, v, shard.Id, shard).saveNothing(err)
+			} else {
+				err = fmt.Errorf("%w. Bring one back, or go on from an earlier backup%s", err, strings.Join(append([]string{""}, a.unasked(v)...), ". Not read: "))
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("shard %d: %w", shard.Id, err)
+		}
+		if child := v.Map.UninitializedChild(shard.Id); child != nil && child.First <= shard.Last {
+			part.Unread = append(part.Unread, fmt.Sprintf("shard %d, which is being split from it, and may have served", child.Id))
+		}
+		if !part.Current {
+			part.Unread = append(part.Unread, v.unmapped(shard)...)
+		}
+		if c.lacks || !part.Current && part.Log.LastIndex == 0 || part.Source != nil {
+			part.Unread = append(part.Unread, a.unasked(v)...)
+		}
+		parts = append(parts, part)
+		a.traffic.finishShard()
+	}
+	return parts, nil
 }
 
 // timeMillis returns the admin's time if that agrees with the cluster's, and otherwise the cluster's when the nodes reported.
@@ -283,13 +324,17 @@ func (c *copier) copyLed(ctx context.Context, now view, offers []offer, pastDama
 	if led < 0 {
 		return nil, sourceError{errors.New("its leader does not answer")}
 	}
-	for _, o := range slices.Concat(offers[:led], offers[led+1:], offers[led:led+1]) { // The leader is the busiest, so it comes last.
+	for left := slices.Concat(offers[:led], offers[led+1:], offers[led:led+1]); len(left) > 0; {
+		chosen, done := c.traffic.takeSource(left[:max(len(left)-1, 1)]) // The leader is the busiest, so it comes last.
+		o := left[chosen]
+		left = slices.Delete(left, chosen, chosen+1)
 		c.part.Current, c.part.Halted = c.start.doubt(shard) == "", false
 		var others *mender
 		if pastDamage {
 			others = c.newMender(now, shard, offers, o)
 		}
-		if saved, failure = c.copyFrom(ctx, o, offers[led].Commit, others, ending{}); !errors.As(failure, new(sourceError)) {
+		saved, failure = c.copyFrom(ctx, o, offers[led].Commit, others, ending{})
+		if done(); !errors.As(failure, new(sourceError)) {
 			break
 		}
 	}

@@ -7,20 +7,19 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // loaded is a backup with its manifest.
 type loaded struct {
 	*pb.Backup
-	dir host.Dir
+	dir backup.Place
 }
 
 // Combine writes a backup that has, for each shard, the part of two backups that reaches further, with any contents and records that it lacks
 // and the other has. It has the newer map.
 // A restore takes one backup, and a salvage may lack a shard that an earlier backup has.
-func Combine(dir, one, other host.Dir) (err error) {
+func Combine(dir, one, other backup.Place) (err error) {
 	newer, older := loaded{dir: one}, loaded{dir: other}
 	if newer.Backup, err = Load(one); err != nil {
 		return err
@@ -61,7 +60,7 @@ func Combine(dir, one, other host.Dir) (err error) {
 }
 
 // combinePart writes a shard's file from a part of one of two backups, with the contents and the records that only the other has.
-func combinePart(dir host.Dir, shard *pb.ShardInfo, chosen *pb.Part, from, newer, older loaded) (*pb.Part, error) {
+func combinePart(dir backup.Place, shard *pb.ShardInfo, chosen *pb.Part, from, newer, older loaded) (*pb.Part, error) {
 	contents, err := findLost(from, chosen, shard, newer, older)
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ import (
 // copier writes one shard's file.
 type copier struct {
 	*Admin
-	dir   host.Dir
+	dir   backup.Place
 	name  string
 	start view     // This is the cluster when the backup began.
 	part  *pb.Part // This is the file's first frame.
@@ -37,7 +37,7 @@ type copier struct {
 }
 
 // newCopier returns one that writes the file of a shard, from the log of that shard or of an ancestor.
-func (a *Admin) newCopier(dir host.Dir, start view, shard uint32, from *pb.ShardInfo) *copier {
+func (a *Admin) newCopier(dir backup.Place, start view, shard uint32, from *pb.ShardInfo) *copier {
 	part := &pb.Part{Cluster: a.CA.Cluster[:], FirstEpoch: start.Map.Settings.FirstEpoch, Shard: from}
 	return &copier{Admin: a, dir: dir, name: backup.PartName(shard), start: start, part: part, begun: map[string]int{}, damaged: map[uint32]bool{}}
 }
@@ -57,7 +57,7 @@ type ending struct {
 func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, others *mender, end ending) (*pb.Part, error) {
 	part := c.part
 	failed := func(err error) error { return sourceError{fmt.Errorf("%s: %w", source, err)} }
-	request := &pb.TransferRequest{Promise: committedTo(part.Shard.Id, committed), Unhurried: true, Aside: source.Aside, PastDamage: others != nil}
+	request := &pb.TransferRequest{Promise: committedTo(part.Shard.Id, committed), Unhurried: true, OwnRate: true, Aside: source.Aside, PastDamage: others != nil}
 	if source.Bequest {
 		request = asHeir(request, part.Shard)
 	}
@@ -86,7 +86,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	// The term of the last entry is in the manifest only, since it is not known yet.
 	part.Log, part.Inferred = &pb.Offer{Commit: last, LastIndex: last, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}, last-min(max(log.Commit, end.recorded), last)
 	part.Log.Bequest = log.Bequest // A replica that is seeded with it then adds its founders.
-	term, size, values, hasMissing := log.StoreTerm, 0, map[string][]byte{}, false
+	term, values, hasMissing := log.StoreTerm, map[string][]byte{}, false
 	receive := func(frame *pb.Transfer) error {
 		if err := p.next(ctx, frame); err != nil {
 			return failed(err)
@@ -101,12 +101,17 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 		}
 		frame.Entries = slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > log.Commit })
 		for _, row := range frame.Rows {
-			store.NoteValue(values, row)
+			if !holdsRetiredKeys(row) {
+				store.NoteValue(values, row)
+			}
 		}
 		hasMissing = hasMissing || store.HasMissing(frame.Rows)
+		if rest := c.traffic.received(p.Received(), c.Runtime.Elapsed()); rest > 0 {
+			host.Sleep(ctx, c.Runtime, rest)
+		}
 		// Copying the same again and again must not put off the time-out for ever.
-		if size += p.Received(); c.begun[source.String()] <= silentLooks || others != nil {
-			c.Progress(fmt.Sprintf("shard %d: %d MiB from %s", part.Shard.Id, size>>20, source))
+		if c.begun[source.String()] <= silentLooks || others != nil {
+			c.Progress(c.traffic.String())
 		}
 		return nil
 	}

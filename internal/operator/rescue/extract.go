@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
@@ -31,7 +30,7 @@ type Extracted struct {
 //
 // A store has only the requests that committed, so it does without the receipt, which a salvage may have lost.
 // The entries after the store are decided as a replica would.
-func Extract(dir host.Dir, object string, version proof.Version, roots seal.RootKeys, progress func()) (Extracted, error) {
+func Extract(dir backup.Place, object string, version proof.Version, roots seal.RootKeys, progress func()) (Extracted, error) {
 	b, err := Load(dir)
 	if err != nil {
 		return Extracted{}, err
@@ -50,7 +49,7 @@ func Extract(dir host.Dir, object string, version proof.Version, roots seal.Root
 }
 
 type extraction struct {
-	dir      host.Dir
+	dir      backup.Place
 	part     *pb.Part
 	object   string
 	version  proof.Version

@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -34,7 +33,7 @@ func (s *stream) scavenge(ctx context.Context, frame *pb.Transfer) error {
 }
 
 // bridge writes a part that has holes again, with its chains closed. It ends the log before the first entry that a hole might have decided otherwise.
-func bridge(dir host.Dir, name string, part *pb.Part, progress func()) (*pb.Part, error) {
+func bridge(dir backup.Place, name string, part *pb.Part, progress func()) (*pb.Part, error) {
 	b := store.NewBridge(part.Holes)
 	var entries []*pb.Transfer_Entry
 	err := eachFrame(dir, name, func(frame *pb.Transfer) error {
@@ -84,7 +83,7 @@ func endLog(part *pb.Part, kept []*pb.Transfer_Entry) {
 
 // fillHoles gives a part that has been copied to a directory what another backup's part of the same log has of its holes.
 // It returns nil if that has nothing, and leaves the file alone.
-func fillHoles(dir host.Dir, part *pb.Part, lender loaded, other *pb.Part) (*pb.Part, error) {
+func fillHoles(dir backup.Place, part *pb.Part, lender loaded, other *pb.Part) (*pb.Part, error) {
 	refill, name := store.NewRefill(part.Holes, other.Log.StoreIndex, other.Holes), backup.PartName(part.Shard.Id)
 	if refill == nil || other.LogOf().Id != part.LogOf().Id || other.FirstEpoch != part.FirstEpoch {
 		return nil, nil
@@ -116,7 +115,7 @@ func eachRequest(e *pb.Transfer_Entry, visit func(*pb.Request)) {
 }
 
 // eachFrame reads a part's file.
-func eachFrame(dir host.Dir, name string, visit func(*pb.Transfer) error) error {
+func eachFrame(dir backup.Place, name string, visit func(*pb.Transfer) error) error {
 	r, _, err := backup.OpenPart(dir, name)
 	if err != nil {
 		return err
@@ -135,7 +134,7 @@ func eachFrame(dir host.Dir, name string, visit func(*pb.Transfer) error) error 
 }
 
 // rewrite replaces a part's file with one that has edited frames, and the log and the holes of a manifest's part. It returns that part, brought up to date.
-func rewrite(dir host.Dir, name string, part *pb.Part, edit func(*pb.Transfer) error) (*pb.Part, error) {
+func rewrite(dir backup.Place, name string, part *pb.Part, edit func(*pb.Transfer) error) (*pb.Part, error) {
 	r, header, err := backup.OpenPart(dir, name)
 	if err != nil {
 		return nil, err

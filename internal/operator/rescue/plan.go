@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -28,7 +28,7 @@ type Plan struct {
 	// Begun is set if the loss has been accepted, and only the rest remains to be done.
 	Begun bool
 
-	dir     host.Dir
+	dir     backup.Place
 	planned *pb.ClusterMap // The changes are made for this map.
 	change  *pb.MapChange
 	// endSplit has to come before that change if the map still calls the shard unborn (unborn.go). Otherwise it is nil.
@@ -57,7 +57,7 @@ func successor(m *pb.ClusterMap, lost uint32) *pb.ShardInfo {
 }
 
 // Assess verifies a backup, and says what would be lost if a shard went on from it. It changes nothing.
-func (a *Admin) Assess(ctx context.Context, shard uint32, dir host.Dir) (*Plan, error) {
+func (a *Admin) Assess(ctx context.Context, shard uint32, dir backup.Place) (*Plan, error) {
 	b, err := Load(dir)
 	if err != nil {
 		return nil, err

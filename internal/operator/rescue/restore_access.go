@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
@@ -40,7 +40,7 @@ type Access struct {
 
 // GatherAccess reads a backup's access, and gives its map the later quotas and retentions. Copied is the admin's copy of the log,
 // and unlogged has its other entries. A retention never gets shorter, since the restore may be meant to bring back what that has dropped.
-func GatherAccess(from host.Dir, b *pb.Backup, copied [][]byte, unlogged *register.Table) (*Access, error) {
+func GatherAccess(from backup.Place, b *pb.Backup, copied [][]byte, unlogged *register.Table) (*Access, error) {
 	own, err := soundAccess(from, b)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package rescue
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -12,16 +13,16 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Load reads a backup's manifest.
-func Load(dir host.Dir) (*pb.Backup, error) {
+func Load(dir backup.Place) (*pb.Backup, error) {
 	b := new(pb.Backup)
 	r, err := backup.Open(dir, backup.Manifest)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -51,9 +52,8 @@ type Census struct {
 	loggedSplits map[uint32]uint64
 	endedSplits  []uint32
 	endedAt      map[uint32]uint64 // This is the first of those entries that ends each child's split.
-	// While the census is being taken, these are each named object's stored version, and what the logged commits expect.
-	named    map[string]proof.Version
-	expected map[objectVersion]bool
+	// expected has what each logged commit expects, until they have been counted.
+	expected []objectVersion
 }
 
 type objectVersion struct {
@@ -78,41 +78,41 @@ func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 			c.loggedSplits[split.Child] = split.First
 		}
 		if commit := request.GetCommit(); commit != nil {
-			c.countCommit(objectVersion{strings.Clone(request.Object), proof.Version(commit.Expected.GetVersion())})
+			c.expected = append(c.expected, objectVersion{strings.Clone(request.Object), proof.Version(commit.Expected.GetVersion())})
 		}
 	}
 	return err
 }
 
-// countCommit counts a version once, however many retries and rivals the log has for it, and not at all if it is stored.
-func (c *Census) countCommit(follows objectVersion) {
-	stored, named := c.named[follows.object]
-	if follows.version < stored || c.expected[follows] {
-		return
+// countCommits counts a version once, however many retries and rivals the log has for it, and not at all if it is stored.
+func (c *Census) countCommits() {
+	counted, added := map[objectVersion]bool{}, map[string]bool{}
+	for _, follows := range c.expected {
+		if stored := c.VersionOf(follows.object); follows.version >= stored {
+			if counted[follows] = true; stored == 0 {
+				added[follows.object] = true
+			}
+		}
 	}
-	c.expected[follows] = true
-	if c.LoggedCommits++; !named {
-		c.named[follows.object] = 0
-		c.LoggedObjects++
-	}
+	c.LoggedCommits, c.LoggedObjects = len(counted), len(added)
 }
 
 // Verify reads all of a part. It checks the file against the manifest, every chain up to its head,
 // and all contents against their receipts. It needs no key and no cluster.
-func Verify(dir host.Dir, part *pb.Part) (Census, error) { return verify(dir, part, func() {}) }
+func Verify(dir backup.Place, part *pb.Part) (Census, error) { return verify(dir, part, func() {}) }
 
-func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err error) {
+func verify(dir backup.Place, part *pb.Part, progress func()) (census Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
-	census.named, census.expected, census.loggedSplits = map[string]proof.Version{}, map[objectVersion]bool{}, map[uint32]uint64{}
-	census.endedAt = map[uint32]uint64{}
+	census.loggedSplits, census.endedAt = map[uint32]uint64{}, map[uint32]uint64{}
 	defer func() {
-		if census.named, census.expected = nil, nil; err != nil {
+		if census.VersionOf, census.expected = nil, nil; err != nil {
 			err = fmt.Errorf("%s in %s: %w", name, dir, err)
 		}
 	}()
 	var readers [2]rowReader
-	for i := range readers {
-		r, _, err := backup.OpenPart(dir, name)
+	digest := sha256.New()
+	for i, hash := range [...]io.Writer{digest, io.Discard} {
+		r, _, err := backup.OpenHashedPart(dir, name, hash)
 		if err != nil {
 			return census, err
 		}
@@ -124,14 +124,13 @@ func verify(dir host.Dir, part *pb.Part, progress func()) (census Census, err er
 	}
 	readers[0].entry = census.countLogged
 	census.Census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
-		census.named[receipt.Object] = receipt.Head.Version
 		return isRequestOf(pki.ClusterID(part.Cluster), receipt.Object, receipt.Binding, encoded)
 	})
 	if err != nil {
 		return census, err
 	}
-	digest, err := readers[0].Digest()
-	if err == nil && (!bytes.Equal(digest, part.Sha256) || readers[0].index != part.Log.GetLastIndex()) {
+	census.countCommits()
+	if err = readers[0].SkipRest(); err == nil && (!bytes.Equal(digest.Sum(nil), part.Sha256) || readers[0].index != part.Log.GetLastIndex()) {
 		err = errors.New("it is not the file that the manifest names")
 	}
 	return census, err
@@ -155,6 +154,7 @@ func (r *rowReader) next() (*pb.Transfer_Row, error) {
 		if err := r.Read(&r.frame); err != nil {
 			return nil, err
 		}
+		r.frame.Rows = slices.DeleteFunc(r.frame.Rows, holdsRetiredKeys)
 		for _, e := range r.frame.Entries {
 			if r.index++; e.Index != r.index {
 				return nil, fmt.Errorf("it lacks entry %d", r.index)
@@ -172,8 +172,13 @@ func (r *rowReader) next() (*pb.Transfer_Row, error) {
 	return row, nil
 }
 
+// holdsRetiredKeys reports whether a row is one of the values that grow with the years. No census needs them.
+func holdsRetiredKeys(row *pb.Transfer_Row) bool {
+	return len(row.Key) > 0 && !store.IsOfObject(row) && ledger.IsRetiredKeys(string(row.Key[1:]))
+}
+
 // Seed puts a part where a node's replica of a shard looks for one. The node may be running.
-func Seed(from host.Dir, part *pb.Part, log host.Dir, shard uint32) error {
+func Seed(from backup.Place, part *pb.Part, log backup.Place, shard uint32) error {
 	if part.NeedsNewEpoch() && shard == part.Shard.Id {
 		return fmt.Errorf("shard %d: %w", shard, backup.ErrRemade)
 	}
@@ -199,7 +204,7 @@ func readForNewEpoch(r *backup.Reader, frame *pb.Transfer) error {
 }
 
 // copyPart returns the copy's first frame, with its file's hash and size. The copy has the given contents, by their keys, in place of placeholders.
-func copyPart(from host.Dir, part *pb.Part, to host.Dir, name string, contents map[string][]byte) (*pb.Part, error) {
+func copyPart(from backup.Place, part *pb.Part, to backup.Place, name string, contents map[string][]byte) (*pb.Part, error) {
 	r, header, err := backup.OpenPart(from, backup.PartName(part.Shard.Id))
 	if err != nil {
 		return nil, err

@@ -11,13 +11,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
 	"hash/crc32"
 	"io"
-	"math"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -31,8 +28,6 @@ const (
 	heading = "ledgerlock backup %d\n"
 	// Manifest is the name of the file that holds a pb.Backup.
 	Manifest = "manifest"
-	// syncEvery is in bytes. A log on the same disk would wait for a whole file that was synced at once.
-	syncEvery = 4 << 20
 )
 
 // PartName is the name of a shard's file.
@@ -48,22 +43,22 @@ var ErrDamaged = errors.New("it is damaged or cut short")
 var ErrRemade = errors.New("it has remade heads or lacks records, so only a restore or an accepted loss can go on from it")
 
 // save writes a file, which has its name only once it is whole and durable. It returns its SHA-256 and size.
-func save(dir host.Dir, name string, format int, frames func(write func(transport.Outgoing) error) error) (sum []byte, size int64, err error) {
+func save(place Place, name string, format int, frames func(write func(transport.Outgoing) error) error) (sum []byte, size int64, err error) {
 	digest := sha256.New()
-	err = host.Replace(dir, name, name+".tmp", func(f host.File) error {
+	err = place.Write(name, func(file io.Writer) error {
 		add := func(b []byte) error {
 			digest.Write(b)
-			n, err := f.WriteAt(b, size)
-			if size += int64(n); err == nil && size/syncEvery > (size-int64(n))/syncEvery {
-				err = f.Sync()
-			}
+			n, err := file.Write(b)
+			size += int64(n)
 			return err
 		}
 		if err := add(fmt.Appendf(nil, heading, format)); err != nil {
 			return err
 		}
+		var frame []byte
 		return frames(func(m transport.Outgoing) error {
-			frame := make([]byte, 8+m.SizeVT())
+			length := 8 + m.SizeVT()
+			frame = slices.Grow(frame[:0], length)[:length]
 			if _, err := m.MarshalToSizedBufferVT(frame[8:]); err != nil {
 				return err
 			}
@@ -76,7 +71,7 @@ func save(dir host.Dir, name string, format int, frames func(write func(transpor
 }
 
 // SaveManifest finishes a backup.
-func SaveManifest(dir host.Dir, b *pb.Backup) error {
+func SaveManifest(place Place, b *pb.Backup) error {
 	format := plainFormat
 	if slices.ContainsFunc(b.Parts, func(p *pb.Part) bool { return p.Source != nil }) {
 		format = sourceFormat
@@ -84,26 +79,29 @@ func SaveManifest(dir host.Dir, b *pb.Backup) error {
 	if slices.ContainsFunc(b.Parts, (*pb.Part).NeedsLevel2) || b.Map.GetAccess() != nil {
 		format = holesFormat
 	}
-	_, _, err := save(dir, Manifest, format, func(write func(transport.Outgoing) error) error { return write(b) })
+	_, _, err := save(place, Manifest, format, func(write func(transport.Outgoing) error) error { return write(b) })
 	return err
 }
 
 // Reader reads a file.
 type Reader struct {
 	io.Closer
-	in     *bufio.Reader
-	digest hash.Hash
+	in *bufio.Reader
 }
 
 // Open opens a file.
-func Open(dir host.Dir, name string) (*Reader, error) {
-	file, err := dir.Open(name)
+func Open(place Place, name string) (*Reader, error) { return open(place, name, io.Discard) }
+
+func open(place Place, name string, digest io.Writer) (*Reader, error) {
+	file, err := place.Read(name)
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{Closer: file, digest: sha256.New()}
-	r.in = bufio.NewReader(io.TeeReader(io.NewSectionReader(file, 0, math.MaxInt64), r.digest))
-	line, _ := r.in.ReadSlice('\n')
+	r := &Reader{Closer: file, in: bufio.NewReader(io.TeeReader(file, digest))}
+	line, err := r.in.ReadSlice('\n')
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
+		return nil, errors.Join(err, file.Close())
+	}
 	var format int
 	if _, err = fmt.Sscanf(string(line), heading, &format); err != nil {
 		err = ErrDamaged
@@ -143,15 +141,20 @@ func cutShort(err error) error {
 	return err
 }
 
-// Digest reads the rest, and returns the SHA-256 of the whole file.
-func (r *Reader) Digest() ([]byte, error) {
+// SkipRest reads the file to its end.
+func (r *Reader) SkipRest() error {
 	_, err := io.Copy(io.Discard, r.in)
-	return r.digest.Sum(nil), err
+	return err
 }
 
 // OpenPart opens a shard's file, and reads its first frame.
-func OpenPart(dir host.Dir, name string) (*Reader, *pb.Part, error) {
-	r, err := Open(dir, name)
+func OpenPart(place Place, name string) (*Reader, *pb.Part, error) {
+	return OpenHashedPart(place, name, io.Discard)
+}
+
+// OpenHashedPart is OpenPart, and passes all that is read of the file to a hash.
+func OpenHashedPart(place Place, name string, digest io.Writer) (*Reader, *pb.Part, error) {
+	r, err := open(place, name, digest)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -166,14 +169,14 @@ func OpenPart(dir host.Dir, name string) (*Reader, *pb.Part, error) {
 }
 
 // SavePart writes a shard's file from its frames, up to the one that ends them. It returns the part as a manifest has it.
-func SavePart(dir host.Dir, name string, part *pb.Part, next func(*pb.Transfer) error) (*pb.Part, error) {
+func SavePart(place Place, name string, part *pb.Part, next func(*pb.Transfer) error) (*pb.Part, error) {
 	format := plainFormat
 	if len(part.Holes) > 0 {
 		format = holesFormat
 	} else if part.RemadeHeads {
 		format = remadeFormat
 	}
-	sum, size, err := save(dir, name, format, func(write func(transport.Outgoing) error) error {
+	sum, size, err := save(place, name, format, func(write func(transport.Outgoing) error) error {
 		err := write(part)
 		for frame := new(pb.Transfer); err == nil && !frame.End; {
 			frame.Reset()

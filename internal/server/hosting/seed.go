@@ -39,7 +39,7 @@ func (h *Host) ReceiveSeed(conn *transport.Conn) error {
 		err = receive(part)
 	}
 	if err == nil {
-		_, err = backup.SavePart(h.LogDir, backup.SeedName(request.Shard), part, func(frame *pb.Transfer) error {
+		_, err = backup.SavePart(backup.InDir(h.LogDir), backup.SeedName(request.Shard), part, func(frame *pb.Transfer) error {
 			return cmp.Or(h.roomForSeed(), receive(frame))
 		})
 	}

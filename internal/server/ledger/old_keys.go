@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -62,6 +64,12 @@ func (l *Ledger) unwrapRetired(s *state, generation uint64) (*seal.MasterKey, er
 		return nil, err
 	}
 	return l.roots.Current().UnwrapPaged(page.number, pageKey.Key, g)
+}
+
+// IsRetiredKeys reports whether a stored value's name is that of a page, or of a single generation's key or rotation.
+func IsRetiredKeys(name string) bool {
+	kind, _, _ := strings.Cut(name, "/")
+	return slices.Contains([]string{"keypage", "pagekey", "key", "tenure"}, kind)
 }
 
 // AuthenticKeys returns the parts of a stored value that prove to be as they were written: a page that matches its hash,

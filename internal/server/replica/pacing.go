@@ -94,7 +94,8 @@ func (p *sourcePacer) mark(frame *pb.Transfer) {
 func (p *sourcePacer) rest(ctx context.Context, frame *pb.Transfer) {
 	rt, size := p.replica.Runtime, frame.SizeVT()
 	p.copyPacer.rest(ctx, frame.Urgency, size)
-	if early := p.began + time.Duration(size)*time.Second/unhurriedRate - rt.Elapsed(); early > 0 && p.request.Unhurried && frame.Urgency == pb.Transfer_NONE {
+	limited := p.request.Unhurried && !p.request.OwnRate
+	if early := p.began + time.Duration(size)*time.Second/unhurriedRate - rt.Elapsed(); early > 0 && limited && frame.Urgency == pb.Transfer_NONE {
 		host.Sleep(ctx, rt, early)
 	}
 }

@@ -25,7 +25,7 @@ func (r *Replica) repairFromSeed(ctx context.Context) (bool, error) {
 	if r.opens { // A store that was set aside can be put back only if its place is empty.
 		return false, nil
 	}
-	file, part, err := backup.OpenPart(r.Seeds, backup.SeedName(r.shard))
+	file, part, err := backup.OpenPart(backup.InDir(r.Seeds), backup.SeedName(r.shard))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}

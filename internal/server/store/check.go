@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,8 @@ type Census struct {
 	Missing                     []MissingVersions // Not even the receipts of these could be read.
 	NewestMillis                int64             // This is the date of the last record.
 	Values                      map[string][]byte // These are the state machine's values.
+	// VersionOf returns an object's last version, or 0. It holds about 100 bytes for each object, until it is dropped.
+	VersionOf func(object string) proof.Version
 }
 
 // Gap is a version whose row of contents has a placeholder.
@@ -42,6 +45,14 @@ func EntryOfContents(row *pb.Transfer_Row) (uint64, bool) {
 // Rows returns the rows of a Snapshot since 0, one at a time, and then io.EOF.
 type Rows func() (*pb.Transfer_Row, error)
 
+// nameHash stands for an object's name, in less room.
+type nameHash [16]byte
+
+func hashName(object string) nameHash {
+	sum := sha256.Sum256([]byte(object))
+	return nameHash(sum[:])
+}
+
 type chainEnd struct {
 	position
 	head        proof.Head
@@ -51,7 +62,8 @@ type chainEnd struct {
 // Check makes sure that rows make a whole store: each chain is linked from the horizon to its object's head, each
 // head has its contents or a placeholder, and all contents are those of their receipts. It reads the same rows twice, side by side.
 func Check(rows, again Rows, matches func(receipt *proof.Statement, request []byte) bool) (Census, error) {
-	c := checker{Census: Census{Values: map[string][]byte{}}, ends: map[string]*chainEnd{}, again: again, matches: matches}
+	c := checker{Census: Census{Values: map[string][]byte{}}, ends: map[nameHash]chainEnd{}, again: again, matches: matches}
+	c.VersionOf = func(object string) proof.Version { return c.ends[hashName(object)].head.Version }
 	var horizon position
 	c.contents, c.err = again()
 	for c.err == nil || errors.Is(c.err, io.EOF) {
@@ -93,7 +105,7 @@ func IsOfObject(row *pb.Transfer_Row) bool { return len(row.Key) > 0 && row.Key[
 
 type checker struct {
 	Census
-	ends     map[string]*chainEnd
+	ends     map[nameHash]chainEnd
 	lastGap  position // This is the position of the last receipt that lacks the one before it.
 	missing  []Found
 	again    Rows
@@ -126,11 +138,8 @@ func (c *checker) record(r *Found) {
 	if !r.isLink() {
 		return
 	}
-	end, request := c.ends[r.Object], c.request(r.position)
-	if end == nil {
-		end = new(chainEnd)
-		c.ends[r.Object] = end
-	}
+	name := hashName(r.Object)
+	end, request := c.ends[name], c.request(r.position)
 	switch {
 	case r.Kind != Missing && request != nil && !isPlaceholder(request) && !c.matches(&r.Statement, request):
 		c.err = fmt.Errorf("the contents of version %d of %q are not those of its receipt", r.Head.Version, r.Object)
@@ -145,7 +154,7 @@ func (c *checker) record(r *Found) {
 		c.Lost++
 		c.Gaps = append(c.Gaps, Gap{string(r.position.key(contentsRow)), strings.Clone(r.Object), r.position.index(), Chunk(r.position.chunk()), r.Binding})
 	}
-	*end = chainEnd{position: r.position, head: r.Head, hasContents: request != nil || r.Kind == Missing}
+	c.ends[name] = chainEnd{position: r.position, head: r.Head, hasContents: request != nil || r.Kind == Missing}
 }
 
 func (c *checker) object(name string, row []byte) error {
@@ -153,8 +162,8 @@ func (c *checker) object(name string, row []byte) error {
 	if err != nil || o.Head.Version == 0 {
 		return err
 	}
-	end := c.ends[name]
-	if end == nil || end.head != o.Head || end.position != o.headAt || !end.hasContents {
+	end := c.ends[hashName(name)]
+	if end.head != o.Head || end.position != o.headAt || !end.hasContents {
 		return fmt.Errorf("the head of %q lacks its receipt or its contents", name)
 	}
 	c.Objects++

@@ -452,6 +452,7 @@ type TransferRequest struct {
 	Scavenge      bool       `protobuf:"varint,370,opt,name=scavenge,proto3" json:"scavenge,omitempty"`                       // from an admin: one frame is wanted, with what is left among the damaged records at progress
 	Pieces        bool       `protobuf:"varint,111,opt,name=pieces,proto3" json:"pieces,omitempty"`                           // only the offer is wanted, and every entry after applied that the source has, as pieces
 	Aside         uint32     `protobuf:"varint,112,opt,name=aside,proto3" json:"aside,omitempty"`                             // if set, the store is the one that the source has put aside with this number, from 1
+	OwnRate       bool       `protobuf:"varint,540,opt,name=own_rate,json=ownRate,proto3" json:"own_rate,omitempty"`          // the asker, a backup, limits its rate by how fast it reads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +562,13 @@ func (x *TransferRequest) GetAside() uint32 {
 		return x.Aside
 	}
 	return 0
+}
+
+func (x *TransferRequest) GetOwnRate() bool {
+	if x != nil {
+		return x.OwnRate
+	}
+	return false
 }
 
 // Offer describes one cut of a replica's store and log.
@@ -1074,7 +1082,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
 	"\x06values\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\x06values\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x14\n" +
-	"\x05first\x18\x05 \x01(\x06R\x05first\"\xed\x02\n" +
+	"\x05first\x18\x05 \x01(\x06R\x05first\"\x89\x03\n" +
 	"\x0fTransferRequest\x12-\n" +
 	"\apromise\x18\x01 \x01(\v2\x13.ledgerlock.PromiseR\apromise\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
@@ -1087,7 +1095,8 @@ const file_replica_proto_rawDesc = "" +
 	"pastDamage\x12\x1b\n" +
 	"\bscavenge\x18\xf2\x02 \x01(\bR\bscavenge\x12\x16\n" +
 	"\x06pieces\x18o \x01(\bR\x06pieces\x12\x14\n" +
-	"\x05aside\x18p \x01(\rR\x05aside\"\xbd\x03\n" +
+	"\x05aside\x18p \x01(\rR\x05aside\x12\x1a\n" +
+	"\bown_rate\x18\x9c\x04 \x01(\bR\aownRate\"\xbd\x03\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\x04R\x06commit\x12\x1d\n" +

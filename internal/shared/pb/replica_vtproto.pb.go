@@ -152,6 +152,7 @@ func (m *TransferRequest) CloneVT() *TransferRequest {
 	r.Scavenge = m.Scavenge
 	r.Pieces = m.Pieces
 	r.Aside = m.Aside
+	r.OwnRate = m.OwnRate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -541,6 +542,9 @@ func (this *TransferRequest) EqualVT(that *TransferRequest) bool {
 		return false
 	}
 	if this.Scavenge != that.Scavenge {
+		return false
+	}
+	if this.OwnRate != that.OwnRate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1204,6 +1208,18 @@ func (m *TransferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwnRate {
+		i--
+		if m.OwnRate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Scavenge {
 		i--
@@ -1982,6 +1998,9 @@ func (m *TransferRequest) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Aside))
 	}
 	if m.Scavenge {
+		n += 3
+	}
+	if m.OwnRate {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3399,6 +3418,26 @@ func (m *TransferRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Scavenge = bool(v != 0)
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnRate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnRate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5846,6 +5885,26 @@ func (m *TransferRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Scavenge = bool(v != 0)
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnRate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnRate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -78,27 +78,40 @@ func checkHeading(f host.File) (size int64, err error) {
 	if size, err = f.Size(); err != nil {
 		return 0, err
 	}
-	line, err := bufio.NewReader(io.NewSectionReader(f, 0, 2*int64(len(Heading)))).ReadString('\n')
+	return size, readHeading(bufio.NewReader(io.NewSectionReader(f, 0, 2*int64(len(Heading)))))
+}
+
+func readHeading(in *bufio.Reader) error {
+	text, err := in.ReadSlice('\n')
+	line := string(text)
 	var format int
 	_, _ = fmt.Sscanf(line, heading, &format) // The format stays 0 if the line is no heading.
 	switch {
-	case err != nil && !errors.Is(err, io.EOF):
-		return 0, err
+	case err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull):
+		return err
 	case format > fileFormat && line == headingOf(format):
-		return 0, fmt.Errorf("%w: it has format %d, and this one reads formats up to %d", ErrNewerFormat, format, fileFormat)
+		return fmt.Errorf("%w: it has format %d, and this one reads formats up to %d", ErrNewerFormat, format, fileFormat)
 	case line != Heading:
-		return 0, ErrDamaged
+		return ErrDamaged
 	}
-	return size, nil
+	return nil
 }
 
 // ReadLog visits a file's changes in order, each with the state after it. Those before an error are sound.
 func ReadLog(f host.File, visit func(change *pb.AccessChange, encoded []byte, state *pb.AccessState)) error {
-	size, err := checkHeading(f)
+	size, err := f.Size()
 	if err != nil {
 		return err
 	}
-	in := bufio.NewReaderSize(io.NewSectionReader(f, int64(len(Heading)), size-int64(len(Heading))), MaxChange)
+	return ReadStream(io.NewSectionReader(f, 0, size), visit)
+}
+
+// ReadStream is ReadLog for a file that can only be read from its start.
+func ReadStream(file io.Reader, visit func(change *pb.AccessChange, encoded []byte, state *pb.AccessState)) error {
+	in := bufio.NewReaderSize(file, MaxChange)
+	if err := readHeading(in); err != nil {
+		return err
+	}
 	for state := (*pb.AccessState)(nil); ; {
 		encoded, err := ReadFrame(in)
 		if errors.Is(err, io.EOF) {

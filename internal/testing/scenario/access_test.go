@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -221,7 +222,7 @@ func TestASalvageTakesTheAccessLogFromWhereverItIsLeft(t *testing.T) {
 			c.b.restartWithoutAccessLog()
 			d := c.newDesk()
 			b := d.backUp(true)
-			d.Do(adminID, patience, func(p *machine.Process) { must.Do(rescue.VerifyAccess(p.Dir(d.disk), b)) })
+			d.Do(adminID, patience, func(p *machine.Process) { must.Do(rescue.VerifyAccess(backup.InDir(p.Dir(d.disk)), b)) })
 			c.switchTo(c.writeFolders(d, b))
 			c.b.deniesWithin(patience)
 		})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -51,7 +52,7 @@ func (c *cluster) beginBackup() (done func() bool) {
 			Runtime: p, Network: p, CA: c.issuer.CA, Addresses: []string{"a", "b", "c"}, Progress: func(string) {},
 			As: func(string) (transport.Network, error) { return p, nil },
 		})
-		_, err := admin.Backup(p.Context(), p.Dir(d.disk), rescue.Scope{})
+		_, err := admin.Backup(p.Context(), backup.InDir(p.Dir(d.disk)), rescue.Scope{})
 		complete = err == nil
 	})
 	return func() bool { return complete }

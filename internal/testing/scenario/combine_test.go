@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -31,8 +32,8 @@ func TestACombinedBackupHasTheContentsThatEitherHas(t *testing.T) {
 			must.Equal(t, left.census(left.backUp(true)).Lost >= 2, true)
 
 			both.Do(adminID, patience, func(p *machine.Process) {
-				must.Do(rescue.Combine(p.Dir(both.disk), p.Dir(left.disk), p.Dir(monday.disk)))
-				census := must.Get(rescue.Verify(p.Dir(both.disk), must.Get(rescue.Load(p.Dir(both.disk))).Parts[0]))
+				must.Do(rescue.Combine(backup.InDir(p.Dir(both.disk)), backup.InDir(p.Dir(left.disk)), backup.InDir(p.Dir(monday.disk))))
+				census := must.Get(rescue.Verify(backup.InDir(p.Dir(both.disk)), must.Get(rescue.Load(backup.InDir(p.Dir(both.disk)))).Parts[0]))
 				must.Equal(t, [2]int{census.Receipts, census.Lost}, [2]int{13, 0})
 			})
 		})
@@ -54,11 +55,11 @@ func TestACombinedBackupKeepsAChildThatTheMapCallsUnborn(t *testing.T) {
 			later.salvage(shard)
 
 			both.Do(adminID, patience, func(p *machine.Process) {
-				must.Do(rescue.Combine(p.Dir(both.disk), p.Dir(later.disk), p.Dir(whole.disk)))
-				parts := must.Get(rescue.Load(p.Dir(both.disk))).Parts
+				must.Do(rescue.Combine(backup.InDir(p.Dir(both.disk)), backup.InDir(p.Dir(later.disk)), backup.InDir(p.Dir(whole.disk))))
+				parts := must.Get(rescue.Load(backup.InDir(p.Dir(both.disk)))).Parts
 				must.Equal(t, len(parts), len(want))
 				for i, part := range parts {
-					must.Get(rescue.Verify(p.Dir(both.disk), part))
+					must.Get(rescue.Verify(backup.InDir(p.Dir(both.disk)), part))
 					must.Equal(t, part.Shard.Last, want[i].Shard.Last)
 					must.Equal(t, part.LogOf().Id, want[i].Shard.Id)
 					must.Equal(t, part.Log.LastIndex, want[i].Log.LastIndex)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -227,7 +228,7 @@ func TestAFollowerCatchesUpPastContentsThatNoPeerHas(t *testing.T) {
 }
 
 func (d *desk) census(b *pb.Backup) (census rescue.Census) {
-	d.Do(adminID, patience, func(p *machine.Process) { census = must.Get(rescue.Verify(p.Dir(d.disk), b.Parts[0])) })
+	d.Do(adminID, patience, func(p *machine.Process) { census = must.Get(rescue.Verify(backup.InDir(p.Dir(d.disk)), b.Parts[0])) })
 	return census
 }
 

@@ -46,7 +46,7 @@ func (d *desk) run(command func(context.Context, *machine.Process, *rescue.Admin
 
 func (d *desk) backUp(salvage bool) (b *pb.Backup) {
 	must.Do(d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) (err error) {
-		b, err = admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{Salvage: salvage})
+		b, err = admin.Backup(ctx, backup.InDir(p.Dir(d.disk)), rescue.Scope{Salvage: salvage})
 		return err
 	}))
 	return b
@@ -54,7 +54,7 @@ func (d *desk) backUp(salvage bool) (b *pb.Backup) {
 
 func (d *desk) acceptLoss() error {
 	return d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
-		plan, err := admin.Assess(ctx, 1, p.Dir(d.disk))
+		plan, err := admin.Assess(ctx, 1, backup.InDir(p.Dir(d.disk)))
 		if err == nil {
 			_, err = admin.Accept(ctx, plan)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -18,7 +19,7 @@ import (
 func (d *desk) extract(object string, version ledgerlock.Version) (contents string, err error) {
 	d.Do(adminID, patience, func(p *machine.Process) {
 		var found rescue.Extracted
-		found, err = rescue.Extract(p.Dir(d.disk), object, version, seal.RootKeys{{1}}, func() {})
+		found, err = rescue.Extract(backup.InDir(p.Dir(d.disk)), object, version, seal.RootKeys{{1}}, func() {})
 		contents = string(found.Contents)
 	})
 	return contents, err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -47,7 +48,7 @@ func TestAShardThatLacksARootKeyWaitsForItAndStopsNoOther(t *testing.T) {
 	var plan *rescue.Plan
 	accept := func(ctx context.Context, p *machine.Process, admin *rescue.Admin) (err error) {
 		if plan == nil {
-			plan, err = admin.Assess(ctx, 1, p.Dir(d.disk))
+			plan, err = admin.Assess(ctx, 1, backup.InDir(p.Dir(d.disk)))
 			c.a.roots = seal.RootKeys{newRoot, newRoot}
 			c.After(0, c.a.restart)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -34,7 +35,7 @@ func TestALossIsAcceptedWhileAScriptEnrollsAppliances(t *testing.T) {
 				_, _ = script.Record(enrolling, slices.Values([]register.Entry{{Identity: pki.Identity{Role: pki.Client, Name: fmt.Sprint("site-", n)}}}))
 			}
 		})
-		plan, err := admin.Assess(ctx, 1, p.Dir(d.disk))
+		plan, err := admin.Assess(ctx, 1, backup.InDir(p.Dir(d.disk)))
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -45,7 +46,7 @@ func (c *cluster) writeFoldersWith(d *desk, b *pb.Backup, copied [][]byte, prove
 	var access *rescue.Access
 	b = b.CloneVT()
 	d.Do(adminID, patience, func(p *machine.Process) {
-		access = must.Get(rescue.GatherAccess(p.Dir(d.disk), b, copied, register.NewTable()))
+		access = must.Get(rescue.GatherAccess(backup.InDir(p.Dir(d.disk)), b, copied, register.NewTable()))
 	})
 	prove(access)
 	machines := b.Map.CloneVT()

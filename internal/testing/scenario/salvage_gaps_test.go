@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -135,7 +136,7 @@ func inUpperHalf(m *pb.ClusterMap) {
 
 func (d *desk) acceptLossOf(shard uint32) error {
 	return d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
-		plan, err := admin.Assess(ctx, shard, p.Dir(d.disk))
+		plan, err := admin.Assess(ctx, shard, backup.InDir(p.Dir(d.disk)))
 		if err == nil {
 			_, err = admin.Accept(ctx, plan)
 		}
@@ -145,7 +146,7 @@ func (d *desk) acceptLossOf(shard uint32) error {
 
 func (d *desk) salvage(shard uint32) (b *pb.Backup) {
 	must.Do(d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) (err error) {
-		b, err = admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{Shard: shard, Salvage: true})
+		b, err = admin.Backup(ctx, backup.InDir(p.Dir(d.disk)), rescue.Scope{Shard: shard, Salvage: true})
 		return err
 	}))
 	return b
@@ -243,9 +244,9 @@ func TestASalvageGoesOnWithoutAShardAndAnotherBackupFillsTheGap(t *testing.T) {
 	c.names(salvage.Parts[1], "no replica of it offers a log (c: unreachable")
 
 	both.Do(adminID, patience, func(p *machine.Process) {
-		must.Do(rescue.Combine(p.Dir(both.disk), p.Dir(left.disk), p.Dir(monday.disk)))
-		for i, part := range must.Get(rescue.Load(p.Dir(both.disk))).Parts {
-			must.Get(rescue.Verify(p.Dir(both.disk), part))
+		must.Do(rescue.Combine(backup.InDir(p.Dir(both.disk)), backup.InDir(p.Dir(left.disk)), backup.InDir(p.Dir(monday.disk))))
+		for i, part := range must.Get(rescue.Load(backup.InDir(p.Dir(both.disk)))).Parts {
+			must.Get(rescue.Verify(backup.InDir(p.Dir(both.disk)), part))
 			must.Equal(t, part.Log.LastIndex, []*pb.Backup{salvage, earlier}[i].Parts[i].Log.LastIndex)
 		}
 	})
@@ -255,7 +256,7 @@ func TestABackupThatWaitsHoldsItsDirectory(t *testing.T) {
 	c := withoutAnchors(t)
 	d := c.newDesk()
 	backUp := func(ctx context.Context, p *machine.Process, admin *rescue.Admin, salvage bool) error {
-		_, err := admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{Salvage: salvage})
+		_, err := admin.Backup(ctx, backup.InDir(p.Dir(d.disk)), rescue.Scope{Salvage: salvage})
 		return err
 	}
 	d.Start(adminID, func(p *machine.Process) {
@@ -276,7 +277,7 @@ func TestABackupThatGivesUpRemovesOnlyItsOwnFiles(t *testing.T) {
 			p.NewSignal().Wait(ctx, time.Second)
 			must.Do(must.Get(p.Dir(d.disk).Create("manifest")).Close())
 		})
-		_, err := admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{})
+		_, err := admin.Backup(ctx, backup.InDir(p.Dir(d.disk)), rescue.Scope{})
 		return err
 	})
 	must.Equal(t, err != nil && slices.Contains(d.disk.Names(), "manifest"), true)

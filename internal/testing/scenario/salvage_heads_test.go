@@ -77,7 +77,7 @@ func TestASalvageRemakesAHeadThatNoStoreCanRead(t *testing.T) {
 		b := d.backUp(true)
 		must.Equal(t, slices.ContainsFunc(b.Parts[0].Unread, func(line string) bool { return strings.HasPrefix(line, "its log from entry") }), test.logged && !test.complete)
 		d.Do(adminID, patience, func(p *machine.Process) {
-			must.Equal(t, errors.Is(rescue.Seed(p.Dir(d.disk), b.Parts[0], p.Dir(d.disk), 1), backup.ErrRemade), !test.complete)
+			must.Equal(t, errors.Is(rescue.Seed(backup.InDir(p.Dir(d.disk)), b.Parts[0], backup.InDir(p.Dir(d.disk)), 1), backup.ErrRemade), !test.complete)
 		})
 		c.switchTo(c.writeFolders(d, b))
 		k = c.newClient()

@@ -261,7 +261,7 @@ func TestALossCanBeAcceptedFromASalvageWithAHole(t *testing.T) {
 		d := c.newDesk()
 		b := d.salvage(1)
 		d.Do(adminID, patience, func(p *machine.Process) {
-			must.Equal(t, errors.Is(rescue.Seed(p.Dir(d.disk), b.Parts[0], p.Dir(d.disk), 1), backup.ErrRemade), true)
+			must.Equal(t, errors.Is(rescue.Seed(backup.InDir(p.Dir(d.disk)), b.Parts[0], backup.InDir(p.Dir(d.disk)), 1), backup.ErrRemade), true)
 		})
 		if !upgraded { // A node of the previous release could not read the records of the missing versions.
 			must.Fail(t, d.acceptLoss(), "finish-upgrade")
@@ -355,8 +355,8 @@ func TestACombinedBackupFillsTheHolesThatEitherHas(t *testing.T) {
 	must.Equal(t, isAmong(left.census(left.backUp(true)).Missing, c.all[17]), true)
 	var b *pb.Backup
 	both.Do(adminID, patience, func(p *machine.Process) {
-		must.Do(rescue.Combine(p.Dir(both.disk), p.Dir(left.disk), p.Dir(monday.disk)))
-		b = must.Get(rescue.Load(p.Dir(both.disk)))
+		must.Do(rescue.Combine(backup.InDir(p.Dir(both.disk)), backup.InDir(p.Dir(left.disk)), backup.InDir(p.Dir(monday.disk))))
+		b = must.Get(rescue.Load(backup.InDir(p.Dir(both.disk))))
 	})
 	missing := both.census(b).Missing
 	must.Equal(t, isAmong(missing, c.all[34]) && !isAmong(missing, c.all[17]) && len(b.Parts[0].Holes) == 1, true)

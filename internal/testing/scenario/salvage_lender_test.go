@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -51,7 +52,7 @@ func TestASalvageKeepsALenderThatFailsToSendOneChunk(t *testing.T) {
 					newest.Reset()
 				}
 			}
-			b, err = admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{Salvage: true})
+			b, err = admin.Backup(ctx, backup.InDir(p.Dir(d.disk)), rescue.Scope{Salvage: true})
 			return err
 		}))
 		must.Equal(t, [2]int{failures, d.census(b).Lost}, [2]int{0, lost})

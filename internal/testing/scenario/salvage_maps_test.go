@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -94,7 +95,7 @@ func TestALossIsAcceptedThoughTheMapHasChangedSinceThePlan(t *testing.T) {
 	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
 	c.RunFor(patience)
 	must.Do(d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
-		plan := must.Get(admin.Assess(ctx, 1, p.Dir(d.disk)))
+		plan := must.Get(admin.Assess(ctx, 1, backup.InDir(p.Dir(d.disk))))
 		other := link.New(p, p, []string{"a"}, proof.NewVerifier(c.issuer.CA))
 		defer other.Close()
 		must.Get(other.ChangeMap(ctx, &pb.MapChange{Values: []*pb.Value{{Name: "greeting", Data: []byte("hello")}}}))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -78,7 +79,7 @@ func (c *sites) secret() []byte {
 func (d *desk) mustSalvageNothing() {
 	d.cluster.t.Helper()
 	err := d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
-		_, err := admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{Salvage: true})
+		_, err := admin.Backup(ctx, backup.InDir(p.Dir(d.disk)), rescue.Scope{Salvage: true})
 		return err
 	})
 	must.Equal(d.cluster.t, err != nil && strings.Contains(err.Error(), "damaged"), true)

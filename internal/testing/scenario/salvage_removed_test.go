@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -35,7 +36,7 @@ func TestASalvageReadsARemovedNodeOnlyIfItIsNamed(t *testing.T) {
 	var b *pb.Backup
 	salvage := func(removed string) error {
 		return d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) (err error) {
-			b, err = admin.Backup(ctx, p.Dir(d.disk), rescue.Scope{Salvage: true, Removed: []string{removed}})
+			b, err = admin.Backup(ctx, backup.InDir(p.Dir(d.disk)), rescue.Scope{Salvage: true, Removed: []string{removed}})
 			return err
 		})
 	}

@@ -16,7 +16,7 @@ import (
 func (d *desk) inherited(name string) int {
 	values := map[string][]byte{}
 	d.Do(adminID, patience, func(p *machine.Process) {
-		r, _, err := backup.OpenPart(p.Dir(d.disk), name)
+		r, _, err := backup.OpenPart(backup.InDir(p.Dir(d.disk)), name)
 		must.Do(err)
 		defer r.Close()
 		for frame := new(pb.Transfer); !frame.End; {
@@ -45,7 +45,9 @@ func TestANewEpochTakesNoKeysOfASplitThatHadNotEnded(t *testing.T) {
 	b := d.salvage(1)
 	must.Equal(t, d.inherited(backup.PartName(1)), 1)
 	for shard, want := range map[uint32]int{1: 1, 4: 0} { // The shard itself may still need them.
-		d.Do(adminID, patience, func(p *machine.Process) { must.Do(rescue.Seed(p.Dir(d.disk), b.Parts[0], p.Dir(d.disk), shard)) })
+		d.Do(adminID, patience, func(p *machine.Process) {
+			must.Do(rescue.Seed(backup.InDir(p.Dir(d.disk)), b.Parts[0], backup.InDir(p.Dir(d.disk)), shard))
+		})
 		must.Equal(t, d.inherited(backup.SeedName(shard)), want)
 	}
 

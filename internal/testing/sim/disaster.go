@@ -61,12 +61,12 @@ func (s *sim) takeBackup(waiter *machine.Process, scope rescue.Scope) (b *taken)
 	s.atDesk(waiter, s.elections(10, 30), func(ctx context.Context, p *machine.Process, admin *rescue.Admin) {
 		t := &taken{disk: s.NewDisk("backup"), began: s.witness.Now()}
 		var err error
-		if t.Backup, err = admin.Backup(ctx, p.Dir(t.disk), scope); err != nil {
+		if t.Backup, err = admin.Backup(ctx, backup.InDir(p.Dir(t.disk)), scope); err != nil {
 			s.note("rescue: backups that failed", "error", err)
 			return
 		}
 		for _, part := range t.Parts {
-			if _, err := rescue.Verify(p.Dir(t.disk), part); err != nil {
+			if _, err := rescue.Verify(backup.InDir(p.Dir(t.disk)), part); err != nil {
 				s.failf("a backup does not verify: %w", err)
 			}
 		}
@@ -160,7 +160,7 @@ func (s *sim) acceptLoss(waiter *machine.Process, lost *pb.ShardInfo, b *taken) 
 			limit = progressBound
 		}
 		s.atDesk(waiter, limit, func(ctx context.Context, p *machine.Process, admin *rescue.Admin) {
-			plan, err := admin.Assess(ctx, lost.Id, p.Dir(b.disk))
+			plan, err := admin.Assess(ctx, lost.Id, backup.InDir(p.Dir(b.disk)))
 			if err != nil || s.calm && !plan.Begun {
 				s.log.Info("no loss is accepted", "error", err)
 				s.returnRoot(err)
