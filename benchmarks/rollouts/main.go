@@ -5,12 +5,16 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"encoding/base64"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -24,6 +28,7 @@ import (
 var (
 	objects = flag.Int("objects", 60000, "the `number` of appliances")
 	binary  = flag.String("binary", "", "the ledgerlock `command` (default: build it)")
+	shards  = flag.Int("shards", 0, "the `number` of shards (default: as for init)")
 	reports = flag.Bool("reports", true, "give each appliance a report")
 )
 
@@ -39,7 +44,7 @@ func main() {
 		*binary = must.Get(local.Binary())
 	}
 	ctx := context.Background()
-	r := rig{Cluster: must.Get(local.Start(ctx, local.Options{Binary: *binary})), dir: must.Get(os.MkdirTemp("", "rollouts-"))}
+	r := rig{Cluster: must.Get(local.Start(ctx, local.Options{Binary: *binary, Shards: *shards})), dir: must.Get(os.MkdirTemp("", "rollouts-"))}
 	defer func() { must.Do(r.Close()); must.Do(os.RemoveAll(r.dir)) }()
 	r.client = must.Get(ledgerlock.New(r.AdminProfile(), ledgerlock.WithStateDir(filepath.Join(r.dir, "state"))))
 	defer r.client.Close()
@@ -49,14 +54,15 @@ func main() {
 	must.Do(os.MkdirAll(filepath.Join(r.dir, "out", "site"), 0o700))
 	for i := range *objects {
 		names = append(names, fmt.Sprintf("site/%05d", i))
-		must.Do(os.WriteFile(filepath.Join(r.dir, "out", names[i]), fmt.Appendf(nil, "%1024d", i), 0o600))
+		must.Do(os.WriteFile(filepath.Join(r.dir, "out", names[i]), text(), 0o600))
 	}
-	must.Do(os.WriteFile(filepath.Join(r.dir, "one"), make([]byte, 1024), 0o600))
+	must.Do(os.WriteFile(filepath.Join(r.dir, "one"), text(), 0o600))
 	must.Do(os.WriteFile(filepath.Join(r.dir, "names"), []byte(strings.Join(names, "\n")), 0o600))
 	must.Do(os.WriteFile(filepath.Join(r.dir, "canaries"), []byte(strings.Join(names[:*objects/100], "\n")), 0o600))
 
 	r.time("rollout, creating", "committed", *objects, "rollout one --objects names --create --id", newID())
 	r.time("audit", "versions", *objects, "audit site/")
+	r.time("--dry-run --diff", "unsent", *objects, "rollout --from out --dry-run --diff --id", newID())
 	id, counted := newID(), "committed"
 	r.time("rollout --from", "committed", *objects, "rollout --from out --id", id)
 	if *reports {
@@ -74,6 +80,35 @@ func main() {
 	r.time("its revert", "reverted", *objects, "rollouts revert", id, "--id", newID())
 }
 
+// text returns 1 KiB in 16 lines, which differ from those of any other call, and compress little.
+func text() []byte {
+	random := make([]byte, 768)
+	rand.Read(random)
+	lines := base64.StdEncoding.AppendEncode(nil, random)
+	for end := 63; end < len(lines); end += 64 {
+		lines[end] = '\n'
+	}
+	return lines
+}
+
+// lastLine keeps the last line that is written to it.
+type lastLine []byte
+
+func (l *lastLine) Write(b []byte) (int, error) {
+	*l = append(*l, b...)
+	*l = slices.Delete(*l, 0, bytes.LastIndexByte(bytes.TrimSuffix(*l, []byte("\n")), '\n')+1)
+	return len(b), nil
+}
+
+// serverTime is the processor time that the nodes and anchors have used.
+func (r rig) serverTime() (total time.Duration) {
+	for _, name := range r.Machines() {
+		fields := strings.Fields(string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/stat", r.Process(name).PID())))))
+		total += time.Duration(must.Get(strconv.Atoi(fields[13]))+must.Get(strconv.Atoi(fields[14]))) * 10 * time.Millisecond
+	}
+	return total
+}
+
 // time runs a command from an empty state directory, and requires one of its counts.
 func (r rig) time(title, field string, want int, words ...any) {
 	state := filepath.Join(r.dir, "command-state")
@@ -83,16 +118,17 @@ func (r rig) time(title, field string, want int, words ...any) {
 		args = append(args, "--prefix", "site/")
 	}
 	cmd, notes := exec.Command(*binary, args...), new(bytes.Buffer)
-	cmd.Dir, cmd.Stderr = r.dir, notes
-	began := time.Now()
-	out, err := cmd.Output()
+	var out lastLine
+	cmd.Dir, cmd.Stdout, cmd.Stderr = r.dir, &out, notes
+	began, served := time.Now(), r.serverTime()
+	err := cmd.Run()
 	took := time.Since(began)
 	var counts map[string]any
 	if err != nil || json.Unmarshal(out, &counts) != nil || counts[field] != float64(want) {
 		panic(fmt.Sprintf("%s: want %d %s: %v: %s%s", title, want, field, err, out, notes))
 	}
 	usage, cpu := cmd.ProcessState.SysUsage().(*syscall.Rusage), cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()
-	fmt.Printf("%-22s %5.1f s, %5.1f s of its own CPU, %4d MB\n", title, took.Seconds(), cpu.Seconds(), usage.Maxrss>>10)
+	fmt.Printf("%-22s %5.1f s, %5.1f s of its own CPU, %5.1f s of the servers', %4d MB\n", title, took.Seconds(), cpu.Seconds(), (r.serverTime() - served).Seconds(), usage.Maxrss>>10)
 }
 
 // report commits what each appliance's agent would, once it had applied the head.

@@ -35,7 +35,7 @@ func (d *desk) timeBackup(scope rescue.Scope) (took time.Duration, objects int) 
 
 // A shard takes 16 round trips: four connections, each with a question.
 func TestADistantBackupCopiesTheShardsSideBySide(t *testing.T) {
-	const shards, distance = 32, 60 * time.Millisecond
+	const shards, distance = 31, 60 * time.Millisecond
 	c := newCluster(t, func(m *pb.ClusterMap) { m.Shards = control.Place(m.Nodes, shards, 3) })
 	must.Equal(t, must.Get(c.newClient().rollout(c.rolloutPlan(200)).wait()).Committed, 200)
 	_, near := c.newDesk().timeBackup(rescue.Scope{Salvage: true})
@@ -64,7 +64,7 @@ func TestABackupsCopiesShareItsRate(t *testing.T) {
 }
 
 func TestABackupThatCannotWriteOneShardLeavesNoFile(t *testing.T) {
-	c := newCluster(t, func(m *pb.ClusterMap) { m.Shards = control.Place(m.Nodes, 20, 3) })
+	c := newCluster(t, func(m *pb.ClusterMap) { m.Shards = control.Place(m.Nodes, 22, 3) })
 	d := c.newDesk()
 	must.Do(d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
 		place := refusingPlace{backup.InDir(p.Dir(d.disk)), backup.PartName(18)}
