@@ -12,7 +12,7 @@ import (
 // A follower that has been away under load lacks far more than its leader keeps in memory. If it had to copy a store, it would be
 // out of its group for much longer than its fault lasted, and would burden the nodes that already do its work.
 // So the leader reads the entries back from its node's segments (history.go), and Raft sends them as it does any others.
-// Only if they are gone or damaged does the follower copy. See journal/failover-under-load.md.
+// The follower copies only if they are gone or damaged, or if it is short of space. See journal/failover-under-load.md.
 
 // expectedFor is for how many election time-outs a leader keeps the segments that a silent follower lacks.
 const expectedFor = 200
@@ -42,16 +42,18 @@ func (m *member) loadForFollowers() {
 	var needed [][]*raftpb.Entry
 	var next loadedEntries
 	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if p.Next > h.base.Index || p.Next <= h.first || p.State != tracker.StateReplicate || m.silent(id) {
-			return
-		}
-		if run := h.loadedFrom(p.Next); run != nil {
+		switch run := h.loadedFrom(p.Next); {
+		case p.Next > h.base.Index || p.Next <= h.first || m.silent(id):
+		case m.short[id]: // A copy waits for room, and leaves out what a retention has dropped.
+			h.forgetThrough(p.Next)
+		case p.State != tracker.StateReplicate:
+		case run != nil:
 			needed = append(needed, run)
-		} else if p.Next > next.first { // The nearest goes first, since it will count towards a majority soonest.
+		case p.Next > next.first: // The nearest goes first, since it will count towards a majority soonest.
 			next = loadedEntries{follower: id, first: p.Next}
 		}
 	})
-	if h.loaded, h.wanted = needed, next.follower != 0; !h.wanted {
+	if h.loaded, h.wanted = needed, next.first > h.first; !h.wanted {
 		return
 	}
 	run := h.from(next.first)
