@@ -10,10 +10,12 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-const bytesPerRate, most, growth = 4 << 10, 768 << 20, 4
+// The heap may grow by growth times a ballast, which has bytesPerRate for each call a second, up to most.
+// A fleet's commit leaves about 3.5 kB of garbage, so with the room that its own heap adds, a run of 15 s needs no collection.
+const bytesPerRate, most, growth = 12 << 10, 768 << 20, 4
 
 // SpaceCollections keeps the load's own garbage collections from passing for the servers' latency.
-// One stalls every call in the process, where real clients would each collect alone. So the heap gets room for a few
+// One stalls every call in the process, where real clients would each collect alone. So the heap gets room for some
 // seconds of garbage at this rate, 0 being saturation, until the result is called. GOMEMLIMIT sets another size.
 func SpaceCollections(rate float64) (done func()) {
 	if limit := debug.SetMemoryLimit(-1); limit < math.MaxInt64 {
