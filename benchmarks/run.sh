@@ -4,7 +4,7 @@
 # Builds Ledgerlock and the benchmark, installs the peers that are needed, and compares them on this machine.
 #
 #   PEERS_DIR  where the peers are installed (default: ledgerlock-peers in the temporary directory).
-#              Set it to nothing to take postgres (18 or later), valkey-server, etcd and nats-server from PATH.
+#              Set it to nothing to take postgres (18 or later), pgbouncer, valkey-server, etcd and nats-server from PATH.
 set -euo pipefail
 
 here=$(dirname "$(realpath "$0")")

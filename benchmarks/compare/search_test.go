@@ -103,7 +103,7 @@ func TestTheDefaultSummaryFitsTheEndOfALog(t *testing.T) {
 		}
 		if s.name == fleet {
 			s.withoutFleet = &load.Report{Server: &load.Cost{Memory: 1 << 30}}
-		} else {
+		} else if !s.isFleet() {
 			searches = append(searches, newSearch(s.system, *sustained))
 		}
 	}
@@ -127,5 +127,19 @@ func TestRecovery(t *testing.T) {
 		if got := recovery(written, 15*time.Second, 500e6); got != want {
 			t.Errorf("after %g bytes the pause is %v, want %v", written, got, want)
 		}
+	}
+}
+
+func TestAFleetIsComparedOnlyWithFleets(t *testing.T) {
+	searches, err := parseSystems("fleet@1000,valkey-fleet/primaries:12@500,ledgerlock@3000,valkey@2000", time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range searches {
+		s.add(s.required[0], &load.Report{Summary: load.Summary{Done: 1}})
+	}
+	const want = "fleet 1s is 2.00x valkey-fleet/primaries:12\nledgerlock 1s is 1.50x valkey\n"
+	if got := summary(searches, 1); !strings.HasSuffix(got, want) {
+		t.Errorf("the summary is:\n%s", got)
 	}
 }

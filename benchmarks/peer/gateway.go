@@ -13,7 +13,7 @@ import (
 )
 
 // gateways are processes that hold a fleet's connections, and pass the waiting changes to the product in groups.
-// No ready-made pooler can merge commits, so this is what a product's best users would write. They share the servers' cores.
+// A pooler does not merge commits, so this is what a product's best users would write. They share the servers' cores.
 type gateways struct{ processes, threads int }
 
 func tunedGateways(t tuning) gateways { return gateways{t("gateways", 4), t("threads", 2)} }

@@ -59,7 +59,7 @@ var systems = map[string]func(tuning) system{
 		return system{p, pgBouncers{primaries: p.primaries, processes: t("poolers", 4), poolSize: t("pool", 64)}}
 	},
 	"postgres-gateway-fleet": func(t tuning) system {
-		return system{postgres{primaries: t("primaries", 1), grouping: tunedGrouping(t, 4, 256, 0)}, tunedGateways(t)}
+		return system{postgres{primaries: t("primaries", 2), grouping: tunedGrouping(t, 4, 256, 3000)}, tunedGateways(t)}
 	},
 	"etcd": func(t tuning) system {
 		return system{product: etcd{clusters: t("clusters", 3), threads: t("threads", 4), connections: t("connections", 1)}}

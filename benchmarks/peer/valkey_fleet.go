@@ -24,7 +24,7 @@ func (v valkeyFleet) open(_ context.Context, c *cluster) ([]string, error) {
 	return c.fleetAddresses(v.primaries), nil
 }
 
-// valkeyClient speaks the protocol itself, because no library lets a server skip replies.
+// valkeyClient speaks the protocol itself, because valkey-go expects a reply to every command.
 type valkeyClient struct {
 	valkeyFleet
 	conn    net.Conn
