@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
 )
@@ -94,7 +95,7 @@ func (a *appliance) install(ctx context.Context) (err error) {
 
 func (a *appliance) boot() (err error) {
 	p := &process{link: new(link)}
-	if p.library, err = ledgerlock.New(a.profile, ledgerlock.WithStateDir(a.dir), a.fleet.dialer(p.link)); err != nil {
+	if p.library, err = ledgerlock.New(a.profile, ledgerlock.WithStateDir(a.dir), a.fleet.dialer(p.link), isolated); err != nil {
 		return err
 	}
 	p.Client = a.fleet.witness.Client(a.number, p.library)
@@ -104,6 +105,9 @@ func (a *appliance) boot() (err error) {
 	a.process.Store(p)
 	return nil
 }
+
+// isolated keeps an appliance from sharing a cache, or a limit on dials, with the others in its process.
+func isolated(c *setup.Client) { c.Isolated = true }
 
 func (f *fleet) dialer(l *link) ledgerlock.Option {
 	return ledgerlock.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {

@@ -55,6 +55,7 @@ func overload(r *run) {
 	r.admin.calm(now())
 	r.quiet(step)
 	copies := r.cluster.copies()
+	cost := r.measureCost()
 	r.inject("overload", "all clients")
 	for _, times := range []float64{2, 4, 8, 16, 16} {
 		from := now()
@@ -68,6 +69,7 @@ func overload(r *run) {
 		r.wait(step / 3)
 		r.latency(fmt.Sprintf("from %v after the overload", time.Duration(i)*step/3), from, now(), everyone)
 	}
+	cost("the overload", r.Clients)
 	r.recovery()
 	if left := r.cluster.copies() - copies; left > 0 {
 		r.fail(fmt.Errorf("replicas left their groups %d times under the overload", left))

@@ -21,6 +21,7 @@ type cluster struct {
 	binary     string
 	ports      *topology.Ports
 	listen     map[string]string // by machine
+	firstSite  []string          // the machines in the first node's zone
 	spare      string            // a free address, for a clone
 	spareInUse sync.Mutex
 	proxies    []*proxy
@@ -30,8 +31,11 @@ type cluster struct {
 type layout struct {
 	nodes, anchors         int
 	rotateEvery, retention time.Duration
-	proxied                bool
+	proxied, zoned         bool
 }
+
+// sites is how many a zoned cluster has.
+const sites = 3
 
 func startCluster(ctx context.Context, dir, binary string, l layout) (c *cluster, err error) {
 	c = &cluster{binary: binary, listen: map[string]string{}}
@@ -43,11 +47,16 @@ func startCluster(ctx context.Context, dir, binary string, l layout) (c *cluster
 	c.spare = c.ports.Addresses[machines]
 	t := topology.Loopback(c.ports.Addresses[:machines], l.nodes)
 	t.RotateEvery.Duration, t.ContentsRetention.Duration = l.rotateEvery, l.retention
+	if l.zoned {
+		t.DealZones(sites)
+	}
 	if _, err := deploy.Init(dir, t); err != nil {
 		return nil, err
 	}
 	for _, m := range slices.Concat(t.Nodes, t.Anchors) {
-		c.listen[m.Name] = m.Address
+		if c.listen[m.Name] = m.Address; m.Zone == t.Nodes[0].Zone {
+			c.firstSite = append(c.firstSite, m.Name)
+		}
 	}
 	for i := 0; l.proxied && i < len(t.Nodes); i++ {
 		if err := c.interpose(ctx, dir, t.Nodes[i].Name); err != nil {

@@ -70,6 +70,20 @@ func (r *run) latency(label string, from, to int64, g group) {
 	r.figure(label, func(t *timeline) string { return t.latency(from, to, g) })
 }
 
+// latencyOfNew leaves out the IDs that were offered earlier.
+func (r *run) latencyOfNew(label string, from, to int64) {
+	r.figure(label, func(t *timeline) string {
+		later := timeline{spans: slices.DeleteFunc(slices.Clone(t.spans), func(s span) bool { return s.start < from })}
+		return later.latency(from, to, everyone)
+	})
+}
+
+// note is a figure that needs no record.
+func (r *run) note(label, format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	r.figure(label, func(*timeline) string { return text })
+}
+
 func (r *run) slowestSecond(label string, from, to int64, g group) {
 	r.figure(label, func(t *timeline) string { return t.slowestSecond(from, to, g) })
 }

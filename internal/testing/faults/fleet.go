@@ -60,6 +60,7 @@ type fleet struct {
 	mu        sync.Mutex
 	unsettled map[check.Pending]bool
 	faults    Tally
+	returns   []int64 // when each appliance was back, after powerOn
 	failure   error
 }
 

@@ -103,6 +103,7 @@ func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	dialCounts.connections.Add(1)
 	return &conn{Conn: raw, link: l, era: state.era, closed: make(chan struct{})}, nil
 }
 
@@ -127,6 +128,7 @@ type conn struct {
 	closing sync.Once
 
 	mu   sync.Mutex
+	used bool        // something has been written
 	held chan packet // nil while writes go straight out
 }
 
@@ -138,6 +140,10 @@ type packet struct {
 func (c *conn) Write(p []byte) (int, error) {
 	state := c.link.now()
 	c.mu.Lock()
+	if !c.used {
+		c.used = true
+		dialCounts.handshakes.Add(1)
+	}
 	if c.held == nil && (state.out != weather{} || state.era != c.era) {
 		c.held = make(chan packet, maxHeld)
 		go c.deliver(c.held)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -32,13 +33,18 @@ const (
 	doubt                  // cut the victims off, each with a request in flight
 	reconnect              // heal their links, and leave their connections dead
 	loseIntent             // restart them with empty state directories
+	powerOff               // end every appliance's process
+	powerOn                // start them all at once, and wait until each has its head and its verdicts
+	account                // only report
 	finish
 	abandon // finish with no audit
 )
 
 type report struct {
-	Faults Tally
-	Error  string
+	Faults  Tally
+	Effort  Effort  // since the process began
+	Returns []int64 // when each appliance was back, after powerOn
+	Error   string
 }
 
 // ServeFleet is the child's side.
@@ -50,7 +56,11 @@ func ServeFleet(ctx context.Context, in io.Reader, out io.Writer) error {
 	}
 	f, err := startFleet(ctx, config)
 	for o := (order{}); ; {
-		var r report
+		cpu, _ := host.Usage()
+		r := report{Effort: Effort{dialCounts.connections.Load(), dialCounts.handshakes.Load(), cpu}}
+		if err == nil && o.Do == powerOn {
+			r.Returns = f.returns
+		}
 		if err == nil && o.Do >= finish {
 			r.Faults, err = f.finish(o.Do == finish)
 		}
@@ -74,6 +84,10 @@ func (f *fleet) obey(o order) {
 		f.abuse(o.Gap)
 	case spare:
 		f.stopAbuse()
+	case powerOff:
+		f.hit(everyone, (*appliance).powerOff)
+	case powerOn:
+		f.hit(everyone, (*appliance).powerOn)
 	case commit:
 		if err := f.commitEverywhere(); err != nil {
 			f.fail(err)
@@ -120,15 +134,15 @@ func startChild(command []string, config FleetConfig) (*child, error) {
 	return c, c.orders.Encode(config)
 }
 
-func (c *child) await() (Tally, error) {
+func (c *child) await() (report, error) {
 	var r report
 	if err := c.reports.Decode(&r); err != nil {
-		return nil, fmt.Errorf("a load process has ended: %w", errors.Join(err, c.process.Wait()))
+		return r, fmt.Errorf("a load process has ended: %w", errors.Join(err, c.process.Wait()))
 	}
 	if r.Error != "" {
-		return r.Faults, errors.New(r.Error)
+		return r, errors.New(r.Error)
 	}
-	return r.Faults, nil
+	return r, nil
 }
 
 func (c *child) kill() {

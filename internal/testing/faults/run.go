@@ -56,6 +56,14 @@ const (
 	clientsPerNode  = 10000
 )
 
+// nodesFor returns how many nodes can hold the clients. A cluster in sites must do so without one of them.
+func (s Scenario) nodesFor(clients int) int {
+	if s.zoned {
+		return sites * ((clients-1)/((sites-1)*clientsPerNode*3/2) + 1)
+	}
+	return max(3, (clients-1)/clientsPerNode+1)
+}
+
 // patience limits the start and the audit, whose length depends on the size of the run.
 const patience = 3 * time.Minute
 
@@ -73,6 +81,9 @@ type run struct {
 	// safetyOnly is set where refusing service is the right answer.
 	safetyOnly bool
 	figures    []func(*timeline)
+	// effort and returns are from the fleets' reports.
+	effort  Effort
+	returns []int64
 
 	mu     sync.Mutex
 	faults Tally
@@ -81,7 +92,7 @@ type run struct {
 // Run runs a scenario and checks its history. The error says which promise was broken, or what else went wrong.
 func Run(ctx context.Context, s Scenario, o Options) (Result, error) {
 	o.Clients, o.Rate, o.Duration = cmp.Or(o.Clients, s.Clients), cmp.Or(o.Rate, s.Rate), cmp.Or(o.Duration, s.Duration)
-	o.Nodes, o.Anchors = cmp.Or(o.Nodes, s.Nodes, max(3, (o.Clients-1)/clientsPerNode+1)), cmp.Or(o.Anchors, 3)
+	o.Nodes, o.Anchors = cmp.Or(o.Nodes, s.Nodes, s.nodesFor(o.Clients)), cmp.Or(o.Anchors, 3)
 	o.StateDir = cmp.Or(o.StateDir, o.Dir)
 	if o.Clients < 1 || !(o.Rate > 0) || o.Duration <= 0 || o.Bound <= 0 || o.Nodes < 3 || o.Anchors < 3 {
 		return Result{}, errors.New("a run needs positive clients, rate, duration and bound, and at least 3 nodes and 3 anchors")
@@ -102,7 +113,7 @@ func (r *run) play(ctx context.Context, s Scenario) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	r.ctx, r.fail = context.WithCancelCause(ctx)
-	l := layout{nodes: r.Nodes, anchors: r.Anchors, rotateEvery: s.rotateEvery, proxied: s.proxied}
+	l := layout{nodes: r.Nodes, anchors: r.Anchors, rotateEvery: s.rotateEvery, proxied: s.proxied, zoned: s.zoned}
 	if s.mixed && r.Seed%3 == 0 {
 		l.retention = 3 * time.Second
 	}
@@ -242,9 +253,12 @@ func (r *run) broadcast(o order) error {
 
 // collect waits for each fleet's report, and forgets the fleets that have failed.
 func (r *run) collect() (first error) {
+	r.effort = Effort{}
 	r.fleets = slices.DeleteFunc(r.fleets, func(c *child) bool {
-		faults, err := c.await()
-		r.count(faults)
+		reported, err := c.await()
+		r.count(reported.Faults)
+		r.effort.add(reported.Effort)
+		r.returns = append(r.returns, reported.Returns...)
 		first = cmp.Or(first, err)
 		return err != nil
 	})

@@ -24,6 +24,7 @@ type Scenario struct {
 	mixed       bool          // every kind of call
 	replays     bool          // of old requests
 	proxied     bool          // the links between machines can fail
+	zoned       bool          // the machines are in three sites
 	traced      bool          // it needs strace
 }
 
@@ -126,6 +127,11 @@ var Scenarios = []Scenario{
 		Name: "partition-storm", About: "a fifth of the clients are cut off in doubt, and reconcile at once",
 		Size:   Size{Clients: fleetSize, Rate: peakRate, Duration: 2 * time.Minute},
 		script: partitionStorm, victims: 0.2, timeout: usualTimeout,
+	},
+	{
+		Name: "fleet-return", About: "after an outage every appliance starts at once, while one of three sites is still down",
+		Size:   Size{Clients: 90000, Rate: 2000, Duration: 16 * time.Second},
+		script: fleetReturn, victims: 0.2, timeout: usualTimeout, zoned: true,
 	},
 	{
 		Name: "collection", About: "old requests are replayed while a retention drops history, and then four fifths of the clients reconcile at once",
@@ -329,6 +335,7 @@ func partitionStorm(r *run) {
 	r.wait(r.Duration/2 - window)
 	r.setRate(r.Rate)
 	r.wait(window)
+	cost := r.measureCost()
 	healed := r.inject("clients reconnected", r.victims)
 	r.tell(order{Do: reconnect})
 	r.admin.calm(healed)
@@ -336,6 +343,7 @@ func partitionStorm(r *run) {
 	r.doubts("after the heal", healed, r.victim)
 	r.latency("everyone else, from the heal", healed, now(), r.bystander)
 	r.slowestSecond("everyone else, in their worst second", healed, now(), r.bystander)
+	cost("the storm", r.victims)
 }
 
 func rotationName(emergency bool) string {
@@ -356,7 +364,7 @@ func (r *run) rotate(emergency bool) {
 }
 
 func rotationStorm(r *run) {
-	from := now()
+	cost, from := r.measureCost(), now()
 	r.admin.calm(from)
 	r.wait(r.Duration / 2)
 	r.rotate(false)
@@ -369,6 +377,7 @@ func rotationStorm(r *run) {
 		r.latency("an emergency rotation", from, now(), everyone)
 	}
 	r.fences("everyone", everyone)
+	cost("the run", r.Clients)
 }
 
 func intentStorm(r *run) {

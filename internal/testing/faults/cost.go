@@ -1,0 +1,52 @@
+package faults
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/admin"
+)
+
+// Effort is what appliances have spent on reaching the cluster.
+type Effort struct {
+	// Connections have reached a machine. Handshakes counts those on which the appliance has then sent anything.
+	Connections, Handshakes int64
+	CPU                     time.Duration
+}
+
+func (e *Effort) add(other Effort) {
+	*e = Effort{e.Connections + other.Connections, e.Handshakes + other.Handshakes, e.CPU + other.CPU}
+}
+
+// dialCounts are a process's totals for an Effort.
+var dialCounts struct{ connections, handshakes atomic.Int64 }
+
+// nodeStatus describes the nodes that answer.
+func (r *run) nodeStatus() (nodes []admin.NodeStatus) {
+	ctx, cancel := context.WithTimeout(r.ctx, r.Bound)
+	defer cancel()
+	if s, err := r.admin.library.Admin().Status(ctx); r.must(err) {
+		nodes = s.Nodes
+	}
+	return nodes
+}
+
+// measureCost starts a measurement. The result ends it, with a figure of what each of so many appliances has cost meanwhile.
+func (r *run) measureCost() (end func(label string, appliances int)) {
+	read := func() (e Effort, nodes time.Duration) {
+		r.tell(order{Do: account})
+		for _, n := range r.nodeStatus() {
+			nodes += n.CPU
+		}
+		return r.effort, nodes
+	}
+	before, nodesBefore := read()
+	return func(label string, appliances int) {
+		after, nodes := read()
+		per := func(total int64) float64 { return float64(total) / float64(appliances) }
+		r.note("cost of "+label, "%.2f connections and %.2f handshakes for each of %d; all work took the nodes %.1f core-seconds, and the load %.1f",
+			per(after.Connections-before.Connections), per(after.Handshakes-before.Handshakes), appliances,
+			(nodes - nodesBefore).Seconds(), (after.CPU - before.CPU).Seconds())
+	}
+}

@@ -1,0 +1,177 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+// fleetReturn is an outage of everything, after which two of three sites come back, and then every appliance at once.
+// No process remembers a connection, a ticket or a key. The third site returns last.
+func fleetReturn(r *run) {
+	c := r.cluster
+	r.quiet(r.Duration / 4)
+	r.tell(order{Do: doubt})
+	r.wait(doubtTime)
+	r.inject("outage", "every appliance and machine")
+	r.tell(order{Do: powerOff})
+	lost := c.firstSite
+	left := slices.DeleteFunc(c.Nodes(), func(name string) bool { return slices.Contains(lost, name) })
+	r.must(errors.Join(each(lost, c.PowerOff), each(left, c.Kill), each(left, c.start)))
+	r.awaitStatus("serve without a site", func(s *admin.Status) bool {
+		return !slices.ContainsFunc(s.Shards, func(shard admin.ShardStatus) bool { return !shard.Serving })
+	})
+	r.rotate(false)
+	r.rotate(false)
+
+	stopAsking, cost := r.keepAskingForStatus(), r.measureCost()
+	on := r.inject("appliances powered on", r.Clients)
+	r.admin.calm(on)
+	var rotating sync.WaitGroup
+	rotating.Go(func() {
+		r.wait(r.Duration / 8)
+		r.rotate(false)
+	})
+	r.tell(order{Do: powerOn})
+	rotating.Wait()
+	stopAsking()
+	waits := r.returns
+	for i := range waits {
+		waits[i] -= on
+	}
+	r.note("time to a verified head and every pending verdict", "%d appliances, %s, so %.0f a second",
+		len(waits), percentiles(waits), 0.99*float64(len(waits))/time.Duration(percentile(waits, 99)).Seconds())
+	cost("the return", r.Clients)
+	r.latencyOfNew("commits of those that were back, meanwhile", on, now())
+	r.checkMemory()
+
+	cost = r.measureCost()
+	back := r.inject("site returned", lost)
+	r.must(each(lost, c.start))
+	r.recovery()
+	r.awaitSpread(back)
+	cost("spreading out", r.Clients)
+	r.slowestSecond("everyone, in their worst second since the site returned", back, now(), everyone)
+	for _, node := range c.Nodes() {
+		if strings.Contains(c.Log(node), "too many open files") {
+			r.fail(fmt.Errorf("%s ran out of files", node))
+		}
+	}
+}
+
+// powerOff leaves the appliance busy until powerOn.
+func (a *appliance) powerOff() error {
+	a.halt()
+	a.process.Load().link.heal(true)
+	if a.pending != nil {
+		a.pending.resend = nil
+	}
+	return nil
+}
+
+// powerOn returns once the appliance has a verdict for its pending change, and a verified head.
+func (a *appliance) powerOn() error {
+	defer a.busy.Unlock()
+	ctx, cancel := context.WithTimeout(a.fleet.working, a.fleet.Patience)
+	defer cancel()
+	if err := a.boot(); err != nil {
+		return err
+	}
+	for a.pending != nil && a.pending.ID != (ledgerlock.ID{}) && ctx.Err() == nil {
+		a.call(a.pursue)
+	}
+	err := errors.New("no head has been read")
+	for err != nil && ctx.Err() == nil {
+		a.call(func(ctx context.Context) { _, err = a.client().Head(ctx, a.object) })
+	}
+	a.fleet.mu.Lock()
+	defer a.fleet.mu.Unlock()
+	a.fleet.returns = append(a.fleet.returns, now())
+	return err
+}
+
+// awaitStatus fails the run unless the cluster comes to do something within the bound. It returns the status that showed it, or nil.
+func (r *run) awaitStatus(what string, does func(*admin.Status) bool) *admin.Status {
+	ctx, cancel := context.WithTimeout(r.ctx, r.Bound)
+	defer cancel()
+	s, err := local.AwaitStatus(ctx, r.admin.library, does)
+	if err != nil || !does(s) {
+		r.fail(errors.Join(fmt.Errorf("the cluster did not %s within %v", what, r.Bound), err))
+		return nil
+	}
+	return s
+}
+
+// keepAskingForStatus does what the status command does, each time on a new connection, until stop is called.
+// The run fails if the cluster gives no answer in time.
+func (r *run) keepAskingForStatus() (stop func()) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var asking sync.WaitGroup
+	var waits []int64
+	asking.Go(func() {
+		for more := true; more; more = sleep(ctx, 250*time.Millisecond) {
+			began := now()
+			r.must(r.askForStatus())
+			waits = append(waits, now()-began)
+		}
+	})
+	return func() {
+		cancel()
+		asking.Wait()
+		r.note("status, on a new connection", "%d answers, %s", len(waits), percentiles(waits))
+	}
+}
+
+func (r *run) askForStatus() error {
+	ctx, cancel := context.WithTimeout(r.ctx, usualTimeout)
+	defer cancel()
+	client, err := ledgerlock.New(r.cluster.AdminProfile())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if _, err := client.Admin().Status(ctx); err != nil {
+		return fmt.Errorf("status got no answer: %w", err)
+	}
+	return nil
+}
+
+// A node's memory budget is what docs/scale.md tells operators to allow.
+const memoryOfNode, memoryOfConnection = 1 << 30, 30 << 10
+
+// checkMemory fails the run if a node is over its budget.
+func (r *run) checkMemory() {
+	var largest admin.NodeStatus
+	for _, n := range r.nodeStatus() {
+		if n.MemoryBytes > memoryOfNode+memoryOfConnection*uint64(n.Connections) {
+			r.fail(fmt.Errorf("%s holds %d MiB with %d connections", n.Name, n.MemoryBytes>>20, n.Connections))
+		}
+		if n.MemoryBytes > largest.MemoryBytes {
+			largest = n
+		}
+	}
+	r.note("the largest node", "%d MiB, with %d connections", largest.MemoryBytes>>20, largest.Connections)
+}
+
+// awaitSpread waits until the emptiest node has nearly three quarters as many connections as the fullest.
+func (r *run) awaitSpread(since int64) {
+	const negligible = 200
+	var fewest, most int
+	r.awaitStatus("spread its connections out", func(s *admin.Status) bool {
+		fewest, most = math.MaxInt, 0
+		for _, n := range s.Nodes {
+			fewest, most = min(fewest, n.Connections), max(most, n.Connections)
+		}
+		return fewest+negligible >= most*3/4
+	})
+	r.note("connections of a node", "%d to %d, %v after the site returned", fewest, most, time.Duration(now()-since).Round(time.Millisecond))
+}
