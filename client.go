@@ -54,7 +54,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	ca := p.Credentials.CA
 	verifier := clientsVerifier(ca, s.Isolated)
 	if s.Network == nil {
-		s.Network = transport.TLS{Credentials: leading(verifier, p.Credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated}
+		s.Network = transport.TLS{Credentials: leading(verifier, p.Credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated, Sessions: new(transport.Sessions)}
 	}
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifier, intents: s.Intents}
 	c.restore, c.deletesOnce = p.Credentials.Restore(), s.DeletesOnce

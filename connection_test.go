@@ -369,6 +369,7 @@ type handshakeQueue struct {
 	*stage
 	cost, busyUntil time.Duration
 	handshakes      int
+	mute            bool // It sends no signs of life.
 }
 
 func (q *handshakeQueue) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
@@ -377,8 +378,13 @@ func (q *handshakeQueue) Dial(ctx context.Context, address string, role pki.Role
 	}
 	q.handshakes++
 	q.busyUntil = max(q.busyUntil, q.Now()) + q.cost
-	if wait := q.busyUntil - q.Now(); !host.Sleep(ctx, q.app, min(wait, timeout)) || wait > timeout {
-		return nil, os.ErrDeadlineExceeded
+	for turn, gap := q.busyUntil, 250*time.Millisecond; q.Now() < turn; gap = time.Second {
+		if !host.Sleep(ctx, q.app, min(turn-q.Now(), gap)) {
+			return nil, context.Canceled
+		}
+		if q.Now() < turn && !q.mute {
+			transport.ReportQueued(ctx, 2*time.Second)
+		}
 	}
 	return q.app.Dial(ctx, address, role, timeout)
 }
@@ -386,7 +392,7 @@ func (q *handshakeQueue) Dial(ctx context.Context, address string, role pki.Role
 func TestQueueOfHandshakesIsNotFedFasterThanItDrains(t *testing.T) {
 	play(t, func(s *stage) {
 		const clients = 100
-		queue, group := &handshakeQueue{stage: s, cost: 100 * time.Millisecond}, host.NewGroup(s.app)
+		queue, group := &handshakeQueue{stage: s, cost: 100 * time.Millisecond, mute: true}, host.NewGroup(s.app)
 		s.network = queue
 		for range clients {
 			group.Go(func() { must.Get(s.client().NewID(s.within(time.Minute))) })
@@ -394,6 +400,67 @@ func TestQueueOfHandshakesIsNotFedFasterThanItDrains(t *testing.T) {
 		group.Wait()
 		if s.Logf("%d handshakes, and the last client was in after %v", queue.handshakes, s.Now()); queue.handshakes > 4*clients || s.Now() > clients*queue.cost+time.Second {
 			s.Error("clients gave up their places, or kept adding to the queue")
+		}
+	})
+}
+
+func TestCrowdThatStartsAtOnceShakesHandsOnceEach(t *testing.T) {
+	play(t, func(s *stage) {
+		const clients = 100
+		queue, group := &handshakeQueue{stage: s, cost: 25 * time.Millisecond}, host.NewGroup(s.app)
+		s.network = queue
+		for range clients {
+			group.Go(func() { must.Get(s.client().NewID(s.within(time.Minute))) })
+		}
+		group.Wait()
+		s.equal("handshakes", queue.handshakes, clients)
+	})
+}
+
+// hangsInQueue is a network whose first dial gets one sign of life, and then nothing.
+type hangsInQueue struct {
+	*stage
+	hung bool
+}
+
+func (n *hangsInQueue) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	if link.Reached(ctx); n.hung {
+		return n.app.Dial(ctx, address, role, timeout)
+	}
+	n.hung = true
+	transport.ReportQueued(ctx, 2*time.Second)
+	host.Sleep(ctx, n.app, timeout)
+	return nil, os.ErrDeadlineExceeded
+}
+
+func TestNodeThatHangsAfterASignOfLifeIsPassedOver(t *testing.T) {
+	play(t, func(s *stage) {
+		s.network = &hangsInQueue{stage: s}
+		s.putWithin(3*time.Second, s.client())
+	})
+}
+
+// A node that the client has had can resume its session, and may be its leader.
+func TestClientsReturnToTheirOwnNodesAfterAnOutage(t *testing.T) {
+	play(t, func(s *stage) {
+		const clients = 40
+		returned := 0
+		for range clients {
+			network := &healing{handshakeQueue: &handshakeQueue{stage: s}}
+			s.network = network
+			c := s.client()
+			s.put(c, "a")
+			before := s.connected()[0]
+			network.at = s.Now() + s.Between(10*time.Second, 20*time.Second)
+			s.Pipes()[0].Reset()
+			if s.put(c, "b"); s.connected()[0] == before {
+				returned++
+			}
+			s.is(c.Close(), nil)
+			s.sleep(time.Second)
+		}
+		if returned < clients*3/4 {
+			s.Errorf("%d of %d clients returned to their nodes", returned, clients)
 		}
 	})
 }

@@ -14,7 +14,8 @@ const busyFleet = 100
 // commitOnBusyNodes has a fleet make one commit each. It returns how many connections that took, and how many commits
 // had no verdict in ten times as long as all need. The nodes share one processor, which takes every request in its turn,
 // pings included, and even one whose connection has closed. Handshakes cost nothing here.
-func (s *stage) commitOnBusyNodes() (dials, undecided int) {
+// A node may say that it is behind, as a real one does once a request has waited for a while.
+func (s *stage) commitOnBusyNodes(saysSo bool) (dials, undecided int) {
 	const clients, cost = busyFleet, 50 * time.Millisecond
 	var fleet []*Client
 	for i := range clients {
@@ -28,7 +29,12 @@ func (s *stage) commitOnBusyNodes() (dials, undecided int) {
 		return decide()
 	}
 	before, group := s.dials, host.NewGroup(s.app)
-	s.requests = nil
+	if s.requests = nil; saysSo {
+		group.Go(func() {
+			s.sleep(200 * time.Millisecond)
+			s.sayBusy(10 * time.Second)
+		})
+	}
 	for i, c := range fleet {
 		group.Go(func() {
 			if v, _ := c.Put(s.within(10*clients*cost), fmt.Sprint(object, i), nil); v.Outcome != Committed {
@@ -42,7 +48,35 @@ func (s *stage) commitOnBusyNodes() (dials, undecided int) {
 
 func TestFleetGetsItsVerdictsFromNodesThatAreOnlyBusy(t *testing.T) {
 	play(t, func(s *stage) {
-		_, undecided := s.commitOnBusyNodes()
+		_, undecided := s.commitOnBusyNodes(false)
 		s.equal("commits with no verdict", undecided, 0)
 	})
+}
+
+func (s *stage) sayBusy(d time.Duration) {
+	for _, c := range s.conns {
+		c.Send(&pb.Reply{BusyForMs: uint32(d.Milliseconds())})
+	}
+}
+
+func TestFleetAddsNoWorkToNodesThatAreOnlyBusy(t *testing.T) {
+	play(t, func(s *stage) {
+		dials, undecided := s.commitOnBusyNodes(true)
+		s.equal("commits with no verdict", undecided, 0)
+		s.equal("new connections", dials, 0)
+		s.equal("requests other than pings", len(s.calls()), busyFleet)
+	})
+}
+
+func TestNodeThatFailsWhileBusyIsLeftOnceItsTimeIsUp(t *testing.T) {
+	for asked, within := range map[time.Duration]time.Duration{2 * time.Second: 3 * time.Second, time.Hour: 11 * time.Second} {
+		play(t, func(s *stage) {
+			c := s.client()
+			s.put(c, "a")
+			s.sayBusy(asked)
+			s.sleep(time.Millisecond)
+			s.nodes[s.connected()[0]].Pause()
+			s.putWithin(within, c)
+		})
+	}
 }

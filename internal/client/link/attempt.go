@@ -6,13 +6,8 @@ import (
 	"time"
 )
 
-const (
-	// maxSlowdown is how often the time between dials may double while handshakes wait.
-	maxSlowdown = 3
-	// After more than this many dials that reached nothing, a crowd is probably coming back at once.
-	// A slow handshake then means a queue, which every node has, rather than a node that hangs.
-	outage = 3
-)
+// After more than this many rounds that reached nothing, the fault is probably in the client's own link.
+const outage = 3
 
 // attempt is one dial of a search. Until it has reached a machine it costs the cluster nothing, so such dials are
 // started often, and a healed partition is soon found. After that it is a handshake in some node's queue:
@@ -25,11 +20,15 @@ type attempt struct {
 	round   int           // This is the search's count of dials when it started.
 	reachBy time.Duration // The next round gives it up after that, unless it has reached a machine.
 	reached bool
+	// yields is set if it is given up when another begins, unless it has reached a machine.
+	yields bool
+	// queuedUntil is when the node's next sign of life is overdue. It is 0 before the first.
+	queuedUntil time.Duration
 
 	cancel context.CancelFunc // This belongs to the pool.
 }
 
-func (s *search) dial(address string, at time.Duration) {
+func (s *search) dial(address string, at time.Duration) *attempt {
 	if address == s.leaving { // If it is the nearest, it would otherwise win every search.
 		at += s.timing.stagger(s.dials)
 	}
@@ -38,6 +37,12 @@ func (s *search) dial(address string, at time.Duration) {
 		round: s.dials, reachBy: at + max(s.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook),
 	}
 	s.attempts, s.actions.start = append(s.attempts, a), append(s.actions.start, a)
+	return a
+}
+
+// began says that a dial's time has come, after a delay.
+func (s *search) began(a *attempt) {
+	s.abandon(func(other *attempt) bool { return other != a && other.yields && !other.reached })
 }
 
 // reached says that a dial has reached a machine, and reports whether its handshake is wanted. One round's dials go on,
@@ -46,16 +51,20 @@ func (s *search) reached(now time.Duration, a *attempt) (wanted bool) {
 	if !slices.Contains(s.attempts, a) {
 		return false
 	}
-	slowdown := s.handshakes()
-	if s.dials > outage+slowdown {
-		slowdown += 2
+	if s.speculates() {
+		s.budget.spend(now)
 	}
-	s.nextDial = now + s.timing.handshake(s.dials)<<min(slowdown, maxSlowdown)
+	s.nextDial = now + s.timing.handshake(s.dials)
 	a.reached = true
 	alone := s.inOutage()
 	s.abandon(func(other *attempt) bool { return !other.reached && (alone || other.round != a.round) })
 	s.reachedIn = s.dials
 	return true
+}
+
+// queued says that a dial's node has sent a sign of life, and how soon it will send the next.
+func (s *search) queued(now time.Duration, a *attempt, patience time.Duration) {
+	a.queuedUntil = now + patience + 4*s.timing.roundTrip
 }
 
 // ended says that a dial has connected, or else why not, and reports whether it was still wanted. Refused is that of failed.

@@ -44,6 +44,7 @@ type conn struct {
 	pongs     int           // This counts the pongs since the last other reply.
 	took      time.Duration // The last reply took this long.
 	tookAt    time.Duration // The last reply came at this time.
+	busyUntil time.Duration // The node has said that it is behind, and may be silent until then.
 	ping      struct {
 		tag    uint64 // This is 0 if no pong is owed.
 		sentAt time.Duration
@@ -194,6 +195,12 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if reply.Receiving {
 		c.noteReport(now)
 	}
+	if reply.BusyForMs != 0 {
+		c.busyUntil = now + min(time.Duration(reply.BusyForMs)*time.Millisecond, maxBusy)
+	}
+	if reply.MoveTo != "" {
+		p.spreadTo(c, reply.MoveTo, now)
+	}
 	w := c.pending[reply.Tag]
 	served := w != nil && reply.Status == pb.Reply_OK
 	recovered := served && p.search.stuck.clearedBy(w, now)
@@ -282,10 +289,13 @@ func (c *conn) slowness() time.Duration {
 
 // watch pings a silent node, doubts one that stays silent, and returns how soon to look again.
 func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
-	quiet, silence := p.timing.quiet(), now-max(c.heardAt(), c.owedSince)
+	quiet, silence := p.timing.quiet(), now-max(c.heardAt(), c.owedSince, c.busyUntil)
 	if c.doubt != nil {
 		p.startSearch()
 		return quiet
+	}
+	if now < c.busyUntil {
+		return c.busyUntil - now
 	}
 	if c.ping.tag == 0 {
 		if left := max(quiet, c.slowness()) - silence; left > 0 {
@@ -305,6 +315,11 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 	p.timing.alarmed()
 	p.distrust(c, errSilent)
 	return quiet
+}
+
+// mayBeUnread reports whether a request may still wait for a node that has said that it is behind. A copy would add to its work.
+func (p *Pool) mayBeUnread(w *Call, now time.Duration) bool {
+	return w.conn.busyUntil > w.sentAt && now-w.conn.busyUntil < p.timing.overdue(0)
 }
 
 // unserved leaves a node that may be cut off from the others. The fault may as well be the shard's,
@@ -357,6 +372,7 @@ func (p *Pool) drop(c *conn, why error) {
 	}
 	if p.main == c {
 		p.main, p.search.avoid = nil, c.address
+		p.wakeSearcher() // It may be waiting for its budget, which a client with no connection does not need.
 		p.stayInTouch()
 		if p.stopMoving(why); c.greeted {
 			p.mover.restFor(rest, p.rt.Elapsed())

@@ -17,6 +17,8 @@ import (
 
 func (p *Pool) lacksMain() bool { return !p.closed && (p.main == nil || p.main.doubt != nil) }
 
+func (p *Pool) mainIsSilent() bool { return p.main != nil && errors.Is(p.main.doubt, errSilent) }
+
 // startSearch replaces a main connection that is missing or in doubt, unless that is under way.
 func (p *Pool) startSearch() {
 	if p.searcher != nil || !p.lacksMain() {
@@ -40,7 +42,8 @@ func (p *Pool) runSearch(wake host.Signal) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for first, excused := true, false; p.lacksMain(); {
-		due := p.search.nextDial
+		p.search.silent = p.mainIsSilent()
+		due := p.search.due()
 		wait := due - p.rt.Elapsed()
 		if wait <= 0 {
 			p.startRound(first)
@@ -97,9 +100,15 @@ func (p *Pool) tell(event func(now time.Duration)) {
 
 // runDial is the goroutine of one dial.
 func (p *Pool) runDial(ctx context.Context, a *attempt) {
-	if delay := a.startAt - p.rt.Elapsed(); delay > 0 && !host.Sleep(ctx, p.rt, delay) {
-		return
+	if delay := a.startAt - p.rt.Elapsed(); delay > 0 {
+		if !host.Sleep(ctx, p.rt, delay) {
+			return
+		}
+		p.tell(func(time.Duration) { p.search.began(a) })
 	}
+	ctx = transport.WhileQueued(ctx, func(patience time.Duration) {
+		p.tell(func(now time.Duration) { p.search.queued(now, a, patience) })
+	})
 	ctx = context.WithValue(ctx, reachedKey{}, func() (wanted bool) {
 		p.tell(func(now time.Duration) { wanted = p.search.reached(now, a) })
 		return wanted

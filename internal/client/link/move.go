@@ -46,6 +46,7 @@ type mover struct {
 	moves     int    // This counts dials that followed an invitation, whether or not they connected.
 	firstLead int    // This replaces moveLead, unless it is 0.
 	restUntil time.Duration
+	spreads   spreads
 	cancel    context.CancelFunc // This ends the goroutine that moves. It is nil if none runs.
 	leaving   *conn              // This is the former main connection, while it owes replies.
 }
@@ -101,11 +102,15 @@ func (p *Pool) tally(c *conn, reply *pb.Reply, now time.Duration) {
 		p.keepHome(nil)
 	}
 	if reply.MoveAfterMs != 0 && p.wouldMove(c, now) {
-		ctx, cancel := context.WithCancel(context.Background())
-		m.cancel = cancel
-		to, wait, timeout := m.favourite, min(time.Duration(reply.MoveAfterMs)*time.Millisecond, maxMoveWait), p.timing.dial(0)
-		p.rt.Go(func() { p.move(ctx, c, to, reply.KeyGeneration, wait, timeout) })
+		p.startMove(c, m.favourite, reply.KeyGeneration, min(time.Duration(reply.MoveAfterMs)*time.Millisecond, maxMoveWait))
 	}
+}
+
+func (p *Pool) startMove(from *conn, address string, generation uint64, wait time.Duration) {
+	ctx, cancel := context.WithCancel(context.Background())
+	timeout := p.timing.dial(0)
+	p.mover.cancel = cancel
+	p.rt.Go(func() { p.move(ctx, from, address, generation, wait, timeout) })
 }
 
 // standing says whether a main connection leads to the favourite node.

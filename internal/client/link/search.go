@@ -27,6 +27,9 @@ type search struct {
 	home              string   // This remembered address is dialed first. It is kept until some node greets this client.
 	triedHome         bool
 
+	silent bool // The client still has a connection, whose node may only be busy.
+	budget dialBudget
+
 	attempts []*attempt // These dials are under way.
 	actions  actions
 
@@ -82,6 +85,21 @@ func shuffled(addresses []string) []string {
 	return out
 }
 
+// due is when the next round may start. A node with a queue of handshakes puts that off, since the others have queues too.
+func (s *search) due() time.Duration {
+	due := s.nextDial
+	for _, a := range s.attempts {
+		due = max(due, a.queuedUntil)
+	}
+	if s.speculates() {
+		due = max(due, s.budget.allowsAt())
+	}
+	return due
+}
+
+// speculates reports whether another handshake may turn out to be needless.
+func (s *search) speculates() bool { return s.silent || s.handshakes() > 0 }
+
 // startRound dials the next stable address, and perhaps a learned one. The first round of a search passes over the address
 // to avoid if there is another stable one, and over the address to skip in any case.
 func (s *search) startRound(now time.Duration, first bool, skip string) {
@@ -95,11 +113,16 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 	if isLongDial(s.dials) {
 		s.thinLongDials()
 	}
-	s.nextDial = now + s.timing.stagger(s.dials)<<min(s.handshakes(), maxSlowdown)
+	s.nextDial = now + s.timing.stagger(s.dials)
 	if s.dialHome(now) {
 		return
 	}
 	address := s.stable[s.next%len(s.stable)]
+	// The node that was lost is probably not to blame for an outage. It can resume the client's session, and may be its leader.
+	if s.inOutage() && s.avoid != "" && s.avoid != address && s.leaving == "" {
+		s.dial(s.avoid, now).yields = true
+		now += s.timing.headStart()
+	}
 	if !first || address != skip {
 		s.dial(address, now)
 	}

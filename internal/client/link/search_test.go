@@ -26,7 +26,7 @@ func newScript(addresses ...string) *script {
 
 // round waits for the next round, and returns the dials that it starts.
 func (s *script) round() []*attempt {
-	s.now = max(s.now, s.nextDial)
+	s.now = max(s.now, s.due())
 	s.startRound(s.now, s.dials == 0, "")
 	return s.takeActions().start
 }
@@ -95,15 +95,29 @@ func TestHealLetsOneDialThroughAndWaitsForItsQueue(t *testing.T) {
 	}
 	must.Equal(t, fmt.Sprint(wanted), "[true false false]")
 	must.Equal(t, addressesOf(s.takeActions().cancel), addressesOf(open[1:]))
-	must.Equal(t, s.nextDial-s.now > 3*time.Second, true)
+	s.queued(s.now, open[0], 4*time.Second)
+	must.Equal(t, s.due()-s.now > 3*time.Second, true)
+	s.stop()
+	must.Equal(t, s.due()-s.now < 2*time.Second, true) // A dial that was given up holds up no later one.
 }
 
-func TestEachHandshakeThatWaitsMakesTheNextDialRarer(t *testing.T) {
+func TestHandshakesBesideOneThatWaitsKeepToTheBudget(t *testing.T) {
 	s := newScript("a", "b", "c")
 	for s.now < 20*time.Second {
 		s.reached(s.now, s.round()[0])
 	}
 	must.Equal(t, s.handshakes() <= 7, true)
+}
+
+func TestHandshakesBesideASilentConnectionKeepToTheBudget(t *testing.T) {
+	s, handshakes := newScript("a", "b", "c"), 0
+	for s.silent = true; s.now < time.Minute; handshakes++ {
+		s.reached(s.now, s.round()[0])
+		s.stop() // The old node has answered after all.
+	}
+	must.Equal(t, handshakes <= 16, true)
+	s.silent = false
+	must.Equal(t, s.due()-s.now < 2*time.Second, true) // A client with no connection needs no budget.
 }
 
 // A fleet that starts at once makes each other's handshakes wait, and a second dial from each would only add to that.

@@ -15,6 +15,8 @@ const (
 	maxRetryAfter     = 5 * time.Second
 	minQuiet, minPong = 150 * time.Millisecond, 350 * time.Millisecond
 	maxQuiet          = 16 * minQuiet
+	// maxBusy is the longest silence that one word from a node excuses.
+	maxBusy = 10 * time.Second
 	// slowFor is how long a slow reply is taken as a guide to the next.
 	slowFor      = 5 * time.Second
 	maxLag       = 500 * time.Millisecond
@@ -123,11 +125,14 @@ func (t *timing) stagger(dials int) time.Duration {
 	return 500*time.Millisecond + host.Jitter(600*time.Millisecond) + 4*t.roundTrip
 }
 
-// handshake is stagger for a dial that has reached a machine. That may hang, but far more often it has a queue.
+// handshake is stagger for a dial that has reached a machine. If that has a queue, its sign of life comes well within this time.
 // A client's very first dial still leaves time to try another node within a second.
 func (t *timing) handshake(dials int) time.Duration {
 	return max(t.stagger(dials), 850*time.Millisecond)
 }
+
+// headStart is how long a dial to the node that was lost has to itself, in each round of an outage.
+func (t *timing) headStart() time.Duration { return 50*time.Millisecond + 2*t.roundTrip }
 
 // reach is how long a dial may take to reach a machine. Every eighth gets a long time-out, for a link that is slower than it was.
 // In an outage the others end as the next starts. TCP repeats each one's SYN, so all that are left would connect at the heal.

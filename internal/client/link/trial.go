@@ -17,7 +17,7 @@ import (
 func (p *Pool) tryOut(ctx context.Context, a *attempt, c *conn) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.main == nil || !errors.Is(p.main.doubt, errSilent) {
+	if !p.mainIsSilent() {
 		return false
 	}
 	p.lastTag++

@@ -3,7 +3,8 @@
 // A call must be permitted by its caller's certificate (permit.go), pass the revocations (revoked.go), and fit its name's
 // share of the node (quota.go). Only admins learn what has halted a shard (alarm.go). Connected clients are told
 // of new keys (rotations.go) and nodes (notices.go), and those of other nodes may be invited to this one (invite.go).
-// A slow node sends its clients away (slow.go). Names that the register lacks are recorded as they connect (connected.go).
+// A slow node sends its clients away (slow.go). One with more than its share asks some to move (spread.go).
+// New clients give way to those that are connected (strain.go). Names that the register lacks are recorded as they connect (connected.go).
 //
 // A node has one Clients, which any goroutine may use. A Client's Admit and Replying run on its event loop.
 package access
@@ -27,7 +28,8 @@ type Listener interface {
 	ClientSlots() int
 	ReserveFiles(files int) (enough bool)
 	SpareHandshakes() int
-	GiveWay(overloaded func() bool)
+	GiveWay(strain func() transport.Strain)
+	Handshakes() transport.Handshakes
 }
 
 // Clients is all the connections that a node has accepted, from clients, admins and other nodes.
@@ -38,6 +40,8 @@ type Clients struct {
 	quotas       quotas
 	invitations  invitations
 	unregistered unregistered
+	lateness     lateness
+	draining     atomic.Bool  // The node is about to stop.
 	reserved     atomic.Int64 // This many files are set aside for the disk.
 	served       atomic.Int64 // This many connections are with the event loops.
 
@@ -49,9 +53,9 @@ type Clients struct {
 
 // New returns an empty set.
 func New(env *nodeenv.Env, listener Listener, rounds *host.Pace) *Clients {
-	listener.GiveWay(rounds.Overloaded)
 	s := &Clients{Env: env, listener: listener, rounds: rounds, rotated: env.Runtime.NewSignal()}
 	s.unregistered.added, s.unregistered.names = env.Runtime.NewSignal(), map[string]bool{}
+	listener.GiveWay(s.strain)
 	return s
 }
 
@@ -76,6 +80,8 @@ type Client struct {
 	edition atomic.Uint64 // This is the edition of the last list of nodes that it was sent.
 	heard   atomic.Int64  // This is when its last request came.
 	passed  pass          // This names the last view that had not revoked it. It belongs to the loop.
+	// askAgainAt is when it may next be asked to move. It belongs to Spread.
+	askAgainAt time.Duration
 }
 
 // HoldUp says when a call last waited for a leader, and for which shard's.
@@ -168,6 +174,7 @@ func (c *Client) Replying(call *frontend.Call) {
 	if call.Listing {
 		c.quota.lists.Add(-1)
 	}
+	c.all.timeCommit(call)
 	c.all.invite(call)
 	c.all.warnIfSlow(call)
 	if call.Reply.GetKeys().GetActive() != 0 {

@@ -17,6 +17,7 @@ const (
 // Drain returns once the clients have left. It does nothing for as few as could reconnect at once. It gives up if most of them
 // stay, as when they are of the first release, or every node is stopping.
 func (s *Clients) Drain() {
+	s.draining.Store(true)
 	began, before := s.Runtime.Elapsed(), s.Served()
 	if before <= s.listener.SpareHandshakes() {
 		return

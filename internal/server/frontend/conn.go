@@ -45,7 +45,8 @@ type Conn struct {
 	writable              bool    // It is in the loop's list of those with a queue to go on with.
 	signers               []uint64
 
-	progress time.Duration // This is when bytes last moved, or when the connection began to hold a buffer.
+	busyUntil time.Duration // The client has been told not to expect a reply before then.
+	progress  time.Duration // This is when bytes last moved, or when the connection began to hold a buffer.
 }
 
 // Serve hands the connection to its loop.

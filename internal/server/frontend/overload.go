@@ -4,16 +4,31 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // When more connections are ready than one turn takes, they are read in rotation, and each waits for all the others.
 // That is fair among clients, but another node's connection carries the calls of thousands. With one read in each
 // rotation those would starve, and their node would take this one for dead. So nodes are read in every turn.
+//
+// A client's ping waits for the rotation too, so the client would take a busy node for a dead one, and dial another.
+// So a loop that is behind says for how long it may be silent: in its replies, and in a notice to each client that waits
+// and has not been told. A notice costs one write, and no read. See journal/signs-of-life.md.
 
 // overloadedAfter is for how long a loop must have had more connections ready than it could read, before the node counts as overloaded.
 // It is a few hundred milliseconds less than a client waits before it dials another node.
 const overloadedAfter = 100 * time.Millisecond
+
+const (
+	// An overloaded loop looks this often for the connections that wait.
+	surveyEvery = 100 * time.Millisecond
+	// It asks for the patience of so many rotations, within these bounds. If it then fails, its clients notice that much later.
+	rotationsOfPatience, leastBusy, mostBusy = 4, 500 * time.Millisecond, 10 * time.Second
+	// A shorter rotation needs no patience. Clients ping after about twice this time.
+	shortRotation = 75 * time.Millisecond
+)
 
 // overload is a loop's part in that.
 type overload struct {
@@ -22,6 +37,12 @@ type overload struct {
 	behind, overloaded bool
 	behindSince        time.Duration
 	lastTurn           time.Duration // This is how long the turn before took.
+
+	busyFor time.Duration // This is the patience that the loop asks for. It is 0 unless the loop is overloaded.
+	// The loop has made so many full polls since it fell behind, or since its last survey, which was then.
+	polls      int
+	surveyedAt time.Duration
+	unread     []transport.Event // This is scratch space.
 }
 
 // noteAdopted sees each new connection.
@@ -34,7 +55,7 @@ func (l *loop) noteAdopted(c *Conn) {
 // notePoll follows each poll. Full says that it may have left out some connections that were ready.
 func (l *loop) notePoll(full bool) {
 	if !l.behind {
-		l.behindSince = l.now
+		l.behindSince, l.surveyedAt, l.polls = l.now, l.now, 0
 	}
 	l.behind = full
 	if overloaded := full && l.now-l.behindSince > overloadedAfter; overloaded != l.overloaded {
@@ -42,12 +63,44 @@ func (l *loop) notePoll(full bool) {
 		l.Pace.NoteOverload(overloaded)
 	}
 	if !full {
+		l.busyFor, l.unread = 0, nil
 		return
 	}
+	if l.overloaded && l.now-l.surveyedAt >= surveyEvery && len(l.conns) > 0 {
+		l.survey()
+	}
+	l.polls++
 	for _, c := range l.nodes {
 		if c.socket != nil {
 			l.attend(c, false)
 		}
+	}
+}
+
+// survey estimates the time of a rotation, and tells the clients that wait. Admins and operators are read at once instead.
+func (l *loop) survey() {
+	l.unread = l.poller.Unread(slices.Grow(l.unread[:0], len(l.conns)))
+	rotation := (l.now - l.surveyedAt) * time.Duration(len(l.unread)) / time.Duration(l.polls*cap(l.events))
+	if l.surveyedAt, l.polls, l.busyFor = l.now, 0, 0; rotation >= shortRotation {
+		l.busyFor = min(max(rotationsOfPatience*rotation, leastBusy), mostBusy)
+	}
+	for _, e := range l.unread {
+		switch c := l.conns[e.Token]; {
+		case c == nil || c.account.key.role == pki.Node:
+		case c.account.key.role != pki.Client:
+			l.attend(c, e.Failed)
+		case l.busyFor > 0 && c.busyUntil < l.now+surveyEvery && c.unsent == 0:
+			notice := new(pb.Reply)
+			l.markBusy(c, notice)
+			l.push(c, notice, nil)
+		}
+	}
+}
+
+// markBusy sees each reply. It replaces whatever another node has put in one that was forwarded.
+func (l *loop) markBusy(c *Conn, reply *pb.Reply) {
+	if reply.BusyForMs = uint32(l.busyFor / time.Millisecond); l.busyFor > 0 {
+		c.busyUntil = l.now + l.busyFor
 	}
 }
 

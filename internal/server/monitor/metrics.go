@@ -56,6 +56,9 @@ func (s scrape) anchor(m *anchor.Metrics) {
 func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 	f := status.Figures
 	s.gauge("connections", "Open connections that carry requests.", float64(status.Connections))
+	s.gauge("handshakes_waiting", "Clients that wait for their turn to connect.", float64(f.WaitingHandshakes))
+	s.counter("handshakes_total", "TLS handshakes that this node has accepted.", f.FullHandshakes+f.ResumedHandshakes)
+	s.counter("handshakes_resumed_total", "Those that resumed a session.", f.ResumedHandshakes)
 	s.gauge("watches", "Watches that this node holds for its clients.", float64(f.Watches))
 	s.histogram("commit_duration_seconds", "From a client's commit reaching this node to its signed answer leaving.", f.Commit)
 	s.histogram("durable_duration_seconds", "A replica's write, until it is synced and anchored.", f.Durable)

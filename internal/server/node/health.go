@@ -13,6 +13,7 @@ import (
 // watchHealth brings this node's measurements to its judge, and its reports to its peers, until the node stops.
 func (n *node) watchHealth() {
 	n.Goroutines.Go(n.clients.SendAwayWhileSlow)
+	n.Goroutines.Go(n.clients.Spread)
 	n.Goroutines.Go(n.router.Links.Run)
 	var known *pb.ClusterMap
 	var peers []health.Peer
@@ -46,9 +47,10 @@ func (n *node) watchHealth() {
 				unreached = append(unreached, mate.ID)
 			}
 		}
+		room := n.clients.Room(len(peers))
 		for _, mate := range peers {
 			if p := n.router.Peer(mate.ID); p != nil && !n.config.ReadOnly {
-				p.SendHealth(unreached)
+				p.SendHealth(unreached, room)
 			}
 		}
 	}

@@ -85,6 +85,7 @@ func (n *node) describeMetrics() *pb.NodeFigures {
 		Watches: n.watches.Held(),
 	}
 	n.shards.DescribeMetrics(m)
+	n.clients.DescribeHandshakes(m)
 	for status := pb.Reply_BUSY; int(status) < len(f.failures); status++ {
 		if name, known := pb.Reply_Status_name[int32(status)]; known {
 			m.Failures = append(m.Failures, &pb.Count{Name: strings.ToLower(name), Count: f.failures[status].Load()})

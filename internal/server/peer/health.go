@@ -13,10 +13,10 @@ import (
 // Reports travel with Raft's messages, since it is their delay that matters.
 const HealthGroup = 1<<32 - 1
 
-// SendHealth tells the peer how quick this node is, and which nodes it can't reach. It never waits.
-func (p *Peer) SendHealth(unreached []uint32) {
+// SendHealth tells the peer how quick this node is, which nodes it can't reach, and its room for clients. It never waits.
+func (p *Peer) SendHealth(unreached []uint32, room *pb.ClientRoom) {
 	report := p.env.Health.ReportFor(p.Id, p.env.Runtime.Elapsed())
-	report.Unreached = unreached
+	report.Unreached, report.Room = unreached, room
 	if encoded, err := report.MarshalVT(); err == nil {
 		p.SendRaft(HealthGroup, &raftpb.Message{Context: encoded})
 	}

@@ -130,25 +130,28 @@ func (x *Count) GetCount() uint64 {
 }
 
 type NodeFigures struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Release          string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
-	UptimeMs         int64                  `protobuf:"varint,2,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	DiskBytes        uint64                 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"` // of the file system that holds the data directory; 0 if not known
-	DiskFreeBytes    uint64                 `protobuf:"varint,4,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	Commit           *Histogram             `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`                                                  // from a client's commit reaching this node to its statement leaving
-	Sync             *Histogram             `protobuf:"bytes,6,opt,name=sync,proto3" json:"sync,omitempty"`                                                      // a write and fsync of the log
-	Durable          *Histogram             `protobuf:"bytes,7,opt,name=durable,proto3" json:"durable,omitempty"`                                                // a replica's write, until it is synced and anchored
-	Closures         []*Count               `protobuf:"bytes,8,rep,name=closures,proto3" json:"closures,omitempty"`                                              // decided as leader, by reason
-	Refusals         uint64                 `protobuf:"varint,9,opt,name=refusals,proto3" json:"refusals,omitempty"`                                             // of attempts
-	Repeats          uint64                 `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`                                              // commits and resolves that were answered from the ID's record
-	Failures         []*Count               `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`                                             // replies to clients that carried no statement, by status
-	Turns            uint64                 `protobuf:"varint,12,opt,name=turns,proto3" json:"turns,omitempty"`                                                  // given to writers of busy objects
-	LapsedTurns      uint64                 `protobuf:"varint,13,opt,name=lapsed_turns,json=lapsedTurns,proto3" json:"lapsed_turns,omitempty"`                   // those that ran out unused
-	Watches          uint32                 `protobuf:"varint,40,opt,name=watches,proto3" json:"watches,omitempty"`                                              // held now
-	DiskReserveBytes uint64                 `protobuf:"varint,120,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"` // that commits and copies leave free
-	ShortOfSpace     bool                   `protobuf:"varint,121,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`             // less than that is free
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Release           string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	UptimeMs          int64                  `protobuf:"varint,2,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	DiskBytes         uint64                 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"` // of the file system that holds the data directory; 0 if not known
+	DiskFreeBytes     uint64                 `protobuf:"varint,4,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	Commit            *Histogram             `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`                                          // from a client's commit reaching this node to its statement leaving
+	Sync              *Histogram             `protobuf:"bytes,6,opt,name=sync,proto3" json:"sync,omitempty"`                                              // a write and fsync of the log
+	Durable           *Histogram             `protobuf:"bytes,7,opt,name=durable,proto3" json:"durable,omitempty"`                                        // a replica's write, until it is synced and anchored
+	Closures          []*Count               `protobuf:"bytes,8,rep,name=closures,proto3" json:"closures,omitempty"`                                      // decided as leader, by reason
+	Refusals          uint64                 `protobuf:"varint,9,opt,name=refusals,proto3" json:"refusals,omitempty"`                                     // of attempts
+	Repeats           uint64                 `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`                                      // commits and resolves that were answered from the ID's record
+	Failures          []*Count               `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`                                     // replies to clients that carried no statement, by status
+	Turns             uint64                 `protobuf:"varint,12,opt,name=turns,proto3" json:"turns,omitempty"`                                          // given to writers of busy objects
+	LapsedTurns       uint64                 `protobuf:"varint,13,opt,name=lapsed_turns,json=lapsedTurns,proto3" json:"lapsed_turns,omitempty"`           // those that ran out unused
+	FullHandshakes    uint64                 `protobuf:"varint,460,opt,name=full_handshakes,json=fullHandshakes,proto3" json:"full_handshakes,omitempty"` // accepted
+	ResumedHandshakes uint64                 `protobuf:"varint,461,opt,name=resumed_handshakes,json=resumedHandshakes,proto3" json:"resumed_handshakes,omitempty"`
+	WaitingHandshakes uint32                 `protobuf:"varint,462,opt,name=waiting_handshakes,json=waitingHandshakes,proto3" json:"waiting_handshakes,omitempty"` // in the queue now
+	Watches           uint32                 `protobuf:"varint,40,opt,name=watches,proto3" json:"watches,omitempty"`                                               // held now
+	DiskReserveBytes  uint64                 `protobuf:"varint,120,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`  // that commits and copies leave free
+	ShortOfSpace      bool                   `protobuf:"varint,121,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`              // less than that is free
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeFigures) Reset() {
@@ -268,6 +271,27 @@ func (x *NodeFigures) GetTurns() uint64 {
 func (x *NodeFigures) GetLapsedTurns() uint64 {
 	if x != nil {
 		return x.LapsedTurns
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetFullHandshakes() uint64 {
+	if x != nil {
+		return x.FullHandshakes
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetResumedHandshakes() uint64 {
+	if x != nil {
+		return x.ResumedHandshakes
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetWaitingHandshakes() uint32 {
+	if x != nil {
+		return x.WaitingHandshakes
 	}
 	return 0
 }
@@ -492,7 +516,7 @@ const file_figures_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"1\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xd1\x04\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xdb\x05\n" +
 	"\vNodeFigures\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x1d\n" +
@@ -508,7 +532,10 @@ const file_figures_proto_rawDesc = "" +
 	" \x01(\x04R\arepeats\x12-\n" +
 	"\bfailures\x18\v \x03(\v2\x11.ledgerlock.CountR\bfailures\x12\x14\n" +
 	"\x05turns\x18\f \x01(\x04R\x05turns\x12!\n" +
-	"\flapsed_turns\x18\r \x01(\x04R\vlapsedTurns\x12\x18\n" +
+	"\flapsed_turns\x18\r \x01(\x04R\vlapsedTurns\x12(\n" +
+	"\x0ffull_handshakes\x18\xcc\x03 \x01(\x04R\x0efullHandshakes\x12.\n" +
+	"\x12resumed_handshakes\x18\xcd\x03 \x01(\x04R\x11resumedHandshakes\x12.\n" +
+	"\x12waiting_handshakes\x18\xce\x03 \x01(\rR\x11waitingHandshakes\x12\x18\n" +
 	"\awatches\x18( \x01(\rR\awatches\x12,\n" +
 	"\x12disk_reserve_bytes\x18x \x01(\x04R\x10diskReserveBytes\x12$\n" +
 	"\x0eshort_of_space\x18y \x01(\bR\fshortOfSpace\"\x81\x03\n" +

@@ -96,6 +96,9 @@ func (m *NodeFigures) CloneVT() *NodeFigures {
 	r.Repeats = m.Repeats
 	r.Turns = m.Turns
 	r.LapsedTurns = m.LapsedTurns
+	r.FullHandshakes = m.FullHandshakes
+	r.ResumedHandshakes = m.ResumedHandshakes
+	r.WaitingHandshakes = m.WaitingHandshakes
 	r.Watches = m.Watches
 	r.DiskReserveBytes = m.DiskReserveBytes
 	r.ShortOfSpace = m.ShortOfSpace
@@ -312,6 +315,15 @@ func (this *NodeFigures) EqualVT(that *NodeFigures) bool {
 		return false
 	}
 	if this.ShortOfSpace != that.ShortOfSpace {
+		return false
+	}
+	if this.FullHandshakes != that.FullHandshakes {
+		return false
+	}
+	if this.ResumedHandshakes != that.ResumedHandshakes {
+		return false
+	}
+	if this.WaitingHandshakes != that.WaitingHandshakes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -543,6 +555,27 @@ func (m *NodeFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitingHandshakes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitingHandshakes))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.ResumedHandshakes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedHandshakes))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.FullHandshakes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FullHandshakes))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ShortOfSpace {
 		i--
@@ -901,6 +934,15 @@ func (m *NodeFigures) SizeVT() (n int) {
 	}
 	if m.ShortOfSpace {
 		n += 3
+	}
+	if m.FullHandshakes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FullHandshakes))
+	}
+	if m.ResumedHandshakes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumedHandshakes))
+	}
+	if m.WaitingHandshakes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitingHandshakes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1675,6 +1717,63 @@ func (m *NodeFigures) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortOfSpace = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullHandshakes", wireType)
+			}
+			m.FullHandshakes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FullHandshakes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 461:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedHandshakes", wireType)
+			}
+			m.ResumedHandshakes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedHandshakes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 462:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingHandshakes", wireType)
+			}
+			m.WaitingHandshakes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingHandshakes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2711,6 +2810,63 @@ func (m *NodeFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShortOfSpace = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullHandshakes", wireType)
+			}
+			m.FullHandshakes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FullHandshakes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 461:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedHandshakes", wireType)
+			}
+			m.ResumedHandshakes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedHandshakes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 462:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingHandshakes", wireType)
+			}
+			m.WaitingHandshakes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingHandshakes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

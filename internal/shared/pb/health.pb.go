@@ -83,15 +83,16 @@ func (Slowness_Cause) EnumDescriptor() ([]byte, []int) {
 type HealthReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each of these is exceeded in about a sixth of the recent intervals.
-	WriteUs     int64    `protobuf:"varint,1,opt,name=write_us,json=writeUs,proto3" json:"write_us,omitempty"`               // a write to the log, until it is synced and anchored
-	SyncUs      int64    `protobuf:"varint,2,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`                  // the part of that which is the disk's
-	RoundTripUs int64    `protobuf:"varint,3,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"` // to its nearest peer
-	LatenessUs  int64    `protobuf:"varint,4,opt,name=lateness_us,json=latenessUs,proto3" json:"lateness_us,omitempty"`      // a task's wait for a processor
-	Cores       float64  `protobuf:"fixed64,5,opt,name=cores,proto3" json:"cores,omitempty"`                                 // that the process has lately kept busy
-	WaitingUs   int64    `protobuf:"varint,6,opt,name=waiting_us,json=waitingUs,proto3" json:"waiting_us,omitempty"`         // how long its oldest write has waited by now
-	LastWriteUs int64    `protobuf:"varint,7,opt,name=last_write_us,json=lastWriteUs,proto3" json:"last_write_us,omitempty"` // how long its latest finished write took
-	Slow        bool     `protobuf:"varint,8,opt,name=slow,proto3" json:"slow,omitempty"`                                    // it has found itself much slower than its peers, and has yet to prove healthy
-	Unreached   []uint32 `protobuf:"varint,410,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                 // the nodes of its groups to which its link is broken
+	WriteUs     int64       `protobuf:"varint,1,opt,name=write_us,json=writeUs,proto3" json:"write_us,omitempty"`               // a write to the log, until it is synced and anchored
+	SyncUs      int64       `protobuf:"varint,2,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`                  // the part of that which is the disk's
+	RoundTripUs int64       `protobuf:"varint,3,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"` // to its nearest peer
+	LatenessUs  int64       `protobuf:"varint,4,opt,name=lateness_us,json=latenessUs,proto3" json:"lateness_us,omitempty"`      // a task's wait for a processor
+	Cores       float64     `protobuf:"fixed64,5,opt,name=cores,proto3" json:"cores,omitempty"`                                 // that the process has lately kept busy
+	WaitingUs   int64       `protobuf:"varint,6,opt,name=waiting_us,json=waitingUs,proto3" json:"waiting_us,omitempty"`         // how long its oldest write has waited by now
+	LastWriteUs int64       `protobuf:"varint,7,opt,name=last_write_us,json=lastWriteUs,proto3" json:"last_write_us,omitempty"` // how long its latest finished write took
+	Slow        bool        `protobuf:"varint,8,opt,name=slow,proto3" json:"slow,omitempty"`                                    // it has found itself much slower than its peers, and has yet to prove healthy
+	Unreached   []uint32    `protobuf:"varint,410,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                 // the nodes of its groups to which its link is broken
+	Room        *ClientRoom `protobuf:"bytes,460,opt,name=room,proto3" json:"room,omitempty"`
 	// These time a round trip.
 	SentUs        int64 `protobuf:"varint,9,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`  // by the sender's clock
 	EchoUs        int64 `protobuf:"varint,10,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"` // sent_us of the receiver's oldest report that has not been echoed yet, or 0
@@ -193,6 +194,13 @@ func (x *HealthReport) GetUnreached() []uint32 {
 	return nil
 }
 
+func (x *HealthReport) GetRoom() *ClientRoom {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
 func (x *HealthReport) GetSentUs() int64 {
 	if x != nil {
 		return x.SentUs
@@ -283,12 +291,65 @@ func (x *Slowness) GetRecovering() bool {
 	return false
 }
 
+// ClientRoom is what a node says of its clients, so that fuller nodes can send it some of theirs.
+type ClientRoom struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Connections   uint32                 `protobuf:"varint,1,opt,name=connections,proto3" json:"connections,omitempty"`
+	PerSecond     uint32                 `protobuf:"varint,2,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"` // the receiver may send it this many
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientRoom) Reset() {
+	*x = ClientRoom{}
+	mi := &file_health_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientRoom) ProtoMessage() {}
+
+func (x *ClientRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_health_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientRoom.ProtoReflect.Descriptor instead.
+func (*ClientRoom) Descriptor() ([]byte, []int) {
+	return file_health_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClientRoom) GetConnections() uint32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
+func (x *ClientRoom) GetPerSecond() uint32 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
 var File_health_proto protoreflect.FileDescriptor
 
 const file_health_proto_rawDesc = "" +
 	"\n" +
 	"\fhealth.proto\x12\n" +
-	"ledgerlock\"\xde\x02\n" +
+	"ledgerlock\"\x8b\x03\n" +
 	"\fHealthReport\x12\x19\n" +
 	"\bwrite_us\x18\x01 \x01(\x03R\awriteUs\x12\x17\n" +
 	"\async_us\x18\x02 \x01(\x03R\x06syncUs\x12\"\n" +
@@ -300,7 +361,8 @@ const file_health_proto_rawDesc = "" +
 	"waiting_us\x18\x06 \x01(\x03R\twaitingUs\x12\"\n" +
 	"\rlast_write_us\x18\a \x01(\x03R\vlastWriteUs\x12\x12\n" +
 	"\x04slow\x18\b \x01(\bR\x04slow\x12\x1d\n" +
-	"\tunreached\x18\x9a\x03 \x03(\rR\tunreached\x12\x17\n" +
+	"\tunreached\x18\x9a\x03 \x03(\rR\tunreached\x12+\n" +
+	"\x04room\x18\xcc\x03 \x01(\v2\x16.ledgerlock.ClientRoomR\x04room\x12\x17\n" +
 	"\asent_us\x18\t \x01(\x03R\x06sentUs\x12\x17\n" +
 	"\aecho_us\x18\n" +
 	" \x01(\x03R\x06echoUs\x12\x17\n" +
@@ -317,7 +379,12 @@ const file_health_proto_rawDesc = "" +
 	"\x04DISK\x10\x01\x12\v\n" +
 	"\aNETWORK\x10\x02\x12\r\n" +
 	"\tPROCESSOR\x10\x03\x12\v\n" +
-	"\aANCHORS\x10\x04B5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\aANCHORS\x10\x04\"M\n" +
+	"\n" +
+	"ClientRoom\x12 \n" +
+	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x02 \x01(\rR\tperSecondB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_health_proto_rawDescOnce sync.Once
@@ -332,19 +399,21 @@ func file_health_proto_rawDescGZIP() []byte {
 }
 
 var file_health_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_health_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_health_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_health_proto_goTypes = []any{
 	(Slowness_Cause)(0),  // 0: ledgerlock.Slowness.Cause
 	(*HealthReport)(nil), // 1: ledgerlock.HealthReport
 	(*Slowness)(nil),     // 2: ledgerlock.Slowness
+	(*ClientRoom)(nil),   // 3: ledgerlock.ClientRoom
 }
 var file_health_proto_depIdxs = []int32{
-	0, // 0: ledgerlock.Slowness.cause:type_name -> ledgerlock.Slowness.Cause
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: ledgerlock.HealthReport.room:type_name -> ledgerlock.ClientRoom
+	0, // 1: ledgerlock.Slowness.cause:type_name -> ledgerlock.Slowness.Cause
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_health_proto_init() }
@@ -358,7 +427,7 @@ func file_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_health_proto_rawDesc), len(file_health_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

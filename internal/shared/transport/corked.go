@@ -9,8 +9,6 @@ import (
 // corked is the connection under TLS. Between cork and uncork it gathers what is written.
 type corked struct {
 	net.Conn
-	// turn limits the handshake.
-	turn turn
 	// polled takes the place of Conn once a poller has the connection.
 	polled io.ReadWriter
 	// onBytes, if set, is called after each read that has brought something.
@@ -24,8 +22,6 @@ func (c *corked) Read(p []byte) (int, error) {
 	if c.polled != nil {
 		return c.polled.Read(p)
 	}
-	c.turn.pause()
-	defer c.turn.resume()
 	n, err := c.Conn.Read(p)
 	if n > 0 && c.onBytes != nil {
 		c.onBytes()
@@ -37,7 +33,6 @@ func (c *corked) Write(p []byte) (int, error) {
 	if c.polled != nil {
 		return c.polled.Write(p)
 	}
-	c.turn.pause() // After a write, a handshake reads or ends.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.gathered == nil {

@@ -30,12 +30,17 @@ type turn struct {
 	holding bool
 }
 
-// begin waits for a new handshake's first slot.
-func (t *turn) begin(l *limiter) {
+// begin waits for a new handshake's first slot. Admit is called once the handshake is first in line, and may hold the line up.
+// If it returns false then so does begin, without a slot.
+func (t *turn) begin(l *limiter, admit func() bool) bool {
 	l.entrance <- struct{}{}
+	defer func() { <-l.entrance }()
+	if !admit() {
+		return false
+	}
 	t.limiter = l
 	t.resume()
-	<-l.entrance
+	return true
 }
 
 // pause gives the slot back, if it holds one.

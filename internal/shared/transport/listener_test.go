@@ -19,7 +19,11 @@ import (
 type porch struct {
 	*tlsListener
 	issuer   *pki.Issuer
-	answered atomic.Int32 // hellos
+	answered atomic.Int32              // hellos
+	strained atomic.Int32              // a Strain
+	now      atomic.Pointer[time.Time] // by which certificates expire
+	renewed  atomic.Pointer[pki.Credentials]
+	last     atomic.Pointer[pki.Identity] // who was let in last
 }
 
 func holder(issuer *pki.Issuer, role pki.Role) TLS {
@@ -36,21 +40,35 @@ func (p *porch) queues() bool { return len(p.limiter.entrance) > 0 }
 // take begins a handshake.
 func take(l *limiter) *turn {
 	t := new(turn)
-	t.begin(l)
+	t.begin(l, func() bool { return true })
 	return t
 }
 
-func newPorch(t *testing.T) *porch {
+func newPorch(t *testing.T, options ...func(Listener)) *porch {
 	p := &porch{issuer: must.Get(pki.NewIssuer(time.Now()))}
-	p.tlsListener = must.Get(holder(p.issuer, pki.Node).Listen("127.0.0.1:0", slog.New(slog.DiscardHandler))).(*tlsListener)
+	node := holder(p.issuer, pki.Node)
+	node.Credentials.Renewed = p.renewed.Load
+	p.tlsListener = must.Get(node.Listen("127.0.0.1:0", slog.New(slog.DiscardHandler))).(*tlsListener)
 	t.Cleanup(func() { _ = p.Close() })
 	p.limiter = oneSlot()
+	p.now.Store(new(time.Now()))
+	p.JudgeExpiry(func(notAfter time.Time) bool { return p.now.Load().After(notAfter) })
+	p.GiveWay(func() Strain { return Strain(p.strained.Load()) })
+	for _, option := range options {
+		option(p.tlsListener)
+	}
 	certificate := p.config.GetCertificate
 	p.config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		p.answered.Add(1)
 		return certificate(hello)
 	}
-	go func() { _ = p.Serve(func(s Stream) { _, _ = s.Write([]byte{1}); _ = s.Close() }) }()
+	go func() {
+		_ = p.Serve(func(s Stream) {
+			p.last.Store(new(s.Peer()))
+			_, _ = s.Write([]byte{1})
+			_ = s.Close()
+		})
+	}()
 	return p
 }
 

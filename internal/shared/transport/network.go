@@ -34,8 +34,10 @@ type Listener interface {
 	Serve(handle func(Stream)) error
 	// JudgeExpiry replaces this machine's clock as the judge of whether a certificate has expired. It comes before Serve.
 	JudgeExpiry(expired func(notAfter time.Time) bool)
-	// GiveWay makes clients' handshakes wait while the machine is overloaded. It comes before Serve.
-	GiveWay(overloaded func() bool)
+	// GiveWay has clients' handshakes admitted no faster than the machine's strain allows. It comes before Serve.
+	GiveWay(strain func() Strain)
+	// Handshakes counts them.
+	Handshakes() Handshakes
 	// ClientSlots is the number of clients that may be connected at once.
 	ClientSlots() int
 	// ReserveFiles keeps connections from taking the last so many of the files that the process may open.

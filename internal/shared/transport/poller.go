@@ -15,6 +15,8 @@ type Poller interface {
 	// Poll appends events, up to the slice's capacity. A socket has one if it can be read and is not paused,
 	// if its unsent bytes can move on, or if it has failed.
 	Poll(events []Event) []Event
+	// Unread is Poll, but later polls still report the same events.
+	Unread(events []Event) []Event
 	// Await is Poll for a loop that has little else to wait for. If nothing is ready, it may hold its thread for up to a time-out,
 	// deaf to its signal. That is far cheaper than Arm and a sleep, in which Go's scheduler wakes several threads.
 	Await(events []Event, timeout time.Duration) []Event

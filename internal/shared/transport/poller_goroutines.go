@@ -56,6 +56,17 @@ func (p *goroutinePoller) Poll(events []Event) []Event {
 	return events
 }
 
+func (p *goroutinePoller) Unread(events []Event) []Event {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.ready {
+		if !s.closed && len(events) < cap(events) {
+			events = append(events, Event{Token: s.token})
+		}
+	}
+	return events
+}
+
 func (p *goroutinePoller) Await(events []Event, _ time.Duration) []Event { return p.Poll(events) }
 
 func (p *goroutinePoller) Arm() {

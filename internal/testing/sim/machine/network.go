@@ -89,7 +89,10 @@ func (l *listener) SpareHandshakes() int { return 20 }
 func (l *listener) ReserveFiles(int) bool { return true }
 
 // GiveWay implements transport.Listener. Simulated handshakes cost nothing.
-func (l *listener) GiveWay(func() bool) {}
+func (l *listener) GiveWay(func() transport.Strain) {}
+
+// Handshakes implements transport.Listener. It counts none.
+func (l *listener) Handshakes() transport.Handshakes { return transport.Handshakes{} }
 
 func (l *listener) Close() error {
 	w := l.process.world

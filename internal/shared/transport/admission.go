@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"slices"
+	"time"
+)
+
+// Clients' handshakes wait in one line. The limiter bounds how many compute at once, and the pace in this file
+// how many begin in a second. See journal/admitting-handshakes.md.
+
+// Strain says how the clients that are already connected to a machine are faring.
+type Strain int
+
+// Each strain is worse than the one before.
+const (
+	Unstrained Strain = iota
+	// Strained means that their calls are taking too long.
+	Strained
+	// Overloaded means that their requests come faster than the machine can read them.
+	Overloaded
+	// Slow means that they would be better off at another machine. So would those that wait, who get no sign of life.
+	Slow
+)
+
+// Handshakes are a listener's counts. Full and Resumed have succeeded since it began.
+type Handshakes struct{ Waiting, Full, Resumed int64 }
+
+func (l *tlsListener) GiveWay(strain func() Strain) { l.strain = strain }
+
+func (l *tlsListener) Handshakes() Handshakes {
+	return Handshakes{l.waiting.Load(), l.full.Load(), l.resumed.Load()}
+}
+
+// queue makes a client's handshake wait in the line. The cluster's own go ahead, or a storm of clients would keep
+// nodes from reaching each other. The mark that says so is unproven, and earns nothing but that.
+func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	c := hello.Conn.(*corked).Conn.(*handshakeConn)
+	if isUrgent(hello) || c.turn.limiter != nil {
+		return nil, nil // This keeps the listener's configuration.
+	}
+	accepted := c.Conn.(*socket)
+	if slices.Contains(hello.SupportedProtos, waitingProtocol) {
+		defer sendSigns(accepted, func() bool { return l.strain() != Slow })()
+	}
+	l.waiting.Add(1)
+	defer l.waiting.Add(-1)
+	admitted := c.turn.begin(l.limiter, func() bool {
+		if accepted.hungUp() {
+			return false
+		}
+		time.Sleep(l.pace.next(time.Now(), l.strain(), cap(l.limiter.slots)))
+		return true
+	})
+	if !admitted || accepted.hungUp() {
+		return nil, errors.New("the client has stopped waiting")
+	}
+	return nil, nil
+}
+
+// These rates are handshakes a second, for each of the limiter's slots.
+const (
+	// A crowd begins at firstRate. No slot can keep up with maxRate.
+	firstRate, maxRate = 1000.0, 4000.0
+	// The calls may be slow for another reason, so a strained machine still gives handshakes about an eighth of each slot.
+	strainedRate = 250.0
+	// On an overloaded machine they take a few percent.
+	overloadedRate = 75.0
+)
+
+const (
+	// The rate changes once in each paceStep, by one of these factors.
+	paceStep       = 20 * time.Millisecond
+	faster, slower = 1.1, 0.8
+	// After a lull, each slot may begin paceBurst handshakes at once. So only a crowd ever waits.
+	paceBurst = 32
+	// A crowd has passed if no handshake has come for this long.
+	paceLull = time.Second
+)
+
+// pace is a token bucket whose rate rises while the machine shows no strain, and falls while it does.
+type pace struct {
+	rate, tokens        float64
+	filledAt, steppedAt time.Time
+}
+
+// next returns how long a handshake must wait.
+func (p *pace) next(now time.Time, strain Strain, slots int) time.Duration {
+	idle := now.Sub(p.filledAt)
+	if idle > paceLull {
+		p.rate = firstRate
+	}
+	if now.Sub(p.steppedAt) >= paceStep {
+		switch p.steppedAt = now; strain {
+		case Unstrained:
+			if p.tokens < 1 { // Otherwise the present rate has not been tried.
+				p.rate = min(p.rate*faster, maxRate)
+			}
+		case Strained, Slow:
+			p.rate = max(p.rate*slower, strainedRate)
+		case Overloaded:
+			p.rate = max(p.rate*slower, overloadedRate)
+		}
+	}
+	perSecond := p.rate * float64(slots)
+	p.tokens, p.filledAt = min(p.tokens+idle.Seconds()*perSecond, float64(paceBurst*slots))-1, now
+	return time.Duration(max(-p.tokens, 0) / perSecond * float64(time.Second))
+}

@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+// A client whose handshake waits in a node's queue can't tell that from a node that hangs. So the node sends it signs of life,
+// at growing intervals. They travel on the connection itself, and so pass through any proxy or load balancer.
+//
+// A sign is the record that TLS 1.3 has every receiver drop during a handshake (RFC 8446, section 5). It is not authenticated,
+// so all that it earns is the client's patience, for at most MaxDial. See journal/signs-of-life.md.
+
+// signOfLife is a change_cipher_spec record.
+var signOfLife = []byte{20, 3, 3, 0, 1, 1}
+
+// waitingProtocol is offered by a client that wants signs. No listener picks it.
+const waitingProtocol = "ledgerlock-waits"
+
+// signGap is the time to the next sign, after so many. A handshake that waits less than the first gap costs no sign.
+func signGap(signs int) time.Duration {
+	gaps := [...]time.Duration{300 * time.Millisecond, 1500 * time.Millisecond, 4500 * time.Millisecond, 7500 * time.Millisecond}
+	return gaps[min(signs, len(gaps)-1)]
+}
+
+type queuedKey struct{}
+
+// WhileQueued returns a context for a dial. Fn is called at each sign of life, with the time after which the next is overdue.
+func WhileQueued(ctx context.Context, fn func(patience time.Duration)) context.Context {
+	return context.WithValue(ctx, queuedKey{}, fn)
+}
+
+// ReportQueued is how a Network passes a sign of life to whoever dials with ctx.
+func ReportQueued(ctx context.Context, patience time.Duration) {
+	if fn, ok := ctx.Value(queuedKey{}).(func(time.Duration)); ok {
+		fn(patience)
+	}
+}
+
+// sendSigns writes a sign whenever one is due and wanted. None is written after stop has returned.
+func sendSigns(conn net.Conn, wanted func() bool) (stop func()) {
+	var mu sync.Mutex
+	var timer *time.Timer // This is nil once it is stopped.
+	signs := 0
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(signGap(signs), func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if timer == nil {
+			return
+		}
+		if wanted() {
+			_, _ = conn.Write(signOfLife) // The handshake reports a broken connection.
+		}
+		signs++
+		timer.Reset(signGap(signs))
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
+
+// handshakeConn is the connection under TLS until the handshake has ended.
+type handshakeConn struct {
+	net.Conn
+	turn turn
+	// onSign is set while a dialer has received nothing but signs of life, of which signBytes counts the bytes.
+	onSign    func(patience time.Duration)
+	signBytes int
+}
+
+func (c *handshakeConn) Read(p []byte) (n int, err error) {
+	c.turn.pause()
+	defer c.turn.resume()
+	for n == 0 && err == nil {
+		n, err = c.Conn.Read(p)
+		n = copy(p, c.skipSigns(p[:n]))
+	}
+	return n, err
+}
+
+// skipSigns returns what follows the signs. The package crypto/tls would drop only a few by itself.
+func (c *handshakeConn) skipSigns(data []byte) []byte {
+	for c.onSign != nil && len(data) > 0 {
+		rest := signOfLife[c.signBytes%len(signOfLife):]
+		n := min(len(rest), len(data))
+		if !bytes.Equal(data[:n], rest[:n]) {
+			c.onSign = nil
+			break
+		}
+		if data, c.signBytes = data[n:], c.signBytes+n; n == len(rest) {
+			c.onSign(signGap(c.signBytes/len(signOfLife)) * 5 / 3)
+		}
+	}
+	return data
+}
+
+func (c *handshakeConn) Write(p []byte) (int, error) {
+	c.turn.pause() // After a write, a handshake reads or ends.
+	return c.Conn.Write(p)
+}
+
+// shakeHands runs a stream's handshake over c, and leaves the stream on the connection under that.
+func (s *tlsStream) shakeHands(ctx context.Context, c *handshakeConn) error {
+	s.raw.Conn = c
+	err := ctx.Err()
+	if err == nil {
+		err = s.HandshakeContext(ctx)
+	}
+	if c.turn.end(); err == nil {
+		s.raw.Conn = c.Conn
+	}
+	return err
+}
