@@ -80,3 +80,24 @@ func TestNodeThatFailsWhileBusyIsLeftOnceItsTimeIsUp(t *testing.T) {
 		})
 	}
 }
+
+func TestOneResolveThatIsTurnedAwayHoldsBackTheNext(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.client()
+		id := s.doubt(c, "a", true)
+		s.script = func(_ string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			if request.GetResolve() == nil {
+				return decide()
+			}
+			return &pb.Reply{Status: pb.Reply_BUSY, RetryAfterMs: 2000}
+		}
+		s.expect(Unknown)(c.Resolve(s.within(100*time.Millisecond), object, id))
+		s.calls()
+		for range 10 {
+			s.expect(Unknown)(c.Resolve(s.within(100*time.Millisecond), object, id))
+		}
+		s.equal("requests", s.calls(), "[]")
+		s.script = nil
+		s.expect(Committed)(c.Resolve(s.within(3*time.Second), object, id))
+	})
+}

@@ -24,7 +24,7 @@ type Call struct {
 	wake    host.Notifier
 	size    int
 	at      uint64 // This is the hash of its object, if it has one.
-	// deadline is when its owner gives up. It is zero if that is not known, or the request never waits for a turn.
+	// deadline is when its owner gives up. It is zero if that is not known, or a node has no use for it.
 	deadline time.Time
 
 	// The pool's mutex guards these while the call waits for a connection or a reply.
@@ -53,7 +53,7 @@ func (p *Pool) NewCall(ctx context.Context, request *pb.Request, commit []byte, 
 		pool: p, request: request, commit: commit, wake: wake,
 		size: request.SizeVT() + len(commit), at: proof.Locate(request.Object),
 	}
-	if commit != nil || request.GetCommit() != nil || request.TurnMs != 0 || request.TurnToken != 0 {
+	if commit != nil || request.GetCommit() != nil || request.GetResolve() != nil || request.TurnMs != 0 || request.TurnToken != 0 {
 		w.deadline, _ = ctx.Deadline()
 	}
 	return w
@@ -183,6 +183,10 @@ func (p *Pool) exchange(ctx context.Context, w *Call) (wait time.Duration, ended
 		w.err, w.final = ErrClosed, true
 	case c != nil:
 		p.stopWaiting(w)
+		if wait = p.heldFor(c, w); wait > 0 {
+			w.last = errHeld
+			return wait, ctx.Err() != nil
+		}
 		return p.owe(ctx, c, w)
 	case ctx.Err() != nil:
 		w.err = p.search.failure

@@ -45,6 +45,7 @@ type conn struct {
 	took      time.Duration // The last reply took this long.
 	tookAt    time.Duration // The last reply came at this time.
 	busyUntil time.Duration // The node has said that it is behind, and may be silent until then.
+	resolveAt time.Duration // The node has turned a Resolve away as busy, so no other is sent before then.
 	ping      struct {
 		tag    uint64 // This is 0 if no pong is owed.
 		sentAt time.Duration
@@ -235,6 +236,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	}
 	if w.request != nil { // The call is not a watch.
 		w.copies--
+		c.holdResolves(w, reply, now)
 		c.withdraw(w)
 		c.took, c.tookAt = now-w.sentAt, now
 		c.upload.arrivedTo = max(c.upload.arrivedTo, w.sentAt)
@@ -315,11 +317,6 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 	p.timing.alarmed()
 	p.distrust(c, errSilent)
 	return quiet
-}
-
-// mayBeUnread reports whether a request may still wait for a node that has said that it is behind. A copy would add to its work.
-func (p *Pool) mayBeUnread(w *Call, now time.Duration) bool {
-	return w.conn.busyUntil > w.sentAt && now-w.conn.busyUntil < p.timing.overdue(0)
 }
 
 // unserved leaves a node that may be cut off from the others. The fault may as well be the shard's,

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,6 +39,7 @@ type overload struct {
 	behindSince        time.Duration
 	lastTurn           time.Duration // This is how long the turn before took.
 
+	answers answers
 	busyFor time.Duration // This is the patience that the loop asks for. It is 0 unless the loop is overloaded.
 	// The loop has made so many full polls since it fell behind, or since its last survey, which was then.
 	polls      int
@@ -85,8 +87,12 @@ func (l *loop) survey() {
 		l.busyFor = min(max(rotationsOfPatience*rotation, leastBusy), mostBusy)
 	}
 	for _, e := range l.unread {
-		switch c := l.conns[e.Token]; {
-		case c == nil || c.account.key.role == pki.Node:
+		c := l.conns[e.Token]
+		if c == nil {
+			continue
+		}
+		switch c.unreadSince = cmp.Or(c.unreadSince, l.now); {
+		case c.account.key.role == pki.Node:
 		case c.account.key.role != pki.Client:
 			l.attend(c, e.Failed)
 		case l.busyFor > 0 && c.busyUntil < l.now+surveyEvery && c.unsent == 0:

@@ -2,9 +2,13 @@ package frontend_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -46,5 +50,62 @@ func TestANodeDoesNotWaitBehindEveryClient(t *testing.T) {
 	}
 	if after < clientsOfLoop/2 {
 		t.Errorf("only %d calls of clients were read after the nodes' calls", after)
+	}
+}
+
+// hurried is a runtime whose clock leaps at each reading, as if the machine were very slow.
+type hurried struct {
+	host.Runtime
+	leap, ahead atomic.Int64
+}
+
+func (h *hurried) Elapsed() time.Duration {
+	return h.Runtime.Elapsed() + time.Duration(h.ahead.Add(h.leap.Load()))
+}
+
+func TestALoopThatIsBehindTellsTheClientsThatWait(t *testing.T) {
+	t.Parallel()
+	const loops, clientsOfLoop = 2, 600 // That is more than two turns read.
+	rt := &hurried{Runtime: host.Real}
+	r := newPacedRig(t, rt, host.NewPace(rt, 0), transport.NewSystemPoller, frontend.DefaultLimits)
+	var clients []client
+	for i := range loops * clientsOfLoop {
+		clients = append(clients, r.dial(pki.Client, fmt.Sprint("client-", i)))
+	}
+	send := func(all []client) {
+		for _, c := range all {
+			c.Send(commit(1, 1))
+			must.Do(c.Drain(t.Context(), 0))
+		}
+	}
+	answer := func(calls int) {
+		for range calls {
+			(<-r.calls).Answer(new(pb.Reply))
+		}
+	}
+	notices := func() (n int) {
+		for _, c := range clients {
+			for reply := c.receive(); reply.Tag == 0; reply = c.receive() {
+				must.Equal(t, reply.BusyForMs >= 500, true)
+				n++
+			}
+		}
+		return n
+	}
+	send(clients)
+	answer(len(clients))
+	notices()
+
+	r.hold.Lock()
+	send(clients[:loops])
+	held := []*frontend.Call{<-r.calls, <-r.calls}
+	send(clients[loops:])
+	rt.leap.Store(int64(200 * time.Millisecond))
+	r.hold.Unlock()
+	r.calls <- held[0]
+	r.calls <- held[1]
+	answer(len(clients))
+	if n := notices(); n < clientsOfLoop {
+		t.Errorf("only %d clients were told", n)
 	}
 }

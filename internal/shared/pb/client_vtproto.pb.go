@@ -708,6 +708,8 @@ func (m *Reply) CloneVT() *Reply {
 	r.MoveAfterMs = m.MoveAfterMs
 	r.SlowNode = m.SlowNode
 	r.CiphertextKept = m.CiphertextKept
+	r.BusyForMs = m.BusyForMs
+	r.MoveTo = m.MoveTo
 	r.Receiving = m.Receiving
 	r.EarliestMs = m.EarliestMs
 	r.Missing = m.Missing.CloneVT()
@@ -2325,6 +2327,12 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if string(this.Padding) != string(that.Padding) {
+		return false
+	}
+	if this.BusyForMs != that.BusyForMs {
+		return false
+	}
+	if this.MoveTo != that.MoveTo {
 		return false
 	}
 	if string(this.RecordPage) != string(that.RecordPage) {
@@ -4422,6 +4430,22 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if len(m.MoveTo) > 0 {
+		i -= len(m.MoveTo)
+		copy(dAtA[i:], m.MoveTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MoveTo)))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.BusyForMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyForMs))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Padding) > 0 {
 		i -= len(m.Padding)
 		copy(dAtA[i:], m.Padding)
@@ -6110,6 +6134,13 @@ func (m *Reply) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LevelInUse))
 	}
 	l = len(m.Padding)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BusyForMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BusyForMs))
+	}
+	l = len(m.MoveTo)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -11207,6 +11238,57 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			if m.Padding == nil {
 				m.Padding = []byte{}
 			}
+			iNdEx = postIndex
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyForMs", wireType)
+			}
+			m.BusyForMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyForMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 461:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MoveTo = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 500:
 			if wireType != 2 {
@@ -17077,6 +17159,61 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Padding = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyForMs", wireType)
+			}
+			m.BusyForMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyForMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 461:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.MoveTo = stringValue
 			iNdEx = postIndex
 		case 500:
 			if wireType != 2 {

@@ -92,7 +92,7 @@ type run struct {
 // Run runs a scenario and checks its history. The error says which promise was broken, or what else went wrong.
 func Run(ctx context.Context, s Scenario, o Options) (Result, error) {
 	o.Clients, o.Rate, o.Duration = cmp.Or(o.Clients, s.Clients), cmp.Or(o.Rate, s.Rate), cmp.Or(o.Duration, s.Duration)
-	o.Nodes, o.Anchors = cmp.Or(o.Nodes, s.Nodes, s.nodesFor(o.Clients)), cmp.Or(o.Anchors, 3)
+	o.Nodes, o.Anchors = cmp.Or(o.Nodes, s.Nodes, s.nodesFor(o.Clients)), cmp.Or(o.Anchors, s.Anchors, 3)
 	o.StateDir = cmp.Or(o.StateDir, o.Dir)
 	if o.Clients < 1 || !(o.Rate > 0) || o.Duration <= 0 || o.Bound <= 0 || o.Nodes < 3 || o.Anchors < 3 {
 		return Result{}, errors.New("a run needs positive clients, rate, duration and bound, and at least 3 nodes and 3 anchors")

@@ -38,6 +38,8 @@ func allFaults() (all []fault) {
 	add("one link cut", (*sim).cutLink, node, node, anchor)
 	add("one link filtered", (*sim).filterLink, node, node, anchor, client)
 	add("slow dials", (*sim).slowDials, node, client)
+	add("queue of handshakes", (*sim).queueHandshakes, node)
+	add("eager spreading", (*sim).spreadEagerly, node)
 	add("reset", (*sim).reset, node, anchor, client)
 	add("black hole", (*sim).blackHole, node, anchor, client)
 	add("stream held", (*sim).hold, node, anchor, client, client)

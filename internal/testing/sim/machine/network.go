@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -83,7 +84,7 @@ func (l *listener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.expire
 // ClientSlots is what a real machine has with a low limit on open files. It is not enforced.
 func (l *listener) ClientSlots() int { return 1024 }
 
-func (l *listener) SpareHandshakes() int { return 20 }
+func (l *listener) SpareHandshakes() int { return cmp.Or(l.process.Machine.SpareHandshakes, 20) }
 
 // ReserveFiles implements transport.Listener. Simulated files have no limit.
 func (l *listener) ReserveFiles(int) bool { return true }
@@ -125,6 +126,9 @@ func (p *Process) Dial(ctx context.Context, address string, role pki.Role, timeo
 		if peer := l.process; peer.paused > 0 || w.isCut(p.Machine, peer.Machine) || w.isCut(peer.Machine, p.Machine) || w.dropsDial(p.Machine, peer.Machine) {
 			continue
 		}
+		if p.Identity.Role == pki.Client && !p.waitInQueue(ctx, l) {
+			continue
+		}
 		if peer := l.process.Identity; peer.Role != role {
 			return nil, fmt.Errorf("%w at %s: it is %s, whose role is not %s", transport.ErrCertificate, address, peer, role)
 		}
@@ -133,4 +137,17 @@ func (p *Process) Dial(ctx context.Context, address string, role pki.Role, timeo
 		w.wake(l.waiter)
 		return stream{out}, nil
 	}
+}
+
+// waitInQueue reports whether a client's turn has come. It is false if the signs of life have stopped first.
+func (p *Process) waitInQueue(ctx context.Context, l *listener) bool {
+	const signEvery = 300 * time.Millisecond
+	w, node := p.world, l.process
+	for turn := w.now + node.Machine.HandshakeQueue; w.now < turn; {
+		transport.ReportQueued(ctx, 2*signEvery)
+		if w.wait(ctx, min(turn-w.now, signEvery)); ctx.Err() != nil || l.closed || node.dead || node.paused > 0 || w.isCut(node.Machine, p.Machine) {
+			return false
+		}
+	}
+	return true
 }

@@ -21,6 +21,9 @@ type Machine struct {
 	Site string
 	// DialTime is added to each of its dials, as by a slow name lookup.
 	DialTime time.Duration
+	// HandshakeQueue is how long a client that dials it has to wait. SpareHandshakes is what its listeners report, unless it is 0.
+	HandshakeQueue  time.Duration
+	SpareHandshakes int
 	// Delay is added to all that it sends. Loss is the share of its packets, sent or received, that TCP must send again.
 	Delay time.Duration
 	Loss  float64

@@ -1,0 +1,30 @@
+package access
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestNodeIsStrainedWhileCommitsAreLaterThanUsual(t *testing.T) {
+	var l lateness
+	now, usual := time.Hour, time.Millisecond
+	after := func(took ...time.Duration) (strained bool) {
+		for _, d := range took {
+			l.count(d)
+		}
+		now += strainWindow
+		return l.judge(now, func() time.Duration { return usual })
+	}
+	must.Equal(t, after(), false)
+	must.Equal(t, after(5*time.Millisecond, 10*time.Millisecond), false)
+	must.Equal(t, after(5*time.Millisecond, 45*time.Millisecond), true)
+	usual = 30 * time.Millisecond // The crowd itself has raised this.
+	must.Equal(t, after(45*time.Millisecond), true)
+	must.Equal(t, after(5*time.Millisecond), false)
+
+	now += time.Minute // Now it is so without a crowd, as between distant sites.
+	must.Equal(t, after(), false)
+	must.Equal(t, after(45*time.Millisecond), false)
+}

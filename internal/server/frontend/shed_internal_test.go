@@ -1,0 +1,55 @@
+package frontend
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// serving returns a loop that answers 1,000 calls a second, each after a time, and has so many under way.
+func serving(each time.Duration, underWay int) *loop {
+	l := &loop{returned: host.NewMailbox[*Call](host.Real)}
+	for range 1000 {
+		l.now += time.Millisecond
+		l.answers.end(&Call{Request: &pb.Request{Object: "a"}, Reply: new(pb.Reply), Arrived: l.now - each}, l.now)
+	}
+	l.answers.underWay = underWay
+	return l
+}
+
+func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
+	commit := func(patience uint32) *pb.Request {
+		return &pb.Request{PatienceMs: patience, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}
+	}
+	resolve := &pb.Request{PatienceMs: 1000, Call: &pb.Request_Resolve{Resolve: new(pb.Resolve)}}
+	for name, test := range map[string]struct {
+		loop    *loop
+		request *pb.Request
+		role    pki.Role
+		unread  time.Duration
+		shed    bool
+	}{
+		"a long queue":                    {serving(2*time.Second, 2000), commit(1000), pki.Client, 0, true},
+		"a long wait to be read":          {serving(time.Millisecond, 1), commit(1000), pki.Client, 800 * time.Millisecond, true},
+		"a patient caller":                {serving(2*time.Second, 2000), commit(10000), pki.Client, 0, false},
+		"no deadline":                     {serving(2*time.Second, 2000), commit(0), pki.Client, 0, false},
+		"an admin":                        {serving(2*time.Second, 2000), commit(1000), pki.Admin, 0, false},
+		"a call that a node has accepted": {serving(2*time.Second, 2000), commit(1000), pki.Node, 0, false},
+		"slow disks and no crowd":         {serving(900*time.Millisecond, 900), commit(1000), pki.Client, 0, false},
+		"a burst on a quick node":         {serving(time.Millisecond, 50000), commit(1000), pki.Client, 0, false},
+		"a commit with time left":         {serving(time.Millisecond, 1), commit(1000), pki.Client, 500 * time.Millisecond, false},
+		"a resolve gives way sooner":      {serving(time.Millisecond, 1), resolve, pki.Client, 500 * time.Millisecond, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, c := test.loop, &Conn{account: new(account)}
+			c.account.key.role, c.unreadSince = test.role, l.now-test.unread
+			call := &Call{Conn: c, loop: l, Request: test.request}
+			must.Equal(t, l.shed(call), test.shed)
+			must.Equal(t, call.Reply.GetStatus() == pb.Reply_BUSY, test.shed)
+		})
+	}
+}
