@@ -1,0 +1,76 @@
+# One round trip between sites
+
+## The problem
+
+With three sites 10 ms apart, a commit and a read each took about three round trips under load. Two were in series by design. The entry goes to a follower, the follower writes to a majority of its anchors, which must include another site, and then it answers.
+A read's heartbeat goes the same way, with a confirmation in place of the write. The third was waiting: a leader kept two entries under way, a node two records and one confirmation for each anchor, and the [pace](pacing-small-nodes.md) took the distance for a shortage and rested up to 8 ms at each stage.
+
+The floor is one round trip, since a commit must reach a second site.
+
+## Options
+
+| Option | Round trips | Outcome |
+|---|--:|---|
+| Each node uses only anchors in its own site | 1 | Rejected. A power cut in one site would leave its whole set cold, and need an admin. |
+| A lease for reads | 0 | Rejected. It rests on clocks. |
+| The follower answers before it has anchored | 1 | Unsafe, as [before](rollback-protection.md) |
+| The leader asks the anchors for its followers' terms | 1 for reads | Not built. It does nothing for commits, and anchors would have to understand promises and membership. |
+| Anchors push every record to every node | 1 for commits | Not built. A record has all of a node's shards, and the leader would have to make up Raft's messages from it. |
+| **The follower attaches its answer to the request, and the anchors pass it on** | 1 | Chosen. One mechanism serves commits and reads, and anchors don't look inside. |
+
+The anchors in the follower's site are half a round trip from the leader, and those in the leader's site are half a round trip from the follower. Either way the answer crosses once.
+All that moves is the counting of the anchors' answers, from the follower to the leader, and the rule for that was already "whoever counts". The follower still sends its own answer, so a lost relay costs only time, and nothing is retried.
+
+## The model
+
+The [search](anchors-fill-themselves.md) got a leader with a tally of its own, which may hear of a write that the writer never does. It ran before the product was changed.
+
+| Anchors | Processes | Faults | States |
+|--:|--:|---|--:|
+| 3 | 2 | 2 reboots | 7.6 M |
+| 3 | 3 | None | 0.27 M |
+| 3 | 1 | 2 reboots, the word | 0.30 M |
+| 3 | 1 | A twin, 1 reboot | 0.21 M |
+| 5, 6, 9 | 1 | 1 reboot | 0.01, 0.08, 1.7 M |
+
+All hold. It breaks four variants: relays without ranks, a relay for a refused write, one anchor fewer, and counting the relays of a node and its clone together. The last is why a relay's name has the incarnation and the nonce.
+The model has no confirmations. It does check that a request which is first sent after a successor has joined never convinces the leader, which is all that a read needs. The simulator has both kinds, in one seed of four.
+
+## What each part gains
+
+These are simulated: 10 ms between sites, nine anchors, three shards, and callers beside the leader. Each cell is the median and the 90th percentile in ms. The loaded columns have 100 callers, who offer up to 1,900 calls a second.
+
+| | Commit, idle | Commit, loaded | Read, idle | Read, loaded |
+|---|--:|--:|--:|--:|
+| Before | 22.1, 22.5 | 33.8, 41.9 | 21.0, 21.5 | 31.2, 39.2 |
+| Only the pace leaves the distance out | 21.7, 22.1 | 29.6, 37.7 | 21.1, 21.3 | 28.9, 35.5 |
+| Only more batches overlap | 21.8, 22.1 | 25.5, 27.9 | 21.0, 21.3 | 22.0, 23.1 |
+| Both of those | 21.8, 22.1 | 22.8, 23.6 | 21.0, 21.3 | 22.0, 22.8 |
+| Only relays | 12.0, 12.3 | 21.6, 23.8 | 11.0, 11.4 | 17.6, 24.5 |
+| **All three** | 11.9, 12.2 | 13.1, 14.0 | 11.0, 11.2 | 12.4, 13.2 |
+
+The overlapping batches are spaced by an eighth of the distance. We reasoned that a bare window would bunch: its batches leave together, return together, and the next call waits a whole trip again.
+
+MEASURED
+
+## Telling distance from slowness
+
+Relays and small batches cost processor time, so they should be off on one network. And a distant node must not be passed over as slow, while a node with a broken network must. A round trip alone can't tell those apart.
+
+| Option | Why not |
+|---|---|
+| Different zones always count as distant | Zones may be racks. |
+| The shortest round trip ever seen | A route that gets longer would count as slowness until a restart. |
+| The shortest of the last few seconds | A slow node would pass for distant after those seconds, and get its groups back. |
+| **That, less the round trip to the node's own zone** | Chosen. A fault of the node delays its own zone's anchors too. A fault of one anchor leaves its neighbours quick. |
+
+It needs no new probe, since a node already talks to anchors in every zone. Anchors report how long they held a request, so a slow disk is no distance either.
+A site whose whole uplink degrades does count as distant, and keeps its leaders until an admin runs `zone prefer`.
+
+## The leader zone
+
+It acts only in the planner, which makes a member in that zone each group's preferred leader. Replicas got no new rule, so a slow or dead node there gives way as any preferred leader does.
+
+## Not done
+
+A leader hears only its own set of anchors, so a follower of another set still takes two round trips. The planner could keep each group within one set, or a leader could listen to its followers' sets.
