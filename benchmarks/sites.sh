@@ -9,7 +9,7 @@
 #   LEADER_ZONE   site-1 by default. Set it to "" to leave the leaders spread out.
 #   FROM          the sites that make the load, in turn ("1 2 3")
 #   CALLS         what is measured ("commits reads")
-#   LOSE          a site that is cut off 5 s after the first load has started
+#   LOSE          a site that is cut off 2 s into the first measurement
 #   DATA_DIR      holds the cluster, and must be on a real disk (the temporary directory)
 set -euo pipefail
 
@@ -68,12 +68,17 @@ sleep 3 # The preferred leaders get their groups.
 
 declare -A rate_flag=([commits]=--rate [reads]=--read-rate)
 if [[ -n ${LOSE-} ]]; then
-	(sleep 5 && ip -n "site-$LOSE" link set "site$LOSE" down) &
+	{
+		until grep -qs ^measuring "$work/bench.log"; do sleep 0.1; done
+		sleep 2
+		ip -n "site-$LOSE" link set "site$LOSE" down
+	} &
 fi
 for site in ${FROM:-1 2 3}; do
 	for calls in ${CALLS:-commits reads}; do
 		echo "== $calls from site $site"
-		ip netns exec "site-$site" "$ledgerlock" bench "${client[@]}" "${servers[@]}" "${rate_flag[$calls]}" "$rate" --objects 60000 --duration 15s "$@"
+		ip netns exec "site-$site" "$ledgerlock" bench "${client[@]}" "${servers[@]}" "${rate_flag[$calls]}" "$rate" --objects 60000 --duration 15s "$@" \
+			2>"$work/bench.log" || { cat "$work/bench.log" >&2 && exit 1; }
 	done
 done
 ip netns exec "site-$site" "$ledgerlock" status "${client[@]}" 2>&1 | sed -n '/^Slow:/,/^$/p' || true
