@@ -21,6 +21,8 @@ const (
 	// An answer from the favourite node adds one to its lead, and one from any other takes this much away.
 	// So a lead grows only while that node gives more than three quarters of the answers.
 	strayAnswer = 3
+	// An answer that was forwarded into the leader zone adds this much, from whichever node. It may have cost two round trips between sites.
+	distantAnswer = 4
 	// A node is the client's home, or is not, once the favourite has the least lead.
 	// A first move waits until forwarding has cost about as much as a handshake, and each move or failed dial quadruples that.
 	// Over a slow link forwarding costs the client nothing, and a handshake may cost money, so that needs the most.
@@ -78,6 +80,8 @@ func (p *Pool) tally(c *conn, reply *pb.Reply, now time.Duration) {
 		from = reply.Route.Address
 	}
 	switch {
+	case reply.Route.GetIntoLeaderZone():
+		m.favourite, m.lead = strings.Clone(from), min(m.lead+distantAnswer, maxLead)
 	case from == m.favourite:
 		m.lead = min(m.lead+1, maxLead)
 	case m.lead > strayAnswer:

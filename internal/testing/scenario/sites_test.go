@@ -179,3 +179,21 @@ func TestADistantSiteIsNotSlowButASlowMachineThereIs(t *testing.T) {
 	must.Equal(t, fmt.Sprint(slow()), "[a anchor-1]")
 	must.Equal(t, c.a.leads(), false)
 }
+
+func TestAClientOfSeveralLeadersSoonMovesIntoTheirZone(t *testing.T) {
+	c := newCluster(t, func(m *pb.ClusterMap) {
+		m.Shards = control.Place(m.Nodes, 2, 3)
+		m.Shards[1].Members, m.Shards[2].Members = m.Shards[2].Members, m.Shards[1].Members // The scripts look for a at the last.
+		m.Nodes[0].Zone, m.Nodes[1].Zone, m.Nodes[2].Zone, m.Settings.LeaderZone = "near", "near", "far", "near"
+	})
+	k := c.newLoggedClient(c.NewDisk("state"), "c")
+	for i := range 5 {
+		must.Equal(t, k.nodes() == "c", i > 0)
+		k.reads(objectIn(c.layout.Shards[2-i%2]), 1, time.Second)
+	}
+	must.Equal(t, k.nodes(), "a")
+	for i := range 40 {
+		k.reads(objectIn(c.layout.Shards[2-i%2]), 1, 3*time.Second)
+	}
+	must.Equal(t, k.dialed(), "c a")
+}
