@@ -71,6 +71,7 @@ A site whose whole uplink degrades does count as distant, and keeps its leaders 
 
 It acts only in the planner, which makes a member in that zone each group's preferred leader. Replicas got no new rule, so a slow or dead node there gives way as any preferred leader does.
 
-## Not done
+## Which connections carry relays
 
-A leader hears only its own set of anchors, so a follower of another set still takes two round trips. The planner could keep each group within one set, or a leader could listen to its followers' sets.
+At first anchors sent relays on the connections that carried the leader's own requests. That cost no sockets, but a follower of another set took two round trips, and a cluster of more than twelve nodes has several sets.
+It also needed a special case for `node add`, which dials as a node and expects one answer to each request. A leader now has connections that only listen, to each set that a group mate in another zone uses.

@@ -22,11 +22,10 @@ var errSilent = errors.New("it does not answer")
 // link is a node's connection to one anchor. The Set's lock guards it.
 type link struct {
 	*pb.AnchorInfo
-	greeting   *transport.Conn // This connection is open, and is waiting for the Hello.
-	conn       *transport.Conn // This is nil unless the anchor's boot is known.
-	boot       uint64          // This is the boot of the anchor at the other end of conn.
-	connection uint64          // This counts the connections, conn included.
-	problem    string          // This says why conn is nil.
+	greeting *transport.Conn // This connection is open, and is waiting for the Hello.
+	conn     *transport.Conn // This is nil unless the anchor's boot is known.
+	boot     uint64          // This is the boot of the anchor at the other end of conn.
+	problem  string          // This says why conn is nil.
 
 	owed  int           // The anchor owes this many answers.
 	heard time.Duration // This is when the wait for the next answer began.
@@ -108,7 +107,7 @@ func (s *Set) runConnection(ctx context.Context, l *link) error {
 		s.mu.Unlock()
 		return errors.New("it has moved")
 	}
-	l.greeting, l.conn, l.boot, l.connection = nil, conn, hello.Boot, l.connection+1
+	l.greeting, l.conn, l.boot = nil, conn, hello.Boot
 	s.connected(l)
 	s.mu.Unlock()
 	for {

@@ -24,12 +24,13 @@ const (
 
 // loop is the server's connections. All but chores belongs to the goroutine that runs it.
 type loop struct {
-	poller   transport.Poller
-	chores   *host.Mailbox[*chore] // The poller notifies its signal too.
-	callers  []*caller             // A caller's token is its place here. A free place is nil.
-	requests []request             // These have been read in this turn.
-	in, out  []byte
-	pace     pace
+	poller    transport.Poller
+	chores    *host.Mailbox[*chore] // The poller notifies its signal too.
+	callers   []*caller             // A caller's token is its place here. A free place is nil.
+	listeners []*caller             // These callers only take relays.
+	requests  []request             // These have been read in this turn.
+	in, out   []byte
+	pace      pace
 }
 
 // caller is a node's connection.
@@ -43,9 +44,7 @@ type caller struct {
 	told    int    // This is the server's edition as of the last reply, or 0.
 	level   uint32 // This is the feature level of the node's release.
 
-	// hasClaimed is set for a node that runs. An admin that registers one expects no relays.
-	hasClaimed bool
-	relayed    []*pb.Relayed // These are sent at the end of the turn.
+	relayed []*pb.Relayed // These are sent at the end of the turn.
 }
 
 type request struct {
@@ -121,7 +120,7 @@ func (s *server) run() error {
 		if err := s.turn(s.chores.Take(), began); err != nil {
 			return err
 		}
-		if round := s.pace.round(began, len(s.requests), len(s.callers)); round > 0 {
+		if round := s.pace.round(began, len(s.requests), len(s.callers)-len(s.listeners)); round > 0 {
 			host.Sleep(s.ctx, s.Runtime, max(began+round-s.Runtime.Elapsed(), 0))
 		}
 		s.requests = slices.Delete(s.requests, 0, len(s.requests))
@@ -136,19 +135,22 @@ func (s *server) turn(chores []*chore, began time.Duration) error {
 		c.run()
 	}
 	for i, r := range s.requests {
-		s.requests[i].reply = s.handle(r.from.name, r.AnchorRequest)
+		if r.Listen {
+			s.requests[i].reply = s.addListener(r.from)
+		} else {
+			s.requests[i].reply = s.handle(r.from.name, r.AnchorRequest)
+		}
 	}
 	if err := s.settle(); err != nil || s.unsaved {
 		return err
 	}
 	held := s.Runtime.Elapsed() - began
 	for _, r := range s.requests {
-		r.from.hasClaimed = r.Incarnation > 0
 		s.passOn(r)
 	}
 	for _, c := range s.callers {
 		if c != nil && c.relayed != nil {
-			s.reply(c, &pb.AnchorReply{Status: pb.AnchorReply_RELAYED, Relayed: c.relayed}, 0)
+			s.reply(c, &pb.AnchorReply{Relayed: c.relayed}, 0)
 			c.relayed = nil
 		}
 	}
@@ -231,6 +233,7 @@ func (s *server) write(c *caller, frame []byte) {
 func (s *server) close(c *caller) {
 	c.socket.Close()
 	c.socket, s.callers[c.token] = nil, nil
+	s.listeners = slices.DeleteFunc(s.listeners, func(other *caller) bool { return other == c })
 	c.release()
 }
 

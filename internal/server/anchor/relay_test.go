@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
-	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -19,14 +19,18 @@ var leaderID = pki.Identity{Role: pki.Node, Name: "leader"}
 // settled is enough for any exchange, and too short for a time-out.
 const settled = 100 * time.Millisecond
 
-// newRelayRig has three warm anchors, and a second node to relay to.
+// newRelayRig has three warm anchors, and a second node to relay to, which is not of their set.
 func newRelayRig(t *testing.T) (r *rig, follower, leader *node) {
 	r = newWarmRig(t, 3)
-	r.as(leaderID, func(p *machine.Process, _ anchoradmin.Caller) {
-		must.Do(anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: 1, Level: r.level, Timeout: time.Second}))
+	follower, leader = r.start().joinsWith(1), &node{rig: r, machine: r.NewMachine("leader")}
+	leader.machine.Start(leaderID, func(p *machine.Process) {
+		tasks := host.NewGroup(p)
+		anchor.Listen(p.Context(), tasks, anchor.ListenConfig{
+			Runtime: p, Network: p, Set: r.anchors[0].set, Timeout: time.Second,
+			Relayed: func(_ string, relay *pb.Relay) { leader.relayed = append(leader.relayed, string(relay.Message)) },
+		})
+		tasks.Wait()
 	})
-	follower, leader = r.start().joinsWith(1), r.startAs(leaderID)
-	must.Equal(t, leader.joins(), true)
 	r.RunFor(settled)
 	return r, follower, leader
 }
@@ -58,7 +62,6 @@ func TestALeaderTakesARelayOnceAMajorityHasPassedItOn(t *testing.T) {
 	leader.hasTaken("stored confirmed")
 	third()
 	leader.hasTaken("stored confirmed")
-	follower.hasTaken("")
 }
 
 func TestARecordCarriesTheRelaysOfThoseThatAnAnchorSkips(t *testing.T) {
@@ -105,9 +108,21 @@ func TestARelayDoesNotCountALifeThatHasEnded(t *testing.T) {
 			r.anchors[0].disk = r.NewDisk("empty")
 			r.reboot(r.anchors[0])
 			r.become(warm, r.anchors[0])
-			r.RunFor(settled)
+			r.RunFor(3 * settled)
 			deliver()
 			leader.hasTaken("")
 		})
 	}
+}
+
+func TestAListenerReplacesConnectionsThatHaveDiedSilently(t *testing.T) {
+	r, follower, leader := newRelayRig(t)
+	for _, pipe := range r.Pipes() {
+		if pipe.To.Machine == leader.machine {
+			pipe.Hold()
+		}
+	}
+	r.RunFor(patience)
+	follower.relay("later")
+	leader.hasTaken("later")
 }

@@ -109,17 +109,14 @@ type node struct {
 }
 
 // start starts the node, out of reach of some anchors.
-func (r *rig) start(without ...int) *node { return r.startAs(nodeID, without...) }
-
-func (r *rig) startAs(id pki.Identity, without ...int) *node {
+func (r *rig) start(without ...int) *node {
 	n := &node{rig: r, machine: r.NewMachine("node")}
 	n.heal = n.part(without...)
-	n.process = n.machine.Start(id, func(p *machine.Process) {
+	n.process = n.machine.Start(nodeID, func(p *machine.Process) {
 		tasks := host.NewGroup(p)
 		n.set = anchor.NewSet(p.Context(), tasks, anchor.SetConfig{
 			Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Level: r.level, Timeout: time.Second,
 			Anchored: func(counter uint64) { n.anchored = counter }, Superseded: func(err error) { n.stopped = err },
-			Relayed: func(_ string, relay *pb.Relay) { n.relayed = append(n.relayed, string(relay.Message)) },
 		})
 		n.record = must.Get(n.set.Join(p.Context()))
 		tasks.Wait()

@@ -30,8 +30,6 @@ type SetConfig struct {
 	Timeout time.Duration // This limits a dial, and the wait for an answer.
 	// Anchored is called, with the Set's lock held, when a majority has stored a record's counter.
 	Anchored func(counter uint64)
-	// Relayed is called, with the Set's lock held, when a majority has passed on another node's relay.
-	Relayed func(from string, relay *pb.Relay)
 	// Superseded is called if the node must stop.
 	Superseded func(error)
 	// AskPeers, if it is set, is called with the Set's lock held, perhaps again and again. The node then joins only after PeersAsked: see move.go.
@@ -176,16 +174,12 @@ func (s *Set) write(l *link) {
 }
 
 func (s *Set) received(l *link, reply *pb.AnchorReply) {
-	if reply.Status != pb.AnchorReply_RELAYED {
-		s.noteAnswer(l, reply)
-	}
+	s.noteAnswer(l, reply)
 	l.holdings = cmp.Or(reply.Holdings, l.holdings)
 	if reply.Life != nil {
 		s.noteLife(l, reply.Life)
 	}
 	switch {
-	case reply.Status == pb.AnchorReply_RELAYED:
-		s.countRelays(l, reply.Relayed)
 	case reply.Status == pb.AnchorReply_OTHER_BOOT:
 		l.conn.Close()
 	case s.move(reply.Moved):

@@ -59,7 +59,7 @@ func (n *node) watchHealth() {
 // groupMates lists the nodes that share a group with one.
 func groupMates(m *pb.ClusterMap, id uint32) (mates []health.Peer) {
 	for _, mate := range m.GroupMates(id) {
-		mates = append(mates, health.Peer{ID: mate, SameAnchors: m.Node(id).SharesAnchors(m.Node(mate))})
+		mates = append(mates, health.Peer{ID: mate, SameAnchors: slices.Equal(m.Node(id).GetAnchors(), m.Node(mate).GetAnchors())})
 	}
 	return mates
 }

@@ -100,6 +100,7 @@ type node struct {
 	resume   *resume.Service
 	names    *notice.Names
 
+	listenings  []listening // Only followMap uses these.
 	started     host.Signal // This says, to askPeers, that all parts have been made.
 	metrics     metrics
 	knownSigner atomic.Pointer[pki.Credentials] // The verifier has last learned this signer.
@@ -226,7 +227,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.anchors = anchor.NewSet(n.Ctx, n.Goroutines, anchor.SetConfig{
 		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
 		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses, Level: n.Map().LevelInUse(),
-		Anchored: n.log.Anchored, Relayed: n.takeRelay, Superseded: n.Stop, AskPeers: sync.OnceFunc(func() { n.Goroutines.Go(n.askPeers) }),
+		Anchored: n.log.Anchored, Superseded: n.Stop, AskPeers: sync.OnceFunc(func() { n.Goroutines.Go(n.askPeers) }),
 	})
 	n.hosting = hosting.New(hosting.Config{
 		Env: env, Router: n.router, Shards: n.shards, Reconcile: n.cluster.Reconcile, StatusOf: n.cluster.StatusOf,
@@ -253,6 +254,7 @@ func (n *node) followMap(old, latest *pb.ClusterMap) {
 	n.anchors.Move(latest.Anchors)
 	n.anchors.Locate(latest.Node(n.ID).GetZone(), latest.Anchors)
 	n.anchors.UseLevel(latest.LevelInUse())
+	n.listenForRelays(latest)
 	n.clients.AnnounceNodes(old, latest)
 	n.cluster.FollowLevel(old, latest, n.config.MarkLevel)
 	n.shards.FollowMap(latest)

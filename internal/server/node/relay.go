@@ -1,14 +1,63 @@
 package node
 
 import (
+	"context"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
-// takeRelay gives a replica a message that has come through the anchors. A node that was removed is not heard this way either.
-func (n *node) takeRelay(sender string, relay *pb.Relay) {
+// listening is a set of anchors that the node takes relays from.
+type listening struct {
+	set  *pb.AnchorSet
+	stop context.CancelFunc
+}
+
+// listenForRelays makes those sets the ones that a map calls for. A set that has changed gets new connections.
+func (n *node) listenForRelays(m *pb.ClusterMap) {
+	wanted := relayingSets(m, n.ID)
+	n.listenings = slices.DeleteFunc(n.listenings, func(l listening) bool {
+		i := slices.IndexFunc(wanted, l.set.EqualVT)
+		if i < 0 {
+			l.stop()
+		} else {
+			wanted = slices.Delete(wanted, i, i+1)
+		}
+		return i < 0
+	})
+	for _, set := range wanted {
+		ctx, stop := context.WithCancel(n.Ctx)
+		n.listenings = append(n.listenings, listening{set, stop})
+		anchor.Listen(ctx, n.Goroutines, anchor.ListenConfig{
+			Runtime: n.Runtime, Network: n.Dialer, Set: set, Addresses: n.Addresses, Timeout: 4 * n.Election,
+			Relayed: func(from string, relay *pb.Relay) { n.takeRelay(set, from, relay) },
+		})
+	}
+}
+
+// relayingSets lists the sets of a node's group mates in other zones, if those sets have zones too.
+func relayingSets(m *pb.ClusterMap, id uint32) (sets []*pb.AnchorSet) {
+	zone := m.Node(id).GetZone()
+	if zone == "" || m.LevelInUse() < pb.LivesLevel {
+		return nil
+	}
+	for _, other := range m.GroupMates(id) {
+		mate := m.Node(other)
+		set := pb.NewAnchorSet(m.AnchorsOf(mate), 0)
+		zoned := slices.ContainsFunc(set.Anchors, func(a *pb.AnchorInfo) bool { return a.Zone != "" })
+		if pb.Apart(zone, mate.GetZone()) && zoned && !slices.ContainsFunc(sets, set.EqualVT) {
+			sets = append(sets, set)
+		}
+	}
+	return sets
+}
+
+// takeRelay gives a replica a message that has come through a set. It must be the sender's own, and a node that was removed is not heard.
+func (n *node) takeRelay(set *pb.AnchorSet, sender string, relay *pb.Relay) {
 	from, r := n.router.PeerWho(pki.Identity{Role: pki.Node, Name: sender}), n.shards.ReplicaOf(relay.Shard)
-	if from != nil && r != nil && !n.removed() {
+	if from != nil && set.Place(from.Anchors[0]) >= 0 && r != nil && !n.removed() {
 		r.StepRelayed(from.Id, relay)
 	}
 }

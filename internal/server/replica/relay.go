@@ -40,10 +40,9 @@ func (m *member) relaysOf(answers ...*raftpb.Message) (relays []*pb.Relay) {
 	if m.Log.Distance() == 0 {
 		return nil
 	}
-	layout := m.Map()
 	for _, answer := range answers {
-		to := layout.Node(pb.NodeOf(answer.GetTo()))
-		if answer.GetTo() == m.id || !acknowledges(answer) && !vouchesForReads(answer) || !to.SharesAnchors(layout.Node(pb.NodeOf(m.id))) {
+		to := m.Map().Node(pb.NodeOf(answer.GetTo()))
+		if to == nil || answer.GetTo() == m.id || !acknowledges(answer) && !vouchesForReads(answer) {
 			continue
 		}
 		m.tellSpace(answer)

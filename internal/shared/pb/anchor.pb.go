@@ -88,7 +88,6 @@ const (
 	AnchorReply_OK         AnchorReply_Status = 0
 	AnchorReply_OTHER_BOOT AnchorReply_Status = 1
 	AnchorReply_SUPERSEDED AnchorReply_Status = 2
-	AnchorReply_RELAYED    AnchorReply_Status = 3   // at level 2: it answers no request
 	AnchorReply_NOT_WARM   AnchorReply_Status = 310 // the life says why
 	AnchorReply_RETIRED    AnchorReply_Status = 311
 )
@@ -99,7 +98,6 @@ var (
 		0:   "OK",
 		1:   "OTHER_BOOT",
 		2:   "SUPERSEDED",
-		3:   "RELAYED",
 		310: "NOT_WARM",
 		311: "RETIRED",
 	}
@@ -107,7 +105,6 @@ var (
 		"OK":         0,
 		"OTHER_BOOT": 1,
 		"SUPERSEDED": 2,
-		"RELAYED":    3,
 		"NOT_WARM":   310,
 		"RETIRED":    311,
 	}
@@ -410,6 +407,7 @@ type AnchorRequest struct {
 	Confirm       bool                   `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"` // in place of a claim: the node asks only whether it is superseded
 	Set           *AnchorSet             `protobuf:"bytes,310,opt,name=set,proto3" json:"set,omitempty"`        // in a claim: the node knows that its anchors have level 2, and where they are
 	Relays        []*Relay               `protobuf:"bytes,9,rep,name=relays,proto3" json:"relays,omitempty"`    // with a record or a confirmation
+	Listen        bool                   `protobuf:"varint,10,opt,name=listen,proto3" json:"listen,omitempty"`  // alone, at level 2: from now on this connection gets the relays for its node, which may be of any set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,10 +512,17 @@ func (x *AnchorRequest) GetRelays() []*Relay {
 	return nil
 }
 
+func (x *AnchorRequest) GetListen() bool {
+	if x != nil {
+		return x.Listen
+	}
+	return false
+}
+
 // Relay is a Raft message that another node may take once a majority of anchors has accepted a request that carries it.
 type Relay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`          // a node of the same set
+	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`          // a node
 	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"` // counts the relays of the sender's process
 	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Message       []byte                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
@@ -664,8 +669,8 @@ type AnchorReply struct {
 	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`          // in a connection's first reply, and whenever they have changed
 	SyncUs        int64                  `protobuf:"varint,7,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"` // how long the anchor's latest write to its disk took
 	HeldUs        int64                  `protobuf:"varint,8,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"` // how long ago the anchor read the request
-	Relayed       []*Relayed             `protobuf:"bytes,9,rep,name=relayed,proto3" json:"relayed,omitempty"`
-	Life          *AnchorLife            `protobuf:"bytes,310,opt,name=life,proto3" json:"life,omitempty"` // at level 2: in a connection's first reply, and whenever it has changed. It holds for the later replies too.
+	Relayed       []*Relayed             `protobuf:"bytes,9,rep,name=relayed,proto3" json:"relayed,omitempty"`              // in a frame that answers no request
+	Life          *AnchorLife            `protobuf:"bytes,310,opt,name=life,proto3" json:"life,omitempty"`                  // at level 2: in a connection's first reply, and whenever it has changed. It holds for the later replies too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,7 +1769,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12 \n" +
 	"\vaccess_hash\x18\xdf\x02 \x01(\x06R\n" +
 	"accessHash\x12\x1c\n" +
-	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\"\xcc\x02\n" +
+	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\"\xe4\x02\n" +
 	"\rAnchorRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
@@ -1775,7 +1780,9 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x18\n" +
 	"\aconfirm\x18\b \x01(\bR\aconfirm\x12(\n" +
 	"\x03set\x18\xb6\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12)\n" +
-	"\x06relays\x18\t \x03(\v2\x11.ledgerlock.RelayR\x06relays\"_\n" +
+	"\x06relays\x18\t \x03(\v2\x11.ledgerlock.RelayR\x06relays\x12\x16\n" +
+	"\x06listen\x18\n" +
+	" \x01(\bR\x06listen\"_\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
@@ -1785,7 +1792,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12)\n" +
-	"\x06relays\x18\x04 \x03(\v2\x11.ledgerlock.RelayR\x06relays\"\x9f\x04\n" +
+	"\x06relays\x18\x04 \x03(\v2\x11.ledgerlock.RelayR\x06relays\"\x92\x04\n" +
 	"\vAnchorReply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.ledgerlock.AnchorReply.StatusR\x06status\x12\x18\n" +
@@ -1798,14 +1805,13 @@ const file_anchor_proto_rawDesc = "" +
 	"\async_us\x18\a \x01(\x03R\x06syncUs\x12\x17\n" +
 	"\aheld_us\x18\b \x01(\x03R\x06heldUs\x12-\n" +
 	"\arelayed\x18\t \x03(\v2\x13.ledgerlock.RelayedR\arelayed\x12+\n" +
-	"\x04life\x18\xb6\x02 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\"Z\n" +
+	"\x04life\x18\xb6\x02 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\"M\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OTHER_BOOT\x10\x01\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\x02\x12\v\n" +
-	"\aRELAYED\x10\x03\x12\r\n" +
+	"SUPERSEDED\x10\x02\x12\r\n" +
 	"\bNOT_WARM\x10\xb6\x02\x12\f\n" +
 	"\aRETIRED\x10\xb7\x02\"U\n" +
 	"\tAnchorSet\x120\n" +

@@ -67,8 +67,3 @@ func (m *ClusterMap) FirstRecords(anchor string) (nodes []*AnchorState_Node) {
 	}
 	return nodes
 }
-
-// SharesAnchors reports whether two nodes use the same set. Either may be nil.
-func (n *NodeInfo) SharesAnchors(other *NodeInfo) bool {
-	return n != nil && other != nil && slices.Equal(n.Anchors, other.Anchors)
-}

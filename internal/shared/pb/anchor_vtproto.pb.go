@@ -112,6 +112,7 @@ func (m *AnchorRequest) CloneVT() *AnchorRequest {
 	r.Moves = m.Moves
 	r.Confirm = m.Confirm
 	r.Set = m.Set.CloneVT()
+	r.Listen = m.Listen
 	if rhs := m.Moved; rhs != nil {
 		tmpContainer := make([]*AnchorInfo, len(rhs))
 		for k, v := range rhs {
@@ -756,6 +757,9 @@ func (this *AnchorRequest) EqualVT(that *AnchorRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.Listen != that.Listen {
+		return false
 	}
 	if !this.Set.EqualVT(that.Set) {
 		return false
@@ -1764,6 +1768,16 @@ func (m *AnchorRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x13
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Listen {
+		i--
+		if m.Listen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Relays) > 0 {
 		for iNdEx := len(m.Relays) - 1; iNdEx >= 0; iNdEx-- {
@@ -3188,6 +3202,9 @@ func (m *AnchorRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Listen {
+		n += 2
+	}
 	if m.Set != nil {
 		l = m.Set.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4457,6 +4474,26 @@ func (m *AnchorRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Listen = bool(v != 0)
 		case 310:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Set", wireType)
@@ -8152,6 +8189,26 @@ func (m *AnchorRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Listen = bool(v != 0)
 		case 310:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Set", wireType)

@@ -2513,14 +2513,15 @@ func (x *Sealed) GetDifference() []byte {
 
 // Route says which node leads the shard that covers the hashes first to last.
 type Route struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
-	Node          uint32                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"` // 0 if not known
-	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	Shard         uint32                 `protobuf:"varint,50,opt,name=shard,proto3" json:"shard,omitempty"` // only with NOT_LEADER
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	First          uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last           uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	Node           uint32                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"` // 0 if not known
+	Address        string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	IntoLeaderZone bool                   `protobuf:"varint,5,opt,name=into_leader_zone,json=intoLeaderZone,proto3" json:"into_leader_zone,omitempty"` // that node is in the leader zone, and the one that forwarded is not
+	Shard          uint32                 `protobuf:"varint,50,opt,name=shard,proto3" json:"shard,omitempty"`                                          // only with NOT_LEADER
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -2579,6 +2580,13 @@ func (x *Route) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Route) GetIntoLeaderZone() bool {
+	if x != nil {
+		return x.IntoLeaderZone
+	}
+	return false
 }
 
 func (x *Route) GetShard() uint32 {
@@ -2840,12 +2848,13 @@ const file_client_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1e\n" +
 	"\n" +
 	"difference\x18\x03 \x01(\fR\n" +
-	"difference\"u\n" +
+	"difference\"\x9f\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12(\n" +
+	"\x10into_leader_zone\x18\x05 \x01(\bR\x0eintoLeaderZone\x12\x14\n" +
 	"\x05shard\x182 \x01(\rR\x05shardB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (

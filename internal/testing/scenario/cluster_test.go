@@ -104,8 +104,8 @@ func newCluster(t *testing.T, changes ...func(*pb.ClusterMap)) *cluster {
 	for _, change := range changes {
 		change(c.layout)
 	}
-	for _, name := range c.layout.Nodes[0].Anchors {
-		s := c.newServer(pki.Identity{Role: pki.Anchor, Name: name}, serveAnchor)
+	for _, info := range c.layout.Anchors {
+		s := c.newServer(pki.Identity{Role: pki.Anchor, Name: info.Name}, serveAnchor)
 		s.register(c.layout)
 		c.anchors = append(c.anchors, s)
 	}

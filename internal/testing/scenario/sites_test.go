@@ -14,6 +14,7 @@ import (
 )
 
 // newThreeSites has the sites a, b and c, each with its node and a third of the anchors. The leaders are in a.
+// If there are more than nine anchors, the rest are a's own set.
 // The round trips are from a to b, from a to c, and from b to c.
 func newThreeSites(t *testing.T, anchors int, ab, ac, bc time.Duration) *cluster {
 	c := newRoomyCluster(t, func(m *pb.ClusterMap) {
@@ -24,7 +25,10 @@ func newThreeSites(t *testing.T, anchors int, ab, ac, bc time.Duration) *cluster
 			m.Anchors = append(m.Anchors, &pb.AnchorInfo{Name: names[i], Address: names[i], Zone: m.Nodes[i%3].Name})
 		}
 		for _, n := range m.Nodes {
-			n.Zone, n.Anchors = n.Name, names
+			n.Zone, n.Anchors = n.Name, names[:min(anchors, 9)]
+		}
+		if anchors > 9 {
+			m.Nodes[0].Anchors = names[9:]
 		}
 		m.Shards, m.Settings.LeaderZone = control.Place(m.Nodes, 3, 3), "a"
 		control.PlaceLeaders(m)
@@ -103,7 +107,7 @@ func TestACallFromTheLeadersSiteTakesOneRoundTripBetweenSites(t *testing.T) {
 			return err
 		},
 	} {
-		for _, size := range []struct{ anchors, clients int }{{9, 1}, {3, 16}, {9, 16}} {
+		for _, size := range []struct{ anchors, clients int }{{9, 1}, {3, 16}, {9, 16}, {12, 1}} {
 			t.Run(fmt.Sprintf("%s %+v", name, size), func(t *testing.T) {
 				c := newThreeSites(t, size.anchors, trip, trip, trip)
 				must.Equal(t, tookOver(trip*4/3, c.timeCalls(size.clients, call)), nil)

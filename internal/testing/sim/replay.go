@@ -100,11 +100,9 @@ func (s *sim) resend(as pki.Identity, frames []recording) bool {
 func (s *sim) checkBoots(conn *transport.Conn, frames []recording) {
 	hello, err := conn.ReceiveHello()
 	for _, r := range frames {
-		reply := &pb.AnchorReply{Status: pb.AnchorReply_RELAYED}
-		for reply.Status == pb.AnchorReply_RELAYED {
-			if reply = new(pb.AnchorReply); err != nil || conn.Receive(reply, transport.MaxFrame) != nil {
-				return
-			}
+		reply := new(pb.AnchorReply)
+		if err != nil || conn.Receive(reply, transport.MaxFrame) != nil || decode[pb.AnchorRequest](s, r.frame).Listen { // Relays may follow.
+			return
 		}
 		if decode[pb.AnchorRequest](s, r.frame).Boot != hello.Boot && reply.Status == pb.AnchorReply_OK {
 			s.failf("%s took a request that was meant for another boot", r.to.Name)

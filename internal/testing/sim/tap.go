@@ -45,6 +45,7 @@ type link struct {
 	purpose pb.Hello_Purpose
 	writes  map[uint64]recordWrite // to an anchor, by tag
 	life    *pb.AnchorLife         // as the anchor last described it
+	listens bool                   // It only takes relays.
 	claims  []claim                // that it has yet to answer
 	shard   uint32                 // of a transfer
 	heir    uint32                 // that asks its parent for one

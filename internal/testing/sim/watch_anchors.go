@@ -69,6 +69,9 @@ func (s *sim) checkAdmitted(at scene) {
 }
 
 func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
+	if l.listens = request.Listen; l.listens {
+		return
+	}
 	node, record := at.actor, request.Record
 	if node.set != at.other.set {
 		s.failf("%s speaks to %s, which is of another set", node, at.other)
@@ -171,7 +174,7 @@ func (p *program) holdsDurably(node string, version *pb.Stamp) bool {
 }
 
 func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
-	if l.life = cmp.Or(reply.Life, l.life); reply.Status == pb.AnchorReply_RELAYED {
+	if l.life = cmp.Or(reply.Life, l.life); l.listens {
 		s.relaysPassed(at, l.life, reply.Relayed)
 		return
 	}

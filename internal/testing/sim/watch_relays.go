@@ -51,6 +51,9 @@ func (s *sim) sawRelays(at scene, request *pb.AnchorRequest) {
 
 // relaysPassed follows what an anchor passes on, in the life that it has described on that link.
 func (s *sim) relaysPassed(at scene, life *pb.AnchorLife, passed []*pb.Relayed) {
+	if len(passed) == 0 {
+		return
+	}
 	if life.GetState() != pb.AnchorLifeState_LIFE_WARM {
 		s.failf("%s relayed to %s in the life {%v}", at.actor, at.other, life)
 	}

@@ -252,7 +252,8 @@ func (m *model) relay(w, to *world, p, i int) {
 	word, count := a.Standing, &to.processes[p].relays
 	if m.flaw == ranklessRelays {
 		word.Ranks = Ranks{}
-	} else if m.flaw == mixedRelays {
+	}
+	if m.flaw == mixedRelays {
 		count = &to.processes[0].relays
 	}
 	needed := Majority(m.anchors)
