@@ -65,3 +65,24 @@ In a tenth run the farm took a node back: p99 was 86 ms, and the slowest call 0.
 
 **Not solved: a pause under a heavy load.** At 60,000/s, a node that was paused for 3 s was behind the start of a leader's log when it woke. That is about 70 MB of a shard's entries, and a leader of three shards keeps a third of 96 MiB.
 Calls then waited up to 8 s. We did not trace why they waited so long. Only at 20,000/s did the power cut also drop unsynced writes.
+
+## The second run on 101 machines, step by step
+
+It had 6,000 appliances at 2,000 commits/s, seven nodes and three anchors, all of one core. The checker found no violation in 1,667,620 versions.
+
+| Step | Those hit | Everyone else: p99, and the worst |
+|---|---|---|
+| No fault, 80 s | | **77 ms**, 0.3 s; p50 22 ms |
+| 1,200 appliances are cut off in doubt for 2 minutes, and their connections stay dead | A verdict **1.9 s** after the heal, at p99 | 386 ms, 0.9 s |
+| Their machines are partitioned for 40 s | 6.2 s after the heal was asked for | 253 ms, 0.8 s |
+| A rotation | No closure | 93 ms, 0.2 s |
+| An emergency rotation | 174 closures | 110 ms, 0.2 s |
+| 120 appliances lose their intent | They know what committed in 451 ms, at p99 | 83 ms, 0.2 s |
+| 120 others go back to disks that are 3 minutes old | 593 ms | 134 ms, 0.3 s |
+| 12 are cloned | | 64 ms, 0.2 s |
+| A node and an anchor go back to such disks | Healthy 12 s later | 115 ms, 0.6 s |
+| Every replica of one shard goes back | It refuses for all 25 s. Its callers have their verdicts 4.3 s after the good disks return. | 9.9 s, 12 s: another shard had two replicas there |
+| A node loses power for 3 s | Healthy 5 s after the cut | 339 ms, 1.7 s |
+| A node's disk is capped at 20 operations a second | The status names it | 175 ms, 0.3 s, from 3 s on |
+| A node's packets are delayed by 200 ms | The status names it | 226 ms, 1.0 s, from 3 s on |
+| A node is destroyed | Its replacement is healthy 49 s after its start | 739 ms, 1.8 s |

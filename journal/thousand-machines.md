@@ -9,3 +9,117 @@ The only [earlier run of this size](first-release-at-scale.md#1000-machines) was
 
 The order is: the drill on one machine, then a rehearsal, and then the 1,000.
 The rehearsal has the seven nodes that the timetable needs, each with the load that it will have later. It shows whether the scripts make each fault, and whether a node's disk is large enough.
+
+## Choices
+
+| Choice | Why |
+|---|---|
+| 14 nodes of 8 cores, and 15 anchors of one | They are the advised sizes, and 127 cores. The last drill's one-core nodes stalled. `init` warns of sets of three, so the sets have five. |
+| A contents retention of 60 s | Only a volume of 8 GiB loses unsynced writes in a power cut there. With the retention and the saved copies, the fullest node of the rehearsal held 3.4 GiB. |
+| The reboot takes a majority of every set | The condition is then simple and strict: no verdict at all until the word. |
+| 45 s for each slow fault, in place of 30, and 120 s from `destroy` to `replace` | In the earlier run of this size, each change of the network took the farm 25 to 31 s, and the replacement came too late. We set these before any run. |
+| The drill's admin makes the first start | The script had its own loop around `ledgerlock resume`. The new step needs the same. |
+
+## The runs
+
+All are of `aedae87e`, but for the first, which is of the change before it was rebased.
+
+| Run | Machines | Appliances, and commits/s | No fault: p50, p99 in ms | The storm's p99, s | Outcome |
+|---|---|---|--:|--:|---|
+| One busy machine, 2.5 times as fast, without the faults that need separate ones | 19 processes | 1,000; 300 | 15, 148 | 1.0 | Passed. The host took 58% of the time. |
+| The rehearsal | 28 | 30,000; 10,000 | 16, 62 | 4.1 | Passed, with 10,344,223 versions. Three nodes of seven lost 16 to 20% of their time. |
+| The drill | 500 | 60,000; 20,000 | 16, **44** | **0.9** | Passed, with 20,507,502 versions |
+
+**The farm refused more than 500 machines,** so each machine of appliances had 128 in place of 62. The servers and the load are those that 1,000 would have had.
+
+We made two false starts on those machines, both by our own mistakes. In the first, the timetable had begun before the command arrived. For the second, we emptied the machines and used the same folders again,
+though the order to stop had not reached all of them. One anchor still remembered the first cluster, so its nodes found their disks behind their promises, and several shards refused. The run itself has a new cluster.
+
+## What it showed
+
+- **The storm is the clients' cost.** The rehearsal had 670 appliances in doubt for each client core, and took 4.1 s. With 128 it took 0.9 s, at the same load for each node. Figures from one machine overstate it in the same way.
+  We had feared the farm's delay of a first packet. It did not show, perhaps since the dead connections' keep-alives went on.
+- **Rotations are the tail.** From second 20 to 274, leaving out the heal, six seconds had a p99 over 90 ms: 69, 129, 189, 249, 255 and 265. Those are exactly the six rotations, at 178 to 232 ms.
+  A node tells all its 4,300 connections of the new key at once, which we take to be the cause.
+- **Half of the links between nodes had kept BBR,** which [costs the tail](separate-machines.md). On the one node that we looked at, 15 of 22 busy connections to other nodes had it.
+  A link was judged once, by its first round trip, and servers connect while everything else does. A link between servers is now judged every 5 s, by its shortest round trip.
+- **A node's own process is a third of its machine's work:** 0.7 to 0.8 cores at 1,430 commits/s, beside 0.6 for the tunnels, and as much in the kernel's threads.
+- **Hosts make nodes slow.** Beside the two that we slowed, which said so within 2 s, nodes called their disks slow ten times, at 62 to 82 ms. Six of those came in the last five minutes, whose p99 of 77 to 90 ms did not end with the replacement.
+- **Not traced: one call took 15 s** after three nodes were restored. One of them reported damaged contents for 10 s, since its copy had been taken while it deleted segments.
+- **Not traced: waiting is dear.** In the second false start, the clients of shards without a leader kept each node at two to three cores.
+
+## The report
+
+[thousand-machines.csv](thousand-machines.csv) has each machine's stolen and idle time, from second 20 to 100. The steps have their planned times.
+The farm's faults began 1 s later, and the partition, its heal and the destruction took it 8 to 10 s each. The replacement started at second 889.
+
+```
+20s measure
+    everyone:                    20029 verdicts/s, 0 closed, p50 15.6 ms, p99 44.0 ms, max 308.2 ms
+100s save node-1,node-4,node-6,node-14,node-7,node-8,anchor-1
+    everyone:                    19960 verdicts/s, 0 closed, p50 17.5 ms, p99 42.7 ms, max 95.3 ms
+105s save-appliances
+    everyone else:               19485 verdicts/s, 0 closed, p50 16.0 ms, p99 52.9 ms, max 127.2 ms
+    their slowest second:        p50 16.6 ms, p99 77.2 ms, max 110.2 ms
+115s cut
+    everyone else:               16002 verdicts/s, 0 closed, p50 15.5 ms, p99 42.4 ms, max 276.2 ms
+    their slowest second:        p50 16.8 ms, p99 191.6 ms, max 276.2 ms
+235s heal
+    time to a verdict:           11993 in doubt, p50 372.0 ms, p99 882.0 ms, max 1028.0 ms
+    everyone else:               15995 verdicts/s, 0 closed, p50 16.0 ms, p99 62.1 ms, max 338.4 ms
+    their slowest second:        p50 16.7 ms, p99 193.0 ms, max 338.4 ms
+255s rotate
+    everyone:                    19968 verdicts/s, 0 closed, p50 16.6 ms, p99 100.2 ms, max 344.2 ms
+265s emergency
+    everyone:                    20199 verdicts/s, 2237 closed, p50 17.3 ms, p99 114.1 ms, max 308.6 ms
+275s lose-intent
+    time to learn what committed: 1200 clients, of which 1143 read commits that they had lost, p50 84.2 ms, p99 132.7 ms, max 146.3 ms
+    their fences' advances, ever: 1255 in all, at most 2 on one object
+    everyone else:               19688 verdicts/s, 0 closed, p50 15.1 ms, p99 31.5 ms, max 119.0 ms
+    their slowest second:        p50 15.7 ms, p99 39.1 ms, max 77.1 ms
+285s restore-appliances
+    time to learn what committed: 1200 clients, of which 1200 read commits that they had lost, p50 126.9 ms, p99 234.8 ms, max 5459.6 ms
+    their fences' advances, ever: 2469 in all, at most 3 on one object
+    everyone else:               19671 verdicts/s, 0 closed, p50 15.4 ms, p99 38.6 ms, max 136.9 ms
+    their slowest second:        p50 15.6 ms, p99 70.8 ms, max 136.9 ms
+295s clone-appliances
+    everyone else:               20014 verdicts/s, 0 closed, p50 15.5 ms, p99 33.5 ms, max 101.7 ms
+    their slowest second:        p50 15.3 ms, p99 43.0 ms, max 101.1 ms
+305s restore node-1,node-4,node-6,anchor-1
+    everyone:                    20019 verdicts/s, 4 closed, p50 17.8 ms, p99 89.8 ms, max 15272.1 ms
+330s restore-shard node-14,node-7,node-8
+    shard 14:                    no verdict, 4343 in doubt, p50 2752.0 ms, p99 2809.0 ms, max 2878.0 ms after the next step
+    the other shards:            19836 verdicts/s, 0 closed, p50 17.8 ms, p99 227.0 ms, max 7365.5 ms
+355s return node-14,node-7,node-8
+    everyone:                    20321 verdicts/s, 4007 closed, p50 16.3 ms, p99 2289.4 ms, max 27847.4 ms
+385s reboot anchor-1,anchor-11,anchor-12,anchor-13,anchor-2,anchor-3,anchor-6,anchor-7,anchor-8
+    everyone:                    no verdict, 60000 in doubt, p50 1143.0 ms, p99 1542.0 ms, max 1751.0 ms after the next step
+400s resume
+    everyone:                    21349 verdicts/s, 0 closed, p50 17.0 ms, p99 15821.7 ms, max 16540.5 ms
+430s partition
+    everyone else:               16016 verdicts/s, 0 closed, p50 14.8 ms, p99 43.1 ms, max 222.2 ms
+    their slowest second:        p50 16.2 ms, p99 169.6 ms, max 222.2 ms
+480s partition-ends
+    time to a verdict:           12000 in doubt, p50 6637.0 ms, p99 7104.0 ms, max 7358.0 ms
+    everyone else:               15958 verdicts/s, 0 closed, p50 15.7 ms, p99 46.7 ms, max 273.3 ms
+    their slowest second:        p50 17.8 ms, p99 190.2 ms, max 273.3 ms
+530s power-cut node-2,node-9,node-13
+    everyone:                    20013 verdicts/s, 0 closed, p50 16.3 ms, p99 57.7 ms, max 1716.4 ms
+570s slow-disk node-1
+    the first 3s:                19950 verdicts/s, 0 closed, p50 15.5 ms, p99 55.9 ms, max 442.2 ms
+    after that:                  20008 verdicts/s, 0 closed, p50 15.5 ms, p99 46.4 ms, max 340.9 ms
+615s slow-ends node-1
+    everyone:                    20004 verdicts/s, 0 closed, p50 14.7 ms, p99 41.9 ms, max 112.6 ms
+660s slow-network node-2
+    the first 3s:                19874 verdicts/s, 0 closed, p50 15.5 ms, p99 372.0 ms, max 897.4 ms
+    after that:                  19969 verdicts/s, 0 closed, p50 14.6 ms, p99 45.0 ms, max 154.9 ms
+705s slow-ends node-2
+    everyone:                    19999 verdicts/s, 0 closed, p50 16.2 ms, p99 60.5 ms, max 422.6 ms
+750s destroy node-12
+    everyone:                    20000 verdicts/s, 0 closed, p50 17.3 ms, p99 89.5 ms, max 1032.0 ms
+870s replace node-12
+    everyone:                    20001 verdicts/s, 0 closed, p50 17.2 ms, p99 77.3 ms, max 618.1 ms
+20507502 versions that the audit read
+60000 objects, 20507502 versions, 20908705 calls, 258642 unknown, 20505238 committed, 12563 closed, 4185 not sent, 128077 answered
+Every promise was kept.
+```

@@ -14,6 +14,8 @@ const (
 	distant = 50 * time.Millisecond
 	// near is the round trip up to which both ends are in one region, and a lost packet is soon made up for.
 	near = 20 * time.Millisecond
+	// suitEvery is how often a link between two servers is judged again.
+	suitEvery = 5 * time.Second
 )
 
 // suitLink asks for BBR on a distant link, where CUBIC takes each loss as a reason to halve its speed.
@@ -21,28 +23,43 @@ const (
 // all back for 200 ms when it measures the round trip, and every commit of the shard waits meanwhile.
 // This is for speed alone: the system may refuse. It reports whether the link is known to be distant.
 func suitLink(conn net.Conn) (isDistant bool) {
+	control(conn, func(fd int) { isDistant = suitSocket(fd) })
+	return isDistant
+}
+
+// keepSuited repeats suitLink until the connection closes. Servers often connect during a storm, which makes a near link look distant.
+func keepSuited(conn net.Conn) {
+	time.AfterFunc(suitEvery, func() {
+		if control(conn, func(fd int) { suitSocket(fd) }) {
+			keepSuited(conn)
+		}
+	})
+}
+
+// control reports whether the connection has an open socket.
+func control(conn net.Conn, do func(fd int)) bool {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return false
 	}
 	raw, err := socket.SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) { do(int(fd)) }) == nil
+}
+
+// suitSocket goes by the shortest round trip, since queues lengthen the others.
+func suitSocket(fd int) (isDistant bool) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return false
 	}
-	_ = raw.Control(func(fd uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err != nil {
-			return
-		}
-		use := func(name string) bool {
-			return unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil
-		}
-		roundTrip := time.Duration(info.Rtt) * time.Microsecond
-		if isDistant = roundTrip >= distant; isDistant {
-			use("bbr")
-		} else if name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); roundTrip <= near && strings.HasPrefix(name, "bbr") {
-			_ = use("cubic") || use("reno") // Linux lets everyone use Reno.
-		}
-	})
+	use := func(name string) bool {
+		return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil
+	}
+	roundTrip := time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond // Without a sample, the first is at its maximum.
+	if isDistant = roundTrip >= distant; isDistant {
+		use("bbr")
+	} else if name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); roundTrip <= near && strings.HasPrefix(name, "bbr") {
+		_ = use("cubic") || use("reno") // Linux lets everyone use Reno.
+	}
 	return isDistant
 }

@@ -3,8 +3,12 @@ package transport
 import (
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 func TestANearLinkLeavesOnlyBBR(t *testing.T) {
@@ -38,5 +42,23 @@ func TestANearLinkLeavesOnlyBBR(t *testing.T) {
 				t.Errorf("the link went from %s to %q: %v", given, got, err)
 			}
 		})
+	}
+}
+
+func TestALinkBetweenServersIsJudgedAgain(t *testing.T) {
+	t.Parallel()
+	p := newPorch(t)
+	s := must.Get(holder(p.issuer, pki.Node).Dial(t.Context(), p.Addr().String(), pki.Node, time.Minute))
+	defer s.Close()
+	conn, name := s.(*tlsStream).raw.Conn, "bbr"
+	var err error
+	if control(conn, func(fd int) { err = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) }); err != nil {
+		t.Skipf("this system refuses BBR: %v", err)
+	}
+	for began := time.Now(); name == "bbr"; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 6*suitEvery {
+			t.Fatal("a near link that began with BBR has kept it")
+		}
+		control(conn, func(fd int) { name = must.Get(unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)) })
 	}
 }

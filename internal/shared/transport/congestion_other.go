@@ -5,3 +5,5 @@ package transport
 import "net"
 
 func suitLink(net.Conn) (isDistant bool) { return false }
+
+func keepSuited(net.Conn) {}
