@@ -1,7 +1,9 @@
 package ledgerlock
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,23 +83,20 @@ func TestNodeThatFailsWhileBusyIsLeftOnceItsTimeIsUp(t *testing.T) {
 	}
 }
 
-func TestOneResolveThatIsTurnedAwayHoldsBackTheNext(t *testing.T) {
+func TestCommitsAreHeldBackWithoutDoubtWhileResolvesGoOn(t *testing.T) {
 	play(t, func(s *stage) {
 		c := s.client()
-		id := s.doubt(c, "a", true)
-		s.script = func(_ string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
-			if request.GetResolve() == nil {
-				return decide()
-			}
-			return &pb.Reply{Status: pb.Reply_BUSY, RetryAfterMs: 2000}
-		}
-		s.expect(Unknown)(c.Resolve(s.within(100*time.Millisecond), object, id))
-		s.calls()
-		for range 10 {
-			s.expect(Unknown)(c.Resolve(s.within(100*time.Millisecond), object, id))
-		}
-		s.equal("requests", s.calls(), "[]")
+		s.put(c, "a")
+		s.onCommit(func(*pb.Transaction, func() *pb.Reply) *pb.Reply {
+			return &pb.Reply{Status: pb.Reply_BUSY, RetryAfterMs: 2000, HoldCommitsMs: 2000}
+		})
+		id := s.expect(Unknown)(c.Put(s.within(100*time.Millisecond), object, nil)).ID
 		s.script = nil
-		s.expect(Committed)(c.Resolve(s.within(3*time.Second), object, id))
+		s.expect(Closed)(c.Resolve(s.within(100*time.Millisecond), object, id))
+		s.calls()
+		_, err := c.Put(s.within(100*time.Millisecond), object, nil)
+		s.is(err, context.DeadlineExceeded)
+		s.equal("a commit was sent", slices.Contains(s.calls(), "Commit"), false)
+		s.putWithin(2*time.Second, c)
 	})
 }

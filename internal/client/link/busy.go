@@ -15,20 +15,20 @@ func (p *Pool) mayBeUnread(w *Call, now time.Duration) bool {
 	return w.conn.busyUntil > w.sentAt && now-w.conn.busyUntil < p.timing.overdue(0)
 }
 
-// holdResolves applies a node's answer to one Resolve to the next ones too. In an overload every call that has run out
-// of time comes back as one, and turning it away costs the node a third of a commit.
-func (c *conn) holdResolves(w *Call, reply *pb.Reply, now time.Duration) {
-	if reply.Status == pb.Reply_BUSY && w.request.GetResolve() != nil {
-		c.resolveAt = now + host.Jitter(min(time.Duration(reply.RetryAfterMs)*time.Millisecond, maxRetryAfter)*3/2)
-	}
-}
+// Turning a commit away costs a node a third as much as serving it, and leaves its caller in doubt. So a node that has done that
+// asks the client to hold back its next commits. Those then ask for the keys, and that request waits here.
+// A commit that runs out of time meanwhile has no intent yet, so it fails without any doubt.
 
 var errHeld = errors.New("the cluster is overloaded")
 
-// heldFor is how long a call must wait before it is sent on a connection.
-func (p *Pool) heldFor(c *conn, w *Call) time.Duration {
-	if w.request.GetResolve() == nil {
+func (p *Pool) holdCommits(reply *pb.Reply, now time.Duration) {
+	p.keys.heldUntil = now + host.Jitter(min(time.Duration(reply.HoldCommitsMs)*time.Millisecond, maxRetryAfter))
+}
+
+// heldFor is how long a call must wait before it is sent.
+func (p *Pool) heldFor(w *Call) time.Duration {
+	if w.request.GetPrepare() == nil {
 		return 0
 	}
-	return c.resolveAt - p.rt.Elapsed()
+	return p.keys.heldUntil - p.rt.Elapsed()
 }

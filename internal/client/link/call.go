@@ -183,7 +183,7 @@ func (p *Pool) exchange(ctx context.Context, w *Call) (wait time.Duration, ended
 		w.err, w.final = ErrClosed, true
 	case c != nil:
 		p.stopWaiting(w)
-		if wait = p.heldFor(c, w); wait > 0 {
+		if wait = p.heldFor(w); wait > 0 {
 			w.last = errHeld
 			return wait, ctx.Err() != nil
 		}

@@ -45,7 +45,6 @@ type conn struct {
 	took      time.Duration // The last reply took this long.
 	tookAt    time.Duration // The last reply came at this time.
 	busyUntil time.Duration // The node has said that it is behind, and may be silent until then.
-	resolveAt time.Duration // The node has turned a Resolve away as busy, so no other is sent before then.
 	ping      struct {
 		tag    uint64 // This is 0 if no pong is owed.
 		sentAt time.Duration
@@ -199,6 +198,9 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if reply.BusyForMs != 0 {
 		c.busyUntil = now + min(time.Duration(reply.BusyForMs)*time.Millisecond, maxBusy)
 	}
+	if reply.HoldCommitsMs != 0 {
+		p.holdCommits(reply, now)
+	}
 	if reply.MoveTo != "" {
 		p.spreadTo(c, reply.MoveTo, now)
 	}
@@ -236,7 +238,6 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	}
 	if w.request != nil { // The call is not a watch.
 		w.copies--
-		c.holdResolves(w, reply, now)
 		c.withdraw(w)
 		c.took, c.tookAt = now-w.sentAt, now
 		c.upload.arrivedTo = max(c.upload.arrivedTo, w.sentAt)

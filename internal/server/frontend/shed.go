@@ -16,6 +16,8 @@ const (
 	crowdOfCalls = 1024
 	// Answers are measured over windows of this length.
 	answerWindow = 100 * time.Millisecond
+	// A client that is turned away is asked to pause for at most this long, so that it soon notices the end of an overload.
+	longestPause = 1500 * time.Millisecond
 )
 
 const tooLate = "the node is too far behind to answer in time"
@@ -56,18 +58,23 @@ func (l *loop) shed(call *Call) bool {
 	if patience == 0 || c.account.key.role != pki.Client {
 		return false
 	}
-	// A commit that is turned away may come back as a Resolve, and then as another commit. So resolves give way first,
-	// or they would take all of the node's time, and leave each caller too little for its commit.
-	wait, allowed := l.answers.queueTime(), patience*3/4
+	// Commits give way first. A Resolve ends a caller's doubt, so it is turned away only if that caller will have gone.
+	wait, allowed := l.answers.queueTime(), patience/2
 	if call.Request.GetResolve() != nil {
-		allowed = patience / 3
+		allowed = patience
+	} else if c.turnedAway { // Otherwise the same clients could lose every time.
+		allowed = patience * 7 / 8
 	}
 	if c.unreadSince != 0 {
 		wait += l.now - c.unreadSince
 	}
+	if call.Request.GetResolve() == nil {
+		c.turnedAway = wait > allowed
+	}
 	if wait <= allowed {
 		return false
 	}
-	call.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: tooLate, RetryAfterMs: uint32(3 * wait / time.Millisecond)})
+	pause := uint32(min(3*wait, longestPause) / time.Millisecond)
+	call.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: tooLate, RetryAfterMs: pause, HoldCommitsMs: pause})
 	return true
 }

@@ -41,8 +41,9 @@ func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
 		"a call that a node has accepted": {serving(2*time.Second, 2000), commit(1000), pki.Node, 0, false},
 		"slow disks and no crowd":         {serving(900*time.Millisecond, 900), commit(1000), pki.Client, 0, false},
 		"a burst on a quick node":         {serving(time.Millisecond, 50000), commit(1000), pki.Client, 0, false},
-		"a commit with time left":         {serving(time.Millisecond, 1), commit(1000), pki.Client, 500 * time.Millisecond, false},
-		"a resolve gives way sooner":      {serving(time.Millisecond, 1), resolve, pki.Client, 500 * time.Millisecond, true},
+		"a commit with time left":         {serving(time.Millisecond, 1), commit(1000), pki.Client, 400 * time.Millisecond, false},
+		"a resolve with time left":        {serving(time.Millisecond, 1), resolve, pki.Client, 800 * time.Millisecond, false},
+		"a resolve with none":             {serving(time.Millisecond, 1), resolve, pki.Client, 1100 * time.Millisecond, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, c := test.loop, &Conn{account: new(account)}
@@ -51,5 +52,14 @@ func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
 			must.Equal(t, l.shed(call), test.shed)
 			must.Equal(t, call.Reply.GetStatus() == pb.Reply_BUSY, test.shed)
 		})
+	}
+}
+
+func TestClientThatWasTurnedAwayGoesAheadNextTime(t *testing.T) {
+	l, c := serving(time.Millisecond, 1), &Conn{account: new(account)}
+	c.account.key.role, c.unreadSince = pki.Client, l.now-600*time.Millisecond
+	for try := range 4 {
+		request := &pb.Request{PatienceMs: 1000, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}
+		must.Equal(t, l.shed(&Call{Conn: c, loop: l, Request: request}), try%2 == 0)
 	}
 }

@@ -709,6 +709,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.SlowNode = m.SlowNode
 	r.CiphertextKept = m.CiphertextKept
 	r.BusyForMs = m.BusyForMs
+	r.HoldCommitsMs = m.HoldCommitsMs
 	r.MoveTo = m.MoveTo
 	r.Receiving = m.Receiving
 	r.EarliestMs = m.EarliestMs
@@ -2334,6 +2335,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.MoveTo != that.MoveTo {
+		return false
+	}
+	if this.HoldCommitsMs != that.HoldCommitsMs {
 		return false
 	}
 	if string(this.RecordPage) != string(that.RecordPage) {
@@ -4434,6 +4438,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.HoldCommitsMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldCommitsMs))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.MoveTo) > 0 {
 		i -= len(m.MoveTo)
 		copy(dAtA[i:], m.MoveTo)
@@ -6157,6 +6168,9 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.MoveTo)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HoldCommitsMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldCommitsMs))
 	}
 	l = len(m.RecordPage)
 	if l > 0 {
@@ -11307,6 +11321,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MoveTo = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 462:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldCommitsMs", wireType)
+			}
+			m.HoldCommitsMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldCommitsMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordPage", wireType)
@@ -17252,6 +17285,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MoveTo = stringValue
 			iNdEx = postIndex
+		case 462:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldCommitsMs", wireType)
+			}
+			m.HoldCommitsMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldCommitsMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordPage", wireType)
