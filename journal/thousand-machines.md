@@ -41,11 +41,11 @@ though the order to stop had not reached all of them. One anchor still remembere
   We had feared the farm's delay of a first packet. It did not show, perhaps since the dead connections' keep-alives went on.
 - **Rotations are the tail.** From second 20 to 274, leaving out the heal, six seconds had a p99 over 90 ms: 69, 129, 189, 249, 255 and 265. Those are exactly the six rotations, at 178 to 232 ms.
   A node tells all its 4,300 connections of the new key at once, which we take to be the cause.
-- **Half of the links between nodes had kept BBR,** which [costs the tail](separate-machines.md). On the one node that we looked at, 15 of 22 busy connections to other nodes had it.
+- **Most links between nodes had kept BBR,** which [costs the tail](separate-machines.md). On the one node that we looked at, 16 of 21 busy connections to other nodes had it.
   A link was judged once, by its first round trip, and servers connect while everything else does. A link between servers is now judged every 5 s, by its shortest round trip.
 - **A node's own process is a third of its machine's work:** 0.7 to 0.8 cores at 1,430 commits/s, beside 0.6 for the tunnels, and as much in the kernel's threads.
 - **Hosts make nodes slow.** Beside the two that we slowed, which said so within 2 s, nodes called their disks slow ten times, at 62 to 82 ms. Six of those came in the last five minutes, whose p99 of 77 to 90 ms did not end with the replacement.
-- **Not traced: one call took 15 s** after three nodes were restored. One of them reported damaged contents for 10 s, since its copy had been taken while it deleted segments.
+- **Not traced: the slowest call took 15 s** after three nodes were restored. One of them reported damaged contents for 10 s, since its copy had been taken while it deleted segments.
 - **Not traced: waiting is dear.** In the second false start, the clients of shards without a leader kept each node at two to three cores.
 
 ## The report
