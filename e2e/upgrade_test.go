@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 
 // previousRelease is the commit that a rolling upgrade starts from.
 const previousRelease = "a6a137e1"
+
+// building makes tests take turns, so that only the first compiles the release, and the others find it in Go's cache.
+var building sync.Mutex
 
 // buildPreviousRelease builds it from the repository's history. It returns its command, and a load made of its clients.
 func buildPreviousRelease(t *testing.T) (command, load string) {
@@ -32,6 +36,9 @@ func buildPreviousRelease(t *testing.T) (command, load string) {
 	check(t, os.CopyFS(source, os.DirFS("testdata/upgradeload")))
 	// With -trimpath, Go's build cache serves every run, wherever its source was unpacked.
 	build := exec.Command("go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", bin, "./cmd/ledgerlock", "./cmd/upgradeload")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0") // Releases are built so, and their dependencies are then compiled only once.
+	building.Lock()
+	defer building.Unlock()
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building %s: %v: %s", previousRelease, err, out)
 	}
