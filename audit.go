@@ -129,6 +129,9 @@ func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, ou
 	for i := range p.receipts {
 		page.Receipts = append(page.Receipts, fleet.Fact{Statement: &p.receipts[i].Statement, Export: func() { checked(&p.receipts[i]) }})
 	}
+	for _, sealed := range p.sealed {
+		page.Bytes += len(sealed.GetTransaction().GetCiphertext())
+	}
 	if read.Contents {
 		page.Open = func(i int) (dropped bool, err error) {
 			if damaged != nil {

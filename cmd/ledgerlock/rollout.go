@@ -183,13 +183,12 @@ func (r *rolloutFlags) run(c *invocation, plan ledgerlock.Rollout) error {
 			bar.show("committing", n.Objects-n.Unsent, n.Objects)
 		}
 	}
-	if printDiff := c.diffPrinter(); r.diff {
-		plan.Compare = func(object string, before, after []byte) {
-			bar.clear()
-			printDiff(object, before, after)
-		}
+	diffs := c.newDiffPrinter(bar)
+	if r.diff {
+		plan.Compare = diffs.add
 	}
 	result.RolloutCounts, err = c.Rollout(c.ctx, plan)
+	diffs.flush()
 	bar.clear()
 	if err := finish(); err != nil { // The error changes no verdict, so it must not change the exit code.
 		note(c.cmd, "--verdicts is incomplete, and running this again writes it anew: %v", err)

@@ -1,10 +1,15 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
+	"runtime"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/rogpeppe/go-internal/diff"
 )
@@ -17,30 +22,96 @@ type objectDiff struct {
 	SameAs  string `json:"same_as,omitzero"`
 }
 
-// diffPrinter returns the function that prints --diff. Thousands of objects may change alike, so it prints each diff once.
-func (c *invocation) diffPrinter() func(object string, before, after []byte) {
-	first := map[[sha256.Size]byte]string{}
-	return func(object string, before, after []byte) {
-		d := objectDiff{Object: object, Creates: before == nil, Diff: hunks(before, after)}
-		text := "change " + quote(object)
-		if d.Creates {
-			text = "create " + quote(object)
-		}
-		sum := sha256.Sum256([]byte(d.Diff))
-		switch d.SameAs = first[sum]; {
-		case d.Diff == "":
-			text += ": the contents stay the same"
-		case d.SameAs != "":
-			d.Diff, text = "", text+": as "+quote(d.SameAs)
-		default:
-			first[sum] = object
-			text += "\n" + strings.TrimSuffix(strings.NewReplacer("\t", "    ", "\r", "^M").Replace(d.Diff), "\n")
-		}
-		if err := c.print(c.cmd, d, text); err != nil {
-			note(c.cmd, "%v", err)
-		}
+const (
+	// A diffPrinter gathers up to so many objects, or bytes of contents, and then works out their diffs side by side.
+	diffsAtOnce, diffBytesAtOnce = 1024, 4 << 20
+	// rememberedDiffs is how many different diffs it can refer back to.
+	rememberedDiffs = 64 << 10
+)
+
+// diffPrinter prints --diff. Thousands of objects may change alike, so it prints each diff once.
+type diffPrinter struct {
+	*invocation
+	bar          *progressBar
+	first        map[[sha256.Size]byte]string // This has the first object with each diff.
+	pending      []pendingDiff
+	pendingBytes int
+	printed      int
+}
+
+type pendingDiff struct {
+	object        string
+	before, after []byte
+	// These are worked out from the rest. The sum is zero if the contents stay the same.
+	sum    [sha256.Size]byte
+	output []byte
+}
+
+func (c *invocation) newDiffPrinter(bar *progressBar) *diffPrinter {
+	return &diffPrinter{invocation: c, bar: bar, first: map[[sha256.Size]byte]string{}}
+}
+
+// add takes the next object. Its diff may be printed only by the next flush.
+func (p *diffPrinter) add(object string, before, after []byte) {
+	p.pending = append(p.pending, pendingDiff{object: object, before: before, after: after})
+	if p.pendingBytes += len(before) + len(after); len(p.pending) == diffsAtOnce || p.pendingBytes >= diffBytesAtOnce {
+		p.flush()
+		p.bar.show("comparing", p.printed, 0)
 	}
 }
+
+func (p *diffPrinter) flush() {
+	var workers sync.WaitGroup
+	for some := range slices.Chunk(p.pending, len(p.pending)/runtime.GOMAXPROCS(0)+1) {
+		workers.Go(func() {
+			for i := range some {
+				d := &some[i]
+				diff := hunks(d.before, d.after)
+				if d.output = p.format(objectDiff{Object: d.object, Creates: d.before == nil, Diff: diff}); diff != "" {
+					d.sum = sha256.Sum256([]byte(diff))
+				}
+			}
+		})
+	}
+	workers.Wait()
+	p.bar.clear()
+	out := bufio.NewWriterSize(p.cmd.OutOrStdout(), 64<<10)
+	for _, d := range p.pending {
+		if first, seen := p.first[d.sum]; seen {
+			d.output = p.format(objectDiff{Object: d.object, Creates: d.before == nil, SameAs: first})
+		} else if d.sum != [sha256.Size]byte{} && len(p.first) < rememberedDiffs {
+			p.first[d.sum] = d.object
+		}
+		_, _ = out.Write(d.output) // Flush returns any error.
+	}
+	if err := out.Flush(); err != nil {
+		note(p.cmd, "%v", err)
+	}
+	p.printed, p.pending, p.pendingBytes = p.printed+len(p.pending), nil, 0
+}
+
+// format returns the lines for one object.
+func (p *diffPrinter) format(d objectDiff) []byte {
+	if p.json {
+		line, _ := json.Marshal(d) // It has nothing that can fail to encode.
+		return append(line, '\n')
+	}
+	text := "change " + quote(d.Object)
+	if d.Creates {
+		text = "create " + quote(d.Object)
+	}
+	switch {
+	case d.SameAs != "":
+		text += ": as " + quote(d.SameAs)
+	case d.Diff == "":
+		text += ": the contents stay the same"
+	default:
+		text += "\n" + strings.TrimSuffix(visibleSpaces.Replace(d.Diff), "\n")
+	}
+	return append([]byte(harmless(text)), '\n')
+}
+
+var visibleSpaces = strings.NewReplacer("\t", "    ", "\r", "^M")
 
 // hunks returns a unified diff, without the lines that name its files.
 func hunks(before, after []byte) string {

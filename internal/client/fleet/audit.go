@@ -12,9 +12,11 @@ import (
 // An audit has at most this many reads under way, which ask for this many receipts between them, and for this many each.
 // Everybody else's reads queue behind those.
 const (
-	auditCalls    = 256
+	auditCalls    = 1024
 	auditReceipts = 4096
 	auditPage     = 256
+	// leastAuditPage is what a read asks for at least. So only short histories can have all the reads under way.
+	leastAuditPage = 16
 )
 
 // Audit is a check of whole histories.
@@ -40,6 +42,8 @@ type Page struct {
 	// Missing is set, in place of any receipts, if damage has taken those from the first that was asked for up to MissingThrough.
 	Missing        error
 	MissingThrough proof.Version
+	// Bytes is the size of the sealed contents.
+	Bytes int
 	// Open checks the contents of one of the receipts. It is nil if they were not fetched.
 	Open func(i int) (dropped bool, err error)
 }
@@ -65,6 +69,7 @@ func (f Fleet) Audit(ctx context.Context, plan Audit) (AuditCounts, error) {
 	plan.Objects = distinct(plan.Objects)
 	a := &auditor{Audit: plan}
 	a.sweep = f.sweep(auditCalls, func(int) { plan.Progress(a.soFar()) })
+	a.sweep.holdsContents, a.sweep.leastWidth = true, auditReceipts/leastAuditPage
 	var first error // After a time-out, this names an object that got no answer, and says what its shard last said.
 	var once sync.Once
 	err := a.sweep.run(ctx, len(plan.Objects), func(ctx context.Context, i int) error {
@@ -109,6 +114,7 @@ func (a *auditor) checkObject(ctx context.Context, object string) error {
 			c.SkipMissing(p.MissingThrough)
 		}
 		a.checkPage(object, c, p)
+		a.sweep.holdsBytes(max(p.Bytes, len(p.Receipts)*(MaxBytes/auditReceipts)))
 		a.sweep.answered()
 	}
 	return nil
@@ -116,7 +122,7 @@ func (a *auditor) checkObject(ctx context.Context, object string) error {
 
 // pageSize shares the receipts among the objects that are being read.
 func (a *auditor) pageSize() int {
-	return min(auditPage, auditReceipts/min(auditCalls, len(a.Objects)-a.soFar().Objects))
+	return min(auditPage, max(leastAuditPage, auditReceipts/(len(a.Objects)-a.soFar().Objects)))
 }
 
 func (a *auditor) checkPage(object string, c *Chain, p Page) {

@@ -17,9 +17,6 @@ import (
 // errWouldClose is the cause of a dry run's answer for an object on which a real run would close the ID.
 var errWouldClose = errors.New("the ID would be closed")
 
-// comparedAtOnce is how many objects' contents a comparison holds.
-const comparedAtOnce = 64
-
 // run is one run of a rollout.
 type run struct {
 	Fleet
@@ -248,36 +245,6 @@ func (r *run) commit(ctx context.Context, t target, done func(Answer, error)) {
 		return
 	}
 	r.Client.PutAt(ctx, t.Object, r.ID, t.Start, contents, done)
-}
-
-// compareAll passes on, in order, what each target that would change holds, and what it would get.
-func (r *run) compareAll(ctx context.Context) error {
-	if r.Compare == nil {
-		return nil
-	}
-	for _, batch := range batches(r.rest(), comparedAtOnce) {
-		before := make([][]byte, len(batch))
-		err := r.sweep(comparedAtOnce, nil).run(ctx, len(batch), func(ctx context.Context, i int) (err error) {
-			if batch[i].Start > 0 {
-				before[i], err = r.Client.Read(ctx, batch[i].Object, batch[i].Start)
-			}
-			if err == nil || errors.Is(err, ErrDeleted) {
-				return nil
-			}
-			return &ObjectError{batch[i].Object, err}
-		})
-		if err != nil {
-			return err
-		}
-		for i, t := range batch {
-			after, err := r.plannedContents(t.entry)
-			if err != nil {
-				return err
-			}
-			r.Compare(t.Object, before[i], after)
-		}
-	}
-	return nil
 }
 
 // report counts a target's last answer in this run.

@@ -24,6 +24,8 @@ type sweep struct {
 	// holdsContents means that the jobs hold contents of a size that is not known beforehand, and call holds with it.
 	// The sweep then starts narrow, and widens as far as the largest so far allows.
 	holdsContents bool
+	// leastWidth is how many jobs such a sweep may do at a time, whatever they hold.
+	leastWidth int
 	// rate is the most jobs to start in a second. 0 is no limit.
 	rate float64
 	// idleTimeout is how long all the running jobs may go without an answer. 0 is for ever.
@@ -80,7 +82,7 @@ func (s *sweep) runPipelined(ctx context.Context, n int, job func(ctx context.Co
 		}
 	}
 	if s.workers = min(width, n, cmp.Or(s.starters, width)); s.holdsContents {
-		s.workers = min(s.workers, widthFor(proof.MaxContents))
+		s.workers = min(s.workers, max(s.leastWidth, widthFor(proof.MaxContents)))
 	}
 	for range s.workers {
 		workers.Go(work)
@@ -142,10 +144,12 @@ func (s *sweep) leave() {
 }
 
 // holds notes the size of a job's contents.
-func (s *sweep) holds(contents []byte) {
+func (s *sweep) holds(contents []byte) { s.holdsBytes(len(contents)) }
+
+func (s *sweep) holdsBytes(size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.largest = max(s.largest, len(contents))
+	s.largest = max(s.largest, size)
 }
 
 // resize tells a worker that has finished a job to start another worker (1), to stop (-1), or just to go on (0).
@@ -153,7 +157,7 @@ func (s *sweep) resize(width int) (change int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.holdsContents {
-		change = cmp.Compare(min(width, widthFor(s.largest)), s.workers)
+		change = cmp.Compare(min(width, max(s.leastWidth, widthFor(s.largest))), s.workers)
 	}
 	s.workers += change
 	return change

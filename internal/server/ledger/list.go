@@ -5,15 +5,17 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// A page of a listing looks at this many objects, and ends early once its names have this many bytes.
+// A page of a listing looks at up to this many objects, and ends early once its names have this many bytes for each.
+// A client holds two pages of every shard, so the pages of many shards are shorter, and look at about allListed together.
 const (
-	maxListed      = 4096
-	maxListedBytes = 256 << 10
+	minListed, maxListed, allListed = 256, 4096, 64 << 10
+	listedNameBytes                 = 64
 )
 
-// List returns a page of what this replica has applied, or nil if the shard doesn't own the first hash.
-func (l *Ledger) List(list *pb.List) (*pb.Listing, error) {
-	objects, err := l.store.List(string(list.Prefix), list.After, maxListed)
+// List returns a page of what this replica has applied, or nil if the shard doesn't own the first hash. The cluster has so many shards.
+func (l *Ledger) List(list *pb.List, shards int) (*pb.Listing, error) {
+	limit := min(max(allListed/max(shards, 1), minListed), maxListed)
+	objects, err := l.store.List(string(list.Prefix), list.After, limit)
 	// The range is read last, since a shard that splits meanwhile may drop what it no longer owns.
 	first, last := l.Range()
 	if err != nil || list.First < first || list.First > last {
@@ -29,7 +31,7 @@ func (l *Ledger) List(list *pb.List) (*pb.Listing, error) {
 			})
 			size += len(o.Name)
 		}
-		if i == maxListed-1 || size >= maxListedBytes {
+		if i == limit-1 || size >= limit*listedNameBytes {
 			listing.Next = o.Name
 			break
 		}

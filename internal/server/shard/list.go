@@ -35,7 +35,7 @@ func (g *Shard) page(c *frontend.Call, answer func(*frontend.Call, *ledger.Ledge
 }
 
 func (g *Shard) answerList(c *frontend.Call, l *ledger.Ledger) {
-	switch listing, err := l.List(c.Request.GetList()); {
+	switch listing, err := l.List(c.Request.GetList(), len(g.set.Map().Shards)-1); {
 	case err != nil:
 		g.ReadFailed(c, err)
 	case !g.LeadsWith(l):
