@@ -16,6 +16,7 @@ echo "$near cluster" >"$work/hosts"
 mount --bind "$work/hosts" /etc/hosts
 {
 	echo "development = true"
+	echo "${SHARDS:+shards = $SHARDS}"
 	printf '[[node]]\naddress = "cluster:%d"\n' 740{1,2,3}
 	printf '[[anchor]]\naddress = "cluster:%d"\n' 741{1,2,3}
 } >"$work/topology.toml"

@@ -141,6 +141,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A revocation, or a change of the root key, has not reached some shard.
+      - alert: LedgerlockMapFilling
+        expr: max by (cluster_id) (ledgerlock_map_values_bytes / ledgerlock_map_values_limit_bytes) > 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: "The map is {{ $value | humanizePercentage }} full."
       - alert: LedgerlockDiskCorrupting
         expr: sum by (cluster_id, machine) (ledgerlock_replica_mended_total) > 0
         labels: {severity: warning}

@@ -174,10 +174,13 @@ tests:
       - {series: 'ledgerlock_replica_leader{machine="node-1", shard="1"}', values: 1x20}
       - {series: 'ledgerlock_replica_retention_lag_seconds{machine="node-1", shard="1"}', values: 7200x20}
       - {series: 'ledgerlock_replica_history_retention_seconds{machine="node-1", shard="1"}', values: 3600x20}
+      - {series: 'ledgerlock_map_values_bytes{machine="node-1"}', values: 90x20}
+      - {series: 'ledgerlock_map_values_limit_bytes{machine="node-1"}', values: 100x20}
     promql_expr_test:
       - expr: *firing
         eval_time: 20m
         exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockMapFilling"}'}
           - {value: 1, labels: '{alertname="LedgerlockCertificateExpiring", machine="node-1"}'}
           - {value: 1, labels: '{alertname="LedgerlockClientCertificateExpiring"}'}
           - {value: 1, labels: '{alertname="LedgerlockRootKeyMissing", machine="node-1"}'}

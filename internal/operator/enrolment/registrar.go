@@ -44,9 +44,12 @@ type Registrar struct {
 // OpenRegistrar opens the admin's copy. Note is told of trouble that need not stop the command.
 func OpenRegistrar(admin *profile.Profile, note func(format string, args ...any)) (*Registrar, error) {
 	r := &Registrar{admin: admin, note: note, inLog: register.NewTable(), inMap: new(pb.ClusterMap)}
-	r.wholeCopy = sync.OnceValues(func() (*register.Table, error) {
+	r.wholeCopy = sync.OnceValues(func() (_ *register.Table, err error) {
 		all := register.TableOf(r.inMap)
-		return all, r.readLogCopy(func(change *pb.AccessChange, _ []byte, _ *pb.AccessState) { all.Apply(change) })
+		all.InBulk(func() {
+			err = r.readLogCopy(func(change *pb.AccessChange, _ []byte, _ *pb.AccessState) { all.Apply(change) })
+		})
+		return all, err
 	})
 	return r, r.readMapCopy()
 }

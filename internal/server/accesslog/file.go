@@ -23,9 +23,11 @@ func (c *Copy) Load(logDir host.Dir) error {
 	f, err := c.dir.Open(FileName)
 	if err == nil {
 		defer f.Close()
-		err = register.ReadLog(f, func(change *pb.AccessChange, encoded []byte, state *pb.AccessState) {
-			c.table.Apply(change)
-			c.state, c.ends = state, append(c.ends, c.startOf(len(c.ends))+register.FrameSize(encoded))
+		c.table.InBulk(func() {
+			err = register.ReadLog(f, func(change *pb.AccessChange, encoded []byte, state *pb.AccessState) {
+				c.table.Apply(change)
+				c.state, c.ends = state, append(c.ends, c.startOf(len(c.ends))+register.FrameSize(encoded))
+			})
 		})
 	}
 	if errors.Is(err, register.ErrNewerFormat) {

@@ -159,6 +159,7 @@ func (s scrape) control(f *pb.ReplicaFigures, m *pb.ClusterMap) {
 			s.with("shard", fmt.Sprint(shard.Id)).gauge("shard_replicas", "The replicas that the map gives a shard.", float64(len(shard.Members)))
 		}
 	}
+	s.room(m)
 	s.gauge("key_rotation_period_seconds", "The time between scheduled rotations.", float64(m.Settings.RotateEveryMs)/1e3)
 	if f.GetKeyGeneration() > 0 {
 		s.gauge("key_generation", "The active key generation.", float64(f.KeyGeneration))

@@ -17,7 +17,8 @@ func (g *Shard) page(c *frontend.Call, answer func(*frontend.Call, *ledger.Ledge
 		c.Busy("too many listings are under way")
 		return
 	}
-	g.Confirm(func(confirmed *pb.Reply) {
+	probe := &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: &pb.Probe{AsRead: true}}}
+	s.Router.AskLocal(probe, func(confirmed *pb.Reply) {
 		s.Goroutines.Go(func() {
 			defer s.reads.lists.Add(-1)
 			switch unwanted := c.Unwanted(); {

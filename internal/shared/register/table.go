@@ -2,6 +2,7 @@ package register
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,6 +16,8 @@ import (
 // Table is a register in memory, in the order of its names. It belongs to one goroutine, but any may read a Snapshot.
 type Table struct {
 	rows *btreemap.BTreeMap[string, row]
+	// staged has the rows that have changed during InBulk, and is nil at other times.
+	staged map[string]row
 	// rights has each role with its prefixes once, since a fleet has few. It only grows, and its first element stands for none.
 	rights []*pb.Enrolment
 	known  map[string]uint32                // This finds an element of rights by its encoding. A snapshot has none.
@@ -45,8 +48,34 @@ func (t *Table) Len() int { return t.rows.Len() }
 
 // Lookup returns what is known of a name, which may be nothing.
 func (t *Table) Lookup(name string) Entry {
-	_, r, _ := t.rows.Get(name)
+	r, _ := t.get(name)
 	return t.entry(name, r)
+}
+
+func (t *Table) get(name string) (r row, found bool) {
+	if r, found = t.staged[name]; !found {
+		_, r, found = t.rows.Get(name)
+	}
+	return r, found
+}
+
+func (t *Table) set(name string, r row) {
+	if t.staged != nil {
+		t.staged[name] = r
+	} else {
+		t.rows.ReplaceOrInsert(name, r)
+	}
+}
+
+// InBulk runs a function that applies a long log, and uses the table in no other way. The names are put in order only once,
+// at the end, however often they have been renewed.
+func (t *Table) InBulk(apply func()) {
+	t.staged = map[string]row{}
+	apply()
+	for _, name := range slices.Sorted(maps.Keys(t.staged)) {
+		t.rows.ReplaceOrInsert(name, t.staged[name])
+	}
+	t.staged = nil
 }
 
 func (t *Table) entry(name string, r row) Entry {
@@ -110,7 +139,7 @@ func (t *Table) Add(e Entry) {
 	if e.Role != "" {
 		r.rights, r.enrolled, r.expires = t.intern(termsOf(e.Identity)), e.Enrolled, e.Expires.Unix()
 	}
-	t.rows.ReplaceOrInsert(e.Name, r)
+	t.set(e.Name, r)
 }
 
 // Apply adds a change's entries.
@@ -122,21 +151,23 @@ func (t *Table) Apply(change *pb.AccessChange) {
 		}
 		fresh := row{rights: t.intern(terms), enrolled: terms.Enrolled, expires: terms.Expires}
 		for _, name := range terms.Names {
-			switch _, old, found := t.rows.ReplaceOrInsert(name, fresh); {
-			case !found: // Most names are new, and take only one search.
-			case old.rights == fresh.rights && old.enrolled == fresh.enrolled: // Most others have been renewed.
+			switch old, found := t.get(name); {
+			case !found:
+				t.set(name, fresh)
+			case old.rights == fresh.rights && old.enrolled == fresh.enrolled: // It has been renewed.
 				old.expires = max(old.expires, fresh.expires)
-				t.rows.ReplaceOrInsert(name, old)
+				t.set(name, old)
 			default:
+				t.set(name, fresh)
 				t.Add(t.entry(name, old))
 			}
 		}
 	}
 	for _, revocation := range change.GetRevocations() {
 		for _, name := range revocation.Names {
-			if _, r, _ := t.rows.Get(name); revocation.Number > r.revoked {
+			if r, _ := t.get(name); revocation.Number > r.revoked {
 				r.revoked, r.unsure = revocation.Number, revocation.Unsure
-				t.rows.ReplaceOrInsert(name, r)
+				t.set(name, r)
 			}
 		}
 	}
