@@ -29,6 +29,7 @@ var (
 	objects = flag.Int("objects", 60000, "the `number` of appliances")
 	binary  = flag.String("binary", "", "the ledgerlock `command` (default: build it)")
 	shards  = flag.Int("shards", 0, "the `number` of shards (default: as for init)")
+	brief   = flag.Bool("brief", false, "stop after the first revert, which takes half the disk")
 	reports = flag.Bool("reports", true, "give each appliance a report")
 )
 
@@ -71,6 +72,9 @@ func main() {
 	}
 	r.time("rollouts show", counted, *objects, "rollouts show", id)
 	r.time("rollouts revert", "reverted", *objects, "rollouts revert", id, "--id", newID())
+	if *brief {
+		return
+	}
 	r.time("rollout --from, again", "committed", *objects, "rollout --from out --id", newID())
 	id = newID()
 	r.time("rollout of 1%", "committed", *objects/100, "rollout one --objects canaries --id", id)

@@ -155,6 +155,7 @@ func TestALaterChangeOfRootKeyOvertakesOneThatIsAmongThePages(t *testing.T) {
 		s.skip(3 * pageSpan)
 		s.commitNext()
 	}
+	s.checkpoint() // The second change then finds keys both on the disk and in memory.
 	s.beginRootChange(threeRoots[1])
 	must.Equal(t, s.Installed(), nil)
 	s.keyring.Next += pageSpan // This rotation closes a page in the middle of the change.
@@ -185,6 +186,7 @@ func TestAChildKeepsWhatItsParentCommittedUnder(t *testing.T) {
 	s.child(s.emptyStore()).changeRoot(threeRoots[1])
 
 	child := s.child(s.emptyStore())
+	must.Equal(t, len(child.values()[pageName(2)]), 0) // It would overwrite that, perhaps while a child of its own is copying.
 	child.live(2*pageSpan, 1<<30)
 	child.readsAll(roots)
 }

@@ -4,19 +4,24 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"sort"
+	"strconv"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
-// A page is two values. One has the generations, followed by their SHA-256, and is written once. The other has the page's key and
-// the number of the page before. A change of the root key follows those numbers, and rewrites only the second value of each page.
+// A page is two values. One has the generations, followed by their SHA-256, and is written once.
+// The other is the page's key, which is all that a change of the root key rewrites.
 
 // pageSpan is how many generation numbers share a page. It is part of the format.
 const pageSpan = 128
 
-const pageFormat, pageKeyFormat = "keypage/%d", "pagekey/%d"
+const (
+	pageFormat    = "keypage/%d"
+	pageKeyPrefix = "pagekey/"
+	pageKeyFormat = pageKeyPrefix + "%d"
+)
 
 func pageOf(generation uint64) uint64 { return generation/pageSpan + 1 }
 func pageName(page uint64) string     { return fmt.Sprintf(pageFormat, page) }
@@ -29,7 +34,7 @@ type keyPage struct {
 }
 
 // closePages moves the generations of every page that can grow no more out of a state that is about to be saved.
-// A parent waits until its child is born. A page from the entry of the split would be copied to a child that does not know of it.
+// A parent waits until its child is born. A page from the entry of the split would be copied to a child, which would later overwrite it.
 func (l *Ledger) closePages(shard *pb.ShardState) error {
 	for kept := shard.Kept; shard.Heir == 0 && len(kept.Recent) > 0; {
 		number := pageOf(kept.Recent[0].Generation)
@@ -45,7 +50,7 @@ func (l *Ledger) closePages(shard *pb.ShardState) error {
 		data, _ := page.MarshalVT() // The message has no field that can fail to encode.
 		sum := sha256.Sum256(data)
 		l.store.SetValue(pageName(number), append(data, sum[:]...))
-		l.setPageKey(number, &pb.PageKey{Key: key, EarlierPage: kept.LastPage})
+		l.store.SetValue(pageKeyName(number), key)
 		kept.Recent, kept.LastPage = kept.Recent[end:], number
 	}
 	return nil
@@ -78,28 +83,31 @@ func (l *Ledger) readPage(number uint64) (*keyPage, error) {
 	return page, nil
 }
 
-func (l *Ledger) readPageKey(number uint64) (*pb.PageKey, error) {
-	data, err := l.store.Value(pageKeyName(number))
-	key := new(pb.PageKey)
-	if err == nil && (data == nil || key.UnmarshalVT(data) != nil) {
+func (l *Ledger) readPageKey(number uint64) ([]byte, error) {
+	key, err := l.store.Value(pageKeyName(number))
+	if key == nil && err == nil {
 		err = fmt.Errorf("%w: page %d of the retired keys lacks its key", store.ErrCorrupt, number)
 	}
 	return key, err
 }
 
-func (l *Ledger) setPageKey(number uint64, key *pb.PageKey) {
-	data, _ := key.MarshalVT() // The message has no field that can fail to encode.
-	l.store.SetValue(pageKeyName(number), data)
-}
-
-// rewrapPage puts a page's key under a root key, and returns the page before it.
-func (l *Ledger) rewrapPage(number uint64, root string) (earlier uint64, err error) {
-	key, err := l.readPageKey(number)
+// rewrapPages puts the next page keys after a name under a root key. It returns the last one's name, or nothing once all are done.
+func (l *Ledger) rewrapPages(after, root string) (last string, _ error) {
+	keys, err := l.store.ValuesAfter(pageKeyPrefix, after, rewrapStep)
 	if err != nil {
-		return 0, err
+		return "", err
 	}
-	if key.Key, err = l.roots.Current().Rewrap(seal.PageLabel(number), key.Key, root); err == nil {
-		l.setPageKey(number, key)
+	roots := l.roots.Current()
+	for _, key := range keys {
+		number, _ := strconv.ParseUint(key.Name[len(pageKeyPrefix):], 10, 64) // With a wrong number, the key does not unwrap.
+		wrapped, err := roots.Rewrap(seal.PageLabel(number), key.Data, root)
+		if err != nil {
+			return "", err
+		}
+		l.store.SetValue(key.Name, wrapped)
 	}
-	return key.EarlierPage, err
+	if len(keys) < rewrapStep {
+		return "", nil
+	}
+	return keys[len(keys)-1].Name, nil
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
@@ -63,7 +62,7 @@ func (l *Ledger) unwrapRetired(s *state, generation uint64) (*seal.MasterKey, er
 	if err != nil {
 		return nil, err
 	}
-	return l.roots.Current().UnwrapPaged(page.number, pageKey.Key, g)
+	return l.roots.Current().UnwrapPaged(page.number, pageKey, g)
 }
 
 // IsRetiredKeys reports whether a stored value's name is that of a page, or of a single generation's key or rotation.
@@ -90,7 +89,6 @@ func AuthenticKeys(roots seal.RootKeys, name string, data []byte) (keys [][]byte
 
 // eachRootWrap passes on the keys in a stored value that are wrapped under a root key.
 func eachRootWrap(name string, data []byte, visit func(label proof.KeyGeneration, wrapped []byte)) {
-	var pageKey pb.PageKey
 	if shard := StateIn(map[string][]byte{name: data}); shard.GetKeyring() != nil {
 		k := shard.Keyring
 		visit(0, k.Secret)
@@ -101,8 +99,8 @@ func eachRootWrap(name string, data []byte, visit func(label proof.KeyGeneration
 		}
 	} else if generation, isKey := numberIn(name, keyFormat); isKey {
 		visit(proof.KeyGeneration(generation), data)
-	} else if page, isKey := numberIn(name, pageKeyFormat); isKey && pageKey.UnmarshalVT(data) == nil {
-		visit(seal.PageLabel(page), pageKey.Key)
+	} else if page, isKey := numberIn(name, pageKeyFormat); isKey {
+		visit(seal.PageLabel(page), data)
 	}
 }
 

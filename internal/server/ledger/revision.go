@@ -26,7 +26,10 @@ func (l *Ledger) adopt(shard *pb.ShardState, keyring *pb.Keyring) (err error) {
 	}
 	from, to := seal.RootOf(old.Secret), seal.RootOf(keyring.Secret)
 	if from != to {
-		shard.Rewrap = &pb.Rewrap{Next: 1, Page: shard.Kept.GetLastPage(), Roots: append(shard.Rewrap.GetRoots(), from)}
+		shard.Rewrap = &pb.Rewrap{Next: 1, Roots: append(shard.Rewrap.GetRoots(), from)}
+		if shard.Kept.GetLastPage() != 0 {
+			shard.Rewrap.PagesAfter = pageKeyPrefix
+		}
 		if err := l.rewrapRecent(shard); err != nil {
 			return err
 		}
@@ -47,28 +50,28 @@ func (l *Ledger) revise(s *state, keyring *pb.Keyring) error {
 			return err
 		}
 	}
-	steps := rewrapStep
-	if shard.Kept == nil {
-		steps = unpagedRewrapStep
-	}
 	// A child copies the old generations' keys from any later state of its parent, so they stay as they are until it has.
-	for step := 0; shard.Rewrap != nil && shard.Heir == 0 && step < steps; step++ {
-		if err := l.rewrapNext(shard); err != nil {
+	if shard.Rewrap != nil && shard.Heir == 0 {
+		if err := l.rewrapSome(shard); err != nil {
 			return err
 		}
 	}
 	return l.save(shard)
 }
 
-// rewrapNext puts one more stored key under the root key of a state that is about to be saved.
-func (l *Ledger) rewrapNext(shard *pb.ShardState) (err error) {
-	r := shard.Rewrap
-	if r.Page != 0 {
-		r.Page, err = l.rewrapPage(r.Page, rootOf(shard))
-	} else {
+// rewrapSome puts the next stored keys under the root key of a state that is about to be saved.
+func (l *Ledger) rewrapSome(shard *pb.ShardState) (err error) {
+	r, steps := shard.Rewrap, rewrapStep
+	if shard.Kept == nil {
+		steps = unpagedRewrapStep
+	}
+	if r.PagesAfter != "" {
+		r.PagesAfter, err = l.rewrapPages(r.PagesAfter, rootOf(shard))
+	}
+	for ; err == nil && steps > 0 && r.Next <= lastUnpaged(shard); steps-- {
 		r.Next, err = l.rewrapUnpaged(r.Next, rootOf(shard))
 	}
-	if r.Page == 0 && r.Next > lastUnpaged(shard) {
+	if r.PagesAfter == "" && r.Next > lastUnpaged(shard) {
 		shard.Rewrap = nil
 	}
 	return err

@@ -9,7 +9,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// page has a call for a page of objects or records answered on the node that leads its shard, once that has begun to apply a new entry.
+// page has a call for a page of objects or records answered on the node that leads its shard.
+// One of records waits until that has begun to apply a new entry. One of objects waits only as a read does.
 func (g *Shard) page(c *frontend.Call, answer func(*frontend.Call, *ledger.Ledger)) {
 	s, l := g.set, g.ledger.Load()
 	if s.reads.lists.Add(1) > access.MaxLists {
@@ -17,7 +18,7 @@ func (g *Shard) page(c *frontend.Call, answer func(*frontend.Call, *ledger.Ledge
 		c.Busy("too many listings are under way")
 		return
 	}
-	probe := &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: &pb.Probe{AsRead: true}}}
+	probe := &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: &pb.Probe{AsRead: c.Request.GetList() != nil}}}
 	s.Router.AskLocal(probe, func(confirmed *pb.Reply) {
 		s.Goroutines.Go(func() {
 			defer s.reads.lists.Add(-1)

@@ -79,9 +79,9 @@ func (x *UseRoot) GetRevision() uint64 {
 // Rewrap is how far a shard is with wrapping its old generations' keys under a new root key.
 type Rewrap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`  // the unpaged generations below this one are done
-	Page          uint64                 `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`  // the pages after this one are done
-	Roots         []string               `protobuf:"bytes,2,rep,name=roots,proto3" json:"roots,omitempty"` // that the others may be under
+	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`                              // the unpaged generations below this one are done
+	PagesAfter    string                 `protobuf:"bytes,4,opt,name=pages_after,json=pagesAfter,proto3" json:"pages_after,omitempty"` // the page keys whose names follow this are left; empty if none is
+	Roots         []string               `protobuf:"bytes,2,rep,name=roots,proto3" json:"roots,omitempty"`                             // that the others may be under
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,11 +123,11 @@ func (x *Rewrap) GetNext() uint64 {
 	return 0
 }
 
-func (x *Rewrap) GetPage() uint64 {
+func (x *Rewrap) GetPagesAfter() string {
 	if x != nil {
-		return x.Page
+		return x.PagesAfter
 	}
-	return 0
+	return ""
 }
 
 func (x *Rewrap) GetRoots() []string {
@@ -331,10 +331,11 @@ const file_identity_proto_rawDesc = "" +
 	"ledgerlock\"9\n" +
 	"\aUseRoot\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"F\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"S\n" +
 	"\x06Rewrap\x12\x12\n" +
-	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04page\x18\x03 \x01(\x04R\x04page\x12\x14\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x1f\n" +
+	"\vpages_after\x18\x04 \x01(\tR\n" +
+	"pagesAfter\x12\x14\n" +
 	"\x05roots\x18\x02 \x03(\tR\x05roots\"\x93\x01\n" +
 	"\rKeyringStatus\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12-\n" +

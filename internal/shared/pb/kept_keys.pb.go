@@ -291,59 +291,6 @@ func (x *KeyPage) GetGenerations() []*RetiredGeneration {
 	return nil
 }
 
-// PageKey opens a KeyPage.
-type PageKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`                                     // wrapped under the root key
-	EarlierPage   uint64                 `protobuf:"varint,2,opt,name=earlier_page,json=earlierPage,proto3" json:"earlier_page,omitempty"` // 0 if there is none
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PageKey) Reset() {
-	*x = PageKey{}
-	mi := &file_kept_keys_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PageKey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PageKey) ProtoMessage() {}
-
-func (x *PageKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kept_keys_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PageKey.ProtoReflect.Descriptor instead.
-func (*PageKey) Descriptor() ([]byte, []int) {
-	return file_kept_keys_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *PageKey) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *PageKey) GetEarlierPage() uint64 {
-	if x != nil {
-		return x.EarlierPage
-	}
-	return 0
-}
-
 var File_kept_keys_proto protoreflect.FileDescriptor
 
 const file_kept_keys_proto_rawDesc = "" +
@@ -376,10 +323,7 @@ const file_kept_keys_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"J\n" +
 	"\aKeyPage\x12?\n" +
-	"\vgenerations\x18\x01 \x03(\v2\x1d.ledgerlock.RetiredGenerationR\vgenerations\">\n" +
-	"\aPageKey\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
-	"\fearlier_page\x18\x02 \x01(\x04R\vearlierPageB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\vgenerations\x18\x01 \x03(\v2\x1d.ledgerlock.RetiredGenerationR\vgenerationsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_kept_keys_proto_rawDescOnce sync.Once
@@ -393,13 +337,12 @@ func file_kept_keys_proto_rawDescGZIP() []byte {
 	return file_kept_keys_proto_rawDescData
 }
 
-var file_kept_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_kept_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_kept_keys_proto_goTypes = []any{
 	(*KeptKeys)(nil),          // 0: ledgerlock.KeptKeys
 	(*RetiredGeneration)(nil), // 1: ledgerlock.RetiredGeneration
 	(*RotationPoint)(nil),     // 2: ledgerlock.RotationPoint
 	(*KeyPage)(nil),           // 3: ledgerlock.KeyPage
-	(*PageKey)(nil),           // 4: ledgerlock.PageKey
 }
 var file_kept_keys_proto_depIdxs = []int32{
 	2, // 0: ledgerlock.KeptKeys.activation:type_name -> ledgerlock.RotationPoint
@@ -426,7 +369,7 @@ func file_kept_keys_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kept_keys_proto_rawDesc), len(file_kept_keys_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,39 @@
+# Backups and restores, side by side
+
+## The problem
+
+A backup took its shards in turn: 56 s for 256. It ran at 43 MB/s, and a restore at about 30.
+
+## What changed
+
+| Step | Why |
+|---|---|
+| 16 shards are copied at once, each from the follower that is sending least | A shard costs four connections and a checkpoint, whatever its size. |
+| A backup's copy is no longer held to 96 MiB/s | With 16 copies that limit protected no network, and with three it stood below the goal. The node's share for background work still holds. `--max-rate` limits the whole backup. |
+| Parts are verified side by side, and only one of a part's two readers hashes it | Every reader used to compute a SHA-256, also on a node that plants a seed. |
+| The check keeps 16 bytes of each name's hash, in one map | It had two maps of names, and now several checks run at once. A census also leaves out the retired keys, which are up to 27 MB for each shard. |
+| A restore writes each seed once, and links it into the other nodes' folders | It read, hashed and wrote each part three times. |
+
+A salvage still takes one shard at a time. The search for a child opens its parent's damaged stores, and we did not want two searches to meet there.
+
+All of a backup's files go through `backup.Place`, which reads and writes whole files as streams. Verifying reads a part twice, side by side, which will matter for a distant place.
+
+## Figures
+
+`benchmarks/backup.sh` with 200,000 objects, 603 MB, and three shards. The command, three nodes and three anchors shared two cores of a busy machine, on tmpfs. Each figure is one run. The steps were not measured apart.
+
+| | Before | After |
+|---|--:|--:|
+| `backup create`, with its verification | 57 MB/s | 146 MB/s |
+| `backup verify` | 164 MB/s | 324 MB/s |
+| `restore` | 59 MB/s, 13.3 s of CPU | 231 MB/s, 4.6 s |
+| The restored nodes' first start | 98 MB/s | 123 MB/s |
+| The command's memory | 71 MB | 129 MB |
+
+On those cores 256 empty shards took 5.1 s. From 60 ms away, 96 took 7.5 s.
+
+## What is left
+
+- The check holds about 100 bytes for each object of the parts under way, so its memory still grows with a shard's objects.
+- One part is verified by one goroutine.
+- A restore holds the access log in memory.
