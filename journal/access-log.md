@@ -74,6 +74,14 @@ Each node holds every name in memory, and reads its whole copy before it starts.
 An offline `enroll` and `renew` read the admin's whole file, though they keep only the names that they are about.
 A name that connects for the first time after the last backup makes a restore ask for a confirmation, unless `ca.register/` has seen that change.
 
+## Five years of renewals
+
+A renewal of a million names adds 18 MB. After 20, one each quarter, the log has 378 MB, and `BenchmarkAMillionNames` took 56 s to load it, against 2.2 s without them. A node does that before it serves.
+Each renewed name cost two searches of the B-tree. A node and the admin's copy now fold the log into a hash map, and sort once: 13 s, and 2.8 s without renewals. Each figure is one run on a busy machine.
+
+The time still grows with the log, by 0.5 s for each renewal. A node that has lost its copy, and a restore, still fold it the slow way.
+The remedy would be a saved table beside the log, with the number and hash that it stands for. We did not build it. Certificates last ten years by default.
+
 ## A damaged heading
 
 The file's first line had no checksum at first. In 3 of 2,500 new seeds a flipped bit turned its format into 3 or 9, and the node refused to start on a file from "a later release". The line now has its own CRC, as a data directory's marker does.

@@ -46,9 +46,11 @@ A replica now starts a checkpoint as soon as it has finished a change. The wait 
 | 3 idle shards | 402 bytes | 0.1 s |
 | 3 shards with a commit in every generation | 26.8 MB | 0.3 s |
 | 1 shard whose years were all before level 2 | 58.1 MB | 15.1 to 16.1 s |
-ROW256
+| 256 shards with a commit in every generation | 26.8 MB | 13.4 to 23.0 s |
 
 In the last row only three shards had the pages themselves, which a change does not read. All had the 2,054 page keys.
+It first took 37 to 55 s. Each page key named the page before it, and a change followed that list with a point read for each, which took half of the nodes' time.
+One scan now reads 1,024 of them, and the list is gone. The other rows are from before that.
 
 ## What is left
 

@@ -71,7 +71,11 @@ Fetching pages anew for each pass would save their 3 to 41 bytes an object, but 
 
 A listing learnt where each shard ends from that shard, so it asked them in turn. The first page now has the other ends, as a hint.
 A node makes four pages at once for one name, so the client has three calls under way, and one more for each 3 ms of its round trip, 3 ms apart.
-In the simulator, with 97 shards from 60 ms away, a listing went from 6.2 s to 0.53 s, and a rollout of one object from 6.7 s to 1.1 s. It has not been timed on a real network.
+In the simulator, with 97 shards from 60 ms away, a listing went from 6.2 s to 0.53 s, and a rollout of one object from 6.7 s to 1.1 s.
+On real processes, with 96 shards and `benchmarks/distant-shards.sh`, `list` took 0.56 to 0.58 s, and the rollout 1.13 to 1.16 s.
+
+A client holds two pages of each shard. At 4,096 objects a page, 256 shards would make that the whole of a million. Pages now shrink as the shards grow, to 65,536 objects between them.
+A page also waited for a log entry, which woke and wrote to every idle shard. It now waits as a read does. A page of records still needs the entry, as the simulator showed at once.
 
 ## What did not go
 

@@ -20,6 +20,8 @@ An entry does 256 generations. A year of them took 206 entries and 0.22 to 0.26 
 This makes the stored keys change, where a split relied on their never doing so: a child's replicas copy them from any later state of the parent.
 So a parent puts the work off until its child is born. We found that by reading; 3,000 simulated runs had not.
 
+From feature level 2 on a shard keeps fewer keys, and a change rewrites far fewer: see [kept-keys.md](kept-keys.md).
+
 ## When the old key can go
 
 Not when the shards have committed the change: a restart replays the log from the last checkpoint, whose keys are under the old root.

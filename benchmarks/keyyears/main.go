@@ -50,7 +50,7 @@ func main() {
 		*binary = must.Get(local.Binary())
 	}
 	dir := must.Get(os.MkdirTemp("", "keyyears-"))
-	defer os.RemoveAll(dir)
+	defer func() { must.Do(os.RemoveAll(dir)) }()
 	first, taken, restored := filepath.Join(dir, "first"), filepath.Join(dir, "backup"), filepath.Join(dir, "restored")
 	c := must.Get(local.Start(context.Background(), local.Options{Binary: *binary, Shards: *shards, Dir: first}))
 	took := run(first, "backup", "create", taken)

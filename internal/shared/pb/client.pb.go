@@ -1268,6 +1268,7 @@ func (x *Ping) GetWantsPadding() bool {
 // Probe is answered once the group has committed a new entry.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	AsRead        bool                   `protobuf:"varint,540,opt,name=as_read,json=asRead,proto3" json:"as_read,omitempty"` // it may be answered as a read is, without an entry
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,6 +1301,13 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Probe) GetAsRead() bool {
+	if x != nil {
+		return x.AsRead
+	}
+	return false
 }
 
 // Split gives the hashes from first on to a new shard. Repeating it changes nothing.
@@ -2712,8 +2720,9 @@ const file_client_proto_rawDesc = "" +
 	"\x04call\"G\n" +
 	"\x04Ping\x12\x19\n" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12$\n" +
-	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\"\a\n" +
-	"\x05Probe\"]\n" +
+	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\"!\n" +
+	"\x05Probe\x12\x18\n" +
+	"\aas_read\x18\x9c\x04 \x01(\bR\x06asRead\"]\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x14\n" +
