@@ -164,7 +164,10 @@ func (g *Shard) Configure(c replica.Config) replica.Config {
 	router := g.set.Router
 	c.Shard, c.Machine, c.Send, c.Changed = g.Info, g.openMachine, g.send, router.Wake
 	c.Settled, c.Ready, c.NewerRetention = g.reportSettled, g.reportReady, g.newerRetention
-	c.IsRead = func(call replica.Call) bool { return call.(*frontend.Call).Request.GetRead() != nil }
+	c.IsRead = func(call replica.Call) bool {
+		request := call.(*frontend.Call).Request
+		return request.GetRead() != nil || request.GetProbe().GetAsRead()
+	}
 	c.Drop = g.set.parkAdmitted
 	return c
 }
