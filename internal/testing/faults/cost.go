@@ -34,19 +34,26 @@ func (r *run) nodeStatus() (nodes []admin.NodeStatus) {
 
 // measureCost starts a measurement. The result ends it, with a figure of what each of so many appliances has cost meanwhile.
 func (r *run) measureCost() (end func(label string, appliances int)) {
-	read := func() (e Effort, nodes time.Duration) {
+	read := func() (e Effort, nodes map[string]time.Duration) {
 		r.tell(order{Do: account})
+		nodes = map[string]time.Duration{}
 		for _, n := range r.nodeStatus() {
-			nodes += n.CPU
+			nodes[n.Name] = n.CPU
 		}
 		return r.effort, nodes
 	}
 	before, nodesBefore := read()
 	return func(label string, appliances int) {
 		after, nodes := read()
+		answered, used := 0, time.Duration(0)
+		for name, cpu := range nodes {
+			if cpu > 0 && nodesBefore[name] > 0 {
+				answered, used = answered+1, used+cpu-nodesBefore[name]
+			}
+		}
 		per := func(total int64) float64 { return float64(total) / float64(appliances) }
-		r.note("cost of "+label, "%.2f connections and %.2f handshakes for each of %d; all work took the nodes %.1f core-seconds, and the load %.1f",
+		r.note("cost of "+label, "%.2f connections and %.2f handshakes for each of %d; all work took %d nodes %.1f core-seconds, and the load %.1f",
 			per(after.Connections-before.Connections), per(after.Handshakes-before.Handshakes), appliances,
-			(nodes - nodesBefore).Seconds(), (after.CPU - before.CPU).Seconds())
+			answered, used.Seconds(), (after.CPU - before.CPU).Seconds())
 	}
 }
