@@ -1,7 +1,6 @@
 package ledgerlock
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -83,20 +82,17 @@ func TestNodeThatFailsWhileBusyIsLeftOnceItsTimeIsUp(t *testing.T) {
 	}
 }
 
-func TestCommitsAreHeldBackWithoutDoubtWhileResolvesGoOn(t *testing.T) {
+func TestEachCopyOfACommitSaysWhenItWasSent(t *testing.T) {
 	play(t, func(s *stage) {
 		c := s.client()
 		s.put(c, "a")
-		s.onCommit(func(*pb.Transaction, func() *pb.Reply) *pb.Reply {
-			return &pb.Reply{Status: pb.Reply_BUSY, RetryAfterMs: 2000, HoldCommitsMs: 2000}
-		})
-		id := s.expect(Unknown)(c.Put(s.within(100*time.Millisecond), object, nil)).ID
-		s.script = nil
-		s.expect(Closed)(c.Resolve(s.within(100*time.Millisecond), object, id))
+		s.onCommit(func(*pb.Transaction, func() *pb.Reply) *pb.Reply { return nil })
 		s.calls()
-		_, err := c.Put(s.within(100*time.Millisecond), object, nil)
-		s.is(err, context.DeadlineExceeded)
-		s.equal("a commit was sent", slices.Contains(s.calls(), "Commit"), false)
-		s.putWithin(2*time.Second, c)
+		s.expect(Unknown)(c.Put(s.within(10*time.Second), object, nil))
+		copies := slices.DeleteFunc(s.requests, func(r *pb.Request) bool { return r.GetCommit() == nil })
+		first, second := copies[0], copies[1]
+		if apart := int(first.SentMs+first.PatienceMs) - int(second.SentMs+second.PatienceMs); second.SentMs <= first.SentMs || apart*apart > 1 {
+			s.Errorf("their deadlines are %d ms apart", apart)
+		}
 	})
 }

@@ -53,7 +53,7 @@ func (p *Pool) NewCall(ctx context.Context, request *pb.Request, commit []byte, 
 		pool: p, request: request, commit: commit, wake: wake,
 		size: request.SizeVT() + len(commit), at: proof.Locate(request.Object),
 	}
-	if commit != nil || request.GetCommit() != nil || request.GetResolve() != nil || request.TurnMs != 0 || request.TurnToken != 0 {
+	if commit != nil || request.GetCommit() != nil || request.GetResolve() != nil || request.GetPrepare() != nil || request.TurnMs != 0 || request.TurnToken != 0 {
 		w.deadline, _ = ctx.Deadline()
 	}
 	return w
@@ -183,10 +183,6 @@ func (p *Pool) exchange(ctx context.Context, w *Call) (wait time.Duration, ended
 		w.err, w.final = ErrClosed, true
 	case c != nil:
 		p.stopWaiting(w)
-		if wait = p.heldFor(w); wait > 0 {
-			w.last = errHeld
-			return wait, ctx.Err() != nil
-		}
 		return p.owe(ctx, c, w)
 	case ctx.Err() != nil:
 		w.err = p.search.failure

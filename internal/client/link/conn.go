@@ -198,9 +198,6 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if reply.BusyForMs != 0 {
 		c.busyUntil = now + min(time.Duration(reply.BusyForMs)*time.Millisecond, maxBusy)
 	}
-	if reply.HoldCommitsMs != 0 {
-		p.holdCommits(reply, now)
-	}
 	if reply.MoveTo != "" {
 		p.spreadTo(c, reply.MoveTo, now)
 	}

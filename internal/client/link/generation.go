@@ -13,7 +13,6 @@ type keyNews struct {
 	informant  *conn // This is the last connection to name a generation, while it is up. It would bring the notice of the next.
 	informedAt time.Duration
 	dueAt      time.Duration // The next scheduled rotation is then. It is 0 if no node has said.
-	heldUntil  time.Duration // No new commit gets its keys before then (busy.go).
 	afterLoss  bool          // The generation came with a floor that is far ahead of the clock, so a loss has been accepted.
 }
 
@@ -39,7 +38,7 @@ func (p *Pool) CurrentGeneration(period time.Duration) (_ proof.KeyGeneration, p
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k := &p.keys
-	if now := p.rt.Elapsed(); k.informant == nil || k.informant.doubt != nil || now < k.heldUntil || now >= max(k.informedAt+period/2, k.dueAt) {
+	if k.informant == nil || k.informant.doubt != nil || p.rt.Elapsed() >= max(k.informedAt+period/2, k.dueAt) {
 		return 0, false
 	}
 	return k.generation, k.informant.level > 0 && !k.afterLoss

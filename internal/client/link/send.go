@@ -75,6 +75,7 @@ func (p *Pool) write(c *conn, w *Call, now time.Duration) {
 	w.unsent, w.resendAfter = false, 2*(now-w.sentAt)+p.timing.overdue(w.size)
 	if !w.deadline.IsZero() {
 		w.request.PatienceMs = uint32(min(max(w.deadline.Sub(p.rt.Now()).Milliseconds(), 1), math.MaxUint32))
+		w.request.SentMs = uint32(now / time.Millisecond)
 	}
 	w.copies++
 	c.wire.SendAfter(w.message(), c.gap())

@@ -45,10 +45,9 @@ type Conn struct {
 	writable              bool    // It is in the loop's list of those with a queue to go on with.
 	signers               []uint64
 
-	unreadSince time.Duration // An overloaded loop saw then that bytes were waiting. It is 0 once they are read.
-	turnedAway  bool          // Its last commit would have been answered too late.
-	busyUntil   time.Duration // The client has been told not to expect a reply before then.
-	progress    time.Duration // This is when bytes last moved, or when the connection began to hold a buffer.
+	unread    unread
+	busyUntil time.Duration // The client has been told not to expect a reply before then.
+	progress  time.Duration // This is when bytes last moved, or when the connection began to hold a buffer.
 }
 
 // Serve hands the connection to its loop.

@@ -91,7 +91,7 @@ func (l *loop) survey() {
 		if c == nil {
 			continue
 		}
-		switch c.unreadSince = cmp.Or(c.unreadSince, l.now); {
+		switch c.unread.since = cmp.Or(c.unread.since, l.now); {
 		case c.account.key.role == pki.Node:
 		case c.account.key.role != pki.Client:
 			l.attend(c, e.Failed)

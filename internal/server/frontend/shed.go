@@ -8,16 +8,15 @@ import (
 )
 
 // Queues that are served in order can stay longer than their callers' patience for ever: every answer comes too late,
-// and every caller asks again. So a loop with a crowd waiting turns away, as busy, the calls that it would answer too late.
-// That is no verdict. A call without a deadline is never turned away. See journal/shedding-late-calls.md.
+// and every caller asks again. So an overloaded loop drops the requests whose callers have gone by the time it reads them,
+// and answers "busy" to those that would then wait too long. Neither is a verdict. A call without a deadline is always served.
+// See journal/shedding-late-calls.md.
 
 const (
 	// Fewer calls under way than this are no queue, however long they take.
 	crowdOfCalls = 1024
 	// Answers are measured over windows of this length.
 	answerWindow = 100 * time.Millisecond
-	// A client that is turned away is asked to pause for at most this long, so that it soon notices the end of an overload.
-	longestPause = 1500 * time.Millisecond
 )
 
 const tooLate = "the node is too far behind to answer in time"
@@ -52,29 +51,40 @@ func (a *answers) queueTime() time.Duration {
 	return min(a.each, a.between*time.Duration(a.underWay))
 }
 
-// shed answers a call that would be served too late, and reports whether it has.
+// unread is what an overloaded loop knows of the bytes that wait on a connection. The zero value knows nothing.
+type unread struct {
+	since     time.Duration // Some were already waiting then.
+	firstSent uint32        // The first of their requests was sent then, by its client's clock.
+	parsed    bool          // That request has been seen.
+}
+
+// leastAge takes each request in turn, and returns a time that has certainly passed since it was sent.
+// The later ones may be quite new, and are often the only ones whose callers still wait.
+func (u *unread) leastAge(request *pb.Request, now time.Duration) time.Duration {
+	if u.since != 0 && !u.parsed {
+		u.firstSent, u.parsed = request.SentMs, true
+	}
+	if u.firstSent == 0 || request.SentMs == 0 {
+		return 0
+	}
+	return max(now-u.since-time.Duration(request.SentMs-u.firstSent)*time.Millisecond, 0)
+}
+
+// shed ends a call that would be served too late, and reports whether it has.
 func (l *loop) shed(call *Call) bool {
 	c, patience := call.Conn, time.Duration(call.Request.PatienceMs)*time.Millisecond
-	if patience == 0 || c.account.key.role != pki.Client {
-		return false
-	}
-	// Commits give way first. A Resolve ends a caller's doubt, so it is turned away only if that caller will have gone.
-	wait, allowed := l.answers.queueTime(), patience/2
-	if call.Request.GetResolve() != nil {
-		allowed = patience
-	} else if c.turnedAway { // Otherwise the same clients could lose every time.
-		allowed = patience * 7 / 8
-	}
-	if c.unreadSince != 0 {
-		wait += l.now - c.unreadSince
-	}
+	left := patience - c.unread.leastAge(call.Request, l.now)
+	// Commits give way first. A Resolve ends a caller's doubt, so it may use all of its time.
 	if call.Request.GetResolve() == nil {
-		c.turnedAway = wait > allowed
+		left = min(left, patience/2)
 	}
-	if wait <= allowed {
+	switch wait := l.answers.queueTime(); {
+	case patience == 0 || wait < left || c.account.key.role != pki.Client:
 		return false
+	case left <= 0:
+		call.Answer(nil) // A reply would cost the loop nearly as much as serving the call.
+	default:
+		call.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: tooLate, RetryAfterMs: uint32(wait / time.Millisecond)})
 	}
-	pause := uint32(min(3*wait, longestPause) / time.Millisecond)
-	call.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: tooLate, RetryAfterMs: pause, HoldCommitsMs: pause})
 	return true
 }

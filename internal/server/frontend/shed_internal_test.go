@@ -34,32 +34,34 @@ func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
 		shed    bool
 	}{
 		"a long queue":                    {serving(2*time.Second, 2000), commit(1000), pki.Client, 0, true},
-		"a long wait to be read":          {serving(time.Millisecond, 1), commit(1000), pki.Client, 800 * time.Millisecond, true},
+		"a long wait to be read":          {serving(time.Millisecond, 1), commit(1000), pki.Client, 1100 * time.Millisecond, true},
+		"a commit gives way first":        {serving(1500*time.Millisecond, 2000), commit(2000), pki.Client, 0, true},
+		"a resolve does not":              {serving(800*time.Millisecond, 2000), resolve, pki.Client, 0, false},
 		"a patient caller":                {serving(2*time.Second, 2000), commit(10000), pki.Client, 0, false},
 		"no deadline":                     {serving(2*time.Second, 2000), commit(0), pki.Client, 0, false},
 		"an admin":                        {serving(2*time.Second, 2000), commit(1000), pki.Admin, 0, false},
 		"a call that a node has accepted": {serving(2*time.Second, 2000), commit(1000), pki.Node, 0, false},
 		"slow disks and no crowd":         {serving(900*time.Millisecond, 900), commit(1000), pki.Client, 0, false},
 		"a burst on a quick node":         {serving(time.Millisecond, 50000), commit(1000), pki.Client, 0, false},
-		"a commit with time left":         {serving(time.Millisecond, 1), commit(1000), pki.Client, 400 * time.Millisecond, false},
+		"a commit with time left":         {serving(time.Millisecond, 1), commit(1000), pki.Client, 900 * time.Millisecond, false},
 		"a resolve with time left":        {serving(time.Millisecond, 1), resolve, pki.Client, 800 * time.Millisecond, false},
 		"a resolve with none":             {serving(time.Millisecond, 1), resolve, pki.Client, 1100 * time.Millisecond, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, c := test.loop, &Conn{account: new(account)}
-			c.account.key.role, c.unreadSince = test.role, l.now-test.unread
+			c.account.key.role, c.unread.since, test.request.SentMs = test.role, l.now-test.unread, 1
 			call := &Call{Conn: c, loop: l, Request: test.request}
 			must.Equal(t, l.shed(call), test.shed)
-			must.Equal(t, call.Reply.GetStatus() == pb.Reply_BUSY, test.shed)
+			must.Equal(t, call.Reply.GetStatus() == pb.Reply_BUSY, test.shed && test.unread == 0)
 		})
 	}
 }
 
-func TestClientThatWasTurnedAwayGoesAheadNextTime(t *testing.T) {
+func TestRetryBehindAnExpiredRequestIsServed(t *testing.T) {
 	l, c := serving(time.Millisecond, 1), &Conn{account: new(account)}
-	c.account.key.role, c.unreadSince = pki.Client, l.now-600*time.Millisecond
-	for try := range 4 {
-		request := &pb.Request{PatienceMs: 1000, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}
-		must.Equal(t, l.shed(&Call{Conn: c, loop: l, Request: request}), try%2 == 0)
+	c.account.key.role, c.unread.since = pki.Client, l.now-25*time.Second
+	for try := range uint32(3) {
+		request := &pb.Request{PatienceMs: 10000, SentMs: 1<<32 - 5000 + try*10000, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}
+		must.Equal(t, l.shed(&Call{Conn: c, loop: l, Request: request}), try < 2)
 	}
 }

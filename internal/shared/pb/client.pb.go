@@ -497,8 +497,10 @@ type Request struct {
 	// A random number that is the same in all requests of one Update. With it, a Read with contents waits for a turn,
 	// and one without gives the turn up.
 	TurnToken uint64 `protobuf:"fixed64,22,opt,name=turn_token,json=turnToken,proto3" json:"turn_token,omitempty"`
-	// How much longer the caller will wait, or 0 if that is not known. It decides only whether the request gets a turn.
+	// How much longer the caller will wait, or 0 if that is not known. It decides only whether the request gets a turn, or is shed.
 	PatienceMs uint32 `protobuf:"varint,24,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// With patience_ms: when it was sent, by any steady clock that the connection keeps to. It may wrap around, and 0 says nothing.
+	SentMs uint32 `protobuf:"fixed32,460,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
 	// With prepare: the caller of the write with this ID, or with the turn_token, has given up, so it needs no turn.
 	Abandoned []byte `protobuf:"bytes,25,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// With a commit that has no ciphertext: it has that of the request with this tag, whose reply had ciphertext_kept.
@@ -694,6 +696,13 @@ func (x *Request) GetTurnToken() uint64 {
 func (x *Request) GetPatienceMs() uint32 {
 	if x != nil {
 		return x.PatienceMs
+	}
+	return 0
+}
+
+func (x *Request) GetSentMs() uint32 {
+	if x != nil {
+		return x.SentMs
 	}
 	return 0
 }
@@ -1904,7 +1913,6 @@ type Reply struct {
 	SlowNode             bool           `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`                   // the node that sends this has a slow network or processor, so the client is better off at another
 	CiphertextKept       bool           `protobuf:"varint,223,opt,name=ciphertext_kept,json=ciphertextKept,proto3" json:"ciphertext_kept,omitempty"` // the next attempt on this connection may use ciphertext_of
 	BusyForMs            uint32         `protobuf:"varint,460,opt,name=busy_for_ms,json=busyForMs,proto3" json:"busy_for_ms,omitempty"`              // also in a notice: the node is behind with its reading, so silence for this long is no sign of a failure
-	HoldCommitsMs        uint32         `protobuf:"varint,462,opt,name=hold_commits_ms,json=holdCommitsMs,proto3" json:"hold_commits_ms,omitempty"`  // with BUSY: the client should begin no new commit for about this long
 	MoveTo               string         `protobuf:"bytes,461,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`                          // in a notice: the node at this address has far fewer clients
 	Receiving            bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                                 // in a notice: a request is taking long to arrive, and more of it has just come
 	EarliestMs           int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`              // as in Hello; comes with keys, with TOO_OLD, and in a notice
@@ -2076,13 +2084,6 @@ func (x *Reply) GetCiphertextKept() bool {
 func (x *Reply) GetBusyForMs() uint32 {
 	if x != nil {
 		return x.BusyForMs
-	}
-	return 0
-}
-
-func (x *Reply) GetHoldCommitsMs() uint32 {
-	if x != nil {
-		return x.HoldCommitsMs
 	}
 	return 0
 }
@@ -2652,7 +2653,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xee\x11\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x88\x12\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2675,7 +2676,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"turn_token\x18\x16 \x01(\x06R\tturnToken\x12\x1f\n" +
 	"\vpatience_ms\x18\x18 \x01(\rR\n" +
-	"patienceMs\x12\x1c\n" +
+	"patienceMs\x12\x18\n" +
+	"\asent_ms\x18\xcc\x03 \x01(\aR\x06sentMs\x12\x1c\n" +
 	"\tabandoned\x18\x19 \x01(\fR\tabandoned\x12#\n" +
 	"\rciphertext_of\x18\x1a \x01(\x04R\fciphertextOf\x12\x1a\n" +
 	"\bpersists\x18\x1b \x01(\bR\bpersists\x12\x1d\n" +
@@ -2771,7 +2773,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\x99\x0e\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xf0\r\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2790,8 +2792,7 @@ const file_client_proto_rawDesc = "" +
 	"\rmove_after_ms\x18\xdc\x01 \x01(\rR\vmoveAfterMs\x12\x1c\n" +
 	"\tslow_node\x18\xdd\x01 \x01(\bR\bslowNode\x12(\n" +
 	"\x0fciphertext_kept\x18\xdf\x01 \x01(\bR\x0eciphertextKept\x12\x1f\n" +
-	"\vbusy_for_ms\x18\xcc\x03 \x01(\rR\tbusyForMs\x12'\n" +
-	"\x0fhold_commits_ms\x18\xce\x03 \x01(\rR\rholdCommitsMs\x12\x18\n" +
+	"\vbusy_for_ms\x18\xcc\x03 \x01(\rR\tbusyForMs\x12\x18\n" +
 	"\amove_to\x18\xcd\x03 \x01(\tR\x06moveTo\x12\x1d\n" +
 	"\treceiving\x18\xde\x01 \x01(\bR\treceiving\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +

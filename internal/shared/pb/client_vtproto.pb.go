@@ -134,6 +134,7 @@ func (m *Request) CloneVT() *Request {
 	r.TurnMs = m.TurnMs
 	r.TurnToken = m.TurnToken
 	r.PatienceMs = m.PatienceMs
+	r.SentMs = m.SentMs
 	r.CiphertextOf = m.CiphertextOf
 	r.Persists = m.Persists
 	r.Unhurried = m.Unhurried
@@ -710,7 +711,6 @@ func (m *Reply) CloneVT() *Reply {
 	r.SlowNode = m.SlowNode
 	r.CiphertextKept = m.CiphertextKept
 	r.BusyForMs = m.BusyForMs
-	r.HoldCommitsMs = m.HoldCommitsMs
 	r.MoveTo = m.MoveTo
 	r.Receiving = m.Receiving
 	r.EarliestMs = m.EarliestMs
@@ -1115,6 +1115,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Relay != that.Relay {
+		return false
+	}
+	if this.SentMs != that.SentMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2341,9 +2344,6 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.MoveTo != that.MoveTo {
 		return false
 	}
-	if this.HoldCommitsMs != that.HoldCommitsMs {
-		return false
-	}
 	if string(this.RecordPage) != string(that.RecordPage) {
 		return false
 	}
@@ -2796,6 +2796,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.SentMs != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SentMs))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe5
 	}
 	if m.Relay {
 		i--
@@ -4454,13 +4462,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.HoldCommitsMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldCommitsMs))
-		i--
-		dAtA[i] = 0x1c
-		i--
-		dAtA[i] = 0xf0
-	}
 	if len(m.MoveTo) > 0 {
 		i -= len(m.MoveTo)
 		copy(dAtA[i:], m.MoveTo)
@@ -5370,6 +5371,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Relay {
 		n += 3
 	}
+	if m.SentMs != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6187,9 +6191,6 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.MoveTo)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.HoldCommitsMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldCommitsMs))
 	}
 	l = len(m.RecordPage)
 	if l > 0 {
@@ -8637,6 +8638,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Relay = bool(v != 0)
+		case 460:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentMs", wireType)
+			}
+			m.SentMs = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SentMs = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restate", wireType)
@@ -11360,25 +11371,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MoveTo = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 462:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldCommitsMs", wireType)
-			}
-			m.HoldCommitsMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HoldCommitsMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordPage", wireType)
@@ -14656,6 +14648,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Relay = bool(v != 0)
+		case 460:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentMs", wireType)
+			}
+			m.SentMs = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SentMs = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restate", wireType)
@@ -17344,25 +17346,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MoveTo = stringValue
 			iNdEx = postIndex
-		case 462:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldCommitsMs", wireType)
-			}
-			m.HoldCommitsMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HoldCommitsMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordPage", wireType)
