@@ -59,3 +59,14 @@ Its peak is 27 to 30 MB, against 26.
 
 Reads that name a base have four goroutines of their own, of which one computes at a time. The disk's readers also serve `prepare` and some admissions, so commits would have waited behind differences there.
 Watchers with the same base share one read, and the leader keeps recent differences to the head.
+
+These runs of `benchmarks/watchers` had the nodes, the writer and all watchers on the same two cores. So they don't show what a node with its own processors does, and 60,000 watchers have not been run.
+
+| With `-beside` | Bytes for each delivery | Unrelated commits' p50, ms | Their p99, ms |
+|---|--:|--:|--:|
+| 2,000 watchers of one object of 1 MiB, whole | 289,887 | 2.3 | 46 |
+| The same, with differences | 840 | 1.8 | 12 |
+| 4,000 watchers of 4,000 objects of 16 KiB, whole | 5,700 | 8.9, 11, 9.3 | 102, 113, 77 |
+| The same, with differences | 760 | 13, 20, 16 | 126, 141, 109 |
+
+In the last row the median delivery came in half the time, and the unrelated commits were slower.

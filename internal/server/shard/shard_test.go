@@ -63,6 +63,7 @@ func TestTheSlowClockNeverRunsAheadOfTheWallClock(t *testing.T) {
 func TestARecentHeadAnswersOnlyAReadOfThatVersion(t *testing.T) {
 	read := func(version proof.Version) *frontend.Call {
 		c := &frontend.Call{Request: &pb.Request{Object: "config"}, Reply: &pb.Reply{Proofs: []*pb.Proof{{}}}}
+		c.Request.Call = &pb.Request_Read{Read: &pb.Read{Contents: true}}
 		c.Result.Object.Head.Version = version
 		return c
 	}
