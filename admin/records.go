@@ -55,10 +55,14 @@ func (c *Client) EndOfRecords(ctx context.Context) (end Cursor, _ error) {
 	return end, nil
 }
 
+// fetchedPage is passed on before its records are parsed, so that the next call need not wait for that.
 type fetchedPage struct {
-	RecordPage
 	sent *pb.RecordPage
 	err  error
+	// The rest is set once parsed has been notified.
+	parsed    host.Signal
+	page      RecordPage
+	malformed error
 }
 
 // readPages reads the ranges side by side. Each has one call under way, which begins before the caller gets the page before it.
@@ -69,7 +73,7 @@ func (c *Client) readPages(ctx context.Context, cursor Cursor, query *pb.ReadRec
 		return fmt.Errorf("%w: the cursor is from cluster %s, not %s", link.ErrInvalid, cursor.cluster, c.cluster)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	calls, fetched := host.NewGroup(c.rt), host.NewMailbox[fetchedPage](c.rt)
+	calls, fetched := host.NewGroup(c.rt), host.NewMailbox[*fetchedPage](c.rt)
 	defer calls.Wait()
 	defer cancel()
 	waiting, ahead := slices.Clone(cursor.positions), 0
@@ -77,41 +81,44 @@ func (c *Client) readPages(ctx context.Context, cursor Cursor, query *pb.ReadRec
 		for ; len(waiting) > 0 && ahead < maxPagesAhead; waiting, ahead = waiting[1:], ahead+1 {
 			call := query.CloneVT()
 			call.From = waiting[0]
-			calls.Go(func() { fetched.Put(c.fetchPage(ctx, call)) })
+			calls.Go(func() { c.fetchPage(ctx, call, fetched) })
 		}
 	}
 	for fetchMore(); ahead > 0; {
 		fetched.Wait(context.Background(), host.Forever) // Each call ends with its context.
-		for _, page := range fetched.Take() {
-			if ahead--; page.err != nil {
-				return page.err
+		for _, f := range fetched.Take() {
+			if ahead--; f.err != nil {
+				return f.err
 			}
 			var rest []*pb.RecordsPosition
-			if cursor, rest = cursor.after(page.sent); !page.sent.CaughtUp {
-				rest = append(rest, page.sent.Next)
+			if cursor, rest = cursor.after(f.sent); !f.sent.CaughtUp {
+				rest = append(rest, f.sent.Next)
 			}
-			waiting, page.Cursor = append(waiting, rest...), cursor
-			if fetchMore(); !yield(page.RecordPage) {
-				return nil
+			waiting = append(waiting, rest...)
+			fetchMore()
+			f.parsed.Wait(context.Background(), host.Forever)
+			if f.page.Cursor = cursor; f.malformed != nil || !yield(f.page) {
+				return f.malformed
 			}
 		}
 	}
 	return nil
 }
 
-func (c *Client) fetchPage(ctx context.Context, call *pb.ReadRecords) (page fetchedPage) {
+func (c *Client) fetchPage(ctx context.Context, call *pb.ReadRecords, fetched *host.Mailbox[*fetchedPage]) {
+	f := &fetchedPage{parsed: c.rt.NewSignal()}
+	defer f.parsed.Notify()
 	reply, err := c.pool.Call(ctx, &pb.Request{Call: &pb.Request_ReadRecords{ReadRecords: call}})
 	if err == nil {
 		err = link.StatusError(reply)
 	}
 	if err == nil {
-		page.sent, err = verifyPage(c.pool.Verify, call, reply)
+		f.sent, err = verifyPage(c.pool.Verify, call, reply)
 	}
-	if err == nil {
-		page.RecordPage, err = pageOf(page.sent)
+	f.err = err
+	if fetched.Put(f); err == nil {
+		f.page, f.malformed = pageOf(f.sent)
 	}
-	page.err = err
-	return page
 }
 
 var errBadPage = errors.New("a page of records fails its check")

@@ -91,11 +91,12 @@ func fill(ctx context.Context, cluster *local.Cluster) error {
 
 func measure(ctx context.Context, cluster *local.Cluster, args []string) error {
 	command := exec.CommandContext(ctx, *binary, append(args, "--profile", cluster.Path("admin.toml"), "--state", cluster.Path("state"))...)
-	command.Stderr = os.Stderr
+	var said strings.Builder
+	command.Stderr = &said
 	node := cluster.Process("node-1").PID()
 	began, before := time.Now(), processorTime(node)
 	if err := command.Run(); err != nil {
-		return fmt.Errorf("%s: %w", args[0], err)
+		return fmt.Errorf("%s: %w: %s", args[0], err, &said)
 	}
 	own := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	fmt.Printf("| %s | %.1f | %.1f | %.1f |\n", args[0], time.Since(began).Seconds(), own.Seconds(), (processorTime(node) - before).Seconds())

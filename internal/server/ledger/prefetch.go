@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -20,10 +22,20 @@ func (l *Ledger) NeedsDisk(request *pb.Request) bool {
 	return !cached || seen != 0 && seen < object.Head.Version || hasID && object.MayHave(id)
 }
 
-// AdmitNeedsDisk reports whether Admit may read the disk. It does so only for an ID from the future, which must have a record.
-func (l *Ledger) AdmitNeedsDisk(request *pb.Request, latestID int64) bool {
+// oldID is the age from which an ID's record has left the store's memory, and may have left every cache.
+const oldID = 30 * time.Second
+
+// ReadsFirst reports whether a request should have its reads made before it is admitted. An ID from the future is admitted only
+// if it has a record. An old ID's record would otherwise be read as its entry is applied, while every later commit waits.
+func (l *Ledger) ReadsFirst(request *pb.Request, latestID int64) bool {
 	id, hasID := idIn(request)
-	return hasID && id.Time().UnixMilli() > latestID && l.NeedsDisk(request)
+	if !hasID {
+		return false
+	}
+	date := id.Time().UnixMilli()
+	// A later attempt follows a refusal that was just made, and may hold its object's turn.
+	old := date < latestID-(proof.MaxIDLead+oldID).Milliseconds() && request.GetCommit().GetAttempt() == 0
+	return (old || date > latestID) && l.NeedsDisk(request)
 }
 
 // idIn returns the ID whose record a request is about.

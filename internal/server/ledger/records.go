@@ -60,49 +60,56 @@ func (s *state) survivingPart(read *pb.RecordsPosition) uint64 {
 
 // fill gives a page the records from a position on, and its next position.
 func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) bool) (err error) {
-	call, next, prefix := page.Asked, page.Next, string(page.Asked.Prefix)
-	var found []store.Found
-	next.Next, err = l.store.Scan(start, end, maxPageBytes, func(r *store.Found) {
-		if !strings.HasPrefix(r.Object, prefix) || call.VersionsOnly && r.Kind != proof.Receipt && r.Kind != store.Missing {
-			return
-		}
-		if at := proof.Locate(r.Object); next.First <= at && at <= next.Last {
-			found = append(found, *r)
+	call, next, prefix, size := page.Asked, page.Next, string(page.Asked.Prefix), maxPageBytes
+	if call.Requests { // Each is larger than its receipt, so the page would end long before the scan.
+		size /= 4
+	}
+	var missing []store.Encoded
+	var spare []pb.RecordPage_Record
+	next.Next, err = l.store.Scan(start, end, size, func(r *store.Encoded) {
+		switch at := proof.Locate(r.Object); {
+		case at < next.First || at > next.Last || !strings.HasPrefix(r.Object, prefix):
+		case r.Kind == store.Missing:
+			missing = append(missing, *r)
+		case r.Kind == proof.Receipt || !call.VersionsOnly:
+			if len(spare) == 0 {
+				spare = make([]pb.RecordPage_Record, 128)
+			}
+			record := &spare[0]
+			record.Position, record.Previous, record.Statement, record.Author = r.Position, r.Previous, r.Statement, r.Author
+			page.Records, spare = append(page.Records, record), spare[1:]
 		}
 	})
-	if err != nil {
-		return err
+	if err == nil && call.Requests {
+		err = l.addRequests(page, lost)
 	}
-	records, size := make([]pb.RecordPage_Record, len(found)), 0
-	if call.Requests {
-		err = l.store.Requests(found, func(i int, request []byte, err error) error {
-			switch size += len(request); {
-			case err != nil && lost(err):
-				records[i].Contents = pb.RecordPage_Record_DAMAGED
-			case i > 0 && (err != nil || size > maxPageBytes): // The next page starts with this record.
-				found, next.Next = found[:i], found[i].Position()
-				return store.ErrEnough
-			case err == nil && request == nil:
-				records[i].Contents = pb.RecordPage_Record_DROPPED
-			default:
-				records[i].Request = request
-				return err
-			}
-			return nil
-		})
-	}
-	bodies := make([]byte, 0, 192*len(found))
-	for i := range found {
-		r, record := &found[i], &records[i]
-		if r.Kind == store.Missing {
-			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_MISSING, Object: r.Object, First: uint64(r.First), Last: uint64(r.Head.Version)})
-			continue
+	for _, r := range missing {
+		if r.Position < next.Next {
+			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_MISSING, Object: r.Object, First: uint64(r.Missing.First), Last: uint64(r.Missing.Last)})
 		}
-		bodies = r.AppendBody(bodies[len(bodies):])
-		record.Position, record.Previous, record.Statement, record.Author = r.Position(), r.PreviousPosition(), bodies, r.Author
-		page.Records = append(page.Records, record)
 	}
 	return err
+}
+
+// addRequests gives a page's receipts their requests. It ends the page early once that is full, or before one that has yet to be mended.
+func (l *Ledger) addRequests(page *pb.RecordPage, lost func(error) bool) error {
+	size := 0
+	return l.store.Requests(page.Records, func(i int, request []byte, err error) error {
+		record := page.Records[i]
+		switch size += len(request); {
+		case err != nil && lost(err):
+			record.Contents = pb.RecordPage_Record_DAMAGED
+		case i > 0 && (err != nil || size > maxPageBytes):
+			page.Records, page.Next.Next = page.Records[:i], record.Position
+			return store.ErrEnough
+		case err != nil:
+			return err
+		case request == nil:
+			record.Contents = pb.RecordPage_Record_DROPPED
+		}
+		record.Request = request
+		return nil
+	})
 }
 
 // addGaps says what a page may lack. It follows the reading, since the horizon may move meanwhile.

@@ -178,17 +178,47 @@ func (m *member) prefetch(ctx context.Context, ahead []*raftpb.Entry) {
 	goroutines.Wait()
 }
 
-// readWaiting is how long the member's entries have stood still for the disk.
-func (m *member) readWaiting() time.Duration {
-	if !m.reading {
-		return 0
-	}
-	return m.Runtime.Elapsed() - m.movedAt
+// earlyReads are those that are made for calls before they are proposed.
+type earlyReads struct {
+	underWay atomic.Int64
+	movedAt  atomic.Int64 // The last one ended then, or the first began.
 }
 
-// lags reports whether committed entries have waited so long that this member would keep callers waiting as a new leader.
+// ReadEarly makes such reads. If they hang, the member counts as stuck, just as if it were applying their call.
+func (r *Replica) ReadEarly(reads []func()) {
+	early := &r.earlyReads
+	if early.underWay.Load() == 0 {
+		early.movedAt.Store(int64(r.Runtime.Elapsed()))
+	}
+	early.underWay.Add(1)
+	defer early.underWay.Add(-1)
+	for _, read := range reads {
+		read()
+		host.Sleep(context.Background(), r.Runtime, 0) // A simulated read takes its time at the next wait.
+		early.movedAt.Store(int64(r.Runtime.Elapsed()))
+	}
+}
+
+func (e *earlyReads) waiting(now time.Duration) time.Duration {
+	if e.underWay.Load() == 0 {
+		return 0
+	}
+	return now - time.Duration(e.movedAt.Load())
+}
+
+// readWaiting is how long the member's entries, or its early reads, have stood still for the disk.
+func (m *member) readWaiting() time.Duration {
+	now := m.Runtime.Elapsed()
+	if !m.reading {
+		return m.earlyReads.waiting(now)
+	}
+	return max(m.earlyReads.waiting(now), now-m.movedAt)
+}
+
+// lags reports whether committed entries or early reads have waited so long that this member would keep callers waiting as a new leader.
 func (m *member) lags() bool {
-	return len(m.runs) > 0 && m.Runtime.Elapsed()-m.runs[0].at > m.ElectionTimeout/2
+	now := m.Runtime.Elapsed()
+	return len(m.runs) > 0 && now-m.runs[0].at > m.ElectionTimeout/2 || m.earlyReads.waiting(now) > m.ElectionTimeout/2
 }
 
 // reviewApplying runs on each tick.

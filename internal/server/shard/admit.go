@@ -59,6 +59,9 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		if errors.Is(err, errNeedsReader) {
 			g.submitFromReader(c)
 			return
+		} else if errors.Is(err, errReadsFirst) {
+			g.submitAfterReading(c, r)
+			return
 		}
 		if err != nil && !errors.Is(err, ledger.ErrRewrap) && !errors.Is(err, ledger.ErrAhead) { // Those two are sent again at once.
 			g.set.turns.TurnAway(c)
@@ -89,8 +92,8 @@ func (g *Shard) admit(request *pb.Request, r *replica.Replica, b *Batch) (*pb.Re
 		if b.latestID == 0 {
 			b.latestID = g.set.latestID()
 		}
-		if !b.mayRead && g.ledger.Load().AdmitNeedsDisk(request, b.latestID) {
-			return nil, errNeedsReader
+		if !b.mayRead && g.ledger.Load().ReadsFirst(request, b.latestID) {
+			return nil, errReadsFirst
 		}
 		if lacking := r.Lacking(); lacking != 0 && request.GetCommit() != nil {
 			return g.admitWithoutRoom(request, lacking, b)

@@ -66,6 +66,7 @@ type Set struct {
 	admitEnv  ledger.AdmitEnv
 	scheduler control.Scheduler
 	reads     readers
+	searchers searchers
 	metrics   metrics
 	noting    atomic.Bool  // This is set once noteSilences has been started.
 	restarted atomic.Bool  // This is set once a shard has opened with the keys of an earlier run.

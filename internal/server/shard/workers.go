@@ -60,7 +60,7 @@ func askerOf(request *pb.Request) asker {
 // add takes a call over. The job has to answer it, or pass it on.
 func (f *fairWorkers) add(s *Set, c *frontend.Call, job func()) {
 	if f.waiting.Load() >= s.maxReads() {
-		c.Busy("too many calls are waiting for a processor")
+		c.Busy("too many calls are waiting for a processor or the disk")
 		return
 	}
 	f.push(askerOf(c.Request), job)

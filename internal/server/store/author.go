@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
@@ -24,20 +25,32 @@ func appendRecord(b []byte, st *proof.Statement) []byte {
 	return st.AppendBody(append(binary.AppendUvarint(append(b, authorName), uint64(len(st.Author))), st.Author...))
 }
 
-// ParseRecord reads the body of a record.
-func ParseRecord(body []byte) (st proof.Statement, err error) {
+// recordedAuthor is a name, or else where that stands in the object's. It is zero if there is none.
+type recordedAuthor struct {
+	name []byte
+	span proof.Span
+}
+
+func (a recordedAuthor) of(object string) string { return cmp.Or(string(a.name), a.span.In(object)) }
+
+// splitRecord returns the author and the statement's body in the body of a record.
+func splitRecord(body []byte) (author recordedAuthor, statement []byte) {
 	if len(body) == 0 || body[0] != authorSpan && body[0] != authorName {
-		return proof.ParseBody(body)
+		return author, body
 	}
 	in := wal.NewCursor(body[1:])
 	if body[0] == authorName {
-		name := in.Sized()
-		st, err = proof.ParseBody(in.Rest())
-		st.Author = string(name)
+		author.name = in.Sized()
 	} else {
-		span := proof.Span(in.Number())
-		st, err = proof.ParseBody(in.Rest())
-		st.Author = span.In(st.Object)
+		author.span = proof.Span(in.Number())
 	}
+	return author, in.Rest()
+}
+
+// ParseRecord reads the body of a record.
+func ParseRecord(body []byte) (proof.Statement, error) {
+	author, statement := splitRecord(body)
+	st, err := proof.ParseBody(statement)
+	st.Author = author.of(st.Object)
 	return st, err
 }

@@ -77,7 +77,7 @@ func (s *Store) writeTable(b *pebble.Batch, t *table) (c copies) {
 // retire takes a table that Pebble now holds out of use.
 func (s *Store) retire(t *table) {
 	s.mu.Lock()
-	s.stored, s.frozen = t.through, nil
+	s.stored, s.frozen, s.searched = t.through, nil, searched{}
 	s.evict()
 	s.mu.Unlock()
 	t.reset() // This takes a while, so entries are applied meanwhile.

@@ -143,7 +143,9 @@ func (s *Store) Collect() error {
 	var r Retention
 	var swept, dropped bool
 	err := s.db.use(func(p *pebble.DB) (err error) {
-		s.db.compactions.review(p, advice)
+		metrics := p.Metrics()
+		s.db.compactions.review(metrics, advice)
+		s.db.refund.follow(s.config.Cache, metrics)
 		r, err = storedRetention(p)
 		return err
 	})

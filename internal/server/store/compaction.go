@@ -51,8 +51,8 @@ func (d *db) compact(p *pebble.DB, from, to []byte) error {
 }
 
 // review finds whether compactions have fallen behind, or the disk needs the space that they free.
-func (c *compactions) review(p *pebble.DB, advice Advice) {
-	c.behind.Store(advice.Urgent || p.Metrics().Levels[0].Sublevels > maxSublevels)
+func (c *compactions) review(m *pebble.Metrics, advice Advice) {
+	c.behind.Store(advice.Urgent || m.Levels[0].Sublevels > maxSublevels)
 }
 
 // CannotCompact reports whether Pebble's own work has met damage. It would try that again for ever, and no checkpoint succeeds

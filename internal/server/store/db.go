@@ -79,6 +79,7 @@ type db struct {
 	options *pebble.Options
 	dir     string
 	sparing *sparingFS
+	refund  cacheRefund
 
 	snapshots sync.Map // The keys are the open snapshots.
 
@@ -276,6 +277,7 @@ func (d *db) close() error {
 	}
 	err := d.compactions.await(d.pebble.Close)
 	d.pebble = nil
+	d.refund.set(d.options.Cache, 0)
 	return err
 }
 

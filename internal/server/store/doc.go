@@ -9,10 +9,10 @@
 //	Rows       keys, applied, author, missing
 //	Memory     store, table, records, objects, cache, values, fences, live, live_authors
 //	Writing    checkpoint, ingest, index, contents, pins
-//	Reading    find, list, scan, nearby
+//	Reading    find, searched, list, scan, nearby
 //	Dropping   collect, superseded, sweep, splitoff
 //	Copying    snapshot, split, import, size
-//	Pebble     db, buffer, compaction, full, blockcheck, sector, manifest, manifestcopy, mended, unlisted
+//	Pebble     db, memtables, buffer, compaction, full, blockcheck, sector, manifest, manifestcopy, mended, unlisted
 //	Damage     scrub, mend, lost, dropped, noted, hidden, aside, readonly
 //	Rebuilding borrow, remake, patch, correct, correct_records
 //	Backups    check, excerpt, scavenge, bridge, refill, holes

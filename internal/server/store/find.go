@@ -39,25 +39,44 @@ func (s *Store) ByID(object string, id proof.ID) (Found, error) {
 		candidates = append(candidates, o.headAt) // The head's receipt stays, though the index may no longer lead to it.
 	}
 	end := firstOf(s.stored.Index + 1)
+	key, known := s.searchFor(object, id, 0)
 	s.mu.Unlock()
 
 	wanted := func(f *Found) bool { return f.ID == id && f.Object == object }
 	if found, err := s.newest(candidates, wanted); err != nil || found.Kind != 0 {
 		return found, err
+	} else if known != nil {
+		return *known, nil
 	}
 	candidates = nil
 	err = s.scanBefore(slot.prefix(), end, func(_, row []byte) { candidates = appendMatches(candidates, row, fingerprint) })
 	if err != nil {
 		return Found{}, err
 	}
-	return s.newest(slices.DeleteFunc(candidates, func(at position) bool { return at >= end }), wanted)
+	found, err := s.newest(slices.DeleteFunc(candidates, func(at position) bool { return at >= end }), wanted)
+	if err == nil {
+		s.remember(key, found)
+	}
+	return found, err
 }
 
 // ByVersion returns the receipt of a version, or none if that is above the head, or has been dropped. Its kind may be Missing.
 func (s *Store) ByVersion(object string, version proof.Version) (Found, error) {
+	if version == 0 {
+		return Found{}, nil
+	}
+	s.mu.Lock()
+	key, known := s.searchFor(object, proof.ID{}, version)
+	s.mu.Unlock()
+	if known != nil {
+		return *known, nil
+	}
 	receipts, err := s.Receipts(object, version, version)
 	if len(receipts) == 0 {
 		return Found{}, err
+	}
+	if receipts[0].position.index() <= key.stored {
+		s.remember(key, receipts[0])
 	}
 	return receipts[0], err
 }

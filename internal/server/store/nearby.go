@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -20,7 +22,9 @@ type nearbyRows struct {
 	kind byte
 	rows *pebble.Iterator
 	// These are the last key that was asked for, and its row or nil.
-	key, row []byte
+	key, row           []byte
+	emptyFrom, emptyTo position // A seek has found no row in this range.
+	far                bool     // Stepping has failed to reach a row, so it is not tried again.
 }
 
 // get returns a row, or nil. It is valid until the next call for another position.
@@ -43,15 +47,47 @@ func (n *nearbyRows) get(at position) (_ []byte, err error) {
 }
 
 func (n *nearbyRows) seek() (err error) {
+	at := positionIn(n.key)
+	if n.emptyFrom <= at && at < n.emptyTo {
+		return nil
+	}
 	if n.rows == nil {
 		if n.rows, err = n.db.NewIter(&pebble.IterOptions{LowerBound: []byte{n.kind}, UpperBound: []byte{n.kind + 1}}); err != nil {
 			return err
 		}
 	}
-	if n.rows.SeekGE(n.key) && bytes.Equal(n.rows.Key(), n.key) {
+	if n.step() || n.rows.SeekGE(n.key) && bytes.Equal(n.rows.Key(), n.key) {
 		n.row, err = n.rows.ValueAndErr()
+	} else if n.rows.Error() == nil {
+		if n.emptyFrom, n.emptyTo = at, math.MaxUint64; n.rows.Valid() {
+			n.emptyTo = positionIn(n.rows.Key())
+		}
 	}
 	return cmp.Or(err, n.rows.Error())
+}
+
+// maxSteps is about as many steps of an iterator as one seek costs.
+const maxSteps = 16
+
+// step reports whether the iterator has reached the key by way of the rows in between.
+func (n *nearbyRows) step() bool {
+	if n.far || !n.rows.Valid() {
+		return false
+	}
+	from, to, move := positionIn(n.rows.Key()), positionIn(n.key), n.rows.Next
+	if to < from {
+		move = n.rows.Prev
+	}
+	if max(from, to).index()-min(from, to).index() > maxSteps {
+		return false
+	}
+	for range maxSteps {
+		if at := positionIn(n.rows.Key()); at == to || (at < to) != (from < to) || !move() {
+			return at == to
+		}
+	}
+	n.far = true
+	return false
 }
 
 func (n *nearbyRows) close() {
@@ -64,7 +100,15 @@ func (n *nearbyRows) close() {
 var ErrEnough = errors.New("no more requests are wanted")
 
 // Requests is Request for each receipt among some records, in their order. Visit gets the record's number, and must not use the store.
-func (s *Store) Requests(records []Found, visit func(i int, request []byte, err error) error) error {
+func (s *Store) Requests(records []*pb.RecordPage_Record, visit func(i int, request []byte, err error) error) error {
+	found := make([]Found, len(records))
+	for i, r := range records {
+		found[i].Kind, found[i].position = proof.Kind(r.Statement[0]), position(r.Position)
+	}
+	return s.requests(found, visit)
+}
+
+func (s *Store) requests(records []Found, visit func(i int, request []byte, err error) error) error {
 	s.findRecentRequests(records)
 	var result error
 	err := s.db.use(func(db *pebble.DB) error {
@@ -89,7 +133,7 @@ func (s *Store) Requests(records []Found, visit func(i int, request []byte, err 
 
 // LoadRequests reads about size bytes of some receipts' requests together, so that Request needs no disk for them. It leaves any error to Request.
 func (s *Store) LoadRequests(receipts []Found, size int) {
-	_ = s.Requests(receipts, func(i int, request []byte, err error) error {
+	_ = s.requests(receipts, func(i int, request []byte, err error) error {
 		receipts[i].request, receipts[i].dropped = request, request == nil && err == nil
 		if size -= len(request); size <= 0 {
 			return ErrEnough

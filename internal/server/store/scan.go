@@ -6,14 +6,57 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// Position is the record's entry times MaxRecords, plus its number among that entry's records. It is the same on every replica.
-func (f *Found) Position() uint64 { return uint64(f.position) }
+// Encoded is a record that has not been parsed, which would take longer than finding it.
+type Encoded struct {
+	Kind proof.Kind
+	// Position is the record's entry times MaxRecords, plus its number among that entry's records. It is the same on every replica.
+	// Previous is that of the receipt before this one, or 0.
+	Position, Previous uint64
+	Object, Author     string
+	Statement          []byte // This is its body, unless the kind is Missing.
+	Missing            MissingVersions
+}
 
-// PreviousPosition is that of the receipt before this one, or 0.
-func (f *Found) PreviousPosition() uint64 { return uint64(f.previous) }
+// eachEncoded visits the records of a row, from a position on. Their statements are parts of the row.
+func eachEncoded(key, row []byte, from position, visit func(*Encoded)) error {
+	var r Encoded
+	for in, at := wal.NewCursor(row), positionIn(key); in.More(); at++ {
+		back, body := in.Number(), in.Sized()
+		if !in.OK() {
+			return corrupt("a row of records is malformed")
+		} else if len(body) == 0 || at < from {
+			continue
+		}
+		if r = (Encoded{Position: uint64(at)}); back != 0 {
+			r.Previous = r.Position - back
+		}
+		if err := r.split(body); err != nil {
+			return err
+		}
+		visit(&r)
+	}
+	return nil
+}
+
+func (r *Encoded) split(body []byte) error {
+	if body[0] == byte(Missing) {
+		var f Found
+		err := parseMissing(body, &f)
+		r.Kind, r.Object, r.Missing = Missing, f.Object, MissingVersions{f.Object, f.First, f.Head.Version}
+		return err
+	}
+	author, statement := splitRecord(body)
+	if r.Object = string(proof.ObjectInBody(statement)); r.Object == "" {
+		return corrupt("a record is malformed")
+	}
+	r.Kind, r.Statement, r.Author = proof.Kind(statement[0]), statement, author.of(r.Object)
+	return nil
+}
 
 // End is the position before which every record has been made. It is the start of the last entry, which may be half applied.
 func (s *Store) End() uint64 {
@@ -23,8 +66,8 @@ func (s *Store) End() uint64 {
 }
 
 // Scan visits the records from one position on, through about size bytes of rows, but not beyond End's result.
-// It returns the position at which to go on. Visit must not use the store, or keep its argument.
-func (s *Store) Scan(from, end uint64, size int, visit func(*Found)) (next uint64, err error) {
+// It returns the position at which to go on. Visit must not use the store. It may keep a copy of its argument.
+func (s *Store) Scan(from, end uint64, size int, visit func(*Encoded)) (next uint64, err error) {
 	start, stop := position(from), position(end)
 	visitRow := func(key, row []byte) error {
 		if size <= 0 {
@@ -32,11 +75,7 @@ func (s *Store) Scan(from, end uint64, size int, visit func(*Found)) (next uint6
 			return errStop
 		}
 		size -= len(key) + len(row)
-		return eachRecord(key, row, func(r *Found) {
-			if r.position >= start {
-				visit(r)
-			}
-		})
+		return eachEncoded(key, bytes.Clone(row), start, visit)
 	}
 	// Memory comes first: what a checkpoint takes out of it meanwhile is in Pebble by then.
 	recent, stored, reached := s.recentRows(start, stop, size)

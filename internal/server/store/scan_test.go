@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -23,14 +24,17 @@ func TestAScanGivesEachRecordOnceWhereverItIs(t *testing.T) {
 		}
 		var got []step
 		for next := uint64(0); next < r.End(); {
-			var found []store.Found
-			next = must.Get(r.Scan(next, r.End(), size, func(f *store.Found) { found = append(found, *f) }))
+			var found []*pb.RecordPage_Record
+			next = must.Get(r.Scan(next, r.End(), size, func(e *store.Encoded) {
+				must.Equal(t, e.Object, must.Get(proof.ParseBody(e.Statement)).Object)
+				found = append(found, &pb.RecordPage_Record{Position: e.Position, Statement: e.Statement})
+			}))
 			if len(found) > 20 { // A page may end within a row.
-				found, next = found[:20], found[20].Position()
+				found, next = found[:20], found[20].Position
 			}
 			page := make([]step, len(found))
 			for i := range found {
-				page[i].Statement = found[i].Statement
+				page[i].Statement = must.Get(proof.ParseBody(found[i].Statement))
 			}
 			must.Do(r.Requests(found, func(i int, request []byte, err error) error {
 				page[i].request = string(request)

@@ -33,15 +33,16 @@ type Store struct {
 	pins     []pin   // The oldest is first.
 	released []pin   // A sweep has released these, but a snapshot may still need them.
 
-	mu      sync.Mutex
-	stored  Point    // This is the last entry that is durable in Pebble.
-	next    position // This is the position of the next record.
-	objects *cache
-	live    *liveSums // This is nil until CountLive is called.
-	touched uint64    // This keeps the compiler from leaving out what Warm reads.
-	active  *table
-	frozen  *table // A checkpoint is writing this table, unless it is nil.
-	spare   *table // This is an empty table to reuse, or nil.
+	mu       sync.Mutex
+	stored   Point    // This is the last entry that is durable in Pebble.
+	next     position // This is the position of the next record.
+	objects  *cache
+	searched searched
+	live     *liveSums // This is nil until CountLive is called.
+	touched  uint64    // This keeps the compiler from leaving out what Warm reads.
+	active   *table
+	frozen   *table // A checkpoint is writing this table, unless it is nil.
+	spare    *table // This is an empty table to reuse, or nil.
 	collection
 }
 

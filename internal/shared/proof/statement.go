@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -191,6 +192,21 @@ func ParseBody(body []byte) (s Statement, err error) {
 		s.Head.Hash = s.Link()
 	}
 	return s, nil
+}
+
+// ObjectInBody returns the object's name in the body of any statement but an authorship, and checks nothing. It is empty if the body is too short.
+func ObjectInBody(body []byte) []byte {
+	const header, nonce, numbers = 3, 8, 9
+	if len(body) < header {
+		return nil
+	}
+	at := header + len(ID{}) + bits.OnesCount8(body[header-1])*len(Hash{}) + nonce
+	for left := numbers; left > 0 && at < len(body); at++ {
+		if body[at] < 0x80 { // This ends a varint.
+			left--
+		}
+	}
+	return body[min(at, len(body)):]
 }
 
 // Encode returns the bytes that a proof attests: the format, the cluster and the body.

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -118,10 +119,10 @@ func TestALeaderReadsAColdStoreInParallelAndKeepsLeading(t *testing.T) {
 			c := newColdStores(t)
 			term := c.a.replica().Term
 			each(c.nodes, func(s *server) { s.disk.ReadTime, s.disk.SyncTime = readTime, readTime/4 }) // Calls gather into few entries.
-			began, begun, atOnce := c.Now(), map[time.Duration]int{}, 0
+			began, begun, atOnce := c.Now(), []time.Duration(nil), 0
 			c.a.disk.OnRead = func(at time.Duration) {
-				begun[at]++
-				atOnce = max(atOnce, begun[at])
+				begun = append(slices.DeleteFunc(begun, func(earlier time.Duration) bool { return earlier+readTime/4 < at || earlier > at }), at)
+				atOnce = max(atOnce, len(begun))
 			}
 			must.Equal(t, c.RunUntil(patience, c.askAll(kind)), true)
 			must.Equal(t, c.send(applianceID, c.a, readRequest()).wait().GetStatus(), pb.Reply_OK)
@@ -131,6 +132,19 @@ func TestALeaderReadsAColdStoreInParallelAndKeepsLeading(t *testing.T) {
 			c.RunFor(time.Second)
 			must.Equal(t, c.a.replica().GetTerm(), term)
 		})
+	}
+}
+
+func TestCommitsDoNotWaitWhileTheLeaderLooksForOldIDs(t *testing.T) {
+	for kind := range coldCalls {
+		c := newColdStores(t)
+		l := c.startLoad(1, 100, 10*time.Millisecond)
+		c.RunFor(4 * moment)
+		c.a.disk.ReadTime, l.worst = 20*time.Millisecond, 0
+		must.Equal(t, c.RunUntil(patience, c.askAll(kind)), true)
+		if l.commits < 10 || l.worst > c.a.disk.ReadTime {
+			t.Errorf("%s: %d commits, of which the slowest took %v", kind, l.commits, l.worst)
+		}
 	}
 }
 
@@ -145,6 +159,23 @@ func TestALeaderWhoseReadsHangGivesWay(t *testing.T) {
 	term := c.b.replica().GetTerm()
 	c.RunFor(patience)
 	must.Equal(t, c.b.replica().GetTerm(), term)
+}
+
+// The IDs are new, so only the entries look for the old heads that the calls have seen.
+func TestALeaderWhoseReadsHangWithinAnEntryGivesWay(t *testing.T) {
+	c := newColdStores(t)
+	k := c.newClient()
+	for _, old := range c.verdicts {
+		get(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Put(ctx, old.Object, nil) })
+	}
+	c.a.disk.ReadTime = time.Hour
+	for _, old := range c.verdicts {
+		request := resolveRequest(c.newID())
+		request.Object, request.Seen = old.Object, old.Receipt.Head().Message()
+		c.send(applianceID, c.a, request)
+	}
+	c.awaitLeader(c.b, c.c)
+	c.fill(1, 3)
 }
 
 // A checkpoint in the middle of an entry would claim all of it, and a restart would then skip the rest.
