@@ -92,6 +92,10 @@ var Scenarios = []Scenario{
 		Size: Size{Clients: 1000, Rate: 2000, Duration: 12 * time.Second}, script: reboots, timeout: time.Second,
 	},
 	{
+		Name: "site-loss", About: "the leaders' site is lost, and then an anchor reboots and a node restarts: nine anchors need no admin",
+		Size: Size{Clients: 2000, Rate: 2000, Duration: 30 * time.Second, Anchors: 9}, script: siteLoss, timeout: usualTimeout, proxied: true, zoned: true,
+	},
+	{
 		Name: "resize", About: "nodes are added and removed, shards are split, and an anchor is replaced",
 		Size: Size{Clients: 256, Rate: peakRate, Duration: 35 * time.Second}, script: resize, timeout: usualTimeout,
 	},
