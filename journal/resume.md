@@ -52,6 +52,10 @@ If more reboot between the record and the first claim, the cluster must be made 
 
 We first recorded the token, and offered it to anchors that could not reach each other. A tester mended the firewall, rebooted one anchor, and was refused for ever. So a broken link now holds back a first start.
 
+On real machines, every disk of a cluster with several sets was once wiped while one anchor ran on with its promises, and the word was accepted. One node later adopted a log of the new history whose index and term matched its old promise.
+We found two ways to that, and don't know which it was. A first start passed over one silent anchor of five. And an anchor with a past only turned the first start into an ordinary word, which nothing refused for the sets that had none.
+Now every anchor must answer for a first start, and a committed entry refuses the word if the anchors show that most of its shard's founders never ran.
+
 A development cluster's one-use word is not tied to its files, since such folders are copied before their first start. So a copy from before that start can start once more, after a reboot.
 
 ## The memory's directory

@@ -85,6 +85,10 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 	case warm+len(waiting) < s.majority():
 		p.Obstacles = append(p.Obstacles, fmt.Sprintf("a set needs %d of its %d anchors, and has %d. %s", s.majority(), len(s.Anchors), warm+len(waiting), adviseOnSilent(silent)))
 		return
+	case p.FirstStart && len(silent) > 0:
+		p.Obstacles = append(p.Obstacles, fmt.Sprintf("start %s, to show that the cluster has never served. If that can't be done, add: --without %s",
+			strings.Join(silent, ", "), strings.Join(silent, ",")))
+		return
 	case spare < budget && len(silent) > 0:
 		p.Obstacles = append(p.Obstacles, fmt.Sprintf("start %s. If that can't be done, and none of the other anchors was put back, add: --without %s",
 			strings.Join(silent, ", "), strings.Join(silent, ",")))

@@ -211,6 +211,18 @@ func TestASetThatIsInstalledAgainIsVetoedOnceItsNodeHasCaughtUp(t *testing.T) {
 	expect(t, "a learner", v, new(pb.Resume), "...111")
 }
 
+// Every machine was installed again, but for one anchor that was never stopped.
+func TestOneAnchorWithAPastVetoesOtherSetsThatHaveNone(t *testing.T) {
+	v := surveyOf("ccccc", "ccccw")
+	v.Version, v.evidence = 0, []*pb.NodeEvidence{{}, {}, {}}
+	for _, r := range slices.Concat(v.sets[0].reports, v.sets[1].reports[:4]) {
+		r.Nodes = nil
+	}
+	expect(t, "two of three founders", v, new(pb.Resume), "the anchors of n2 know that entry 100 is committed")
+	v.sets[0].reports[0].Nodes = []*pb.AnchorState_Node{{Name: "n1", Claimed: incarnation}}
+	expect(t, "one founder that has never run", v, new(pb.Resume), "111111111.")
+}
+
 func TestAFirstStartIsGivenToEverySetOrNone(t *testing.T) {
 	unstarted := func(sets ...string) *survey {
 		v := surveyOf(sets...)
@@ -220,6 +232,9 @@ func TestAFirstStartIsGivenToEverySetOrNone(t *testing.T) {
 	p := must.Get(unstarted("eee", "eee").plan(new(pb.Resume)))
 	must.Equal(t, p.FirstStart && strings.HasPrefix(p.Token, "first-start-"), true)
 	expect(t, "a set that is not up", unstarted("eee", "ee-"), new(pb.Resume), "start a6")
+	expect(t, "an anchor that may have a past", unstarted("eeee-"), new(pb.Resume), "--without a5")
+	expect(t, "that anchor left out", unstarted("eeee-"), &pb.Resume{Without: []string{"a5"}}, "1111.")
+	must.Equal(t, must.Get(unstarted("eeeew").plan(new(pb.Resume))).FirstStart, false)
 	expect(t, "a set with a past", unstarted("eee", "ccc"), new(pb.Resume), "is empty")
 	v := unstarted("eee")
 	v.sets[0].reports[0].Peers = []*pb.AnchorReport_Peer{{Name: "a2"}, {Name: "a3", Problem: "it is refused"}}

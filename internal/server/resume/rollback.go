@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
@@ -74,7 +75,7 @@ func (v *survey) hasCaughtUp(node uint32) bool {
 
 // rollbacks describes what the nodes and their clients know, and the anchors don't. It names each shard once.
 func (v *survey) rollbacks(all anchored) (found []string) {
-	shards := map[uint32]string{}
+	shards := v.forgottenFounders(all)
 	for i, e := range v.evidence {
 		name := v.Nodes[i].Name
 		if claimed := all.nodes[name].GetClaimed(); e.GetIncarnation() > claimed && !all.unknown[name] {
@@ -96,6 +97,32 @@ func (v *survey) rollbacks(all anchored) (found []string) {
 	}
 	for _, shard := range slices.Sorted(maps.Keys(shards)) {
 		found = append(found, shards[shard])
+	}
+	return found
+}
+
+// forgottenFounders describes each shard that has committed an entry, although the anchors show that most of its founders have never run.
+// A shard that began with its parent's log or with a backup proves nothing in that way.
+func (v *survey) forgottenFounders(all anchored) map[uint32]string {
+	found := map[uint32]string{}
+	for _, witness := range v.Nodes {
+		for _, promise := range all.nodes[witness.Name].GetRecord().GetPromises() {
+			info := v.Shard(promise.Shard)
+			if promise.Commit == 0 || info == nil || info.Parent != 0 || info.Loss != nil {
+				continue
+			}
+			var forgotten []string
+			founders := info.AsMade().Members
+			for _, founder := range founders {
+				if n := v.Node(founder.Node); n != nil && all.nodes[n.Name].GetClaimed() == 0 && !all.unknown[n.Name] {
+					forgotten = append(forgotten, n.Name)
+				}
+			}
+			if 2*len(forgotten) > len(founders) {
+				found[info.Id] = fmt.Sprintf("shard %d has gone back: the anchors of %s know that entry %d is committed, and those of %s know nothing. "+
+					"They were emptied, or installed again from their first folders", info.Id, witness.Name, promise.Commit, strings.Join(forgotten, ", "))
+			}
+		}
 	}
 	return found
 }
