@@ -38,7 +38,7 @@ func runCommand() *cobra.Command {
 	flags.Float64Var(&o.Rate, "rate", 0, "calls a second (default: the scenario's)")
 	flags.DurationVar(&o.Duration, "duration", 0, "length of the faults (default: the scenario's)")
 	flags.IntVar(&o.Nodes, "nodes", 0, "nodes (default: 3, or one for each 10,000 clients)")
-	flags.IntVar(&o.Anchors, "anchors", 3, "anchors")
+	flags.IntVar(&o.Anchors, "anchors", 0, "anchors (default: 3, or the scenario's)")
 	flags.DurationVar(&o.Bound, "bound", 30*time.Second, "how long recovery, and any call, may take once faults stop")
 	flags.StringVar(&o.Dir, "dir", os.TempDir(), "where to make the run's directory")
 	flags.StringVar(&o.StateDir, "state", "", "where to keep the appliances' state (default: with the rest)")
