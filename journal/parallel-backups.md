@@ -32,6 +32,10 @@ All of a backup's files go through `backup.Place`, which reads and writes whole 
 
 On those cores 256 empty shards took 5.1 s. From 60 ms away, 96 took 7.5 s.
 
+With 256 shards and 909 MB, at a load average over 100, the backup took 41 s, which is only 21 MB/s. The verification ran at 262 MB/s, the restore at 169, and the first start at 56, with 1.3 GB in a node.
+The command stayed within 80 MB, and used only 13 s of CPU. Our guess is the share for background work: it goes by the time that a step took, so a starved node rests after every frame. We did not trace it.
+The goal of 300 MB/s has been seen only for the verification. No run had a quiet machine.
+
 ## What is left
 
 - The check holds about 100 bytes for each object of the parts under way, so its memory still grows with a shard's objects.

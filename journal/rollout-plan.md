@@ -67,6 +67,23 @@ What each step gave:
 
 Fetching pages anew for each pass would save their 3 to 41 bytes an object, but a run could then meet a lost page after it had begun to commit. A run in waves still holds a status for each committed object.
 
+### On more cores
+
+`go run ./rollouts -objects 1000000 -reports=false -brief`, with random contents, on a disk. It had 32 cores at the lowest priority, beside a load average of 35 to 150. Each figure is one run.
+
+| Command | Time | Its own CPU | The servers' CPU | Memory |
+|---|--:|--:|--:|--:|
+| `rollout --create --objects` | 69 s | 85 s | 133 s | 423 MB |
+| `audit` | 68 s | 128 s | 193 s | 290 MB |
+| `rollout --from --dry-run --diff` | 133 s | 518 s | 357 s | 455 MB |
+| `rollout --from` | 102 s | 340 s | 410 s | 448 MB |
+| `rollouts show` | 45 s | 184 s | 308 s | 334 MB |
+| Its revert | 86 s | 429 s | 729 s | 442 MB |
+
+Two things had changed, and neither was measured alone. A diff read 64 objects, and then printed them while nothing was under way, which had taken 291 s on other cores. It now reads up to 2,048 while it prints the last, and works the diffs out side by side.
+An audit of short histories keeps 1,024 reads under way, in place of 256.
+The profiles of a revert and of `--from` are flat, in the command and in the nodes. What is left is the number of calls: a revert of `--from` makes four for each object, of which two reads could be one.
+
 ## Listing side by side
 
 A listing learnt where each shard ends from that shard, so it asked them in turn. The first page now has the other ends, as a hint.
