@@ -1,6 +1,7 @@
 package ledgerlock
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -82,13 +83,21 @@ func TestNodeThatFailsWhileBusyIsLeftOnceItsTimeIsUp(t *testing.T) {
 	}
 }
 
+// withDeadline gives a simulated context the deadline that it lacks.
+type withDeadline struct {
+	context.Context
+	at time.Time
+}
+
+func (c withDeadline) Deadline() (time.Time, bool) { return c.at, true }
+
 func TestEachCopyOfACommitSaysWhenItWasSent(t *testing.T) {
 	play(t, func(s *stage) {
 		c := s.client()
 		s.put(c, "a")
 		s.onCommit(func(*pb.Transaction, func() *pb.Reply) *pb.Reply { return nil })
 		s.calls()
-		s.expect(Unknown)(c.Put(s.within(10*time.Second), object, nil))
+		s.expect(Unknown)(c.Put(withDeadline{s.within(10 * time.Second), s.app.Now().Add(10 * time.Second)}, object, nil))
 		copies := slices.DeleteFunc(s.requests, func(r *pb.Request) bool { return r.GetCommit() == nil })
 		first, second := copies[0], copies[1]
 		if apart := int(first.SentMs+first.PatienceMs) - int(second.SentMs+second.PatienceMs); second.SentMs <= first.SentMs || apart*apart > 1 {
