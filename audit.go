@@ -66,6 +66,11 @@ func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (Aud
 		}
 	}
 	authors := out != nil || plan.EachVersion != nil
+	ahead := auditsAhead{byObject: map[string]*readAhead{}}
+	defer ahead.stop()
+	readPage := func(within context.Context, k *call, read *pb.Read) (page, error) {
+		return ahead.read(ctx, within, k, read)
+	}
 	counts, err := c.fleet(plan.Patience).Audit(ctx, fleet.Audit{
 		Objects: plan.Objects,
 		Read: func(ctx context.Context, object string, from Version, limit int) (fleet.Page, error) {
@@ -73,7 +78,7 @@ func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (Aud
 				return fleet.Page{}, err
 			}
 			read := &pb.Read{From: uint64(from), Limit: uint32(limit), Contents: !plan.SkipContents, Rotations: true, Authors: authors}
-			return c.auditPage(ctx, object, read, out, checked)
+			return c.auditPage(ctx, object, read, readPage, out, checked)
 		},
 		Progress: func(counts fleet.AuditCounts) {
 			if plan.Progress != nil {
@@ -92,7 +97,8 @@ func (c *Client) audit(ctx context.Context, plan Audit, out *historyWriter) (Aud
 }
 
 // auditPage makes a read, and returns its verified facts in the form that package fleet judges.
-func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, out *historyWriter, checked func(receipt *fact)) (fleet.Page, error) {
+func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, readPage func(context.Context, *call, *pb.Read) (page, error),
+	out *historyWriter, checked func(receipt *fact)) (fleet.Page, error) {
 	k, err := c.begin(ctx, object)
 	if err != nil {
 		return fleet.Page{}, err
@@ -100,7 +106,7 @@ func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, ou
 	statement := func(f *fact) fleet.Fact {
 		return fleet.Fact{Statement: &f.Statement, Export: func() { out.statement(f) }}
 	}
-	p, err := k.read(ctx, read)
+	p, err := readPage(ctx, &k, read)
 	if missing, ok := errors.AsType[*MissingError](err); ok && missing.Last >= Version(read.From) {
 		if p, err = k.read(ctx, &pb.Read{}); err == nil {
 			return fleet.Page{State: statement(p.state), Missing: missing, MissingThrough: missing.Last}, nil

@@ -58,7 +58,9 @@ func (c *Client) history(ctx context.Context, object string, from Version, autho
 			yield = fromOldest(yield)
 		}
 		k, err := c.begin(ctx, object)
-		read := k.read
+		ahead := readAhead{client: c, object: object}
+		defer ahead.stop()
+		read := ahead.through(ctx, k.read)
 		if authors {
 			read = askingForAuthors(read)
 		}

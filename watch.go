@@ -142,7 +142,7 @@ func (w *watch) within(lostAt, wait time.Duration) time.Duration {
 }
 
 // readWithin is a read for which running out of time is an outage.
-func (w *watch) readWithin(ctx context.Context, limit time.Duration, read *pb.Read) (page, error) {
+func (w *watch) readWithin(ctx context.Context, limit time.Duration, read *pb.Read, by reader) (page, error) {
 	limited, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	done := w.rt.NewSignal()
@@ -151,7 +151,7 @@ func (w *watch) readWithin(ctx context.Context, limit time.Duration, read *pb.Re
 		done.Wait(context.Background(), limit)
 		cancel(fmt.Errorf("tried for %s", limit.Round(time.Millisecond)))
 	})
-	p, err := w.read(limited, read)
+	p, err := by(limited, read)
 	if err != nil && limited.Err() != nil {
 		err = outage{err}
 	}
@@ -160,7 +160,7 @@ func (w *watch) readWithin(ctx context.Context, limit time.Duration, read *pb.Re
 
 // makeContact reads the head. So it connects, fetches the keys, and checks the shard against what this client has proof of.
 func (w *watch) makeContact(ctx context.Context, limit time.Duration) error {
-	p, err := w.readWithin(ctx, max(limit, 0), &pb.Read{})
+	p, err := w.readWithin(ctx, max(limit, 0), &pb.Read{}, w.read)
 	switch w.head = p.head; {
 	case err != nil:
 		return err
@@ -206,13 +206,26 @@ func (w *watch) next(ctx context.Context) error {
 	if receipts[0].Kind == proof.Horizon || proven.Version > 0 && receipts[len(receipts)-1].Epoch > epoch {
 		return w.readOn(ctx)
 	}
-	return w.pass(ctx, page{receipts: receipts, sealed: reply.Contents})
+	if err := w.pass(ctx, page{receipts: receipts, sealed: reply.Contents}); err != nil {
+		return err
+	}
+	return w.catchUp(ctx)
+}
+
+// catchUp reads on for as long as the watch is far behind, since reads can be made ahead.
+func (w *watch) catchUp(ctx context.Context) (err error) {
+	ahead := readAhead{client: w.Client, object: w.object}
+	defer ahead.stop()
+	for err == nil && !w.newest && !w.differences && w.head.Version > w.at.Version+2*historyPage {
+		err = w.readPage(ctx, ahead.through(ctx, w.read))
+	}
+	return err
 }
 
 // readOn takes one step with ordinary reads, which find out why the node had nothing to say.
 func (w *watch) readOn(ctx context.Context) error {
 	if w.at.Version > 0 && !w.at.Hash.IsZero() {
-		p, err := w.readWithin(ctx, contactTimeout, &pb.Read{From: uint64(w.at.Version), Limit: 1})
+		p, err := w.readWithin(ctx, contactTimeout, &pb.Read{From: uint64(w.at.Version), Limit: 1}, w.read)
 		if err != nil && !errors.As(err, new(*MissingError)) {
 			return err
 		}
@@ -220,11 +233,16 @@ func (w *watch) readOn(ctx context.Context) error {
 			return fmt.Errorf("%w: the chain of %q has no version %d with the hash %s", ErrNotFound, w.object, w.at.Version, w.at.Hash)
 		}
 	}
+	return w.readPage(ctx, w.read)
+}
+
+// readPage passes on the next versions.
+func (w *watch) readPage(ctx context.Context, by reader) error {
 	read := &pb.Read{From: uint64(w.at.Version) + 1, Limit: historyPage, Contents: w.contents, Authors: w.authors, Base: w.baseMessage()}
 	if w.newest {
 		read.From = 0
 	}
-	p, err := w.readWithin(ctx, pageTimeout, read)
+	p, err := w.readWithin(ctx, pageTimeout, read, by)
 	switch missing, isMissing := errors.AsType[*MissingError](err); {
 	case w.newest && errors.Is(err, ErrDamaged): // The next version will do.
 		return outage{err}

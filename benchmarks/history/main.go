@@ -105,10 +105,10 @@ func measure(ctx context.Context, cluster *local.Cluster, args []string) error {
 
 // processorTime is what a process has used so far, or 0 on a system without /proc.
 func processorTime(pid int) time.Duration {
-	var user, system time.Duration
+	var user, system int64
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	if fields := strings.Fields(string(stat)); len(fields) > 14 {
 		_, _ = fmt.Sscan(fields[13]+" "+fields[14], &user, &system)
 	}
-	return (user + system) * 10 * time.Millisecond
+	return time.Duration(user+system) * 10 * time.Millisecond
 }

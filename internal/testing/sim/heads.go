@@ -62,7 +62,7 @@ func (r storeRows) forgetDropped() {
 		if bytes.Compare(highestID, r.floor) < 0 {
 			clear(highestID)
 		}
-		r.state[key] = fmt.Sprint(max(modified, r.horizon), version, fence, nonce, receipt, in.Rest())
+		r.state[key] = fmt.Sprintln(max(modified, r.horizon), version, fence, nonce, receipt, string(in.Rest()))
 		if fence == 0 && proof.ID(highestID) == (proof.ID{}) { // It is like an object that was never written.
 			delete(r.state, key)
 		}
