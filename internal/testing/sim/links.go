@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"time"
 
@@ -99,7 +100,9 @@ func (s *sim) decidesInTime(c *caller, through *program, object string) {
 	c.within(linkBound, func(ctx context.Context) {
 		id, err := c.library.NewID(ctx)
 		if err == nil {
-			contents := append(s.contents(), make([]byte, pick(s, 0, 12<<10))...)
+			padding := make([]byte, pick(s, 0, 12<<10))
+			rand.Read(padding)
+			contents := append(s.contents(), padding...)
 			var v ledgerlock.Verdict
 			v, err = c.Put(ctx, check.Change{Object: object, ID: id, Contents: contents[:min(len(contents), 24<<10)]})
 			s.counts["verdicts beside a broken link: "+v.Outcome.String()]++
