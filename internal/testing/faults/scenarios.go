@@ -113,6 +113,10 @@ var Scenarios = []Scenario{
 		script: resizeUnderFire, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
 	},
 	{
+		Name: "cursor", About: "an admin follows the records from a cursor, while nodes fail and shards are split",
+		Size: Size{Clients: 256, Rate: peakRate / 4, Duration: 10 * time.Second}, script: followRecords, timeout: usualTimeout,
+	},
+	{
 		Name: "identity", About: "clients are enrolled and revoked, certificates renewed and the root key changed, amid faults",
 		Size:   Size{Clients: 100, Rate: 1500, Duration: 40 * time.Second},
 		script: identity, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
