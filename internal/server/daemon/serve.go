@@ -33,7 +33,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	if salvage && f.Credentials.Identity.Role != pki.Node {
 		return fmt.Errorf("%s is not a node's folder, so it has nothing to salvage", path)
 	}
-	cores := setThreads(f)
+	share := setThreads(f)
 	self := f.Credentials.Identity
 	log := slog.With("machine", self.Name)
 	lock, err := folder.ClaimData(path, f.Credentials, log)
@@ -70,7 +70,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	config := node.Config{
 		ID: f.Map.Nodes[i].Id, Map: f.Map, Credentials: f.Credentials, Signer: f.Signer, RootKeys: roots,
 		Runtime: host.Real, Network: network, Listener: listener, Logger: log, Monitor: watched,
-		NewPoller: transport.NewSystemPoller, Loops: eventLoops(), Cores: cores, Poison: raceDetector,
+		NewPoller: transport.NewSystemPoller, Loops: eventLoops(), Cores: share.cores, Crowded: share.crowded, Poison: raceDetector,
 		StoreFS: vfs.Default, StoreDir: filepath.Join(path, folder.DataDir, folder.StoreDir),
 		MarkLevel: func(level uint32) error {
 			return folder.MarkLevel(filepath.Join(path, folder.DataDir), f.Credentials, level)

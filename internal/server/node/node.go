@@ -71,8 +71,9 @@ type Config struct {
 	Loops     int
 	Limits    frontend.Limits
 	Poison    bool
-	// PaceStep and Cores are as for host.Pace.
+	// PaceStep, Cores and Crowded are as for host.Pace.
 	PaceStep, Cores int
+	Crowded         bool
 }
 
 // What all of a node's stores may keep in memory, and open.
@@ -194,6 +195,7 @@ func Run(ctx context.Context, c Config) error {
 func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env, ca := nodeenv.New(c.ID, c.Map, c.Runtime, c.Network, c.Logger), c.Credentials.CA
 	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.PaceStep)}
+	n.rounds.Crowded, env.Crowded = c.Crowded, c.Crowded
 	n.rounds.Cores, n.started = c.Cores, c.Runtime.NewSignal()
 	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err

@@ -35,6 +35,8 @@ type Env struct {
 	LongestTurn func() time.Duration
 	// Election is the election time-out, which sets every other wait between machines.
 	Election time.Duration
+	// Crowded says that the machine has at least two nodes for each core.
+	Crowded bool
 	// Health knows how quick the node and its peers are.
 	Health *health.Judge
 

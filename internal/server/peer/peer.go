@@ -87,6 +87,9 @@ func (p *Peer) connect(l *link, purpose pb.Hello_Purpose, receive func(*transpor
 	e.Runtime.Go(func() {
 		conn, release, err := e.DialNode(p.NodeInfo, purpose)
 		if err == nil {
+			if e.Crowded { // One write then carries the messages of all shards.
+				conn.YieldBeforeWrites()
+			}
 			p.mu.Lock()
 			l.conn = conn
 			l.expect(e.Runtime.Elapsed()) // It owes its Hello.
@@ -157,7 +160,7 @@ func (p *Peer) CheckSilence(abandon func(*frontend.Call) bool) (recalled []*fron
 				l.conn.Send(&pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
 			}
 		case l.pinged && silence > 3*e.Timeout() && p.givesUp(l, silence, 3*e.Timeout()):
-			l.conn.CloseWith(errSilent)
+			l.conn.Abandon(errSilent)
 		}
 	}
 	return p.recall(now, abandon)

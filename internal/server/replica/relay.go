@@ -32,6 +32,9 @@ func (m *member) batchesUnderWay() int {
 
 // batchSpacing is the least time from one entry, or one round of reads, to the next.
 func (m *member) batchSpacing() time.Duration {
+	if m.Log.pace.InStep() { // Calls come once in a round, and all shards propose them in the same turn.
+		return m.Log.Distance() / anchor.BatchesPerTrip
+	}
 	return max(m.Log.pace.Round(), m.Log.Distance()/anchor.BatchesPerTrip)
 }
 

@@ -11,3 +11,9 @@ func DiscardOnClose(s Stream) {
 		}
 	}
 }
+
+// Abandon is CloseWith for a connection whose peer is silent. The kernel sends nothing again.
+func (c *Conn) Abandon(err error) {
+	DiscardOnClose(c.stream)
+	c.CloseWith(err)
+}

@@ -12,6 +12,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -58,6 +59,7 @@ type Conn struct {
 	stream   Stream
 	length   [FrameHeader]byte
 	canDelay bool          // The connection carries requests, which can wait a moment. Every commit waits for the other kinds.
+	yields   atomic.Bool   // YieldBeforeWrites has been called.
 	wroteAt  time.Duration // Only flush uses this.
 	member   membership
 	progress
@@ -79,6 +81,9 @@ func NewConn(rt host.Runtime, stream Stream, hello *pb.Hello) *Conn {
 	c.Send(hello)
 	return c
 }
+
+// YieldBeforeWrites lets the goroutines that are ready add their frames to each write.
+func (c *Conn) YieldBeforeWrites() { c.yields.Store(true) }
 
 // Peer is who holds the other end.
 func (c *Conn) Peer() pki.Identity { return c.stream.Peer() }
@@ -125,7 +130,7 @@ func (c *Conn) buffers() *sync.Pool {
 }
 
 func (c *Conn) flush() {
-	if c.canDelay {
+	if c.canDelay || c.yields.Load() {
 		runtime.Gosched() // On a busy machine, this lets the goroutines that are ready add their frames.
 	}
 	c.gather()
