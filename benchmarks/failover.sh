@@ -39,7 +39,7 @@ if [[ $1 == serve && $2 == */node-* ]]; then
 	read -r -a cpus <<<"${NODE_CPUS-}"
 	number=${2##*-}
 	echo "$2 $LEDGERLOCK_MEMORY_DIR" >"$LOG_DIR/node-$number.folders"
-	[[ -z ${NODE_CPUS-} ]] || command=(env "GOMAXPROCS=$(($(taskset --cpu-list "${cpus[number - 1]}" nproc) * 3 / 2))" taskset --cpu-list "${cpus[number - 1]}" "${command[@]}")
+	[[ -z ${NODE_CPUS-} ]] || command=(env "GOMAXPROCS=$(($(taskset --cpu-list "${cpus[number - 1]}" nproc) * 3 / 2 + 1))" taskset --cpu-list "${cpus[number - 1]}" "${command[@]}")
 	[[ -z $VICTIM_GROUP || $number != 2 ]] || command=(setpriv --regid "$VICTIM_GROUP" --clear-groups "${command[@]}")
 fi
 exec "${command[@]}"
