@@ -125,6 +125,18 @@ func (m *member) heardLately(replica uint64) bool {
 func (m *member) advanceHandover() {
 	if m.successor != 0 && !m.asked && (m.urgent || len(m.proposals) == 0) {
 		m.asked = true
+		m.tellCommit(m.successor)
 		m.raft.TransferLeader(m.successor)
 	}
+}
+
+// tellCommit sends a follower a heartbeat out of turn. A successor then writes the commit index with its vote,
+// so a salvage still knows the last entries to be committed if the handover is cut short.
+func (m *member) tellCommit(follower uint64) {
+	status := m.raft.BasicStatus()
+	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == follower && status.RaftState == raft.StateLeader {
+			m.held = append(m.held, Heartbeat{From: m.id, To: id, Term: status.GetTerm(), Commit: min(p.Match, status.GetCommit())}.Message())
+		}
+	})
 }
