@@ -51,7 +51,10 @@ type Conn struct {
 }
 
 // Serve hands the connection to its loop.
-func (c *Conn) Serve() { c.loop.post(message{conn: c}) }
+func (c *Conn) Serve() {
+	c.loop.expect(c)
+	c.loop.post(message{conn: c})
+}
 
 // Push sends a reply that answers no call, followed by the fields of news unless that is nil. Any goroutine may call it.
 // Pushes give way to calls, so telling a crowd holds up no commit.

@@ -3,6 +3,7 @@ package frontend
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -12,7 +13,8 @@ import (
 
 // When more connections are ready than one turn takes, they are read in rotation, and each waits for all the others.
 // That is fair among clients, but another node's connection carries the calls of thousands. With one read in each
-// rotation those would starve, and their node would take this one for dead. So nodes are read in every turn.
+// rotation those would starve, and their node would take this one for dead. So nodes are read in every turn, and so are a few admins.
+// Nor do their new connections wait behind the notices to a crowd.
 //
 // A client's ping waits for the rotation too, so the client would take a busy node for a dead one, and dial another.
 // So a loop that is behind says for how long it may be silent: in its replies, and in a notice to each client that waits
@@ -29,11 +31,18 @@ const (
 	rotationsOfPatience, leastBusy, mostBusy = 4, 500 * time.Millisecond, 10 * time.Second
 	// A shorter rotation needs no patience. Clients ping after about twice this time.
 	shortRotation = 75 * time.Millisecond
+	// Further admins and operators are read only at each survey.
+	maxFavouredAdmins = 16
 )
 
 // overload is a loop's part in that.
 type overload struct {
-	nodes []*Conn // These are the connections of other nodes. Some may have been closed.
+	favoured []*Conn // These connections are read in every turn. Some may have been closed.
+	// newcomers are the new connections of all but clients. Any goroutine may add to them.
+	newcomers struct {
+		sync.Mutex
+		conns []*Conn
+	}
 	// behind is set if the last poll was full. They have all been so since behindSince.
 	behind, overloaded bool
 	behindSince        time.Duration
@@ -44,19 +53,53 @@ type overload struct {
 	// The loop has made so many full polls since it fell behind, or since its last survey, which was then.
 	polls      int
 	surveyedAt time.Duration
-	unread     []transport.Event // This is scratch space.
+	unread     []transport.Event // These connections were waiting then.
+	// steady is set if that survey found hardly anyone to tell. The next then waits for a quarter of a rotation, since its cost grows with those.
+	steady bool
 }
 
 // noteAdopted sees each new connection.
 func (l *loop) noteAdopted(c *Conn) {
-	if c.account.key.role == pki.Node {
-		l.nodes = append(slices.DeleteFunc(l.nodes, func(other *Conn) bool { return other.socket == nil }), c)
+	role := c.account.key.role
+	if role == pki.Client {
+		return
+	}
+	l.favoured = slices.DeleteFunc(l.favoured, func(other *Conn) bool { return other.socket == nil })
+	admins := 0
+	for _, other := range l.favoured {
+		if other.account.key.role != pki.Node {
+			admins++
+		}
+	}
+	if role == pki.Node || admins < maxFavouredAdmins {
+		l.favoured = append(l.favoured, c)
+	}
+}
+
+// expect sees each new connection before it is posted to the loop. Any goroutine may call it.
+func (l *loop) expect(c *Conn) {
+	if c.stream.Peer().Role != pki.Client {
+		l.newcomers.Lock()
+		defer l.newcomers.Unlock()
+		l.newcomers.conns = append(l.newcomers.conns, c)
+	}
+}
+
+func (l *loop) adoptNewcomers() {
+	l.newcomers.Lock()
+	conns := l.newcomers.conns
+	l.newcomers.conns = nil
+	l.newcomers.Unlock()
+	for _, c := range conns {
+		if !c.adopted {
+			l.adopt(c)
+		}
 	}
 }
 
 // notePoll follows each poll. Full says that it may have left out some connections that were ready.
 func (l *loop) notePoll(full bool) {
-	if !l.behind {
+	if l.adoptNewcomers(); !l.behind {
 		l.behindSince, l.surveyedAt, l.polls = l.now, l.now, 0
 	}
 	l.behind = full
@@ -65,14 +108,14 @@ func (l *loop) notePoll(full bool) {
 		l.Pace.NoteOverload(overloaded)
 	}
 	if !full {
-		l.busyFor, l.unread = 0, nil
+		l.busyFor, l.unread, l.steady = 0, nil, false
 		return
 	}
-	if l.overloaded && l.now-l.surveyedAt >= surveyEvery && len(l.conns) > 0 {
+	if l.overloaded && l.now-l.surveyedAt >= surveyEvery && len(l.conns) > 0 && (!l.steady || 4*l.polls*cap(l.events) >= len(l.unread)) {
 		l.survey()
 	}
 	l.polls++
-	for _, c := range l.nodes {
+	for _, c := range l.favoured {
 		if c.socket != nil {
 			l.attend(c, false)
 		}
@@ -86,6 +129,7 @@ func (l *loop) survey() {
 	if l.surveyedAt, l.polls, l.busyFor = l.now, 0, 0; rotation >= shortRotation {
 		l.busyFor = min(max(rotationsOfPatience*rotation, leastBusy), mostBusy)
 	}
+	told := 0
 	for _, e := range l.unread {
 		c := l.conns[e.Token]
 		if c == nil {
@@ -95,12 +139,14 @@ func (l *loop) survey() {
 		case c.account.key.role == pki.Node:
 		case c.account.key.role != pki.Client:
 			l.attend(c, e.Failed)
-		case l.busyFor > 0 && c.busyUntil < l.now+surveyEvery && c.unsent == 0:
+		case l.busyFor > 0 && c.busyUntil < l.now+min(max(surveyEvery, rotation/4), mostBusy/2) && c.unsent == 0:
 			notice := new(pb.Reply)
 			l.markBusy(c, notice)
 			l.push(c, notice, nil)
+			told++
 		}
 	}
+	l.steady = l.busyFor > 0 && told < len(l.unread)/16
 }
 
 // markBusy sees each reply. It replaces whatever another node has put in one that was forwarded.

@@ -109,3 +109,51 @@ func TestALoopThatIsBehindTellsTheClientsThatWait(t *testing.T) {
 		t.Errorf("only %d clients were told", n)
 	}
 }
+
+// stalling is a poller whose sockets stop the loop once they have made a number of writes, until the test ends.
+type stalling struct {
+	transport.Poller
+	writesLeft *atomic.Int64
+	end        <-chan struct{}
+}
+
+type stallingSocket struct {
+	transport.Socket
+	poller stalling
+}
+
+func (p stalling) Add(stream transport.Stream, token uint32) (transport.Socket, error) {
+	socket, err := p.Poller.Add(stream, token)
+	return stallingSocket{socket, p}, err
+}
+
+func (s stallingSocket) Write(p []byte) (int, error) {
+	if len(p) > 0 && s.poller.writesLeft.Add(-1) < 0 {
+		<-s.poller.end
+	}
+	return s.Socket.Write(p)
+}
+
+func TestAnAdminsNewConnectionDoesNotWaitBehindNoticesToACrowd(t *testing.T) {
+	t.Parallel()
+	const notices = 2000
+	var writesLeft atomic.Int64
+	writesLeft.Store(notices / 2)
+	r := newRig(t, func(rt host.Runtime, wake host.Signal) (transport.Poller, error) {
+		poller, err := transport.NewSystemPoller(rt, wake)
+		return stalling{poller, &writesLeft, t.Context().Done()}, err
+	}, frontend.DefaultLimits)
+	crowd := r.dial(pki.Client, "a")
+	r.dial(pki.Client, "b") // The loops get connections in turn.
+	r.hold.Lock()
+	crowd.Send(commit(1, 1))
+	<-r.calls
+	for range notices {
+		crowd.served.Push(new(pb.Reply), nil)
+	}
+	admin := r.dial(pki.Admin, "admin")
+	admin.Send(commit(2, 1))
+	must.Do(admin.Drain(t.Context(), 0))
+	r.hold.Unlock()
+	r.await("the admin is read", func() bool { return len(r.calls) > 0 })
+}
