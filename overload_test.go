@@ -33,8 +33,10 @@ func (s *stage) commitOnBusyNodes(saysSo bool) (dials, undecided int) {
 	before, group := s.dials, host.NewGroup(s.app)
 	if s.requests = nil; saysSo {
 		group.Go(func() {
-			s.sleep(200 * time.Millisecond)
-			s.sayBusy(10 * time.Second)
+			for range 30 {
+				s.sleep(200 * time.Millisecond)
+				s.sayBusy(500 * time.Millisecond)
+			}
 		})
 	}
 	for i, c := range fleet {

@@ -33,6 +33,8 @@ const (
 	shortRotation = 75 * time.Millisecond
 	// Further admins and operators are read only at each survey.
 	maxFavouredAdmins = 16
+	// A survey reads at most this many retries ahead of the rotation, so that the turn still ends soon.
+	maxRetriesAhead = 2 * maxEvents
 )
 
 // overload is a loop's part in that.
@@ -129,7 +131,7 @@ func (l *loop) survey() {
 	if l.surveyedAt, l.polls, l.busyFor = l.now, 0, 0; rotation >= shortRotation {
 		l.busyFor = min(max(rotationsOfPatience*rotation, leastBusy), mostBusy)
 	}
-	told := 0
+	told, retries := 0, 0
 	for _, e := range l.unread {
 		c := l.conns[e.Token]
 		if c == nil {
@@ -138,6 +140,9 @@ func (l *loop) survey() {
 		switch c.unread.since = cmp.Or(c.unread.since, l.now); {
 		case c.account.key.role == pki.Node:
 		case c.account.key.role != pki.Client:
+			l.attend(c, e.Failed)
+		case c.readLate && retries < maxRetriesAhead: // Otherwise a client whose time-out is about one rotation would be too late every time.
+			c.readLate, retries = false, retries+1
 			l.attend(c, e.Failed)
 		case l.busyFor > 0 && c.busyUntil < l.now+min(max(surveyEvery, rotation/4), mostBusy/2) && c.unsent == 0:
 			notice := new(pb.Reply)

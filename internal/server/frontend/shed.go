@@ -74,6 +74,7 @@ func (u *unread) leastAge(request *pb.Request, now time.Duration) time.Duration 
 func (l *loop) shed(call *Call) bool {
 	c, patience := call.Conn, time.Duration(call.Request.PatienceMs)*time.Millisecond
 	left := patience - c.unread.leastAge(call.Request, l.now)
+	c.readLate = left < patience/4
 	// Commits give way first. A Resolve ends a caller's doubt, so it may use all of its time.
 	if call.Request.GetResolve() == nil {
 		left = min(left, patience/2)
