@@ -158,13 +158,11 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [background-work-takes-most-commits](bugs/background-work-takes-most-commits.md): Background work can take over two thirds of a writer's commits.
 - [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
-- [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
-- [starting-crowd-dials-twice](bugs/starting-crowd-dials-twice.md): Clients that start together dial more than once.
 
 ## Fixed bugs
 
@@ -346,6 +344,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [options-bit-stops-shard](bugs/options-bit-stops-shard.md): One flipped bit in each store's OPTIONS file stopped the shard.
 - [overdrawn-callers-are-served-unevenly](bugs/overdrawn-callers-are-served-unevenly.md): Some calls of a client that had spent its overdraft were never served.
 - [overload-drops-healthy-follower](bugs/overload-drops-healthy-follower.md): An overloaded leader dropped a healthy follower.
+- [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [own-disk-hides-first-data](bugs/own-disk-hides-first-data.md): The manual's step for a disk of its own hid a machine's first data.
 - [parallel-expect-commits-both-win](bugs/parallel-expect-commits-both-win.md): Two commit lines with the same contents both won.
 - [parent-repair-deletes-childs-last-copy](bugs/parent-repair-deletes-childs-last-copy.md): A repair of a parent could delete the last copy of its child's contents.
@@ -489,6 +488,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [split-repeated-splits-again](bugs/split-repeated-splits-again.md): An interrupted `shard split 2`, repeated, split twice.
 - [split-strands-last-intact-copy](bugs/split-strands-last-intact-copy.md): A split stranded the last intact copy of some contents in the parent.
 - [stall-within-a-tls-record-is-never-closed](bugs/stall-within-a-tls-record-is-never-closed.md): A connection that stopped within a small request was never closed.
+- [starting-crowd-dials-twice](bugs/starting-crowd-dials-twice.md): Clients that start together dial more than once.
 - [status-blames-healthy-nodes](bugs/status-blames-healthy-nodes.md): With one node shut out for its release, status blamed the others or exited 0.
 - [status-forgets-the-moved-nodes](bugs/status-forgets-the-moved-nodes.md): An admin lost the cluster during a move of one node at a time.
 - [status-misses-expired-node-certificates](bugs/status-misses-expired-node-certificates.md): `status --strict` passed with every node's certificate expired.

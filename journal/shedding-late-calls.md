@@ -1,0 +1,45 @@
+# Callers that give up before they are answered
+
+**An overloaded loop drops only the requests that have certainly expired. It answers "busy" only for the queues behind it.**
+
+## The problem
+
+Once `bench` could offer a real overload, with a patience of 1 s and five objects for each client, the cluster fell to no commits at all. It stayed there after the load had fallen back.
+Every queue was served in order and was longer than the patience, so each answer came too late, and each caller came back with a `Resolve`.
+
+## What we tried
+
+Each row is one run on a busy shared machine, so only large differences count. There were 10,000 clients, and the servers had two cores. They made 17,000 to 23,000 commits/s for callers that wait.
+The load went from 3,000/s to 30,000 or 40,000 for 6 or 7 s, and back.
+
+| Rule | Commits in time, thousands a second | Back to 3,000/s | `rotation-storm` on five cores |
+|---|---|---|---|
+| None | 11, falling to 0 | Not within 4 s | |
+| "Busy" once the wait is 3/4 of the patience, or 1/3 for a `Resolve`. The wait includes the time since the connection became readable. | 0.3 to 8 | In 2 s | |
+| That, and a client holds back its resolves after one is turned away | 5 to 12 | In 2 s | It ends, but 292 callers wait over 30 s |
+| Commits give way first, and a client holds back new commits, before their intents | 0.1 to 6 | In 2 s | It collapses: 5,021 commits in all |
+| **Drop what has expired. "Busy" only for the time behind the calls under way.** | 1 to 6 | In 2 s | See below |
+
+## `rotation-storm` on five cores
+
+The servers and 60,000 clients share those cores, and the servers get about a fifth of them. Each row adds to the last.
+These are single runs on a shared machine whose load changed a lot, so the last row may owe part of its gain to that.
+
+| Change | A rotation takes | Longest wait | Handshakes a client | Result |
+|---|--:|--:|--:|---|
+| Signs of life, and dropping what has expired | 29 s, and then over 30 | 56 s | | It fails |
+| Nodes' and admins' new connections go ahead of notices. Admins are read in every turn. A steady overload is surveyed less often: surveys had taken 10.5% of the nodes' time. | 2.7 to 6.7 s | 51 s | 0.72 | 32 callers wait over 30 s |
+| The retry of a request that was read late goes ahead | 1.5 to 3.9 s | 16 s | 0.01 | It passes |
+
+## Wrong guesses
+
+- **Resolves should give way first.** That had the best rate, since a `Resolve` and the next commit must share one patience. But a node promises to turn away commits before the calls that end doubt, and we had overlooked that.
+- **Turning a call away is cheap.** In a profile, the loops took 65% of the nodes' time, and nearly all of that was reading and writing. When the loop is the bottleneck, refusals hardly shorten its rotation.
+  We think that a rotation which had passed the limit therefore stayed there, so that every commit was refused.
+- **All requests on a connection are as old as the first.** A client whose call has timed out sends another, which lies behind the dead one. That is the only one worth serving. Requests now carry `sent_ms`, and only differences of it are used.
+- **A client can be held back by making it ask for keys.** That needed no change in the library, but it added a request for each commit, and left the commit too little of its time.
+
+## What is left
+
+With impatient callers, few commits end in time while the overload lasts, since resolves take the capacity.
+Only a limit in the library, before a commit has its intent, can shed for nothing. It should be a real gate that the node's replies close, and not a detour through the keys.
