@@ -75,8 +75,8 @@ func (r *Replica) rebuildFrom(ctx context.Context, c store.Config) error {
 				err = rows.RemakeHeads(ctx, at, named.lastKept)
 			}
 		default:
-			frame.Rows, err = r.nextPositioned(ctx, own, named.complete)
-			frame.Rows, frame.Progress = store.NarrowBorrowed(frame.Rows, named.lastKept), own.Progress()
+			frame.Rows, err = r.nextPositioned(ctx, own.CutAt(named.lastKept), named.complete)
+			frame.Progress = own.Progress()
 		}
 		return err
 	})
@@ -147,7 +147,7 @@ func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure e
 }
 
 // nextPositioned returns some more contents or records. Contents that no peer has become placeholders.
-func (r *Replica) nextPositioned(ctx context.Context, own *store.Snapshot, complete bool) ([]*pb.Transfer_Row, error) {
+func (r *Replica) nextPositioned(ctx context.Context, own *store.Cut, complete bool) ([]*pb.Transfer_Row, error) {
 	rows, err := own.Next(transferFrame)
 	borrow := func(pastDamage bool) bool {
 		request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Progress: store.ToBorrow(own.Progress(), own.Index), PastDamage: pastDamage}
@@ -157,7 +157,7 @@ func (r *Replica) nextPositioned(ctx context.Context, own *store.Snapshot, compl
 				return false
 			}
 			lent, moved := own.Borrow(source.first.Offer, &theirs, complete)
-			rows = append(rows, lent...)
+			rows = append(rows, store.NarrowBorrowed(lent, own.Last())...)
 			return moved
 		})
 	}

@@ -185,8 +185,11 @@ func (s *Store) CutWithoutValues(since uint64) (*Cut, error) {
 		snapshot.Close()
 		return s.Cut(since, nil)
 	}
-	return &Cut{Snapshot: snapshot, last: snapshot.summary.lastKept}, nil
+	return snapshot.CutAt(snapshot.summary.lastKept), nil
 }
+
+// CutAt returns a cut of the snapshot's hashes up to one.
+func (s *Snapshot) CutAt(last uint64) *Cut { return &Cut{Snapshot: s, last: last} }
 
 // Next is Snapshot.Next, for the range.
 func (c *Cut) Next(size int) ([]*pb.Transfer_Row, error) { return c.Narrow(c.Snapshot.Next(size)) }

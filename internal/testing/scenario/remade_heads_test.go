@@ -6,6 +6,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -247,4 +249,33 @@ func TestAFenceWhoseRecordIsInAHoleIsRestated(t *testing.T) {
 	each(c.nodes, (*server).start)
 	c.RunFor(3 * time.Minute)
 	must.Equal(t, fence().GetNumber(), before.Number)
+}
+
+// The parent's last store still has its child's rows, and some contents among those are damaged.
+func TestARebuiltParentMissesNoContentsOfItsChild(t *testing.T) {
+	c := newSites(t)
+	before := slices.Clone(c.verdicts)
+	var requests []admin.Record
+	c.asAdmin(func(ctx context.Context, client *admin.Client) {
+		for page, err := range client.Records(ctx, admin.RecordQuery{Requests: true, VersionsOnly: true}) {
+			must.Do(err)
+			requests = append(requests, page.Records...)
+		}
+	})
+	c.beginSplit()
+	c.RunFor(time.Minute)
+	c.putAll()
+	c.shortenLogs()
+	each(c.nodes, (*server).kill)
+	i := c.in(2)[5]
+	must.Equal(t, requests[i].ID, before[i].ID)
+	c.a.rotInStore(requests[i].Request)
+	c.a.rotInStore(c.headRow(c.in(1)[5]))
+	each(c.nodes[1:], func(s *server) { s.move("store/shard-1", "gone") })
+	each(c.nodes, (*server).start)
+	c.RunFor(3 * time.Minute)
+	c.putAll()
+	each(c.nodes, func(s *server) { must.Equal(t, s.replica().GetJoined() && s.replica().Store.Damage == "", true) })
+	must.Equal(t, c.a.replica().Store.Unmended, 0)
+	must.Equal(t, c.a.storesNamed("shard-1"), "shard-1")
 }
