@@ -34,8 +34,6 @@ Each cell is the slowest call, in seconds.
 
 So those two did little for a pause, where the return was still worse than the absence. The other three parts were not timed one by one.
 
-FAIL_RUNS
-
 ## What was left as it is
 
 - **One shard for each node.** A node's work can be spread only if it leads two or more. With a core for each of three nodes on a busy machine, six shards took 7 to 15% more processor time than three, and a pause cost the same: 0.97 and 0.98 s.

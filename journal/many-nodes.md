@@ -30,8 +30,6 @@ Each is one run of 5 s on a quiet machine: `NODES=24 SHARDS=96 CLIENTS=12000 PAR
 
 On eight nodes with 32 shards, one turn took the writes to peers and anchors from 2.9 a commit to 1.9, and one thread to 1.2. With more threads an idle one sends the first shard's message before the next is ready.
 
-MANY_RUNS
-
 ## Wrong guesses, and what is left
 
 - We expected placement to matter. A node's shards already share their two followers, so it has five peers, however many shards it has.

@@ -20,12 +20,10 @@ We traced it on real processes that shared four busy cores with their load, at 3
 
 ## Fix
 
-For 30 time-outs after it last heard from a voter, a leader keeps the entries that the voter lacks, up to four times its usual log (`replica/checkpoint.go`).
-The follower then catches up within its group. While it is far behind, the leader does not hand the group back to the preferred one, which has kept less.
+A single fault [no longer stalls calls for seconds](../failover-under-load.md). A leader keeps the segments that a silent follower lacks for 200 time-outs, and the follower catches up from those, within its group.
+An earlier fix kept up to four times the usual log in memory instead. With two pauses 1 s apart, that took the slowest call from 5.3 s to 2.5 s, in one run each.
 
-With two pauses 1 s apart, in one run each, the slowest call took 5.3 s before, and 12,880 were never started. Afterwards it took 2.5 s, and all were started. The runs on separate machines have not been repeated.
-
-The rest has no fix that we would take. A follower can't count towards a quorum before it has the bytes that it missed, so only slowing the leader during every fault would bound the wait.
+What stays open is a second fault before the first node has caught up. It has no fix that we would take. A follower can't count towards a quorum before it has the bytes that it missed, so only slowing the leader during every fault would bound the wait.
 
 ## Test
 
@@ -33,6 +31,6 @@ The rest has no fix that we would take. A follower can't count towards a quorum 
 
 ## Cost
 
-While a follower is silent or behind, its leaders' nodes may each hold up to 384 MiB of the log in memory, in place of 96.
+While a follower is silent or behind, its leaders keep up to a minute of the log on disk.
 
-Known issue: A node that was paused or cut off under heavy load needs time to fetch what it missed, and copies a store if that is over about 384 MiB divided by the number of shards on a node. If another node fails before it has caught up, calls wait until then. Wait until `ledgerlock status` exits 0 before you stop another node.
+Known issue: A node that was away under heavy load needs time to fetch what it missed. If another node fails before it has caught up, calls wait until then. Wait until `ledgerlock status` exits 0 before you stop another node.

@@ -40,10 +40,19 @@ func (h *Host) WatchDisk() {
 	w.dropInodeBallast()
 	w.measure()
 	h.Goroutines.Go(func() {
-		for h.Sleep(min(h.Election/5, 20*time.Millisecond)) {
+		for h.Sleep(w.interval()) {
 			w.measure()
 		}
 	})
+}
+
+// interval is the time until the next measurement. Each wakes an idle node, and a disk with many gigabytes free can't fill in a moment.
+func (w *diskWatcher) interval() time.Duration {
+	const ample = 8 << 30
+	if disk := w.Log.Disk(); disk.Size > 0 && disk.Free > ample && disk.Inodes.Free >= 8*disk.Inodes.Reserve {
+		return 250 * time.Millisecond
+	}
+	return min(w.Election/5, 20*time.Millisecond)
 }
 
 func (w *diskWatcher) measure() {

@@ -77,17 +77,17 @@ func (m *member) sendLoaded(l *loadedEntries) {
 	}
 }
 
-// slowestHeardWithin returns the index up to which all followers have the log that were heard within so many election time-outs,
+// slowestHeardWithin returns the index up to which all followers have the log that were heard within a period,
 // where none counts as heard before the time earliest.
 // One that lacks even the history's start counts as having that much: it is copying a store, and will need what follows.
 // The same goes for one that has been silent since before this leader's term.
-func (m *member) slowestHeardWithin(timeouts, earliest time.Duration) uint64 {
+func (m *member) slowestHeardWithin(period, earliest time.Duration) uint64 {
 	slowest := uint64(math.MaxUint64)
 	if m.raft.BasicStatus().RaftState != raft.StateLeader {
 		return slowest
 	}
 	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if heardAt := max(m.heard[id], earliest); heardAt != 0 && m.Runtime.Elapsed()-heardAt < timeouts*m.ElectionTimeout && !m.short[id] {
+		if heardAt := max(m.heard[id], earliest); heardAt != 0 && m.Runtime.Elapsed()-heardAt < period && !m.short[id] {
 			slowest = min(slowest, max(p.Match, m.history.start()))
 		}
 	})
@@ -97,7 +97,7 @@ func (m *member) slowestHeardWithin(timeouts, earliest time.Duration) uint64 {
 // keepSegments tells the node's log which entries the followers lack, and reports whether that has freed any segments.
 // A disk that has less than another reserve to spare keeps none for them.
 func (m *member) keepSegments() (freed bool) {
-	slowest := m.slowestHeardWithin(expectedFor, m.joinedAt)
+	slowest := m.slowestHeardWithin(expectedFor*m.ElectionTimeout, m.joinedAt)
 	if disk := m.Log.Disk(); slowest >= m.applied.Load() || disk.spare() < disk.Reserve {
 		slowest = math.MaxUint64
 	}

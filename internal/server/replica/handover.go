@@ -68,7 +68,7 @@ func (m *member) wonInPlaceOf(successor uint64) bool {
 // neededToCatchUp reports whether a follower may need the segments that only this leader keeps for it. A leader waits that long
 // for a follower that is catching up, but not for one that has been silent for awaitedTimeouts.
 func (m *member) neededToCatchUp() bool {
-	return m.tooFarBehind(m.slowestHeardWithin(awaitedTimeouts, 0))
+	return m.tooFarBehind(m.slowestHeardWithin(awaitedTimeouts*m.ElectionTimeout, 0))
 }
 
 // mustGo reports whether any successor will do.
