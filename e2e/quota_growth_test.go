@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
@@ -13,7 +12,7 @@ import (
 func TestThreeNodesAllowJustTheGrowthThatFitsTheLimit(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1})
-	admin, contents := c.admin(), file(t, []byte(strings.Repeat("x", 100<<10)))
+	admin, contents := c.admin(), file(t, incompressible(100<<10))
 	for try := range 5 {
 		name := fmt.Sprint("a", try)
 		sh := admin.enroll(name, "--write", name+"/")

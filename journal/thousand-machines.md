@@ -46,7 +46,8 @@ though the order to stop had not reached all of them. One anchor still remembere
 - **A node's own process is a third of its machine's work:** 0.7 to 0.8 cores at 1,430 commits/s, beside 0.6 for the tunnels, and as much in the kernel's threads.
 - **Hosts make nodes slow.** Beside the two that we slowed, which said so within 2 s, nodes called their disks slow ten times, at 62 to 82 ms. Six of those came in the last five minutes, whose p99 of 77 to 90 ms did not end with the replacement.
 - **Not traced: the slowest call took 15 s** after three nodes were restored. One of them reported damaged contents for 10 s, since its copy had been taken while it deleted segments.
-- **Not traced: waiting is dear.** In the second false start, the clients of shards without a leader kept each node at two to three cores.
+- **Waiting was dear.** In the second false start, the clients of shards without a leader kept each node at two to three cores. The router forwarded every waiting call each 10 ms, only to hear "not the leader".
+  After an election time-out, only four calls of a shard now look for its leader at a time. We showed that in the simulator, and took no profile on the machines.
 
 ## The report
 

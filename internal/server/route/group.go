@@ -95,6 +95,12 @@ func (g *Group) crowdsOthers(c *frontend.Call) bool {
 	return crowded && (since != 0 && now-since > g.router.Election || g.local.Leaderless() > g.router.Election)
 }
 
+// longUnserved reports whether calls have found no leader for an election time-out, and this node's replica names none.
+func (g *Group) longUnserved() bool {
+	since := time.Duration(g.parkedSince.Load())
+	return since != 0 && g.router.Runtime.Elapsed()-since > g.router.Election && g.local.Leader() == 0
+}
+
 // noteLongLeaderless takes a member's word that the group has had no leader for an election time-out.
 func (g *Group) noteLongLeaderless() {
 	g.parkedSince.Store(int64(max(g.router.Runtime.Elapsed()-g.router.Election-1, 1)))

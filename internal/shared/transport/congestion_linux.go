@@ -14,8 +14,6 @@ const (
 	distant = 50 * time.Millisecond
 	// near is the round trip up to which both ends are in one region, and a lost packet is soon made up for.
 	near = 20 * time.Millisecond
-	// suitEvery is how often a link between two servers is judged again.
-	suitEvery = 5 * time.Second
 )
 
 // suitLink asks for BBR on a distant link, where CUBIC takes each loss as a reason to halve its speed.
@@ -27,14 +25,8 @@ func suitLink(conn net.Conn) (isDistant bool) {
 	return isDistant
 }
 
-// keepSuited repeats suitLink until the connection closes. Servers often connect during a storm, which makes a near link look distant.
-func keepSuited(conn net.Conn) {
-	time.AfterFunc(suitEvery, func() {
-		if control(conn, func(fd int) { suitSocket(fd) }) {
-			keepSuited(conn)
-		}
-	})
-}
+// suitAgain is suitLink for a connection that may have closed.
+func suitAgain(conn net.Conn) (isOpen bool) { return control(conn, func(fd int) { suitSocket(fd) }) }
 
 // control reports whether the connection has an open socket.
 func control(conn net.Conn, do func(fd int)) bool {

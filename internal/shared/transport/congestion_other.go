@@ -6,4 +6,4 @@ import "net"
 
 func suitLink(net.Conn) (isDistant bool) { return false }
 
-func keepSuited(net.Conn) {}
+func suitAgain(net.Conn) (isOpen bool) { return false }

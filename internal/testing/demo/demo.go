@@ -99,7 +99,8 @@ func (d *demo) expect(outcome ledgerlock.Outcome, version int) func(ledgerlock.V
 }
 
 func (d *demo) boot() (err error) {
-	d.client, err = ledgerlock.New(d.profile, ledgerlock.WithStateDir(d.cluster.Path(stateDir)), ledgerlock.WithDialer(d.network.Dial))
+	d.client, err = ledgerlock.New(d.profile, ledgerlock.WithStateDir(d.cluster.Path(stateDir)), ledgerlock.WithDialer(d.network.Dial),
+		ledgerlock.WithoutCompression()) // The trap needs the contents at their full size.
 	return err
 }
 

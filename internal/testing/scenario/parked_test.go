@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // nameIn returns the first name after a number that lies in a shard's range.
@@ -73,5 +74,25 @@ func TestCallsForALeaderlessShardHoldUpNoOthersAtANodeThatHasHadNone(t *testing.
 		began := c.Now()
 		c.ends(put(1), "v1")
 		must.Equal(t, tookOver(2*moment, c.Now()-began), nil)
+	}
+}
+
+func TestOnlyAFewOfTheWaitingCallsLookForALeader(t *testing.T) {
+	c, putVia := newClusterWithAFragileShard(t)
+	put := putVia("a")
+	c.ends(put(2), "v1")
+	c.c.kill()
+	var waiting []write
+	for range 300 {
+		waiting = append(waiting, put(2))
+	}
+	c.RunFor(time.Second)
+	sent := c.countBytes(func(p *machine.Pipe) bool { return p.From == c.a.process })
+	if c.RunFor(time.Second); *sent > len(waiting)*(2<<10) {
+		t.Errorf("with %d waiting calls, the node sent %d KiB in a second", len(waiting), *sent>>10)
+	}
+	c.c.start()
+	for _, w := range waiting {
+		c.ends(w, "v1")
 	}
 }
