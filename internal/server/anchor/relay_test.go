@@ -126,3 +126,14 @@ func TestAListenerReplacesConnectionsThatHaveDiedSilently(t *testing.T) {
 	follower.relay("later")
 	leader.hasTaken("later")
 }
+
+// The new map may have taken the replica's promise out of the record.
+func TestNoRelayGoesWithTheRecordOfAnotherMap(t *testing.T) {
+	_, follower, leader := newRelayRig(t)
+	for _, text := range []string{"first", "second", "queued"} {
+		follower.relay(text)
+	}
+	follower.set.Store(&pb.Record{MapVersion: 1}, nil, relayOf("beside"))
+	follower.set.Store(&pb.Record{MapVersion: 1}, nil, relayOf("later"))
+	leader.hasTaken("first second later")
+}

@@ -109,8 +109,11 @@ func (s *Set) Store(roster *pb.Record, promises []*pb.Promise, relays ...*pb.Rel
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	version := &pb.Stamp{Incarnation: s.incarnation, Counter: s.record.Version.Counter + 1}
-	s.record = roster.With(version, promises)
 	s.queueRelays(&s.recordRelays, version.Counter, relays)
+	if roster.MapVersion != s.record.MapVersion { // This record may lack the promises behind them.
+		s.recordRelays = nil
+	}
+	s.record = roster.With(version, promises)
 	s.chooseMajority()
 	s.writeWhereDue()
 	return s.record.Version.Counter
