@@ -85,6 +85,9 @@ func TestALostSiteIsReplacedByTheCommandsThatStatusPrints(t *testing.T) {
 	addresses := ports.Addresses
 	for line := range strings.Lines(advice) {
 		if strings.HasPrefix(line, "Start each") {
+			if status := c.admin().run(failed, "status"); status.said("node add") || status.said("remove node-4") {
+				t.Errorf("status overlooks the node that has yet to start: %s", status)
+			}
 			c.each(site[:3], c.restart)
 			check(t, c.Adopt())
 		}

@@ -51,7 +51,30 @@ These are simulated: 10 ms between sites, nine anchors, three shards, and caller
 
 The overlapping batches are spaced by an eighth of the distance. We reasoned that a bare window would bunch: its batches leave together, return together, and the next call waits a whole trip again.
 
-MEASURED
+## On real processes
+
+`benchmarks/sites.sh 10ms,12ms,8ms RATE --objects 6000` ran on a quiet machine with 32 cores and one disk, with three nodes and nine anchors, none pinned. `a032a160` and `e2d198c2` took turns, three times. Other changes lie between those too.
+Runs lasted 5 s, or 3 s at 20,000 a second. Every head was right afterwards.
+
+| Calls | From site | Before: p50; p99 in ms | After: p50; p99 | Servers' cores |
+|---|--:|---|---|---|
+| 2,000 commits/s | 1 | 31.2, 31.0, 31.3; 46, 45, 45 | 15.9, 15.6, 16.3; 19, 20, 25 | 2.6 to 7.3 |
+| 2,000 reads/s | 1 | 30.3, 30.4, 30.4; 44, 46, 46 | 14.1, 14.0, 14.1; 19, 19, 18 | |
+| 2,000 commits/s | 2 | | 26.9, 26.3, 26.6; 33, 31, 33 | 7.2 |
+| 2,000 reads/s | 2 | | 26.3, 26.3, 26.4; 30, 33, 31 | |
+| 2,000 commits/s | 3 | | 28.7, 28.3, 28.6; 43, 36, 34 | 7.3 |
+| 2,000 reads/s | 3 | | 28.2, 27.7, 28.6; 36, 32, 33 | |
+| 20,000 commits/s | 1 | 36.1, 34.8, 36.0; 55, 52, 60 | 19.3, 21.6, 19.5; 23, 29, 24 | 3.3 to 8.6 |
+
+**The price is processor time**, and more of it than we had guessed: 0.6 cores for each of the twelve machines. It follows the batches, and hardly the commits.
+On three shared cores that cost latency too. From site 3, a commit's p99 was 47 to 62 ms there, though it had been 70 to 90 before.
+
+With the leaders' site cut off at 2,000 a second, the slowest commit took 0.86 s, in one run on those three cores.
+
+## A rule that the model lacked
+
+Two of the simulator's seeds showed an acknowledgement relayed with a record that had no promise for its replica. A record can cover both a replica's last write and the map that deletes it, and the model has no maps.
+No verdict was wrong, and by our reasoning none can be: the group has dropped that replica, which never votes again. But the rule is simpler without the exception, so a record of a new map now carries no relays.
 
 ## Telling distance from slowness
 

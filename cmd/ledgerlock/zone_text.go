@@ -72,8 +72,18 @@ func describeReplacements(s *admin.Status, profilePath string) string {
 			writes = append(writes, commandLine("anchor", []string{"replace", a.Name}, []string{"--dir", dir, "--address", newAddress}))
 		}
 	}
+	unused := map[string]int{} // Each zone has this many nodes with no replica, which can take a silent one's place.
 	for _, n := range s.Nodes {
-		if !n.Silent || n.Leaving {
+		if !n.Leaving && !holdsReplicas(s, n.Name) {
+			unused[n.Zone]++
+		}
+	}
+	for _, n := range s.Nodes {
+		if !n.Silent || n.Leaving || !holdsReplicas(s, n.Name) {
+			continue
+		}
+		silent, removals = append(silent, n.Name), append(removals, commandLine("node", []string{"remove", n.Name}, []string{"--dir", dir}))
+		if unused[n.Zone]--; unused[n.Zone] >= 0 {
 			continue
 		}
 		flags := []string{"--dir", dir, "--address", newAddress}
@@ -83,18 +93,28 @@ func describeReplacements(s *admin.Status, profilePath string) string {
 		if !hasRootKeys(dir, s.Nodes) {
 			flags = append(flags, "--root-keys", filepath.Join("ANY-NODE", folder.RootKeysFile))
 		}
-		silent, writes = append(silent, n.Name), append(writes, commandLine("node", []string{"add"}, flags))
-		removals = append(removals, commandLine("node", []string{"remove", n.Name}, []string{"--dir", dir}))
+		writes = append(writes, commandLine("node", []string{"add"}, flags))
 	}
 	if len(silent) == 0 {
 		return ""
 	}
-	text := fmt.Sprintf("\n\nSilent: %s. If they are gone for good, write new folders, each once and for its own %s:\n  %s\nStart each on its host.",
-		strings.Join(silent, ", "), newAddress, strings.Join(writes, "\n  "))
+	text := fmt.Sprintf("\n\nSilent: %s. If they are gone for good, ", strings.Join(silent, ", "))
+	if len(writes) > 0 {
+		text += fmt.Sprintf("write new folders, each for its own %s. Skip any that you have just written:\n  %s\nStart each on its host.", newAddress, strings.Join(writes, "\n  "))
+	} else {
+		text += "start the nodes that you have added."
+	}
 	if len(removals) > 0 {
 		text += " Then run:\n  " + strings.Join(removals, "\n  ")
 	}
 	return text
+}
+
+// holdsReplicas leaves out those that are still being made.
+func holdsReplicas(s *admin.Status, node string) bool {
+	return slices.ContainsFunc(s.Shards, func(shard admin.ShardStatus) bool {
+		return slices.ContainsFunc(shard.Replicas, func(r admin.ReplicaStatus) bool { return r.Node == node && !r.New })
+	})
 }
 
 // clusterDir returns the directory that init made, if the profile is in it, and otherwise a word for the admin to replace.
