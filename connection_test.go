@@ -378,6 +378,10 @@ func (q *handshakeQueue) Dial(ctx context.Context, address string, role pki.Role
 	}
 	q.handshakes++
 	q.busyUntil = max(q.busyUntil, q.Now()) + q.cost
+	if q.mute && q.busyUntil-q.Now() > timeout { // Only a sign of life extends a dial's time-out.
+		host.Sleep(ctx, q.app, timeout)
+		return nil, os.ErrDeadlineExceeded
+	}
 	for turn, gap := q.busyUntil, 250*time.Millisecond; q.Now() < turn; gap = time.Second {
 		if !host.Sleep(ctx, q.app, min(turn-q.Now(), gap)) {
 			return nil, context.Canceled

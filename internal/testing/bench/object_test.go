@@ -27,22 +27,24 @@ func TestARotationDoesNotEndTheSetUpOfARun(t *testing.T) {
 	profile := local.StartTest(t, local.Options{}).AdminProfile()
 	operator := must.Get(ledgerlock.New(profile, ledgerlock.WithStateDir(t.TempDir())))
 	defer operator.Close()
-	var opened atomic.Bool
+	var opened, rotated atomic.Bool
 	rotate := sync.OnceFunc(func() { must.Get(operator.Admin().RotateKeys(t.Context(), true)) })
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return watchedConn{conn, func(size int) {
 			if opened.Load() && size > 1000 { // Only the commit is so large.
 				rotate()
+				rotated.Store(true)
 			}
 		}}, err
 	}
-	client := must.Get(ledgerlock.New(profile, ledgerlock.WithStateDir(t.TempDir()), ledgerlock.WithDialer(dial)))
+	client := must.Get(ledgerlock.New(profile, ledgerlock.WithStateDir(t.TempDir()), ledgerlock.WithDialer(dial), ledgerlock.WithoutCompression()))
 	defer client.Close()
 
 	o := &object{name: "bench/0", client: client}
 	must.Do(o.open(t.Context()))
 	opened.Store(true)
 	must.Do(o.fill(t.Context(), make([]byte, 4000)))
+	must.Equal(t, rotated.Load(), true)
 	must.Equal(t, o.head.Version, 1)
 }
