@@ -428,6 +428,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [safety-copy-deleted](bugs/safety-copy-deleted.md): A node's start deleted an operator's copy of a store.
 - [salvage-after-move-dials-old-addresses](bugs/salvage-after-move-dials-old-addresses.md): A salvage could not read disks that had moved to new hosts.
 - [salvage-borrows-childs-records](bugs/salvage-borrows-childs-records.md): A salvage could not borrow records from a store from before a split.
+- [salvage-borrows-thinned-records](bugs/salvage-borrows-thinned-records.md): A salvage could commit an ID that was closed.
 - [salvage-drops-confirmed-commits](bugs/salvage-drops-confirmed-commits.md): A salvage dropped each shard's last confirmed commit.
 - [salvage-drops-lender-on-slow-checksum](bugs/salvage-drops-lender-on-slow-checksum.md): A salvage gave up on a copy with one flipped bit, and lost contents that it had intact.
 - [salvage-empty-on-different-heads](bugs/salvage-empty-on-different-heads.md): A salvage saved nothing of a shard whose replicas each had another damaged head.

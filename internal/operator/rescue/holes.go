@@ -18,7 +18,7 @@ import (
 func (s *stream) scavenge(ctx context.Context, frame *pb.Transfer) error {
 	var answers []*pb.Transfer
 	for _, o := range append([]offer{s.source}, s.lenders...) {
-		if answer := s.askForFrame(ctx, o, true); answer != nil {
+		if answer, _ := s.askForFrame(ctx, o, true); answer != nil {
 			answers = append(answers, answer)
 		}
 	}

@@ -101,35 +101,47 @@ func (s *stream) read(ctx context.Context, frame *pb.Transfer) error {
 }
 
 // borrow takes the next frame from the first lender that has it, and has the source go on after that.
+// Records of which a later store may have dropped some are a last resort, and their range is a hole.
 func (s *stream) borrow(ctx context.Context, frame *pb.Transfer) error {
+	var thinned *pb.Transfer
 	for _, lender := range s.lenders {
-		if lent := s.askForFrame(ctx, lender, false); lent != nil {
-			if rows, reached := store.Borrowed(lent, s.reached, s.log.StoreIndex); store.Advances(reached, s.reached) {
-				return s.resumeAfter(ctx, frame, rows, reached)
-			}
+		lent, log := s.askForFrame(ctx, lender, false)
+		if lent == nil {
+			continue
+		}
+		switch rows, reached := store.Borrowed(lent, s.reached, s.log.StoreIndex); {
+		case !store.Advances(reached, s.reached):
+		case store.Thinned(rows, s.reached, log, s.log):
+			thinned = &pb.Transfer{Rows: rows, Progress: reached}
+		default:
+			return s.resumeAfter(ctx, frame, rows, reached)
 		}
 	}
-	if s.scavenges {
+	switch {
+	case !s.scavenges:
+		frame.Damaged = true
+		return nil
+	case thinned == nil:
 		return s.scavenge(ctx, frame)
 	}
-	frame.Damaged = true
-	return nil
+	s.holes = s.holes.With(store.HoleBetween(s.reached, thinned.Progress, s.log.StoreIndex))
+	return s.resumeAfter(ctx, frame, thinned.Rows, thinned.Progress)
 }
 
-// askForFrame returns what a copy sends first from where the stream has got to, or nil.
-func (s *stream) askForFrame(ctx context.Context, from offer, scavenge bool) *pb.Transfer {
-	p, _, err := s.ask(ctx, from.node, &pb.TransferRequest{
+// askForFrame returns what a copy sends first from where the stream has got to, or nil, and what that copy holds.
+func (s *stream) askForFrame(ctx context.Context, from offer, scavenge bool) (*pb.Transfer, *pb.Offer) {
+	p, log, err := s.ask(ctx, from.node, &pb.TransferRequest{
 		Promise: committedTo(s.request.Promise.Shard, 0), Aside: from.Aside, PastDamage: true, Scavenge: scavenge, Progress: store.ToBorrow(s.reached, s.log.StoreIndex),
 	})
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	defer p.close()
 	frame := new(pb.Transfer)
 	if p.receive(frame) != nil {
-		return nil
+		return nil, nil
 	}
-	return frame
+	return frame, log
 }
 
 // resumeAfter gives a frame the rows of other copies, and has the source go on after those.

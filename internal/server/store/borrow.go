@@ -32,6 +32,23 @@ func Borrowed(frame *pb.Transfer, reached *pb.Progress, index uint64) ([]*pb.Tra
 	}), next
 }
 
+// Thinned reports whether such rows may lack records that the copy's source had, since a later lender has dropped them.
+// The entries after the source's might then be decided otherwise. A refusal that an earlier release has dropped leaves no sign.
+func Thinned(rows []*pb.Transfer_Row, reached *pb.Progress, lender, source *pb.Offer) bool {
+	if lender.StoreIndex <= source.StoreIndex || reached.GetContents() < uint64(firstOf(source.StoreIndex+1)) {
+		return false
+	}
+	if horizon := lender.Kept.GetHorizon(); horizon > source.Kept.GetHorizon() && reached.GetRecords() < uint64(firstOf(horizon)) {
+		return true
+	}
+	return slices.ContainsFunc(rows, func(row *pb.Transfer_Row) bool { return supersededAfter(row, source.StoreIndex) })
+}
+
+// HoleBetween is the range of records from one progress to another, in a copy of a store that ends at an index.
+func HoleBetween(from, to *pb.Progress, index uint64) *pb.Hole {
+	return &pb.Hole{From: from.GetRecords(), To: min(to.GetRecords(), uint64(firstOf(index+1)))}
+}
+
 // NarrowBorrowed takes out of such rows what is beyond a hash. The lender may be from before a split that the copy's source has ended.
 func NarrowBorrowed(rows []*pb.Transfer_Row, last uint64) []*pb.Transfer_Row {
 	if last == math.MaxUint64 {

@@ -141,8 +141,8 @@ func MergeScavenged(answers []*pb.Transfer, reached *pb.Progress, index uint64) 
 	}
 	end := next.GetContents()
 	if next.GetRecords() > reached.GetRecords() {
-		end = min(next.Records, uint64(firstOf(index+1)))
-		hole = &pb.Hole{From: reached.GetRecords(), To: end}
+		hole = HoleBetween(reached, next, index)
+		end = hole.To
 	}
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
 		if row := byKey[key]; uint64(positionIn(row.Key)) < end {
