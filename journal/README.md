@@ -366,6 +366,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [reader-fills-the-disk-past-its-quota](bugs/reader-fills-the-disk-past-its-quota.md): A read-only client filled every replica's disk, past its quota.
 - [reads-depose-leader-on-slow-disks](bugs/reads-depose-leader-on-slow-disks.md): Reads depose their leader while the anchors' disks are slow and busy.
 - [reads-hang-on-leader-without-anchors](bugs/reads-hang-on-leader-without-anchors.md): A quiet leader that had lost its anchors kept the lead, and answered no read.
+- [rebuild-of-a-parent-misses-a-refusal](bugs/rebuild-of-a-parent-misses-a-refusal.md): A rebuild after a split could commit an ID that was closed.
 - [reclaim-hangs-on-damaged-table](bugs/reclaim-hangs-on-damaged-table.md): Reclaiming space never ended once a compaction had met a damaged table.
 - [reconcile-beside-line-swallows-later-change](bugs/reconcile-beside-line-swallows-later-change.md): After `reconcile` had shown a running line's verdict, a later change was never made.
 - [reconcile-drops-running-lines-intent](bugs/reconcile-drops-running-lines-intent.md): `reconcile` dropped the intent of a line that was still running.

@@ -242,7 +242,9 @@ func (c *Cut) narrow(row *pb.Transfer_Row) (bool, error) {
 		request, err := c.decoder.Decode(row.Value)
 		return c.holds(request.Object), err
 	case recordsRow:
-		return keepRecords(row, func(r *Found) bool { return c.holds(r.Object) })
+		keep, err := keepRecords(row, func(r *Found) bool { return c.holds(r.Object) })
+		// Even an empty row may have to tell an earlier store that it lacks a refusal.
+		return keep || !c.forChild && supersededAfter(row, positionIn(row.Key).index()), err
 	case valueRow:
 		return !c.forChild || c.inherits(row), nil
 	}
