@@ -69,6 +69,9 @@ Runs lasted 5 s, or 3 s at 20,000 a second. Every head was right afterwards.
 **The price is processor time**, and more of it than we had guessed: 0.6 cores for each of the twelve machines. It follows the batches, and hardly the commits.
 On three shared cores that cost latency too. From site 3, a commit's p99 was 47 to 62 ms there, though it had been 70 to 90 before.
 
+We tried four batches a trip in place of eight. In the simulator, at 40 ms, that added 3 to 6 ms to the median and 5 to 9 to the 90th percentile. Three runs each on a crowded machine showed no clear saving in cores, so eight stayed.
+Not tried: sending a request only to the anchors of the two sites that matter, which would drop a third of the messages.
+
 With the leaders' site cut off at 2,000 a second, the slowest commit took 0.86 s, in one run on those three cores.
 
 ## A rule that the model lacked
