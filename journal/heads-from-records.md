@@ -42,6 +42,8 @@ A later store may have dropped what the earlier one still needs in three ways, a
 | History | The lender's horizon |
 | A child's rows | The last hash that the lender keeps |
 
+We first missed that a row with no record left was dropped whole, with that sign: by the copy of a split parent, which a review showed to commit a closed ID, and by a retention. Both now keep such a row.
+
 The last two are values, and a lender may have lost both rows of those. So the applied row repeats them. That also replaced asking the peers for a damaged store's splits.
 
 ## What was deleted, and what was not

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -230,10 +231,12 @@ func dropHistory(p *pebble.DB, b *pebble.Batch, r Retention) error {
 	_ = b.DeleteRange(from.key(recordsRow), to.key(recordsRow), nil)
 	return scan(p, []byte{recordsRow}, to.key(recordsRow), func(key, row []byte) error {
 		punched, left := withHoles(key, row, func(at position) bool { return stays[at] })
+		// An earlier store with this horizon may still need a refusal that has been superseded since, and must see that before it borrows.
+		kept := left > 0 || supersededAfter(&pb.Transfer_Row{Key: key, Value: punched}, r.Horizon)
 		switch old := positionIn(key) < from; {
-		case left == 0 && old:
+		case !kept && old:
 			return b.Delete(key, nil)
-		case left > 0 && (!old || !bytes.Equal(punched, row)):
+		case kept && (!old || !bytes.Equal(punched, row)):
 			return b.Set(key, punched, nil)
 		}
 		return nil

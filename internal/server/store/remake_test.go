@@ -118,3 +118,25 @@ func TestALaterStoreLendsOnlyWhatItHasNotThinnedSince(t *testing.T) {
 		})
 	}
 }
+
+func TestARetentionKeepsTheSignOfARefusalThatWasSupersededSinceItsHorizon(t *testing.T) {
+	refusal := proof.Statement{Kind: proof.Refusal, Reason: proof.HeadMoved, Object: "o", ID: proof.ID{0xff}}
+	stored := func(superseded bool) *store.Snapshot {
+		r := newRig(t, 0)
+		r.entry(func() { must.Do(r.Record(&refusal, store.Request{})) })
+		r.checkpoint()
+		r.entry(func() { r.Retain(store.Retention{Floor: proof.ID{1}, Horizon: r.applied}) })
+		if superseded {
+			r.entry(func() {
+				r.Supersede(new(must.Get(r.ByID("o", refusal.ID))))
+				must.Do(r.Record(&refusal, store.Request{}))
+			})
+		}
+		r.checkpoint()
+		return must.Get(r.Snapshot(0))
+	}
+	own, later := stored(false), stored(true)
+	own.Skip(&pb.Progress{Contents: math.MaxUint64})
+	_, moved := own.Borrow(&pb.Offer{StoreIndex: later.Index, Kept: later.Kept()}, firstRecords(later, own.Progress()), true)
+	must.Equal(t, moved, false)
+}
