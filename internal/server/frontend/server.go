@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -66,6 +67,7 @@ func Start(ctx context.Context, goroutines *host.Group, c Config) (*Server, erro
 	if c.NewPoller == nil {
 		c.NewPoller = transport.NewGoroutinePoller
 	}
+	pb.PrepareScreen()
 	s := &Server{Config: c, budget: budget{Limits: c.Limits}}
 	for range c.Loops {
 		l, err := newLoop(s)

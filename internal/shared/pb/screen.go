@@ -44,15 +44,21 @@ func layoutOf(message protoreflect.MessageDescriptor, known map[protoreflect.Ful
 	known[message.FullName()] = l
 	for i := range fields.Len() {
 		f := fields.Get(i)
+		if f.Message() == nil && !f.IsPacked() {
+			continue
+		}
 		l.fields = append(l.fields, make([]*layout, max(int(f.Number())+1-len(l.fields), 0))...)
 		if f.Message() != nil {
 			l.fields[f.Number()] = layoutOf(f.Message(), known)
-		} else if f.IsPacked() {
+		} else {
 			l.fields[f.Number()] = packedNumbers
 		}
 	}
 	return l
 }
+
+// PrepareScreen builds what Screen needs, which its first call would otherwise do. That decodes the descriptors of most messages.
+func PrepareScreen() { requestLayout() }
 
 // Screen checks, in a bounded time, that an encoded request is cheap to decode. It returns the tag if it has come across one.
 func Screen(request []byte) (tag uint64, err error) {
