@@ -46,7 +46,11 @@ We had planned to sample the bytes first, to skip random contents. The fastest l
 
 ## What unpacking may cost
 
-The size is in the clear, so a node charges it to the byte budget before it decrypts anything. The growth quota counts it too. Live bytes count what is stored, since the store knows only that.
+The size is in the clear, so a node charges it to the byte budget before it decrypts anything. Both quotas count it too.
+
+Live bytes first counted what is stored. A client at its limit then could not change one digit if the result compressed a byte worse, and nor could it revert a rollout to smaller contents that compress less.
+Letting any replacement of the same plain size pass was no cure: a client could fill its limit with compressed zeros, and replace each with random bytes. So a head counts at its full size.
+A head that is remade while its contents are damaged everywhere counts at its stored size, which is all that a placeholder knows.
 A frame must be one segment of exactly that size. Its blocks are limited too, because each may make the decoder build tables.
 
 The budget was not enough. It bounds the calls under way, and a few hundred bytes still made an event loop unpack, encrypt and hash 1 MiB, over and over.

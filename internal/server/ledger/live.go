@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 // LiveAbove is store.LiveAbove, for the objects that the shard owns.
@@ -16,7 +17,7 @@ func (l *Ledger) TellApart(ctx context.Context, author string, start func(count 
 	return l.store.TellApart(ctx, author, start)
 }
 
-// OwnHeadHolds reports whether an object's head is an author's, and has a ciphertext of at least some size.
+// OwnHeadHolds reports whether an object's head is an author's, and has contents of at least some size.
 // It reads the disk. Trouble with the store is for Apply to find.
 func (l *Ledger) OwnHeadHolds(cluster pki.ClusterID, author, object string, size int) bool {
 	o, err := l.store.Object(object)
@@ -28,5 +29,5 @@ func (l *Ledger) OwnHeadHolds(cluster pki.ClusterID, author, object string, size
 		return false
 	}
 	logged, err := l.request(cluster, &receipt)
-	return err == nil && len(logged.GetCommit().GetCiphertext()) >= size
+	return err == nil && max(seal.PlainSize(logged.GetCommit()), 0) >= size
 }

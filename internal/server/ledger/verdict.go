@@ -63,7 +63,7 @@ func (d decision) commit(t *pb.Transaction, author string, encoded []byte) (err 
 		s.Head.Hash = s.Link()
 		s.Author, d.Object.Deleted = author, s.Deletes()
 		d.Object.Head, d.Object.Fence, d.Committed = s.Head, s.Fence, true
-		return d.ledger.store.Record(s, store.Request{Data: encoded, Place: d.at.Place, Checksum: d.at.Checksum})
+		return d.ledger.store.Record(s, store.Request{Data: encoded, Place: d.at.Place, Checksum: d.at.Checksum, Saved: uint32(seal.Saved(t))})
 	}
 	if t.Attempt > 0 {
 		s.Kind = proof.Refusal

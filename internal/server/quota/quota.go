@@ -75,8 +75,7 @@ type Heads interface {
 // Write is a client's request that would take space on a shard.
 type Write struct {
 	Client, Object string
-	Size           int    // This is its size in the log.
-	Saved          int    // Compression has saved this much. It counts as growth, since the leader and the readers unpack it.
+	Size           int    // This is the size that it would have in the log without compression.
 	Call           uint64 // This is a hash that every try of one small call shares.
 	Quota          pb.Quota
 	Now            time.Duration
@@ -165,7 +164,7 @@ func (m *Meter) charge(w Write) bool {
 	if len(m.accounts) >= m.sweepAt {
 		m.sweep(w.Now)
 	}
-	key, cost := xxhash.Sum64String(w.Client), float64(w.Size+w.Saved+recordSize)
+	key, cost := xxhash.Sum64String(w.Client), float64(w.Size+recordSize)
 	a := m.accounts[key].refilled(w.Now)
 	a.perDay = float64(w.Quota.Growth)
 	// A limit that has been lowered is used up for a day at most.

@@ -45,13 +45,13 @@ func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb
 	if t := logged.GetCommit(); t.GetCiphertext() == nil || seal.IsDeletion(t) {
 		return logged, g.meter.AdmitSmall(w)
 	}
-	w.Saved = seal.PlainSize(logged.GetCommit()) + seal.Overhead - len(logged.GetCommit().Ciphertext)
+	w.Size += seal.Saved(logged.GetCommit())
 	// A head counts as its whole request, whose other parts vary. So the contents decide whether a replacement is larger.
 	if live, above := l.LiveAbove(w.Quota.Live, w.Client, w.Object, w.Size); above {
 		if !b.mayRead {
 			return nil, errNeedsReader
 		}
-		if l.OwnHeadHolds(s.Cluster, w.Client, w.Object, len(logged.GetCommit().Ciphertext)) {
+		if l.OwnHeadHolds(s.Cluster, w.Client, w.Object, seal.PlainSize(logged.GetCommit())) {
 			w.Quota.Live = math.MaxInt64
 		} else if !l.TellApart(s.Ctx, w.Client, s.Goroutines.Go) {
 			return nil, errCountingLive
@@ -75,7 +75,7 @@ func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb
 	} else if err != nil {
 		return nil, err
 	}
-	w.Size, w.Saved = repeat.SizeVT(), 0
+	w.Size = repeat.SizeVT()
 	return repeat, g.meter.AdmitSmall(w)
 }
 

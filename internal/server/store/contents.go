@@ -20,6 +20,7 @@ type Request struct {
 	Data     []byte
 	Place    wal.Place // This is zero if it is not known.
 	Checksum uint32    // This is the checksum of Data, if Place is known.
+	Saved    uint32    // Compression has made Data this much shorter.
 }
 
 // Checksum is what a request's bytes are checked against when they are read back from the log.

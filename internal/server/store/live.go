@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// An author's live bytes are the sizes of the heads that it has committed. Each object's row has its head's part.
+// An author's live bytes are the sizes of the heads that it has committed, as they would be without compression. Each object's row has its head's part.
 // The sums are in memory only, since a split takes objects away without touching their rows.
 
 // liveUnit is what sizes are rounded up to, so that a head's part fits in the spare bytes of a cached object.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 // The heads of a complete store (fences.go) can be remade from its records, and then decide every request as the lost ones would have.
@@ -61,12 +62,16 @@ func (o *remade) row(key string) *pb.Transfer_Row {
 	return &pb.Transfer_Row{Key: []byte(key), Value: o.appendTo(binary.AppendUvarint(nil, o.modified))}
 }
 
-// requestSize is that of the request in a row of contents, or 0 if a placeholder does not know it.
+// requestSize is that of the request in a row of contents, without compression. A placeholder knows only the stored size, or gives 0.
 func requestSize(key, contents []byte) int {
 	if isPlaceholder(contents) {
 		return parsePlaceholder(key, contents).size
 	}
-	return len(contents)
+	var request pb.Request
+	if request.UnmarshalVTUnsafe(contents) != nil {
+		return len(contents)
+	}
+	return len(contents) + seal.Saved(request.GetCommit())
 }
 
 // RemakeHeads gives an import, which has all the contents and records of a complete store at an entry, that store's heads.

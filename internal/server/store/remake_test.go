@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -69,6 +70,17 @@ func TestRemadeHeadsAreTheVeryRowsWhateverARetentionHasDropped(t *testing.T) {
 		must.Equal(t, maps.Equal(namedRows(twin.Store, twin.Store), namedRows(r.Store, r.Store)), true)
 	}
 	must.Equal(t, len(firstRecords(must.Get(r.Snapshot(0)), nil).Rows), 4) // Two receipts and two fences stay.
+}
+
+func TestARemadeHeadCountsCompressedContentsAtTheirFullSize(t *testing.T) {
+	r, commit := newRig(t, 0), &pb.Transaction{Ciphertext: make([]byte, 100), PlainSize: 9000}
+	data := must.Get((&pb.Request{Call: &pb.Request_Commit{Commit: commit}}).MarshalVT())
+	receipt := proof.Statement{Kind: proof.Receipt, Object: "o", Author: "a", Head: proof.Head{Version: 1}}
+	receipt.Head.Hash = receipt.Link()
+	r.entry(func() { must.Do(r.Record(&receipt, store.Request{Data: data, Saved: uint32(seal.Saved(commit))})) })
+	r.checkpoint()
+	twin := remade(t, r)
+	must.Equal(t, maps.Equal(namedRows(twin.Store, twin.Store), namedRows(r.Store, r.Store)), true)
 }
 
 // firstRecords returns the frame with which a snapshot answers for its records from some progress on.

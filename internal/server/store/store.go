@@ -118,7 +118,7 @@ func (s *Store) Record(st *proof.Statement, request Request) error {
 	}
 	s.active.add(o, s.objects.names.of(o), s.next, st, request)
 	if o.follow(st, s.next); st.Kind == proof.Receipt {
-		s.replaceHead(&o.Object, st, len(request.Data))
+		s.replaceHead(&o.Object, st, len(request.Data)+int(request.Saved))
 	}
 	s.next++
 	return nil

@@ -34,6 +34,9 @@ func PlainSize(t *pb.Transaction) int {
 	return len(t.GetCiphertext()) - Overhead
 }
 
+// Saved is the number of bytes by which compression has shortened the ciphertext of a transaction, which may be nil.
+func Saved(t *pb.Transaction) int { return PlainSize(t) + Overhead - len(t.GetCiphertext()) }
+
 // SealCompressed is Seal, but leaves the transaction in the compressed form if the shard takes that, and it is smaller.
 func (k *Keys) SealCompressed(t *pb.Transaction, object string, contents []byte, all *Scratch) {
 	k.seal(t, object, contents, all)

@@ -52,12 +52,30 @@ func TestClientsCompressOnceTheUpgradeIsFinishedAndEarlierReadersGetThePlainForm
 func TestGrowthCountsCompressedContentsUnpacked(t *testing.T) {
 	c := newCluster(t)
 	c.compresses = true
-	c.setQuota(tenantID.Name, admin.Quota{Growth: roomForFive, Live: block})
+	c.setQuota(tenantID.Name, admin.Quota{Growth: roomForFive})
 	k := c.newClientOn(tenantID, c.NewDisk("state"))
 	for n := range 5 {
 		c.ends(k.store(n, block), "v1")
 	}
 	c.overQuota(k.store(5, block), "growth limit")
+}
+
+func TestLiveBytesDoNotDependOnHowContentsCompress(t *testing.T) {
+	c := newCluster(t)
+	c.compresses = true
+	k := c.newClientOn(tenantID, c.NewDisk("state"))
+	c.ends(k.put(repetitive(1)), "v1")
+	c.setQuota(tenantID.Name, admin.Quota{Live: 1})
+	c.ends(k.put(strings.Replace(repetitive(1), "version = 1", "mtu = 90000", 1)), "v2")
+	c.ends(k.put(repetitive(3), ledgerlock.Uncompressed()), "v3")
+	c.ends(k.put(repetitive(4)), "v4")
+	c.overQuota(k.put(repetitive(10)), "live bytes")
+
+	c.setQuota(tenantID.Name, admin.Quota{Live: roomForFive})
+	for n := range 4 {
+		c.ends(k.store(n, block), "v1")
+	}
+	c.overQuota(k.store(4, block), "live bytes")
 }
 
 func TestCompressedContentsComeThroughASalvageAndARestore(t *testing.T) {
