@@ -49,6 +49,11 @@ though the order to stop had not reached all of them. One anchor still remembere
 - **Waiting was dear.** In the second false start, the clients of shards without a leader kept each node at two to three cores. The router forwarded every waiting call each 10 ms, only to hear "not the leader".
   After an election time-out, only four calls of a shard now look for its leader at a time. We showed that in the simulator, and took no profile on the machines.
 
+## The rehearsal again
+
+Since that run, anchors pass a follower's answer to its leader, followers catch up from segments, handshakes are paced, and a rotation's notices are spread out.
+Do those hold under real power cuts and partitions, and have the rotations and BBR left the tail? Loopback can't show either. The rehearsal's 28 machines can, and give figures to compare with.
+
 ## The report
 
 [thousand-machines.csv](thousand-machines.csv) has each machine's stolen and idle time, from second 20 to 100. The steps have their planned times.
