@@ -15,7 +15,9 @@ import (
 const refusedHeartbeats = 60
 
 // isRefusal reports whether the cluster has turned the profile away, as when that has been revoked or has expired.
-func isRefusal(err error) bool { return errors.Is(err, ledgerlock.ErrDenied) || transport.IsAlert(err) }
+func isRefusal(err error) bool {
+	return errors.Is(err, ledgerlock.ErrDenied) || transport.IsRefusal(err)
+}
 
 // longestPause bounds the pause after an error.
 func (c *Config) longestPause(err error) time.Duration {

@@ -98,7 +98,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 
 // refusal returns a clear form of an error that another try would only repeat, and nil for any other.
 func refusal(address string, err error) error {
-	if transport.IsAlert(err) {
+	if transport.IsRefusal(err) {
 		// In TLS 1.3 the client's handshake ends before the server has judged its certificate.
 		return fmt.Errorf("%w: %s refuses this profile's certificate, which may have expired (%w)", transport.ErrCertificate, address, err)
 	}

@@ -135,7 +135,7 @@ func (m *CAMachine) probe(ctx context.Context, admin *pki.Credentials) {
 	hello := new(pb.Hello) // ReceiveHello would not return one that refuses.
 	err = conn.Receive(hello, transport.MaxRequest)
 	switch {
-	case transport.IsAlert(err):
+	case transport.IsRefusal(err):
 		m.State = LacksCA
 	case err != nil: // A broken connection tells nothing.
 	case m.Role == pki.Node && !admin.CA.Issued(cert):

@@ -117,3 +117,32 @@ func TestOnlyTheSignsBeforeTheAnswerAreSkipped(t *testing.T) {
 		must.Equal(t, signs, 40)
 	}
 }
+
+// halfClosing closes its sending direction after its first write, as a proxy may.
+type halfClosing struct {
+	*net.TCPConn
+	closed func()
+}
+
+func (c halfClosing) Write(p []byte) (int, error) {
+	n, err := c.TCPConn.Write(p)
+	if err == nil {
+		err = c.CloseWrite()
+		c.closed()
+	}
+	return n, err
+}
+
+func TestHandshakeThatWasCutShortIsNoRefusal(t *testing.T) {
+	p := newPorch(t)
+	client, ahead := holder(p.issuer, pki.Client), take(p.limiter)
+	client.DialFunc = func(ctx context.Context, address string) (net.Conn, error) {
+		return halfClosing{must.Get(DialFunc(nil).Dial(ctx, address)).(*net.TCPConn), ahead.end}, nil
+	}
+	err := p.visit(t.Context(), client)
+	must.Equal(t, err != nil && !IsRefusal(err), true)
+
+	foreign := holder(must.Get(pki.NewIssuer(time.Now())), pki.Client)
+	foreign.Credentials.CA = p.issuer.CA
+	must.Equal(t, IsRefusal(p.visit(t.Context(), foreign)), true)
+}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"strings"
 	"time"
 )
 
@@ -43,7 +42,7 @@ func explainHandshake(err error, serverName string) error {
 	switch {
 	case isProxyHeader(err):
 		return errProxyHeader
-	case IsAlert(err) && strings.HasSuffix(err.Error(), tls.AlertError(alertUnrecognizedName).Error()):
+	case isAlert(err, alertUnrecognizedName):
 		return fmt.Errorf("%w: it has no route for the server name %q", ErrBalancer, serverName)
 	}
 	return err

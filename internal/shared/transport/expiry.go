@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +46,7 @@ func (s *tlsStream) Read(p []byte) (int, error) {
 	if err == nil || s.own == nil {
 		return n, err
 	}
-	if IsAlert(err) {
+	if IsRefusal(err) {
 		if own := s.own.Current().Identity; time.Now().After(own.Expires) {
 			return n, fmt.Errorf("%w: %w (%w)", ErrCertificate, errExpired(own), err)
 		}
@@ -52,8 +54,14 @@ func (s *tlsStream) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// IsAlert reports whether the other side has sent a TLS alert, as it does to refuse a certificate.
-func IsAlert(err error) bool {
-	alert, ok := errors.AsType[*net.OpError](err)
-	return ok && alert.Op == "remote error"
+// IsRefusal reports whether the other side has refused a certificate. Any other alert may be the fault of one connection.
+func IsRefusal(err error) bool {
+	const bad, unsupported, revoked, expired, unknown, unknownCA, accessDenied, required = 42, 43, 44, 45, 46, 48, 49, 116 // These are from RFC 8446.
+	return isAlert(err, bad, unsupported, revoked, expired, unknown, unknownCA, accessDenied, required)
+}
+
+// isAlert reports whether the other side has sent one of some alerts. The package crypto/tls shows only its text.
+func isAlert(err error, alerts ...tls.AlertError) bool {
+	sent, ok := errors.AsType[*net.OpError](err)
+	return ok && sent.Op == "remote error" && slices.ContainsFunc(alerts, func(a tls.AlertError) bool { return a.Error() == sent.Err.Error() })
 }
