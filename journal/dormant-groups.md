@@ -33,7 +33,7 @@ The cost is still linear in the shards, but it is about 8 bytes and a cache miss
 | Without the ticker of Pebble's compaction scheduler, which woke ten times a second in each store | 0.35 |
 
 Those are single runs of 5 s. In three alternating runs of 10 s, the release before took 1.58, 1.20 and 1.45 cores, and that step 0.40, 0.47 and 0.38. It took 0.29 with three shards, and 0.50 with 1,024.
-So most of it was the node's own. A disk with over 8 GiB free is now measured four times a second in place of 50.
+So most of it was the node's own. A disk with over 8 GiB free is now measured four times a second in place of 50. Four runs then took 0.21, 0.21, 0.28 and 0.26.
 Over half of what is left is Go's scheduler and its monitor thread, for the node's own timers. Pebble names its scheduler without a ticker "ForTest". It differs only in not noticing a rise in the number of compactions allowed, which is fixed here.
 
 ## What went wrong

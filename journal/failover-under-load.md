@@ -34,6 +34,17 @@ Each cell is the slowest call, in seconds.
 
 So those two did little for a pause, where the return was still worse than the absence. The other three parts were not timed one by one.
 
+With all five, at `472fcb6b`: `DATA_DIR=/dev/shm NODES=N benchmarks/failover.sh FAULT RATE --duration 10s --keep --connections 84`.
+The rate is 70% of what one run of 3 s reached at saturation. No answer was wrong.
+
+| Nodes | Rate | Killed | Paused | Cut off |
+|--:|--:|--:|--:|--:|
+| 3 | 118,000/s | 0.58, 0.51, 0.47 | 0.78, 0.83, 0.76 | 0.73, 0.74, 0.80 |
+| 12 | 144,000/s | 0.42, 0.48, 0.45 | 0.98, 0.97, 1.01 | 0.98, 1.00, 1.01 |
+
+After a pause or a cut, no second of the return had a p99 above 52 ms. One restart of six reached 80 ms, and one 229.
+Another such machine saturated three nodes at 212,000/s, and not 169,000, so that peak may be understated. A real disk, and a fleet, were not measured on a quiet machine.
+
 ## What was left as it is
 
 - **One shard for each node.** A node's work can be spread only if it leads two or more. With a core for each of three nodes on a busy machine, six shards took 7 to 15% more processor time than three, and a pause cost the same: 0.97 and 0.98 s.

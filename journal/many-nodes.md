@@ -30,9 +30,18 @@ Each is one run of 5 s on a quiet machine: `NODES=24 SHARDS=96 CLIENTS=12000 PAR
 
 On eight nodes with 32 shards, one turn took the writes to peers and anchors from 2.9 a commit to 1.9, and one thread to 1.2. With more threads an idle one sends the first shard's message before the next is ready.
 
+As built, at `472fcb6b`, in three runs on another such machine. That commit also has other work on the commit path, so the whole gain is not this design's.
+
+| Shards | p99, ms | µs a commit |
+|--:|--:|--:|
+| 24 | 26.5, 27.2, 26.7 | 221, 215, 215 |
+| 96 | 29.1, 31.6, 31.3 | 272, 270, 283 |
+
+With 96 shards, the first three seconds of each run had a p99 of 27 or 28 ms, and the last two 31 to 38. We suspect the key rotation, but did not trace it.
+
 ## Wrong guesses, and what is left
 
 - We expected placement to matter. A node's shards already share their two followers, so it has five peers, however many shards it has.
 - Dormant groups gain nothing here, since no shard is idle: 502 µs without them, and 509 with.
-- Go's monitor thread still sleeps and wakes about four times for each commit, which is half of all context switches.
+- In the trials, Go's monitor thread slept and woke about four times for each commit, which was half of all context switches.
 - Nodes with a core or more keep their threads and their own rounds. Only their members' ticks now fall together. Keeping separate machines in step would need their clocks to agree within a millisecond or two, and was not tried.
