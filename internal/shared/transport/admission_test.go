@@ -119,28 +119,34 @@ func TestOnlyTheSignsBeforeTheAnswerAreSkipped(t *testing.T) {
 }
 
 // halfClosing closes its sending direction after its first write, as a proxy may.
-type halfClosing struct {
-	*net.TCPConn
-	closed func()
-}
+type halfClosing struct{ *net.TCPConn }
 
 func (c halfClosing) Write(p []byte) (int, error) {
 	n, err := c.TCPConn.Write(p)
 	if err == nil {
 		err = c.CloseWrite()
-		c.closed()
 	}
 	return n, err
 }
 
 func TestHandshakeThatWasCutShortIsNoRefusal(t *testing.T) {
 	p := newPorch(t)
-	client, ahead := holder(p.issuer, pki.Client), take(p.limiter)
+	client := holder(p.issuer, pki.Client)
+	p.limiter.entrance <- struct{}{}
 	client.DialFunc = func(ctx context.Context, address string) (net.Conn, error) {
-		return halfClosing{must.Get(DialFunc(nil).Dial(ctx, address)).(*net.TCPConn), ahead.end}, nil
+		return halfClosing{must.Get(DialFunc(nil).Dial(ctx, address)).(*net.TCPConn)}, nil
 	}
+	go func() {
+		await(func() bool { return p.waiting.Load() == 1 })
+		p.sockets.mu.Lock()
+		waiting := p.sockets.unauthenticated.Front().Value.(*socket)
+		p.sockets.mu.Unlock()
+		await(waiting.hungUp)
+		<-p.limiter.entrance
+	}()
 	err := p.visit(t.Context(), client)
-	must.Equal(t, err != nil && !IsRefusal(err), true)
+	must.Fail(t, err, "remote error: tls: internal error")
+	must.Equal(t, IsRefusal(err), false)
 
 	foreign := holder(must.Get(pki.NewIssuer(time.Now())), pki.Client)
 	foreign.Credentials.CA = p.issuer.CA
