@@ -67,3 +67,9 @@ A salvage with holes and with damaged heads that no later store can patch also e
 
 Random tables of every store are now damaged at once (`sim/decay_stores.go`). In its first 300 seeds, 3 failed in the same way: a replaced store was deleted without a sync of its directory.
 A loss of power brought it back, after the segments that it pointed into had gone, and a later rebuild started from it. No answer was wrong.
+
+## Costs
+
+`BenchmarkApply`, with 300,000 commits, in turns: 2,500, 2,400 and 2,900 ns of processor time before, and 2,500, 2,100 and 2,767 after. Both log 1,354 bytes and store 246.5.
+
+A last store of 14 million records and 2.4 GB, with six tables of heads zeroed, rebuilt itself in 211 s, at the lowest priority on an overloaded machine. A rebuild still copies the whole store, even if only heads are damaged.
