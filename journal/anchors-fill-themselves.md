@@ -72,6 +72,7 @@ Each process makes one promise. The search has no word for five or more anchors,
 - **A node keeps no ranks of its own.** It compares the latest from each open connection. A rank that only a node remembered could shut a good anchor out for ever.
 - **A rank is the clock's seconds and 32 random bits.** The clock only makes a refusal rare.
 - **Moves serve only progress.** Peers ignore an anchor whose place has moved, so a replaced one never takes it back. An anchor learns its own count from whoever dials it. When we kept that on the disk, a simulated old anchor on its successor's snapshot fought for the place without end. Two copies at one address do take it from each other, with a pause that doubles up to a minute.
+- **The simulator's admin tells an old anchor of a move back.** One seed never recovered. The simulator had given a place back to an old process, with no new folder, and the anchors rebooted before the map had the move. Its admin then went to the old address, where the anchor rightly stayed outranked. `resume` goes by the map, and `anchor replace` always writes a folder, so the product did not change. `TestAMoveBackGoesOnAfterAPowerCut` checks that the anchors need no such help.
 - **Warm anchors greet each other every second.** Safety does not need it. It shows a firewall before the next reboot does, and tells an emptied anchor its set while every node is down.
 - **Two claims of one incarnation cancel each other in a fill.** Either might have had the majority.
 - **The copy on tmpfs is one file.** With two, as on the disk, damage to the newer would be a rollback. A torn write only ends the life.

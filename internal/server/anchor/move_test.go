@@ -77,3 +77,20 @@ func TestIntroductionNeverReplacesANodesRecord(t *testing.T) {
 	r.anchors[2].process.Kill()
 	must.Equal(t, r.introduce(nodeID.Name) != nil, true)
 }
+
+// Until the map has a move back, the word goes to the successor. Afterwards a node's dial is all that the old anchor needs.
+func TestAMoveBackGoesOnAfterAPowerCut(t *testing.T) {
+	r := newWarmRig(t, 3)
+	old, successor := r.anchors[0], r.successor(0)
+	r.become(warm, successor)
+	r.become(outranked, old)
+	r.life(1, 2)
+	r.reboot(r.anchors...)
+	r.giveWord(1, r.anchors[1:]...)
+	r.become(warm, r.anchors[1:]...)
+
+	n := r.start().joinsWith(2)
+	n.set.Move([]*pb.AnchorInfo{{Name: old.name, Address: old.Name, Moves: 2}})
+	r.become(warm, old)
+	r.become(outranked, successor)
+}

@@ -151,6 +151,14 @@ func (s *sim) inspectAnchors(process *machine.Process, anchors []*member) (ancho
 // giveWord attests the lives of a set if it can do so truthfully. Otherwise it returns a disk.
 func (s *sim) giveWord(process *machine.Process, set *anchorSet) {
 	caller, listed, reports := s.inspectAnchors(process, set.anchors)
+	for i, m := range set.anchors {
+		// The warden goes to an anchor's newest address, even before the map has it. So it says what a new folder would have.
+		if next := m.returnedUnder; next != nil && reports[i] != nil {
+			if a := next.Anchors[next.Place(m.Name)]; reports[i].Life.GetMoves() < a.Moves {
+				_, _ = caller.Start(context.Background(), a, next) // The next word tries again.
+			}
+		}
+	}
 	var doubtful, returnable []*member
 	for _, m := range set.anchors {
 		for _, p := range m.programs {

@@ -77,10 +77,21 @@ func (a reshaper) moveAnchor(m *member, values []*pb.Value) bool {
 			p = old
 		}
 	}
-	if s.current.LevelInUse() >= pb.LivesLevel && p.process == nil {
+	a.putInPlace(p, values)
+	return true
+}
+
+// putInPlace makes a program its anchor's newest, and returns once the map has its address.
+func (a reshaper) putInPlace(p *program, values []*pb.Value) {
+	s, m := a.sim, p.member
+	if m.returnedUnder = nil; s.current.LevelInUse() >= pb.LivesLevel {
 		next := s.current.AnchorSetOf(m.Name)
-		next.Anchors[next.Place(m.Name)] = &pb.AnchorInfo{Name: m.Name, Address: p.address, Moves: s.current.Anchor(m.Name).Moves + 1}
-		p.folderSet = next
+		next.Anchors[next.Place(m.Name)] = &pb.AnchorInfo{Name: m.Name, Address: p.listensAt(), Moves: s.current.Anchor(m.Name).Moves + 1}
+		if p.process == nil {
+			p.folderSet = next
+		} else {
+			m.returnedUnder = next
+		}
 	}
 	m.newest, m.unfilled, m.planned = p, slices.Clone(m.set.nodes), values != nil
 	s.forgets(p)
@@ -89,5 +100,4 @@ func (a reshaper) moveAnchor(m *member, values []*pb.Value) bool {
 		s.failf("%s was not replaced", m.Name)
 	}
 	s.note("reshape: anchor replaced")
-	return true
 }
