@@ -35,7 +35,7 @@ type link struct {
 
 	// The answers that a link holds all came on conn, and so from one life.
 	claim  *pb.AnchorReply // This is the anchor's answer in the current round.
-	fenced uint64          // This boot answered the last sufficient round, while the node had no record.
+	fenced uint64          // This boot has answered a sufficient round of this incarnation, while the node had no record.
 	roster uint64          // This is the last boot that answered a sufficient round.
 	sent   uint64          // This is the highest counter sent on conn.
 	stored uint64          // This is the highest counter that the anchor has acknowledged.

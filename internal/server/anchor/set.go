@@ -42,8 +42,8 @@ type SetConfig struct {
 //     one from an anchor that holds every record that a majority has stored.
 //   - Every request names the anchor's boot, and records go only to boots that answered a sufficient
 //     round. So a restored anchor, which has forgotten a claim, never lets a superseded clone back in.
-//   - A starting node takes the highest record once two rounds in a row are sufficient, and relies on it
-//     only once a majority has stored it under the new incarnation.
+//   - A starting node takes the highest record from boots that have each answered two sufficient rounds,
+//     and relies on it only once a majority has stored it under the new incarnation.
 //   - At level 2 an answer counts only if it is from a warm life that no other answer has outranked: see ranks.go.
 type Set struct {
 	SetConfig
@@ -307,7 +307,8 @@ func (s *Set) count() {
 	s.Anchored(counter)
 }
 
-// heldTogether reports whether enough boots have answered two rounds in a row, and so held the claim at one moment. If not, it asks again.
+// heldTogether reports whether enough boots have answered both this round and an earlier sufficient one. A boot forgets nothing,
+// so they all held the claim when this round began. If not, it asks again. Each such round adds a boot, so there are only a few.
 func (s *Set) heldTogether() bool {
 	var again tally
 	news := false
@@ -322,7 +323,7 @@ func (s *Set) heldTogether() bool {
 		return true
 	}
 	for _, l := range s.links {
-		if l.fenced = 0; s.answered(l) {
+		if s.answered(l) {
 			l.fenced = l.boot
 		}
 	}
