@@ -18,6 +18,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [authors](authors.md): Where a version's author is recorded and signed.
 - [deletion](deletion.md): Deletion as a commit with a fixed digest.
 - [a-change-is-its-id](a-change-is-its-id.md): Why a command without an ID is always a new change, and how an ID file works.
+- [kept-keys](kept-keys.md): Keeping only the key generations that a shard has used.
+- [compression](compression.md): Two forms of contents with one binding, and what unpacking may cost.
 
 ## Rollback protection
 
@@ -29,6 +31,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [reads-without-writes](reads-without-writes.md): Linearizable reads that write nothing, and are safe against a node's copy.
 - [anchors-fill-themselves](anchors-fill-themselves.md): Lives and ranks, what the exhaustive search found, and the change from level 1.
 - [resume](resume.md): The admin's word, the evidence against it, and the first start.
+- [one-round-trip](one-round-trip.md): Anchors that pass a follower's answer to its leader, and telling distance from slowness.
 
 ## The commit path
 
@@ -45,6 +48,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [reading-heads](reading-heads.md): Making reads of the head's contents cheap.
 - [shard-count](shard-count.md): Why the default is one shard for each node.
 - [packages](packages.md): How the node was divided into packages.
+- [timer-slack](timer-slack.md): More timer slack for a server's threads.
+- [dormant-groups](dormant-groups.md): How a node repeats the heartbeats of its idle replicas.
+- [many-nodes](many-nodes.md): Keeping the nodes of one crowded machine in step.
 
 ## Clients and connections
 
@@ -60,6 +66,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [protocol](protocol.md): The protocol document, and the client that tested it.
 - [gateway](gateway.md): Why other languages get an HTTP gateway.
 - [partial-partitions](partial-partitions.md): Testing links, going round a broken one, and naming it in the status.
+- [signs-of-life](signs-of-life.md): How a node tells those who wait that it is alive, and the budget of dials.
+- [resuming-tls](resuming-tls.md): What resumption and remembered certificates gain.
+- [spreading-connections](spreading-connections.md): Evening out connections after a site returns.
 
 ## Overload and slow machines
 
@@ -73,6 +82,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [background-work](background-work.md): One share of the machine for all background work.
 - [sharing-a-node](sharing-a-node.md): Limiting what one client can take from a node.
 - [garbage-of-large-contents](garbage-of-large-contents.md): Why a node took 2 GiB under large contents.
+- [shedding-late-calls](shedding-late-calls.md): An overload from callers that give up.
+- [failover-under-load](failover-under-load.md): Deputies, catching up from the segments, and a node that wakes.
 
 ## Storage
 
@@ -86,6 +97,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [copy-without-room](copy-without-room.md): Restarting a copy that has run out of space.
 - [quotas](quotas.md): Limits on each client's live bytes and growth.
 - [residual-faults](residual-faults.md): Five suspected faults in storage, and which were real.
+- [reading-records](reading-records.md): A cursor over all records, and its gaps.
+- [old-questions](old-questions.md): Old IDs and long histories.
 
 ## Repair and disasters
 
@@ -100,6 +113,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvaging-past-holes](salvaging-past-holes.md): How a salvage goes past unreadable records, and why values are written twice.
 - [telling-every-name](telling-every-name.md): Where acknowledgements of a loss are kept.
 - [ending-a-cluster](ending-a-cluster.md): A restore retires the old anchors, and takes its date once.
+- [heads-from-records](heads-from-records.md): Heads as a cache of the records, and which repairs went.
+- [parallel-backups](parallel-backups.md): Backups and restores that take shards side by side.
 
 ## Changing and running a cluster
 
@@ -131,6 +146,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [rollout-neighbours](rollout-neighbours.md): A first wave with a narrow prefix.
 - [audit](audit.md): Auditing with evidence that doesn't come from the receipt.
 - [rollout-plan](rollout-plan.md): A rollout as one stored plan.
+- [differences](differences.md): Sending an agent only what has changed, and a cheaper report.
 
 ## Testing
 
@@ -152,6 +168,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [scale-out](scale-out.md): What broke on many machines.
 - [first-release-at-scale](first-release-at-scale.md): The first release's figures on many machines.
 - [separate-machines](separate-machines.md): The slowest commits when each server has its own machine.
+- [thousand-machines](thousand-machines.md): The drill on 500 machines, and its rehearsals.
+- [peers-as-a-fleet](peers-as-a-fleet.md): Valkey, PostgreSQL, NATS and etcd with 60,000 mutual TLS clients.
+- [the-load](the-load.md): A real overload, text, and what the load itself costs.
+- [figures-of-earlier-releases](figures-of-earlier-releases.md): The figures of the second and third releases.
 
 ## Open bugs
 

@@ -66,12 +66,14 @@ func TestASegmentThatWasMissingAtAStartCountsOnceItIsBack(t *testing.T) {
 }
 
 func TestASalvageReadsASegmentThatWasMissingAtAStart(t *testing.T) {
-	c := newCluster(t)
-	last := c.killWithUnstoredVersions(4)
-	c.startWithoutNewestSegment()
-	each(c.anchors, (*server).kill)
-	each(c.nodes, (*server).start)
-	must.Equal(t, c.newDesk().backUp(true).Parts[0].Log.LastIndex, last)
+	for range 8 { // Only about every second cluster needs that segment.
+		c := newCluster(t)
+		last := c.killWithUnstoredVersions(4)
+		c.startWithoutNewestSegment()
+		each(c.anchors, (*server).kill)
+		each(c.nodes, (*server).start)
+		must.Equal(t, c.newDesk().backUp(true).Parts[0].Log.LastIndex, last)
+	}
 }
 
 // Only b has the two versions that a lacks, and it takes too long to read one of them.
