@@ -48,6 +48,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [reading-heads](reading-heads.md): Making reads of the head's contents cheap.
 - [shard-count](shard-count.md): Why the default is one shard for each node.
 - [packages](packages.md): How the node was divided into packages.
+- [cold-connections](cold-connections.md): What a fleet's cold connections cost, and loading them ahead.
+- [fleet-limit](fleet-limit.md): The roofline of a fleet's commit, and the tuning that did not help.
 - [timer-slack](timer-slack.md): More timer slack for a server's threads.
 - [dormant-groups](dormant-groups.md): How a node repeats the heartbeats of its idle replicas.
 - [many-nodes](many-nodes.md): Keeping the nodes of one crowded machine in step.

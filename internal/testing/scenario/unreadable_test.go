@@ -66,9 +66,9 @@ func TestASegmentThatWasMissingAtAStartCountsOnceItIsBack(t *testing.T) {
 }
 
 func TestASalvageReadsASegmentThatWasMissingAtAStart(t *testing.T) {
-	for range 8 { // Only about every second cluster needs that segment.
+	for versions := 1; versions <= 8; versions++ { // Only some runs leave their last entry in that segment alone.
 		c := newCluster(t)
-		last := c.killWithUnstoredVersions(4)
+		last := c.killWithUnstoredVersions(versions)
 		c.startWithoutNewestSegment()
 		each(c.anchors, (*server).kill)
 		each(c.nodes, (*server).start)
