@@ -40,7 +40,8 @@ func TestALogThatCouldNotBeReadAtAStartIsReadAgain(t *testing.T) {
 }
 
 // startWithoutNewestSegment runs the nodes for a while, and then stops them and puts that file back.
-func (c *cluster) startWithoutNewestSegment() {
+// It returns the last entry that they applied meanwhile.
+func (c *cluster) startWithoutNewestSegment() (last uint64) {
 	var putBack []func()
 	for _, s := range c.nodes {
 		names := slices.DeleteFunc(s.disk.Names(), func(name string) bool { return !strings.HasSuffix(name, ".log") })
@@ -50,10 +51,12 @@ func (c *cluster) startWithoutNewestSegment() {
 	}
 	each(c.nodes, (*server).start)
 	c.RunFor(10 * time.Second)
+	last = c.a.replica().GetApplied()
 	each(c.nodes, (*server).kill)
 	for _, f := range putBack {
 		f()
 	}
+	return last
 }
 
 func TestASegmentThatWasMissingAtAStartCountsOnceItIsBack(t *testing.T) {
@@ -69,7 +72,7 @@ func TestASalvageReadsASegmentThatWasMissingAtAStart(t *testing.T) {
 	for versions := 1; versions <= 8; versions++ { // Only some runs leave their last entry in that segment alone.
 		c := newCluster(t)
 		last := c.killWithUnstoredVersions(versions)
-		c.startWithoutNewestSegment()
+		last = max(last, c.startWithoutNewestSegment())
 		each(c.anchors, (*server).kill)
 		each(c.nodes, (*server).start)
 		must.Equal(t, c.newDesk().backUp(true).Parts[0].Log.LastIndex, last)
