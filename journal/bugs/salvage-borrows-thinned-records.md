@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `scenario.TestASalvageBorrowsNoRecordsThatALaterStoreHasThinned`.
 
-**What is left.** The previous release leaves no sign of when it dropped a refusal, so a salvage can't tell for rows that it has thinned.
+**Stores of the previous release.** That release does not say when it dropped a refusal. So unless the source's store is complete, which takes feature level 2, a later store's records also count as a hole if one of them was dropped without a date. So they do if a split or a retention may have taken a whole row, or if the lender still runs that release and can't say. Some of those holes lack nothing, yet their part can't seed a repair. The test is `scenario.TestASalvageBorrowsNoRecordsThatThePreviousReleaseHasThinned`.

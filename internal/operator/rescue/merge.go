@@ -111,7 +111,7 @@ func (s *stream) borrow(ctx context.Context, frame *pb.Transfer) error {
 		}
 		switch rows, reached := store.Borrowed(lent, s.reached, s.log.StoreIndex); {
 		case !store.Advances(reached, s.reached):
-		case store.Thinned(rows, s.reached, log, s.log):
+		case store.Thinned(rows, s.reached, log, s.log), store.MaybeThinned(rows, s.reached, log, s.log) && !s.sourceIsComplete(ctx):
 			thinned = &pb.Transfer{Rows: rows, Progress: reached}
 		default:
 			return s.resumeAfter(ctx, frame, rows, reached)
@@ -126,6 +126,16 @@ func (s *stream) borrow(ctx context.Context, frame *pb.Transfer) error {
 	}
 	s.holes = s.holes.With(store.HoleBetween(s.reached, thinned.Progress, s.log.StoreIndex))
 	return s.resumeAfter(ctx, frame, thinned.Rows, thinned.Progress)
+}
+
+// sourceIsComplete reports whether the source's store is known to be complete. The previous release has then applied no later entry.
+func (s *stream) sourceIsComplete(ctx context.Context) bool {
+	shard := &pb.ShardInfo{Id: s.request.Promise.Shard}
+	if shard.Id == 0 { // The control group has no objects.
+		return true
+	}
+	complete, err := (&remaking{Admin: s.Admin, source: s.source, shard: shard}).isComplete(ctx)
+	return err == nil && complete
 }
 
 // askForFrame returns what a copy sends first from where the stream has got to, or nil, and what that copy holds.

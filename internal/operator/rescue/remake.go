@@ -31,15 +31,11 @@ type remaking struct {
 // surveyHeads finds out how many of the entries after a store can go with it. It fails unless that is worth a copy.
 func (c *copier) surveyHeads(ctx context.Context, source offer, entries []*pb.Transfer_Entry) (*remaking, error) {
 	m := &remaking{Remaker: store.NewRemaker(), Admin: c.Admin, source: source, shard: c.part.Shard, read: map[string][]byte{}}
-	rows, err := m.readValues(ctx, store.FirstValueKey)
+	complete, err := m.isComplete(ctx)
 	if err != nil {
 		return nil, sourceError{err}
 	}
-	values := map[string][]byte{}
-	for _, row := range rows {
-		store.NoteValue(values, row)
-	}
-	m.exact = store.CompleteIn(values) && c.holesBeyond == nil
+	m.exact = complete && c.holesBeyond == nil
 	firstNamed := map[string]uint64{}
 	for _, e := range slices.Backward(entries) {
 		requests, _ := replica.RequestsIn(e) // An entry that does not decode names none.
@@ -63,6 +59,16 @@ func (c *copier) surveyHeads(ctx context.Context, source offer, entries []*pb.Tr
 		return nil, sourceError{fmt.Errorf("%s: its store can't be copied", source)}
 	}
 	return m, nil
+}
+
+// isComplete reports whether the store's records tell every head and fence.
+func (m *remaking) isComplete(ctx context.Context) (bool, error) {
+	rows, err := m.readValues(ctx, store.FirstValueKey)
+	values := map[string][]byte{}
+	for _, row := range rows {
+		store.NoteValue(values, row)
+	}
+	return store.CompleteIn(values), err
 }
 
 // readHeads reads the heads that are left, up to the first damage, and then from each of some keys on. It returns those that it has passed over.

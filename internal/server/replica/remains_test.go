@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -75,4 +76,14 @@ func TestASalvageNeedsAMajorityOfTheVotersThatAChangeLeaves(t *testing.T) {
 		}
 	}
 	must.Equal(t, committedTerms(rs), "[]")
+}
+
+// The first two replicas held the entry in term 2, so it was acknowledged. The second then voted in term 3.
+func TestASalvageKeepsAnEntryWhoseHolderHasSinceVoted(t *testing.T) {
+	var broken error
+	rs := remainsOf(leftLog{term: 2, terms: []uint64{2}}, leftLog{term: 3, terms: []uint64{2}}, leftLog{term: 2})
+	if got := committedTerms(rs); got != "[2]" {
+		broken = fmt.Errorf("the committed entries have the terms %s, want [2]", got)
+	}
+	known.Issue(t, "salvage-omits-commit-before-a-vote", broken)
 }

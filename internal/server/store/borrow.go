@@ -33,15 +33,26 @@ func Borrowed(frame *pb.Transfer, reached *pb.Progress, index uint64) ([]*pb.Tra
 }
 
 // Thinned reports whether such rows may lack records that the copy's source had, since a later lender has dropped them.
-// The entries after the source's might then be decided otherwise. A refusal that an earlier release has dropped leaves no sign.
+// The entries after the source's might then be decided otherwise.
 func Thinned(rows []*pb.Transfer_Row, reached *pb.Progress, lender, source *pb.Offer) bool {
-	if lender.StoreIndex <= source.StoreIndex || reached.GetContents() < uint64(firstOf(source.StoreIndex+1)) {
+	if !lendsLaterRecords(reached, lender, source) {
 		return false
 	}
 	if horizon := lender.Kept.GetHorizon(); horizon > source.Kept.GetHorizon() && reached.GetRecords() < uint64(firstOf(horizon)) {
 		return true
 	}
 	return slices.ContainsFunc(rows, func(row *pb.Transfer_Row) bool { return supersededAfter(row, source.StoreIndex) })
+}
+
+// MaybeThinned is Thinned for a lender to which the previous release may have applied the entries after the source's.
+// That release does not say when it dropped a refusal, and a split or a retention then takes even the refusal's place.
+func MaybeThinned(rows []*pb.Transfer_Row, reached *pb.Progress, lender, source *pb.Offer) bool {
+	return lendsLaterRecords(reached, lender, source) && (lender.Kept.GetLast() < math.MaxUint64 ||
+		reached.GetRecords() < uint64(firstOf(lender.Kept.GetHorizon())) || slices.ContainsFunc(rows, hasUndatedDrop))
+}
+
+func lendsLaterRecords(reached *pb.Progress, lender, source *pb.Offer) bool {
+	return lender.StoreIndex > source.StoreIndex && reached.GetContents() >= uint64(firstOf(source.StoreIndex+1))
 }
 
 // HoleBetween is the range of records from one progress to another, in a copy of a store that ends at an index.

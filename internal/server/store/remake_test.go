@@ -152,3 +152,14 @@ func TestARetentionKeepsTheSignOfARefusalThatWasSupersededSinceItsHorizon(t *tes
 	_, moved := own.Borrow(&pb.Offer{StoreIndex: later.Index, Kept: later.Kept()}, firstRecords(later, own.Progress()), true)
 	must.Equal(t, moved, false)
 }
+
+func TestALaterStoreThatMayHaveDroppedWholeRowsMayBeThinned(t *testing.T) {
+	doubted := func(index uint64, kept *pb.Kept) bool {
+		return store.MaybeThinned(nil, &pb.Progress{Contents: math.MaxUint64}, &pb.Offer{StoreIndex: index, Kept: kept}, &pb.Offer{StoreIndex: 5})
+	}
+	must.Equal(t, doubted(5, nil), false)
+	must.Equal(t, doubted(6, nil), true)
+	must.Equal(t, doubted(6, &pb.Kept{Last: math.MaxUint64}), false)
+	must.Equal(t, doubted(6, &pb.Kept{Last: 1 << 63}), true)
+	must.Equal(t, doubted(6, &pb.Kept{Horizon: 3, Last: math.MaxUint64}), true)
+}

@@ -91,3 +91,13 @@ func supersededAfter(row *pb.Transfer_Row, index uint64) bool {
 	}
 	return false
 }
+
+// hasUndatedDrop reports whether a row of records has dropped one without saying when.
+func hasUndatedDrop(row *pb.Transfer_Row) bool {
+	for in := wal.NewCursor(row.Value); in.More(); {
+		if link, body := in.Number(), in.Sized(); len(body) == 0 && link == 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -2,10 +2,15 @@ package scenario
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
@@ -22,8 +27,8 @@ func (c *cluster) attemptOn(object string, version uint64) *pb.Request {
 }
 
 // stopWithThinnedStore stops the nodes once only a's store has dropped a refusal, without which the log would commit a closed ID.
-// That store loses its values, and the others the refusal. It returns the receipt of the object's head.
-func (c *sites) stopWithThinnedStore() proof.Statement {
+// That store loses its values after any edits, and the others the refusal. It returns the receipt of the object's head.
+func (c *sites) stopWithThinnedStore(edits ...func(*server)) proof.Statement {
 	name := object
 	for proof.Locate(name) >= 1<<63 { // It stays in shard 1.
 		name += "x"
@@ -43,6 +48,9 @@ func (c *sites) stopWithThinnedStore() proof.Statement {
 		c.RunFor(30 * time.Second)
 	}
 	each(c.nodes, (*server).kill)
+	for _, edit := range edits {
+		edit(c.a)
+	}
 	c.a.rotShard(1, []byte("shard"))
 	each(c.nodes[1:], func(s *server) { s.rotShard(1, refusal.Binding[:]) })
 	return receipt
@@ -59,19 +67,44 @@ func (c *sites) headOf(name string) (ledgerlock.Head, error) {
 	return begin(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, name) }).wait()
 }
 
-func TestASalvageBorrowsNoRecordsThatALaterStoreHasThinned(t *testing.T) {
-	wholeAndSplit(t, func(t *testing.T, c *sites) {
-		receipt := c.stopWithThinnedStore()
-		each(c.anchors, (*server).kill)
-		each(c.nodes, (*server).start)
-		d := c.newDesk()
-		b := d.backUp(true)
-		must.Get(d.extract(receipt.Object, 1))
-		if _, err := d.extract(receipt.Object, 2); err == nil {
-			t.Error("the salvaged log commits the closed ID")
+// undateDrops rewrites a stopped node's records as the previous release leaves them, with no sign of when one was dropped.
+func (s *server) undateDrops() {
+	db := must.Get(pebble.Open("store/shard-1", &pebble.Options{FS: s.store, DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true}))
+	rows := must.Get(db.NewIter(&pebble.IterOptions{LowerBound: []byte("r"), UpperBound: []byte("s")}))
+	for rows.First(); rows.Valid(); rows.Next() {
+		var row []byte
+		for in := wal.NewCursor(rows.Value()); in.More(); {
+			link, body := in.Number(), in.Sized()
+			if len(body) == 0 {
+				link = 0
+			}
+			row = wal.AppendSized(binary.AppendUvarint(row, link), body)
 		}
-		must.Equal(t, b.Parts[0].NeedsNewEpoch(), true)
-	})
+		must.Do(db.Set(rows.Key(), row, pebble.NoSync))
+	}
+	must.Do(errors.Join(rows.Close(), db.Flush(), db.Close()))
+}
+
+// salvagesNoClosedID starts the nodes without their anchors. A salvage has to end at an object's first version, and admit a gap.
+func (c *sites) salvagesNoClosedID(name string) {
+	each(c.anchors, (*server).kill)
+	each(c.nodes, (*server).start)
+	d := c.newDesk()
+	b := d.backUp(true)
+	must.Get(d.extract(name, 1))
+	if _, err := d.extract(name, 2); err == nil {
+		c.t.Error("the salvaged log commits the closed ID")
+	}
+	must.Equal(c.t, b.Parts[0].NeedsNewEpoch(), true)
+}
+
+func TestASalvageBorrowsNoRecordsThatALaterStoreHasThinned(t *testing.T) {
+	wholeAndSplit(t, func(_ *testing.T, c *sites) { c.salvagesNoClosedID(c.stopWithThinnedStore().Object) })
+}
+
+func TestASalvageBorrowsNoRecordsThatThePreviousReleaseHasThinned(t *testing.T) {
+	c := newSites(t, beingUpgraded)
+	c.salvagesNoClosedID(c.stopWithThinnedStore((*server).undateDrops).Object)
 }
 
 func TestARebuildBorrowsNoRecordsThatALaterStoreHasThinned(t *testing.T) {
