@@ -69,6 +69,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [gateway](gateway.md): Why other languages get an HTTP gateway.
 - [partial-partitions](partial-partitions.md): Testing links, going round a broken one, and naming it in the status.
 - [signs-of-life](signs-of-life.md): How a node tells those who wait that it is alive, and the budget of dials.
+- [admitting-handshakes](admitting-handshakes.md): The pace of handshakes, and the figures of the storms.
 - [resuming-tls](resuming-tls.md): What resumption and remembered certificates gain.
 - [spreading-connections](spreading-connections.md): Evening out connections after a site returns.
 

@@ -87,3 +87,14 @@ These are single runs of 2 s on the quiet machine. None came near Valkey, so we 
 - etcd's heads went unchecked in that run. At its highest rate it turned calls away with an error that the client did not yet retry.
 - **PostgreSQL behind PgBouncer** 1.18 has only run small: 2,000 clients on two busy cores and tmpfs saturated at 6,600/s, and 298 µs a commit. That bounds 12 cores at about 40,000/s.
   Each commit is a transaction of its own, which saturated at 25,000/s over a few connections. Each pooled connection prepares the statement once.
+
+## In turns at 100,000 a second
+
+Each has three runs of 15 s, on one quiet machine, with the load of `56a4fa2f`. No answer was wrong.
+
+| System | p99, ms | Server CPU for a commit, µs |
+|---|--:|--:|
+| `a6a137e1` | 762, 48.5, 38.6 | 95, 89, 88 |
+| `56a4fa2f` | 30.3, 30.3, 29.3 | 83, 80, 80 |
+| `valkey-fleet` | 49.9, 29.7, 28.1 | 87, 81, 81 |
+| `valkey-gateway-fleet` | 52.2, 28.1, 21.5 | 88, 82, 80 |

@@ -58,6 +58,17 @@ At `eefde0a1` every condition passed, with 10,297,166 versions, and none of the 
 **But without faults p50 was 25 ms and p99 182,** against 16 and 62, and three spells of about 10 s had a p99 near a second or more. These were other machines, whose shortest round trip was 3 ms in place of 1. Half of them lost over 12% of their time, and the worst 47%.
 Is it the build or the machines? We kept them, and ran the two builds in turns.
 
+Each run had a new cluster, and measured from 60 to 100 s after the machines were started. All passed. In each, the worst machine lost 50 to 56% of its time.
+
+| Build | p50, ms | p99, ms |
+|---|--:|--:|
+| `aedae87e` | 22.9, 23.1, 20.9 | 419, 206, 89 |
+| `69a0e554` | 21.2, 18.9, 19.6 | 652, 2,313, 125 |
+
+So the machines explain the median, and much of the tail. But **the new build's tail was worse in all three pairs.** In its worst run, p99 was seconds from the start until 75 s after it, and then fell to 64 to 125 ms.
+A node that lost half of its time had called itself slow. We guess that its clients now take longer to leave it, since handshakes are paced and it sends signs of life. That is not traced.
+The noise also hid whether the rotations have left the tail.
+
 ## The report
 
 [thousand-machines.csv](thousand-machines.csv) has each machine's stolen and idle time, from second 20 to 100. The steps have their planned times.
