@@ -73,3 +73,5 @@ More uncommitted entries buy up to 0.5 ms for 8 to 20% more CPU, which does not 
 - **The start of a burst.** Near the peak, most runs that missed had built their backlog in the first two seconds, and then had no room to work it off. Heaps grow then, and every client needs new keys. We have not profiled it.
 - **A load on other machines,** which would show how much of the 15 µs is the client's.
 - **Segments that have been written before,** whose sync need not also record new extents.
+
+Two trials that are not in the tree are commits `df1cc146`, in which only the log waits for a long round, and `23184c3c`, which gives the heap more room.

@@ -45,3 +45,5 @@ With 96 shards, the first three seconds of each run had a p99 of 27 or 28 ms, an
 - Dormant groups gain nothing here, since no shard is idle: 502 µs without them, and 509 with.
 - In the trials, Go's monitor thread slept and woke about four times for each commit, which was half of all context switches.
 - Nodes with a core or more keep their threads and their own rounds. Only their members' ticks now fall together. Keeping separate machines in step would need their clocks to agree within a millisecond or two, and was not tried.
+
+The switches for these trials are in commit `ce7cd531`.

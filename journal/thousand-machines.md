@@ -54,7 +54,7 @@ though the order to stop had not reached all of them. One anchor still remembere
 Since that run, anchors pass a follower's answer to its leader, followers catch up from segments, handshakes are paced, and a rotation's notices are spread out.
 Do those hold under real power cuts and partitions, and have the rotations and BBR left the tail? Loopback can't show either. The rehearsal's 28 machines can, and give figures to compare with.
 
-At `eefde0a1` every condition passed, with 10,297,166 versions, and none of the nodes' 129 outgoing connections had BBR. The storm took 3.7 s where it had taken 4.1, and the real partition 3.5 s where it had taken 7.2.
+At `0196946f` every condition passed, with 10,297,166 versions, and none of the nodes' 129 outgoing connections had BBR. The storm took 3.7 s where it had taken 4.1, and the real partition 3.5 s where it had taken 7.2.
 **But without faults p50 was 25 ms and p99 182,** against 16 and 62, and three spells of about 10 s had a p99 near a second or more. These were other machines, whose shortest round trip was 3 ms in place of 1. Half of them lost over 12% of their time, and the worst 47%.
 Is it the build or the machines? We kept them, and ran the two builds in turns.
 
