@@ -125,7 +125,7 @@ func (c *Conn) buffers() *sync.Pool {
 }
 
 func (c *Conn) flush() {
-	if c.canDelay {
+	if c.canDelay || host.TYield > 0 {
 		runtime.Gosched() // On a busy machine, this lets the goroutines that are ready add their frames.
 	}
 	c.gather()
