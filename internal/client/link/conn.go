@@ -345,6 +345,7 @@ func (p *Pool) drop(c *conn, why error) {
 	}
 	if errors.Is(c.doubt, errSilent) {
 		p.timing.abandoned(c.ping.behind)
+		transport.DiscardOnClose(c.stream.Stream)
 	}
 	if p.closed {
 		c.failAll(ErrClosed, true)
