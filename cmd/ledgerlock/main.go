@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/daemon"
 	"github.com/ledgerlock/ledgerlock/internal/server/monitor"
 	"github.com/ledgerlock/ledgerlock/internal/shared/logqueue"
 )
@@ -35,6 +36,9 @@ type usageError struct{ error }
 func usageErrorf(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == "serve" {
+		daemon.RestartWithTimerSlack()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal kills the process.
 	code := run(ctx)
