@@ -24,6 +24,7 @@ func RestartWithTimerSlack() {
 		return
 	}
 	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(serverSlack), 0, 0, 0) == nil && timerSlack() == serverSlack {
+		shortenSlice()
 		_ = unix.Exec(program, os.Args, os.Environ()) // This is for speed alone.
 	}
 }
@@ -31,4 +32,15 @@ func RestartWithTimerSlack() {
 func timerSlack() time.Duration {
 	nanoseconds, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 	return time.Duration(nanoseconds)
+}
+
+// serverSlice is how long a thread may run before one that has just woken may take its core. Linux heeds it from 6.12 on.
+const serverSlice = 200 * time.Microsecond
+
+// shortenSlice keeps a commit from waiting behind a collection or a checkpoint for the system's own slice, of about 3 ms.
+func shortenSlice() {
+	if attributes, err := unix.SchedGetAttr(0, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
+		attributes.Runtime = uint64(serverSlice)
+		_ = unix.SchedSetAttr(0, attributes, 0) // This is for speed alone.
+	}
 }

@@ -24,6 +24,9 @@ func (l *Log) Distance() time.Duration {
 // batchesUnderWay is how many entries may wait to be committed, or rounds of reads to be answered, before calls gather.
 // Over a distance it allows for followers that can't relay, and so take two round trips.
 func (m *member) batchesUnderWay() int {
+	if m.Log.Distance() == 0 && m.Log.pace.Long() {
+		return 2 * maxUncommitted
+	}
 	if m.Log.Distance() == 0 {
 		return maxUncommitted
 	}
@@ -35,7 +38,7 @@ func (m *member) batchSpacing() time.Duration {
 	if m.Log.pace.InStep() { // Calls come once in a round, and all shards propose them in the same turn.
 		return m.Log.Distance() / anchor.BatchesPerTrip
 	}
-	return max(m.Log.pace.Round(), m.Log.Distance()/anchor.BatchesPerTrip)
+	return max(m.Log.pace.ProposalRound(), m.Log.Distance()/anchor.BatchesPerTrip)
 }
 
 // relaysOf returns the answers that are worth sending through the anchors, among some that wait only for those.

@@ -20,7 +20,12 @@ const (
 func (p *Pace) InStep() bool { return p.Round() == steppedRound }
 
 // ReadRest is how long an event loop waits for its next round, after one that has taken some time.
-func (p *Pace) ReadRest(took time.Duration) time.Duration { return p.rest(took, 0) }
+func (p *Pace) ReadRest(took time.Duration) time.Duration {
+	if p.Long() {
+		return longRoundReads - took
+	}
+	return p.rest(took, 0)
+}
 
 // SyncRest is how long the log waits for its next round, after one that has taken some time.
 func (p *Pace) SyncRest(took time.Duration) time.Duration { return p.rest(took, syncPhase) }
