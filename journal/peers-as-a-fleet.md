@@ -98,3 +98,11 @@ Each has three runs of 15 s, on one quiet machine, with the load of `56a4fa2f`. 
 | `56a4fa2f` | 30.3, 30.3, 29.3 | 83, 80, 80 |
 | `valkey-fleet` | 49.9, 29.7, 28.1 | 87, 81, 81 |
 | `valkey-gateway-fleet` | 52.2, 28.1, 21.5 | 88, 82, 80 |
+
+At 115,000/s none met 50 ms three times. That was on another machine, whose host took 41, 25 and 12 core-seconds from the three turns.
+
+| System | p99, ms | Server CPU for a commit, µs |
+|---|--:|--:|
+| `0f70f0b8` | 1,174, 32.7, 42.3 | 88, 74, 76 |
+| `valkey-fleet` | 196, 138, 45.5 | 80, 77, 74 |
+| `valkey-gateway-fleet` | 187, 221, 30.8 | 81, 78, 73 |

@@ -23,6 +23,8 @@ With that, and with feature level 2's tests, one run on 32 quiet cores took **83
 That run failed in `TestAnAnsweredRequestIsPoisoned`, which looked at a buffer just before the loop overwrote it. The third release's test has the same race. It now waits for the loop's next call.
 With a warm build cache the next run took 609 s. It got through 81 broken rules, where the cold one had 44, and one survived: its test sometimes killed the node that held the connection which it meant to watch.
 That test now connects after the kill, and the step takes at most 64 rules, so that a quicker machine does not judge a commit by more of them.
+At `0f70f0b8` one run with an empty build cache took **680 s**, with `e2e` at 277 s under the race detector. Three changes had come since, which we did not time apart:
+the previous release is compiled once and not by each test at once, a buffer is poisoned in a few copies, and the anchors' middle search has moved to `.ci/long`.
 No run on two cores has been seen to its end.
 
 ## What each change gained
