@@ -41,7 +41,7 @@ func (d directory) Read(name string) (io.ReadCloser, error) {
 }
 
 func (d directory) Write(name string, fill func(io.Writer) error) error {
-	return host.Replace(d.Dir, name, name+".tmp", func(f host.File) error { return fill(&syncingWriter{file: f}) })
+	return host.Replace(d.Dir, name, name+".tmp", func(f host.File) error { return fill(Syncing(f)) })
 }
 
 // List leaves out the file by which Windows locks a directory.
@@ -53,8 +53,17 @@ func (d directory) List() ([]string, error) {
 // syncEvery is in bytes. A log on the same disk would wait for a whole file that was synced at once.
 const syncEvery = 4 << 20
 
+// syncable is a file of the real machine or of a simulated one.
+type syncable interface {
+	io.WriterAt
+	Sync() error
+}
+
+// Syncing returns a writer that fills a new file, and syncs it now and then.
+func Syncing(file syncable) io.Writer { return &syncingWriter{file: file} }
+
 type syncingWriter struct {
-	file host.File
+	file syncable
 	size int64
 }
 

@@ -1,0 +1,137 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// tree is a Store in a directory. An object is written under a hidden name, and then linked to its own, which fails if that is taken.
+type tree string
+
+const (
+	unfinishedPrefix = ".unfinished-"
+	// abandonedAfter is how long an unfinished file stays after its last write. Removing one that is still in use only fails its Create.
+	abandonedAfter = time.Hour
+)
+
+func (t tree) String() string { return string(t) }
+
+func (t tree) path(name string) string { return filepath.Join(string(t), filepath.FromSlash(name)) }
+
+func (t tree) Create(ctx context.Context, name string, fill func(io.Writer) error) error {
+	if err := errors.Join(checkName(name), context.Cause(ctx)); err != nil {
+		return err
+	}
+	parent := filepath.Dir(t.path(name))
+	dir, err := host.OpenDir(parent)
+	if err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(parent, unfinishedPrefix)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err = fill(backup.Syncing(file)); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	// The directory is synced even if the name is taken, since the caller may rely on an object whose writer was killed before it synced.
+	return errors.Join(os.Link(file.Name(), t.path(name)), dir.SyncDir())
+}
+
+func (t tree) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	if err := errors.Join(checkName(name), context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	return os.Open(t.path(name))
+}
+
+// Delete also removes the directories that it leaves empty.
+func (t tree) Delete(_ context.Context, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	if err := os.Remove(t.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for dir := path.Dir(name); dir != "." && t.removeIfEmpty(dir); {
+		dir = path.Dir(dir)
+	}
+	return nil
+}
+
+// removeIfEmpty removes a directory that has nothing but abandoned files.
+func (t tree) removeIfEmpty(name string) bool {
+	dir, err := os.Open(t.path(name))
+	if err != nil {
+		return false
+	}
+	entries, _ := dir.ReadDir(64)
+	_ = dir.Close()
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), unfinishedPrefix) {
+			return false
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = os.Remove(t.path(name + "/" + entry.Name()))
+		}
+	}
+	return os.Remove(t.path(name)) == nil
+}
+
+func (t tree) List(ctx context.Context, prefix, after string) iter.Seq2[backup.Object, error] {
+	return func(yield func(backup.Object, error) bool) {
+		if err := t.walk(ctx, "", prefix, after, yield); err != nil && !errors.Is(err, fs.SkipAll) {
+			yield(backup.Object{}, err)
+		}
+	}
+}
+
+// walk lists a directory, whose name is empty or ends with a slash. It returns fs.SkipAll once the caller has had enough.
+func (t tree) walk(ctx context.Context, dir, prefix, after string, yield func(backup.Object, error) bool) error {
+	entries, err := os.ReadDir(t.path(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err = errors.Join(err, context.Cause(ctx)); err != nil {
+		return err
+	}
+	var names []string // A directory's name has its slash, by which it sorts as its objects do.
+	for _, entry := range entries {
+		name := dir + entry.Name()
+		if entry.IsDir() {
+			name += "/"
+		}
+		leadsTo := func(other string) bool { return entry.IsDir() && strings.HasPrefix(other, name) }
+		if !strings.HasPrefix(entry.Name(), ".") && name != "lost+found/" && (strings.HasPrefix(name, prefix) || leadsTo(prefix)) && (name > after || leadsTo(after)) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		var info fs.FileInfo
+		if strings.HasSuffix(name, "/") {
+			err = t.walk(ctx, name, prefix, after, yield)
+		} else if info, err = os.Stat(t.path(name)); err == nil && !yield(backup.Object{Name: name, Size: info.Size()}, nil) {
+			err = fs.SkipAll
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
