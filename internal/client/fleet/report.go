@@ -31,20 +31,33 @@ const (
 	Applied State = "applied"
 	Failed  State = "failed"
 	Silent  State = "silent"
+	// Confirming is committed before the version is installed, by an agent that will go back unless it then reaches the cluster.
+	// Applied or Failed replaces it.
+	Confirming State = "confirming"
+	// Held means that a technician holds the file. It is reported for the newest version that the agent knows.
+	Held State = "held"
 )
 
 // Outcome is what an agent has made of one version.
 type Outcome struct {
-	// Status is Applied or Failed.
+	// Status is Applied, Failed, Confirming or Held. The previous release counts the last two as Silent.
 	Status  State         `json:"status"`
 	Version proof.Version `json:"version"`
 	ID      proof.ID      `json:"id"`
 	// Hash is the version's. Only those who may read the object can know it, so no other appliance can speak for this one.
 	Hash  proof.Hash `json:"hash"`
 	Epoch uint32     `json:"epoch"`
-	// Step is the one that failed: check, write or hook. Error says why.
+	// Step is the one that failed: check, write, hook or confirm. Error says why.
 	Step  string `json:"step,omitzero"`
 	Error string `json:"error,omitzero"`
+	// RolledBack means that the agent has rejected the version, which is Failed, and has put the last good one back.
+	RolledBack bool `json:"rolled_back,omitzero"`
+	// BackTo is that good version. It is 0 for what the file held before its first version.
+	BackTo proof.Version `json:"back_to,omitzero"`
+}
+
+func (o Outcome) repeats(earlier Outcome) bool {
+	return o.Hash == earlier.Hash && o.Status == earlier.Status && o.Step == earlier.Step && o.RolledBack == earlier.RolledBack
 }
 
 // AgentReport is the contents of a report object. Its own Outcome is that of the newest version.
@@ -78,7 +91,7 @@ func ReportedObject(contents []byte) string {
 // AddToReport returns a report's next contents, or nil if the outcome is no news. The same failure in other words is none.
 func AddToReport(contents []byte, object string, news Outcome) []byte {
 	all := ParseReport(contents, object)
-	if slices.ContainsFunc(all, func(o Outcome) bool { return o.Hash == news.Hash && o.Status == news.Status && o.Step == news.Step }) {
+	if slices.ContainsFunc(all, news.repeats) {
 		return nil
 	}
 	all = slices.Insert(slices.DeleteFunc(all, func(o Outcome) bool { return o.Hash == news.Hash }), 0, news)

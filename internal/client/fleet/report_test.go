@@ -36,6 +36,13 @@ func TestReportKeepsTheLatestOutcomesInOrder(t *testing.T) {
 	must.Equal(t, len(ParseReport(contents, "other")), 0)
 }
 
+func TestGoingBackIsNewsAfterAFailure(t *testing.T) {
+	o := Outcome{Status: Failed, Step: "hook", Version: 2, ID: must.Get(proof.ParseID("0199c82c-c000-7000-8000-000000000001"))}
+	contents := AddToReport(nil, "config", o)
+	o.RolledBack, o.BackTo = true, 1
+	must.Equal(t, ParseReport(AddToReport(contents, "config", o), "config")[0], o)
+}
+
 func TestWaveSizes(t *testing.T) {
 	waves := must.Get(ParseWaves("0.1%, 5,7%,10%,100%"))
 	for objects, want := range map[int]string{1: "[1 1 1 1 1]", 30: "[1 5 3 3 30]", 100: "[1 5 7 10 100]", 60000: "[60 5 4200 6000 60000]"} {
