@@ -20,6 +20,7 @@ package ledgerlock
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"net"
 
@@ -97,6 +98,17 @@ func LoadProfile(path string) (*Profile, error) { return profile.Load(path) }
 
 // ParseProfile reads a profile from memory.
 func ParseProfile(data []byte) (*Profile, error) { return profile.Parse(data) }
+
+// LoadProfileWithKey is LoadProfile for a key that the caller holds, such as one in a TPM or an HSM. The key is Ed25519 or P-256,
+// and must be the certificate's. It signs in each full TLS handshake, perhaps concurrently. The profile's own key or key_file is ignored.
+func LoadProfileWithKey(path string, key crypto.Signer) (*Profile, error) {
+	return profile.LoadWithKey(path, key)
+}
+
+// ParseProfileWithKey is LoadProfileWithKey for a profile in memory.
+func ParseProfileWithKey(data []byte, key crypto.Signer) (*Profile, error) {
+	return profile.ParseWithKey(data, key)
+}
 
 // Option changes a client's defaults.
 type Option func(*setup.Client)

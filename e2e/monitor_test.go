@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
@@ -271,7 +272,7 @@ func TestLogsAndMetricsHoldNoSecrets(t *testing.T) {
 	c.logs("node-1", "handshake failed")
 	logs := sh.run(failed, "serve", c.Path("node-1"), "--log-format", "json").says("in use by another process").stderr.String()
 
-	secrets := [][]byte{[]byte(object), []byte(contents), must(ledgerlock.LoadProfile(path)).Credentials.Key, c.AdminProfile().Credentials.Key}
+	secrets := [][]byte{[]byte(object), []byte(contents), must(ledgerlock.LoadProfile(path)).Credentials.Key.(ed25519.PrivateKey), c.AdminProfile().Credentials.Key.(ed25519.PrivateKey)}
 	var public string
 	for _, name := range c.Machines() {
 		logs += c.Log(name)

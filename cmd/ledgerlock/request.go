@@ -21,8 +21,9 @@ An admin turns the request into a profile that holds no secret, with enroll --re
 	}
 	keyFile := cmd.Flags().String("key-file", defaultKeyFile, "the private key's `file`")
 	output := addJSONFlag(cmd)
+	keyType := addKeyTypeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		request, made, err := enrolment.Request(args[0], *keyFile)
+		request, made, err := enrolment.Request(args[0], *keyFile, *keyType)
 		if err != nil {
 			return err
 		}
@@ -32,4 +33,9 @@ An admin turns the request into a profile that holds no secret, with enroll --re
 		return output.print(cmd, map[string]string{"request": string(request), "key_file": *keyFile}, strings.TrimSuffix(string(request), "\n"))
 	}
 	return cmd
+}
+
+// addKeyTypeFlag adds the flag whose value is for profile.NewKey.
+func addKeyTypeFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("key-type", "ed25519", "the `type` of a new key: ed25519 or p256")
 }

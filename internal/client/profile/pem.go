@@ -2,6 +2,7 @@ package profile
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -28,7 +29,7 @@ func CertificatePEM(cert *x509.Certificate) []byte {
 }
 
 // KeyPEM encodes a private key, as PKCS #8.
-func KeyPEM(key ed25519.PrivateKey) []byte {
+func KeyPEM(key crypto.Signer) []byte {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		panic(err) // Only the key's type can be wrong.
@@ -59,7 +60,7 @@ func ParseCA(text []byte) (*pki.CA, error) {
 	return pki.ParseCA(der)
 }
 
-// ParseKey reads what KeyPEM wrote.
+// ParseKey reads the key of a machine or a CA.
 func ParseKey(text []byte) (ed25519.PrivateKey, error) {
 	der, err := decodePEM(text, keyBlock)
 	if err != nil {
@@ -103,13 +104,13 @@ func ReplaceCA(text []byte, ca *pki.CA) []byte {
 }
 
 // RequestPEM makes a certificate request (PKCS #10), which shows that its maker has the key.
-func RequestPEM(name string, key ed25519.PrivateKey) ([]byte, error) {
+func RequestPEM(name string, key crypto.Signer) ([]byte, error) {
 	der, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: pkix.Name{CommonName: name}}, key)
 	return pem.EncodeToMemory(&pem.Block{Type: requestBlock, Bytes: der}), err
 }
 
 // ParseRequest returns the key in a client's certificate request. Whatever else the request asks for is ignored.
-func ParseRequest(text []byte, name string) (ed25519.PublicKey, error) {
+func ParseRequest(text []byte, name string) (crypto.PublicKey, error) {
 	der, err := decodePEM(text, requestBlock)
 	if err != nil {
 		return nil, err
@@ -118,14 +119,13 @@ func ParseRequest(text []byte, name string) (ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("it is not a certificate request: %w", err)
 	}
-	public, ok := request.PublicKey.(ed25519.PublicKey)
-	switch {
-	case !ok:
-		return nil, fmt.Errorf("its key is %s, and a client needs Ed25519", request.PublicKeyAlgorithm)
+	switch err := pki.CheckKey(pki.Client, request.PublicKey); {
+	case err != nil:
+		return nil, err
 	case request.CheckSignature() != nil:
 		return nil, errors.New("its signature is wrong")
 	case request.Subject.CommonName != name:
 		return nil, fmt.Errorf("it is the request of %q, not of %q", request.Subject.CommonName, name)
 	}
-	return public, nil
+	return request.PublicKey, nil
 }

@@ -4,6 +4,7 @@ package profile
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -47,8 +48,11 @@ type file struct {
 
 // Load reads a profile from a file. Each new connection looks at the file again, and takes
 // a certificate that has replaced this one, if it is for the same cluster and name.
-func Load(path string) (*Profile, error) {
-	p, data, err := read(path, filepath.Dir(path))
+func Load(path string) (*Profile, error) { return LoadWithKey(path, nil) }
+
+// LoadWithKey is Load with a key of the caller's in place of the profile's, unless it is nil.
+func LoadWithKey(path string, key crypto.Signer) (*Profile, error) {
+	p, data, err := read(path, filepath.Dir(path), key)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +68,7 @@ func Load(path string) (*Profile, error) {
 	loaded := p.Credentials
 	loaded.Renewed = func() *pki.Credentials {
 		if now, err := os.ReadFile(path); err == nil && !bytes.Equal(now, data) {
-			if renewed, err := parse(now, filepath.Dir(path)); err == nil && loaded.SameHolder(renewed.Credentials) && renewed.makePrivate(path) == nil {
+			if renewed, err := parse(now, filepath.Dir(path), key); err == nil && loaded.SameHolder(renewed.Credentials) && renewed.makePrivate(path) == nil {
 				return renewed.Credentials
 			}
 		}
@@ -75,11 +79,11 @@ func Load(path string) (*Profile, error) {
 
 // Inspect is Load for an admin, who does not have the key that a profile may point to.
 func Inspect(path string) (*Profile, error) {
-	p, _, err := read(path, "")
+	p, _, err := read(path, "", nil)
 	return p, err
 }
 
-func read(path, keyDir string) (*Profile, []byte, error) {
+func read(path, keyDir string, key crypto.Signer) (*Profile, []byte, error) {
 	if path == "" {
 		return nil, nil, errors.New("profile: its path is empty")
 	}
@@ -87,7 +91,7 @@ func read(path, keyDir string) (*Profile, []byte, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("profile: %w", err)
 	}
-	p, err := parse(data, keyDir)
+	p, err := parse(data, keyDir, key)
 	if err == nil {
 		err = p.makePrivate(path)
 	}
@@ -107,10 +111,13 @@ func (p *Profile) makePrivate(path string) error {
 
 // Parse reads a profile, and checks that its certificates and keys belong together.
 // A relative key_file starts in the working directory.
-func Parse(data []byte) (*Profile, error) { return parse(data, ".") }
+func Parse(data []byte) (*Profile, error) { return ParseWithKey(data, nil) }
+
+// ParseWithKey is Parse with a key of the caller's in place of the profile's, unless it is nil.
+func ParseWithKey(data []byte, key crypto.Signer) (*Profile, error) { return parse(data, ".", key) }
 
 // parse looks for a key_file from keyDir, or not at all if that is empty.
-func parse(data []byte, keyDir string) (*Profile, error) {
+func parse(data []byte, keyDir string, key crypto.Signer) (*Profile, error) {
 	var f file
 	err := DecodeTOML(data, &f)
 	switch {
@@ -119,7 +126,7 @@ func parse(data []byte, keyDir string) (*Profile, error) {
 	case err != nil:
 		return nil, err
 	}
-	p, field, err := f.check(keyDir)
+	p, field, err := f.check(keyDir, key)
 	if err != nil {
 		return nil, locate(data, field, err)
 	}
@@ -127,7 +134,7 @@ func parse(data []byte, keyDir string) (*Profile, error) {
 }
 
 // check returns the profile, or the field at fault.
-func (f *file) check(keyDir string) (p *Profile, field string, err error) {
+func (f *file) check(keyDir string, key crypto.Signer) (p *Profile, field string, err error) {
 	if f.Format != Format {
 		return nil, "format", fmt.Errorf("it must be %d", Format)
 	}
@@ -144,9 +151,10 @@ func (f *file) check(keyDir string) (p *Profile, field string, err error) {
 	if err != nil {
 		return nil, "ca", err
 	}
-	key, field, err := f.privateKey(keyDir)
-	if err != nil {
-		return nil, field, err
+	if key == nil {
+		if key, field, err = f.privateKey(keyDir); err != nil {
+			return nil, field, err
+		}
 	}
 	p = &Profile{Addresses: f.Addresses, KeyFile: f.KeyFile}
 	der, err := ParseCertificate([]byte(f.Certificate))
@@ -165,18 +173,18 @@ func (f *file) check(keyDir string) (p *Profile, field string, err error) {
 	return p, "", nil
 }
 
-func (f *file) privateKey(dir string) (key ed25519.PrivateKey, field string, err error) {
+func (f *file) privateKey(dir string) (key crypto.Signer, field string, err error) {
 	switch path := f.KeyFile; {
 	case path == "":
-		key, err = ParseKey([]byte(f.Key))
+		key, err = ParseClientKey([]byte(f.Key))
 		return key, "key", err
 	case f.Key != "":
 		err = errors.New("the profile has a key too; keep one of them")
 	case dir == "":
 	case filepath.IsAbs(path):
-		key, err = ParseSecret(path, ParseKey)
+		key, err = ParseSecret(path, ParseClientKey)
 	default:
-		key, err = ParseSecret(filepath.Join(dir, path), ParseKey)
+		key, err = ParseSecret(filepath.Join(dir, path), ParseClientKey)
 	}
 	return key, "key_file", err
 }

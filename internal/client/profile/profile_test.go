@@ -51,7 +51,7 @@ func TestBrokenProfileNamesLineAndCause(t *testing.T) {
 		{replace(":7000", ""), `line 3: addresses: "a.example" is not host:port`},
 		{replace(":7000", ":70000"), "is not host:port"},
 		{replace("BEGIN CERTIFICATE", "BEGIN"), "line 4: ca: it holds no intact PEM"},
-		{replace(secret, secret[4:]), "key: it is not an Ed25519 key"},
+		{replace(secret, secret[4:]), "key: it is not an Ed25519 or P-256 key"},
 		{replace(key, string(KeyPEM(other.Credentials.Key))), "the private key does not belong"},
 		{replace(string(KeyPEM(p.CAKey)), key), "ca_key: it does not belong"},
 		{replace(string(CertificatePEM(p.Credentials.CA.Certificate)), string(CertificatePEM(other.Credentials.CA.Certificate))), "not issued by cluster"},

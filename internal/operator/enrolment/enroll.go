@@ -3,7 +3,6 @@ package enrolment
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -164,14 +163,14 @@ func earlierProfile(path string, p *profile.Profile) (*profile.Profile, error) {
 	}
 }
 
-// Request returns a certificate request for the key in a file. It makes the key if the file is missing.
-func Request(name, keyPath string) (request []byte, made bool, err error) {
+// Request returns a certificate request for the key in a file. If the file is missing, it makes a key of that type.
+func Request(name, keyPath, keyType string) (request []byte, made bool, err error) {
 	if name, err = ParseName(name); err != nil {
 		return nil, false, err
 	}
-	key, err := profile.ParseSecret(keyPath, profile.ParseKey)
+	key, err := profile.ParseSecret(keyPath, profile.ParseClientKey)
 	if made = errors.Is(err, fs.ErrNotExist); made {
-		if _, key, err = ed25519.GenerateKey(nil); err == nil {
+		if key, err = profile.NewKey(keyType); err == nil {
 			err = (&newFile{path: keyPath, data: profile.KeyPEM(key)}).write()
 		}
 	}

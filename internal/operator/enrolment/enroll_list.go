@@ -3,7 +3,6 @@ package enrolment
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -55,7 +54,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 func sameTerms(old, p *profile.Profile) bool {
 	a, b := old.Credentials, p.Credentials
 	return a.Identity.Role == b.Identity.Role && slices.Equal(a.Identity.Read, b.Identity.Read) && slices.Equal(a.Identity.Write, b.Identity.Write) && old.KeyFile == p.KeyFile &&
-		(p.KeyFile == "" || b.Certificate.PublicKey.(ed25519.PublicKey).Equal(a.Certificate.PublicKey))
+		(p.KeyFile == "" || pki.SameKey(a.Certificate.PublicKey, b.Certificate.PublicKey))
 }
 
 // checkApart refuses a pattern such as fleet/{name}, under which a1 could write the objects of a10.

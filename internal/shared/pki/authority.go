@@ -2,6 +2,7 @@ package pki
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -72,7 +73,7 @@ func (ca *CA) check(cert *x509.Certificate) (Identity, error) {
 type Credentials struct {
 	CA          *CA
 	Certificate *x509.Certificate
-	Key         ed25519.PrivateKey // This is nil if only the holder has the key.
+	Key         crypto.Signer // This is nil if only the holder has the key.
 	Identity    Identity
 	// Renewed returns what has replaced these credentials since they were loaded, or nil. It may be nil itself.
 	Renewed func() *Credentials
@@ -94,7 +95,7 @@ func (c *Credentials) SameHolder(other *Credentials) bool {
 }
 
 // NewCredentials checks that a certificate, in DER, belongs to the CA, and to the key unless that is nil.
-func NewCredentials(ca *CA, der []byte, key ed25519.PrivateKey) (*Credentials, error) {
+func NewCredentials(ca *CA, der []byte, key crypto.Signer) (*Credentials, error) {
 	cert, err := x509.ParseCertificate(der)
 	if err != nil {
 		return nil, err
@@ -103,7 +104,10 @@ func NewCredentials(ca *CA, der []byte, key ed25519.PrivateKey) (*Credentials, e
 	if err != nil {
 		return nil, err
 	}
-	if public, ok := cert.PublicKey.(ed25519.PublicKey); !ok || key != nil && !public.Equal(key.Public()) {
+	if err := CheckKey(id.Role, cert.PublicKey); err != nil {
+		return nil, err
+	}
+	if key != nil && !SameKey(cert.PublicKey, key.Public()) {
 		return nil, fmt.Errorf("the private key does not belong to the certificate of %s", id)
 	}
 	return &Credentials{CA: ca, Certificate: cert, Key: key, Identity: id, listed: ca.lists(cert) && !ca.Issued(cert)}, nil
@@ -164,7 +168,10 @@ func (i *Issuer) Issue(id Identity, now time.Time) (*Credentials, error) {
 }
 
 // Certify is Issue for a key that stays with its holder.
-func (i *Issuer) Certify(id Identity, public ed25519.PublicKey, now time.Time) (*Credentials, error) {
+func (i *Issuer) Certify(id Identity, public crypto.PublicKey, now time.Time) (*Credentials, error) {
+	if err := CheckKey(id.Role, public); err != nil {
+		return nil, err
+	}
 	subject := pkix.Name{CommonName: id.Name}
 	if id.Role == Admin {
 		subject = marked(subject, restoreMark, i.Restore)
@@ -201,6 +208,5 @@ func (i *Issuer) Renew(old *Credentials, now, expires time.Time) (*Credentials, 
 	}
 	id.Expires = expires
 	same := Issuer{CA: i.CA, Key: i.Key, Restore: old.Restore()}
-	key, _ := old.Certificate.PublicKey.(ed25519.PublicKey) // Certify refuses any other.
-	return same.Certify(id, key, now)
+	return same.Certify(id, old.Certificate.PublicKey, now)
 }

@@ -1,6 +1,7 @@
 package pki_test
 
 import (
+	"crypto/ed25519"
 	"reflect"
 	"testing"
 	"time"
@@ -58,7 +59,7 @@ func TestCredentialsMustBelongTogether(t *testing.T) {
 	must.Fail(t, err, "names no Ledgerlock role")
 
 	// A client's key certifies nothing.
-	minted := must.Get((&pki.Issuer{CA: &pki.CA{Certificate: a.Certificate}, Key: a.Key}).Issue(pki.Identity{Role: pki.Admin}, time.Now()))
+	minted := must.Get((&pki.Issuer{CA: &pki.CA{Certificate: a.Certificate}, Key: a.Key.(ed25519.PrivateKey)}).Issue(pki.Identity{Role: pki.Admin}, time.Now()))
 	_, err = ours.CA.Check(minted.Certificate)
 	must.Fail(t, err, "was not issued by cluster")
 }

@@ -71,7 +71,7 @@ func (a *Attester) Attest(signer *pki.Credentials, proofs []*pb.Proof) {
 		level = level[:(len(level)+1)/2]
 	}
 	root := level[0]
-	signature := ed25519.Sign(signer.Key, signed(uint32(n), root))
+	signature := ed25519.Sign(signer.Key.(ed25519.PrivateKey), signed(uint32(n), root)) // A machine has no other kind of key.
 	for i, p := range proofs {
 		p.Leaf, p.Leaves, p.Root, p.Signature, p.Signer = uint32(i), uint32(n), root[:], signature, a.id
 	}

@@ -1,0 +1,40 @@
+package profile
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// NewKey makes a client's key, of a type as the user names it. The empty type is Ed25519. KeyPEM can encode each of them.
+func NewKey(keyType string) (crypto.Signer, error) {
+	switch keyType {
+	case "", "ed25519":
+		_, key, err := ed25519.GenerateKey(nil)
+		return key, err
+	case "p256":
+		return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	}
+	return nil, fmt.Errorf("%q is no type of key: use ed25519 or p256", keyType)
+}
+
+// ParseClientKey reads the key of a client, an operator or an admin.
+func ParseClientKey(text []byte) (crypto.Signer, error) {
+	der, err := decodePEM(text, keyBlock)
+	if err != nil {
+		return nil, err
+	}
+	parsed, _ := x509.ParsePKCS8PrivateKey(der)
+	key, ok := parsed.(crypto.Signer)
+	if !ok || pki.CheckKey(pki.Client, key.Public()) != nil {
+		return nil, errors.New("it is not an Ed25519 or P-256 key in PKCS #8")
+	}
+	return key, nil
+}
