@@ -80,22 +80,28 @@ func (AccessChange_Event) EnumDescriptor() ([]byte, []int) {
 
 // AccessChange is one change in the access log. Without its first four fields, it also carries entries of the register.
 type AccessChange struct {
-	state         protoimpl.MessageState      `protogen:"open.v1"`
-	Number        uint64                      `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`    // from 1
-	Previous      []byte                      `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"` // the SHA-256 of the change before it
-	TimeMs        int64                       `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Author        string                      `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"` // the name of an admin or of a node; empty if the cluster made the change by itself
-	Event         AccessChange_Event          `protobuf:"varint,5,opt,name=event,proto3,enum=ledgerlock.AccessChange_Event" json:"event,omitempty"`
-	Enrolments    []*Enrolment                `protobuf:"bytes,6,rep,name=enrolments,proto3" json:"enrolments,omitempty"`
-	Revocations   []*AccessChange_Revocation  `protobuf:"bytes,7,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	Connected     []string                    `protobuf:"bytes,8,rep,name=connected,proto3" json:"connected,omitempty"` // These names have connected, and the register did not have them.
-	Quotas        []*Value                    `protobuf:"bytes,9,rep,name=quotas,proto3" json:"quotas,omitempty"`       // as in MapChange.values
-	Retentions    *AccessChange_Retentions    `protobuf:"bytes,10,opt,name=retentions,proto3" json:"retentions,omitempty"`
-	RootKey       string                      `protobuf:"bytes,11,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"` // the ID of the one that is now in use
-	Machines      *ClusterMap                 `protobuf:"bytes,12,opt,name=machines,proto3" json:"machines,omitempty"`              // all the nodes and anchors, and nothing else
-	FormerClients *AccessChange_FormerClients `protobuf:"bytes,13,opt,name=former_clients,json=formerClients,proto3" json:"former_clients,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState      `protogen:"open.v1"`
+	Number         uint64                      `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`    // from 1
+	Previous       []byte                      `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"` // the SHA-256 of the change before it
+	TimeMs         int64                       `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Author         string                      `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"` // the name of an admin or of a node; empty if the cluster made the change by itself
+	Event          AccessChange_Event          `protobuf:"varint,5,opt,name=event,proto3,enum=ledgerlock.AccessChange_Event" json:"event,omitempty"`
+	Enrolments     []*Enrolment                `protobuf:"bytes,6,rep,name=enrolments,proto3" json:"enrolments,omitempty"`
+	Revocations    []*AccessChange_Revocation  `protobuf:"bytes,7,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Connected      []string                    `protobuf:"bytes,8,rep,name=connected,proto3" json:"connected,omitempty"` // These names have connected, and the register did not have them.
+	Quotas         []*Value                    `protobuf:"bytes,9,rep,name=quotas,proto3" json:"quotas,omitempty"`       // as in MapChange.values
+	Retentions     *AccessChange_Retentions    `protobuf:"bytes,10,opt,name=retentions,proto3" json:"retentions,omitempty"`
+	RootKey        string                      `protobuf:"bytes,11,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"` // the ID of the one that is now in use
+	Machines       *ClusterMap                 `protobuf:"bytes,12,opt,name=machines,proto3" json:"machines,omitempty"`              // all the nodes and anchors, and nothing else
+	FormerClients  *AccessChange_FormerClients `protobuf:"bytes,13,opt,name=former_clients,json=formerClients,proto3" json:"former_clients,omitempty"`
+	Token          *Token                      `protobuf:"bytes,660,opt,name=token,proto3" json:"token,omitempty"`                                      // a new one
+	RevokedTokens  []string                    `protobuf:"bytes,661,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"` // IDs
+	Certified      []*Certified                `protobuf:"bytes,662,rep,name=certified,proto3" json:"certified,omitempty"`
+	Issuer         []byte                      `protobuf:"bytes,663,opt,name=issuer,proto3" json:"issuer,omitempty"` // the online issuer's new public key
+	RetiredIssuers [][]byte                    `protobuf:"bytes,664,rep,name=retired_issuers,json=retiredIssuers,proto3" json:"retired_issuers,omitempty"`
+	Grace          *Grace                      `protobuf:"bytes,665,opt,name=grace,proto3" json:"grace,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AccessChange) Reset() {
@@ -219,6 +225,48 @@ func (x *AccessChange) GetFormerClients() *AccessChange_FormerClients {
 	return nil
 }
 
+func (x *AccessChange) GetToken() *Token {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *AccessChange) GetRevokedTokens() []string {
+	if x != nil {
+		return x.RevokedTokens
+	}
+	return nil
+}
+
+func (x *AccessChange) GetCertified() []*Certified {
+	if x != nil {
+		return x.Certified
+	}
+	return nil
+}
+
+func (x *AccessChange) GetIssuer() []byte {
+	if x != nil {
+		return x.Issuer
+	}
+	return nil
+}
+
+func (x *AccessChange) GetRetiredIssuers() [][]byte {
+	if x != nil {
+		return x.RetiredIssuers
+	}
+	return nil
+}
+
+func (x *AccessChange) GetGrace() *Grace {
+	if x != nil {
+		return x.Grace
+	}
+	return nil
+}
+
 // AccessCall is an admin's call. It needs feature level 2.
 type AccessCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -230,6 +278,12 @@ type AccessCall struct {
 	//	*AccessCall_CutBy
 	//	*AccessCall_Record
 	//	*AccessCall_Confirm
+	//	*AccessCall_CreateToken
+	//	*AccessCall_RevokeToken
+	//	*AccessCall_TokensAfter
+	//	*AccessCall_ReplaceIssuer
+	//	*AccessCall_RetireIssuersBefore
+	//	*AccessCall_Grace
 	Call          isAccessCall_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -326,6 +380,60 @@ func (x *AccessCall) GetConfirm() uint64 {
 	return 0
 }
 
+func (x *AccessCall) GetCreateToken() *Token {
+	if x != nil {
+		if x, ok := x.Call.(*AccessCall_CreateToken); ok {
+			return x.CreateToken
+		}
+	}
+	return nil
+}
+
+func (x *AccessCall) GetRevokeToken() string {
+	if x != nil {
+		if x, ok := x.Call.(*AccessCall_RevokeToken); ok {
+			return x.RevokeToken
+		}
+	}
+	return ""
+}
+
+func (x *AccessCall) GetTokensAfter() string {
+	if x != nil {
+		if x, ok := x.Call.(*AccessCall_TokensAfter); ok {
+			return x.TokensAfter
+		}
+	}
+	return ""
+}
+
+func (x *AccessCall) GetReplaceIssuer() []byte {
+	if x != nil {
+		if x, ok := x.Call.(*AccessCall_ReplaceIssuer); ok {
+			return x.ReplaceIssuer
+		}
+	}
+	return nil
+}
+
+func (x *AccessCall) GetRetireIssuersBefore() []byte {
+	if x != nil {
+		if x, ok := x.Call.(*AccessCall_RetireIssuersBefore); ok {
+			return x.RetireIssuersBefore
+		}
+	}
+	return nil
+}
+
+func (x *AccessCall) GetGrace() *Grace {
+	if x != nil {
+		if x, ok := x.Call.(*AccessCall_Grace); ok {
+			return x.Grace
+		}
+	}
+	return nil
+}
+
 type isAccessCall_Call interface {
 	isAccessCall_Call()
 }
@@ -354,6 +462,30 @@ type AccessCall_Confirm struct {
 	Confirm uint64 `protobuf:"varint,6,opt,name=confirm,proto3,oneof"` // the number of the last change, which the admin has checked
 }
 
+type AccessCall_CreateToken struct {
+	CreateToken *Token `protobuf:"bytes,660,opt,name=create_token,json=createToken,proto3,oneof"`
+}
+
+type AccessCall_RevokeToken struct {
+	RevokeToken string `protobuf:"bytes,661,opt,name=revoke_token,json=revokeToken,proto3,oneof"` // an ID; answered with that token, if there is one
+}
+
+type AccessCall_TokensAfter struct {
+	TokensAfter string `protobuf:"bytes,662,opt,name=tokens_after,json=tokensAfter,proto3,oneof"` // an ID, or nothing; answered with the next tokens
+}
+
+type AccessCall_ReplaceIssuer struct {
+	ReplaceIssuer []byte `protobuf:"bytes,663,opt,name=replace_issuer,json=replaceIssuer,proto3,oneof"` // the public key that the admin saw
+}
+
+type AccessCall_RetireIssuersBefore struct {
+	RetireIssuersBefore []byte `protobuf:"bytes,664,opt,name=retire_issuers_before,json=retireIssuersBefore,proto3,oneof"` // a public key
+}
+
+type AccessCall_Grace struct {
+	Grace *Grace `protobuf:"bytes,665,opt,name=grace,proto3,oneof"`
+}
+
 func (*AccessCall_LookUp) isAccessCall_Call() {}
 
 func (*AccessCall_Page_) isAccessCall_Call() {}
@@ -366,6 +498,18 @@ func (*AccessCall_Record) isAccessCall_Call() {}
 
 func (*AccessCall_Confirm) isAccessCall_Call() {}
 
+func (*AccessCall_CreateToken) isAccessCall_Call() {}
+
+func (*AccessCall_RevokeToken) isAccessCall_Call() {}
+
+func (*AccessCall_TokensAfter) isAccessCall_Call() {}
+
+func (*AccessCall_ReplaceIssuer) isAccessCall_Call() {}
+
+func (*AccessCall_RetireIssuersBefore) isAccessCall_Call() {}
+
+func (*AccessCall_Grace) isAccessCall_Call() {}
+
 type AccessReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         *AccessState           `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"` // The answer is at least as new as this.
@@ -373,6 +517,9 @@ type AccessReply struct {
 	MoreAfter     string                 `protobuf:"bytes,3,opt,name=more_after,json=moreAfter,proto3" json:"more_after,omitempty"` // The entries end at this name, and more may follow.
 	Changes       [][]byte               `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`                      // consecutive, and as many as fit
 	Prefix        string                 `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`                        // answers cut_by
+	Tokens        []*TokenState          `protobuf:"bytes,660,rep,name=tokens,proto3" json:"tokens,omitempty"`                      // by rising ID
+	Issuer        *IssuerState           `protobuf:"bytes,661,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Ca            []byte                 `protobuf:"bytes,662,opt,name=ca,proto3" json:"ca,omitempty"` // the public key of the node's CA
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +587,27 @@ func (x *AccessReply) GetPrefix() string {
 		return x.Prefix
 	}
 	return ""
+}
+
+func (x *AccessReply) GetTokens() []*TokenState {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *AccessReply) GetIssuer() *IssuerState {
+	if x != nil {
+		return x.Issuer
+	}
+	return nil
+}
+
+func (x *AccessReply) GetCa() []byte {
+	if x != nil {
+		return x.Ca
+	}
+	return nil
 }
 
 type AccessChange_Revocation struct {
@@ -784,7 +952,8 @@ var File_access_proto protoreflect.FileDescriptor
 const file_access_proto_rawDesc = "" +
 	"\n" +
 	"\faccess.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\x0eregister.proto\"\xb1\a\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\n" +
+	"join.proto\x1a\x0eregister.proto\"\xa6\t\n" +
 	"\fAccessChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x17\n" +
@@ -803,7 +972,13 @@ const file_access_proto_rawDesc = "" +
 	"retentions\x12\x19\n" +
 	"\broot_key\x18\v \x01(\tR\arootKey\x122\n" +
 	"\bmachines\x18\f \x01(\v2\x16.ledgerlock.ClusterMapR\bmachines\x12M\n" +
-	"\x0eformer_clients\x18\r \x01(\v2&.ledgerlock.AccessChange.FormerClientsR\rformerClients\x1aR\n" +
+	"\x0eformer_clients\x18\r \x01(\v2&.ledgerlock.AccessChange.FormerClientsR\rformerClients\x12(\n" +
+	"\x05token\x18\x94\x05 \x01(\v2\x11.ledgerlock.TokenR\x05token\x12&\n" +
+	"\x0erevoked_tokens\x18\x95\x05 \x03(\tR\rrevokedTokens\x124\n" +
+	"\tcertified\x18\x96\x05 \x03(\v2\x15.ledgerlock.CertifiedR\tcertified\x12\x17\n" +
+	"\x06issuer\x18\x97\x05 \x01(\fR\x06issuer\x12(\n" +
+	"\x0fretired_issuers\x18\x98\x05 \x03(\fR\x0eretiredIssuers\x12(\n" +
+	"\x05grace\x18\x99\x05 \x01(\v2\x11.ledgerlock.GraceR\x05grace\x1aR\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
@@ -825,7 +1000,7 @@ const file_access_proto_rawDesc = "" +
 	"\aUPGRADE\x10\x01\x12\v\n" +
 	"\aRESTORE\x10\x02\x12\x14\n" +
 	"\x10UNPROVEN_RESTORE\x10\x03\x12\x10\n" +
-	"\fCONFIRMATION\x10\x04\"\xd9\x03\n" +
+	"\fCONFIRMATION\x10\x04\"\xeb\x05\n" +
 	"\n" +
 	"AccessCall\x127\n" +
 	"\alook_up\x18\x01 \x01(\v2\x1c.ledgerlock.AccessCall.NamesH\x00R\x06lookUp\x121\n" +
@@ -833,7 +1008,13 @@ const file_access_proto_rawDesc = "" +
 	"\achanges\x18\x03 \x01(\v2\x1e.ledgerlock.AccessCall.ChangesH\x00R\achanges\x12\x17\n" +
 	"\x06cut_by\x18\x04 \x01(\tH\x00R\x05cutBy\x122\n" +
 	"\x06record\x18\x05 \x01(\v2\x18.ledgerlock.AccessChangeH\x00R\x06record\x12\x1a\n" +
-	"\aconfirm\x18\x06 \x01(\x04H\x00R\aconfirm\x1a\x1d\n" +
+	"\aconfirm\x18\x06 \x01(\x04H\x00R\aconfirm\x127\n" +
+	"\fcreate_token\x18\x94\x05 \x01(\v2\x11.ledgerlock.TokenH\x00R\vcreateToken\x12$\n" +
+	"\frevoke_token\x18\x95\x05 \x01(\tH\x00R\vrevokeToken\x12$\n" +
+	"\ftokens_after\x18\x96\x05 \x01(\tH\x00R\vtokensAfter\x12(\n" +
+	"\x0ereplace_issuer\x18\x97\x05 \x01(\fH\x00R\rreplaceIssuer\x125\n" +
+	"\x15retire_issuers_before\x18\x98\x05 \x01(\fH\x00R\x13retireIssuersBefore\x12*\n" +
+	"\x05grace\x18\x99\x05 \x01(\v2\x11.ledgerlock.GraceH\x00R\x05grace\x1a\x1d\n" +
 	"\x05Names\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x1aW\n" +
 	"\x04Page\x12\x16\n" +
@@ -843,14 +1024,17 @@ const file_access_proto_rawDesc = "" +
 	"\aChanges\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\bas_known\x18\x02 \x01(\bR\aasKnownB\x06\n" +
-	"\x04call\"\xc1\x01\n" +
+	"\x04call\"\xb5\x02\n" +
 	"\vAccessReply\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.ledgerlock.AccessStateR\x05state\x122\n" +
 	"\aentries\x18\x02 \x01(\v2\x18.ledgerlock.AccessChangeR\aentries\x12\x1d\n" +
 	"\n" +
 	"more_after\x18\x03 \x01(\tR\tmoreAfter\x12\x18\n" +
 	"\achanges\x18\x04 \x03(\fR\achanges\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\tR\x06prefixB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x06prefix\x18\x05 \x01(\tR\x06prefix\x12/\n" +
+	"\x06tokens\x18\x94\x05 \x03(\v2\x16.ledgerlock.TokenStateR\x06tokens\x120\n" +
+	"\x06issuer\x18\x95\x05 \x01(\v2\x17.ledgerlock.IssuerStateR\x06issuer\x12\x0f\n" +
+	"\x02ca\x18\x96\x05 \x01(\fR\x02caB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_access_proto_rawDescOnce sync.Once
@@ -880,7 +1064,12 @@ var file_access_proto_goTypes = []any{
 	(*Enrolment)(nil),                  // 10: ledgerlock.Enrolment
 	(*Value)(nil),                      // 11: ledgerlock.Value
 	(*ClusterMap)(nil),                 // 12: ledgerlock.ClusterMap
-	(*AccessState)(nil),                // 13: ledgerlock.AccessState
+	(*Token)(nil),                      // 13: ledgerlock.Token
+	(*Certified)(nil),                  // 14: ledgerlock.Certified
+	(*Grace)(nil),                      // 15: ledgerlock.Grace
+	(*AccessState)(nil),                // 16: ledgerlock.AccessState
+	(*TokenState)(nil),                 // 17: ledgerlock.TokenState
+	(*IssuerState)(nil),                // 18: ledgerlock.IssuerState
 }
 var file_access_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.AccessChange.event:type_name -> ledgerlock.AccessChange.Event
@@ -890,17 +1079,24 @@ var file_access_proto_depIdxs = []int32{
 	5,  // 4: ledgerlock.AccessChange.retentions:type_name -> ledgerlock.AccessChange.Retentions
 	12, // 5: ledgerlock.AccessChange.machines:type_name -> ledgerlock.ClusterMap
 	6,  // 6: ledgerlock.AccessChange.former_clients:type_name -> ledgerlock.AccessChange.FormerClients
-	7,  // 7: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
-	8,  // 8: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
-	9,  // 9: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
-	1,  // 10: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
-	13, // 11: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
-	1,  // 12: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 7: ledgerlock.AccessChange.token:type_name -> ledgerlock.Token
+	14, // 8: ledgerlock.AccessChange.certified:type_name -> ledgerlock.Certified
+	15, // 9: ledgerlock.AccessChange.grace:type_name -> ledgerlock.Grace
+	7,  // 10: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
+	8,  // 11: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
+	9,  // 12: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
+	1,  // 13: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
+	13, // 14: ledgerlock.AccessCall.create_token:type_name -> ledgerlock.Token
+	15, // 15: ledgerlock.AccessCall.grace:type_name -> ledgerlock.Grace
+	16, // 16: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
+	1,  // 17: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
+	17, // 18: ledgerlock.AccessReply.tokens:type_name -> ledgerlock.TokenState
+	18, // 19: ledgerlock.AccessReply.issuer:type_name -> ledgerlock.IssuerState
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_access_proto_init() }
@@ -909,6 +1105,7 @@ func file_access_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_join_proto_init()
 	file_register_proto_init()
 	file_access_proto_msgTypes[1].OneofWrappers = []any{
 		(*AccessCall_LookUp)(nil),
@@ -917,6 +1114,12 @@ func file_access_proto_init() {
 		(*AccessCall_CutBy)(nil),
 		(*AccessCall_Record)(nil),
 		(*AccessCall_Confirm)(nil),
+		(*AccessCall_CreateToken)(nil),
+		(*AccessCall_RevokeToken)(nil),
+		(*AccessCall_TokensAfter)(nil),
+		(*AccessCall_ReplaceIssuer)(nil),
+		(*AccessCall_RetireIssuersBefore)(nil),
+		(*AccessCall_Grace)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

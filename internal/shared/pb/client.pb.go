@@ -34,6 +34,7 @@ const (
 	Hello_ANCHOR_PEER  Hello_Purpose = 310 // AnchorGreeting
 	Hello_ANCHOR_ADMIN Hello_Purpose = 311 // AnchorCall and AnchorReport
 	Hello_MAP          Hello_Purpose = 50  // MapNews
+	Hello_APPLY        Hello_Purpose = 660 // one Application, and its Reply
 	// Each feature level has its own purpose for Raft, so that a node refuses entries of a level that it lacks.
 	Hello_RAFT_LEVEL_1 Hello_Purpose = 150
 	Hello_RAFT         Hello_Purpose = 151
@@ -49,6 +50,7 @@ var (
 		310: "ANCHOR_PEER",
 		311: "ANCHOR_ADMIN",
 		50:  "MAP",
+		660: "APPLY",
 		150: "RAFT_LEVEL_1",
 		151: "RAFT",
 	}
@@ -60,6 +62,7 @@ var (
 		"ANCHOR_PEER":  310,
 		"ANCHOR_ADMIN": 311,
 		"MAP":          50,
+		"APPLY":        660,
 		"RAFT_LEVEL_1": 150,
 		"RAFT":         151,
 	}
@@ -183,6 +186,9 @@ type Hello struct {
 	Address         string                 `protobuf:"bytes,220,opt,name=address,proto3" json:"address,omitempty"`                                         // a node's own, so that a client can tell whether something stands between them
 	KeyGeneration   uint64                 `protobuf:"varint,221,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`       // the newest that a client has heard of, if it wants the notices of later ones
 	ReportsProgress bool                   `protobuf:"varint,222,opt,name=reports_progress,json=reportsProgress,proto3" json:"reports_progress,omitempty"` // a client wants notices with receiving, and a node sends them to those that do
+	Ca              []byte                 `protobuf:"bytes,660,opt,name=ca,proto3" json:"ca,omitempty"`                                                   // for an applicant: the CA's certificate
+	Unregistered    bool                   `protobuf:"varint,661,opt,name=unregistered,proto3" json:"unregistered,omitempty"`                              // with refusal: the register does not bear the client's certificate out
+	Renew           bool                   `protobuf:"varint,662,opt,name=renew,proto3" json:"renew,omitempty"`                                            // the client's certificate is from an issuer or a CA that has been replaced
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -290,6 +296,27 @@ func (x *Hello) GetKeyGeneration() uint64 {
 func (x *Hello) GetReportsProgress() bool {
 	if x != nil {
 		return x.ReportsProgress
+	}
+	return false
+}
+
+func (x *Hello) GetCa() []byte {
+	if x != nil {
+		return x.Ca
+	}
+	return nil
+}
+
+func (x *Hello) GetUnregistered() bool {
+	if x != nil {
+		return x.Unregistered
+	}
+	return false
+}
+
+func (x *Hello) GetRenew() bool {
+	if x != nil {
+		return x.Renew
 	}
 	return false
 }
@@ -1932,6 +1959,8 @@ type Reply struct {
 	NodeEvidence         *NodeEvidence  `protobuf:"bytes,332,opt,name=node_evidence,json=nodeEvidence,proto3" json:"node_evidence,omitempty"`
 	Control              *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
 	Access               *AccessReply   `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`
+	Issued               []byte         `protobuf:"bytes,660,opt,name=issued,proto3" json:"issued,omitempty"`                         // answers an Application: a certificate
+	Renew                bool           `protobuf:"varint,661,opt,name=renew,proto3" json:"renew,omitempty"`                          // in a notice: as in Hello
 	Revision             uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
 	Nodes                *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
 	LastOwned            uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
@@ -2219,6 +2248,20 @@ func (x *Reply) GetAccess() *AccessReply {
 		return x.Access
 	}
 	return nil
+}
+
+func (x *Reply) GetIssued() []byte {
+	if x != nil {
+		return x.Issued
+	}
+	return nil
+}
+
+func (x *Reply) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
 }
 
 func (x *Reply) GetRevision() uint64 {
@@ -2618,7 +2661,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x87\x04\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\xe0\x04\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2632,7 +2675,10 @@ const file_client_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x19\n" +
 	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\x12&\n" +
 	"\x0ekey_generation\x18\xdd\x01 \x01(\x04R\rkeyGeneration\x12*\n" +
-	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\"\x8d\x01\n" +
+	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\x12\x0f\n" +
+	"\x02ca\x18\x94\x05 \x01(\fR\x02ca\x12#\n" +
+	"\funregistered\x18\x95\x05 \x01(\bR\funregistered\x12\x15\n" +
+	"\x05renew\x18\x96\x05 \x01(\bR\x05renew\"\x99\x01\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
@@ -2641,7 +2687,9 @@ const file_client_proto_rawDesc = "" +
 	"\x04SEED\x10<\x12\x10\n" +
 	"\vANCHOR_PEER\x10\xb6\x02\x12\x11\n" +
 	"\fANCHOR_ADMIN\x10\xb7\x02\x12\a\n" +
-	"\x03MAP\x102\x12\x11\n" +
+	"\x03MAP\x102\x12\n" +
+	"\n" +
+	"\x05APPLY\x10\x94\x05\x12\x11\n" +
 	"\fRAFT_LEVEL_1\x10\x96\x01\x12\t\n" +
 	"\x04RAFT\x10\x97\x01\"\x04\b\x01\x10\x01\"B\n" +
 	"\bNodeList\x12\x18\n" +
@@ -2773,7 +2821,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xf0\r\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xa0\x0e\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2816,7 +2864,9 @@ const file_client_proto_rawDesc = "" +
 	"resumePlan\x12>\n" +
 	"\rnode_evidence\x18\xcc\x02 \x01(\v2\x18.ledgerlock.NodeEvidenceR\fnodeEvidence\x122\n" +
 	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x120\n" +
-	"\x06access\x18\xde\x02 \x01(\v2\x17.ledgerlock.AccessReplyR\x06access\x12\x1a\n" +
+	"\x06access\x18\xde\x02 \x01(\v2\x17.ledgerlock.AccessReplyR\x06access\x12\x17\n" +
+	"\x06issued\x18\x94\x05 \x01(\fR\x06issued\x12\x15\n" +
+	"\x05renew\x18\x95\x05 \x01(\bR\x05renew\x12\x1a\n" +
 	"\brevision\x18F \x01(\x04R\brevision\x12*\n" +
 	"\x05nodes\x183 \x01(\v2\x14.ledgerlock.NodeListR\x05nodes\x12\x1d\n" +
 	"\n" +

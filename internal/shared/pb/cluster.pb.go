@@ -1351,8 +1351,9 @@ type ControlState struct {
 	Refusal           string                 `protobuf:"bytes,51,opt,name=refusal,proto3" json:"refusal,omitempty"`                                               // why the call's change of the map was refused; never stored
 	InstalledRevision uint64                 `protobuf:"varint,70,opt,name=installed_revision,json=installedRevision,proto3" json:"installed_revision,omitempty"` // of the keyring, on every shard
 	// A restored cluster starts with so many changes in its access log, which its nodes have. So many are rows by now.
-	AccessInherited uint64 `protobuf:"varint,350,opt,name=access_inherited,json=accessInherited,proto3" json:"access_inherited,omitempty"`
-	AccessImported  uint64 `protobuf:"varint,351,opt,name=access_imported,json=accessImported,proto3" json:"access_imported,omitempty"`
+	AccessInherited uint64     `protobuf:"varint,350,opt,name=access_inherited,json=accessInherited,proto3" json:"access_inherited,omitempty"`
+	AccessImported  uint64     `protobuf:"varint,351,opt,name=access_imported,json=accessImported,proto3" json:"access_imported,omitempty"`
+	Issuer          *IssuerKey `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"` // absent until one is needed, and again after a change of the root key
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1443,6 +1444,13 @@ func (x *ControlState) GetAccessImported() uint64 {
 	return 0
 }
 
+func (x *ControlState) GetIssuer() *IssuerKey {
+	if x != nil {
+		return x.Issuer
+	}
+	return nil
+}
+
 // ControlCall reads the control group's state, after making the change if one is given.
 type ControlCall struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1454,10 +1462,11 @@ type ControlCall struct {
 	Rewrapped         *Keyring               `protobuf:"bytes,71,opt,name=rewrapped,proto3" json:"rewrapped,omitempty"`                                           // under another root key; takes effect only on its own generation and revision
 	Author            string                 `protobuf:"bytes,350,opt,name=author,proto3" json:"author,omitempty"`                                                // for the access log
 	// These need feature level 2:
-	Record         []byte   `protobuf:"bytes,351,opt,name=record,proto3" json:"record,omitempty"`          // an AccessChange with entries for the register
-	Confirm        *uint64  `protobuf:"varint,352,opt,name=confirm,proto3,oneof" json:"confirm,omitempty"` // takes effect only if this is the number of the access log's last change
-	Inherited      [][]byte `protobuf:"bytes,353,rep,name=inherited,proto3" json:"inherited,omitempty"`    // take effect only if inherited_after is ControlState.access_imported
-	InheritedAfter uint64   `protobuf:"varint,354,opt,name=inherited_after,json=inheritedAfter,proto3" json:"inherited_after,omitempty"`
+	Record         []byte        `protobuf:"bytes,351,opt,name=record,proto3" json:"record,omitempty"`          // an AccessChange with entries for the register
+	Confirm        *uint64       `protobuf:"varint,352,opt,name=confirm,proto3,oneof" json:"confirm,omitempty"` // takes effect only if this is the number of the access log's last change
+	Inherited      [][]byte      `protobuf:"bytes,353,rep,name=inherited,proto3" json:"inherited,omitempty"`    // take effect only if inherited_after is ControlState.access_imported
+	InheritedAfter uint64        `protobuf:"varint,354,opt,name=inherited_after,json=inheritedAfter,proto3" json:"inherited_after,omitempty"`
+	Issuer         *IssuerChange `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1567,6 +1576,13 @@ func (x *ControlCall) GetInheritedAfter() uint64 {
 		return x.InheritedAfter
 	}
 	return 0
+}
+
+func (x *ControlCall) GetIssuer() *IssuerChange {
+	if x != nil {
+		return x.Issuer
+	}
+	return nil
 }
 
 // RotateKeys is answered with the control state, without keys, once the control group has rotated.
@@ -2522,7 +2538,8 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
-	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\x1a\vlinks.proto\x1a\x0eregister.proto\"\x9a\x03\n" +
+	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\x1a\n" +
+	"join.proto\x1a\vlinks.proto\x1a\x0eregister.proto\"\x9a\x03\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.ledgerlock.NodeInfoR\x05nodes\x120\n" +
@@ -2656,7 +2673,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\xac\x02 \x01(\rR\x05level\x12#\n" +
 	"\rroot_revision\x18G \x01(\x04R\frootRevision\x12 \n" +
 	"\vrevocations\x18H \x01(\x04R\vrevocations\x12\"\n" +
-	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xca\x02\n" +
+	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xfa\x02\n" +
 	"\fControlState\x12-\n" +
 	"\akeyring\x18\x01 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12\x1d\n" +
 	"\n" +
@@ -2666,7 +2683,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\arefusal\x183 \x01(\tR\arefusal\x12-\n" +
 	"\x12installed_revision\x18F \x01(\x04R\x11installedRevision\x12*\n" +
 	"\x10access_inherited\x18\xde\x02 \x01(\x04R\x0faccessInherited\x12(\n" +
-	"\x0faccess_imported\x18\xdf\x02 \x01(\x04R\x0eaccessImported\"\x98\x04\n" +
+	"\x0faccess_imported\x18\xdf\x02 \x01(\x04R\x0eaccessImported\x12.\n" +
+	"\x06issuer\x18\x94\x05 \x01(\v2\x15.ledgerlock.IssuerKeyR\x06issuer\"\xcb\x04\n" +
 	"\vControlCall\x126\n" +
 	"\x06rotate\x18\x01 \x01(\v2\x1e.ledgerlock.ControlCall.RotateR\x06rotate\x12!\n" +
 	"\fretire_below\x18\x02 \x01(\x04R\vretireBelow\x12-\n" +
@@ -2678,7 +2696,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06record\x18\xdf\x02 \x01(\fR\x06record\x12\x1e\n" +
 	"\aconfirm\x18\xe0\x02 \x01(\x04H\x00R\aconfirm\x88\x01\x01\x12\x1d\n" +
 	"\tinherited\x18\xe1\x02 \x03(\fR\tinherited\x12(\n" +
-	"\x0finherited_after\x18\xe2\x02 \x01(\x04R\x0einheritedAfter\x1aA\n" +
+	"\x0finherited_after\x18\xe2\x02 \x01(\x04R\x0einheritedAfter\x121\n" +
+	"\x06issuer\x18\x94\x05 \x01(\v2\x18.ledgerlock.IssuerChangeR\x06issuer\x1aA\n" +
 	"\x06Rotate\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12#\n" +
 	"\x02to\x18\x02 \x01(\v2\x13.ledgerlock.KeyringR\x02toB\n" +
@@ -2815,13 +2834,15 @@ var file_cluster_proto_goTypes = []any{
 	(*AccessState)(nil),        // 28: ledgerlock.AccessState
 	(*Loss)(nil),               // 29: ledgerlock.Loss
 	(*Release)(nil),            // 30: ledgerlock.Release
-	(*KeyringStatus)(nil),      // 31: ledgerlock.KeyringStatus
-	(*NodeIdentity)(nil),       // 32: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 33: ledgerlock.NodeFigures
-	(*LinkReport)(nil),         // 34: ledgerlock.LinkReport
-	(*Slowness)(nil),           // 35: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 36: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 37: ledgerlock.ReplicaFigures
+	(*IssuerKey)(nil),          // 31: ledgerlock.IssuerKey
+	(*IssuerChange)(nil),       // 32: ledgerlock.IssuerChange
+	(*KeyringStatus)(nil),      // 33: ledgerlock.KeyringStatus
+	(*NodeIdentity)(nil),       // 34: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 35: ledgerlock.NodeFigures
+	(*LinkReport)(nil),         // 36: ledgerlock.LinkReport
+	(*Slowness)(nil),           // 37: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 38: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 39: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -2850,32 +2871,34 @@ var file_cluster_proto_depIdxs = []int32{
 	5,  // 23: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
 	13, // 24: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
 	1,  // 25: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	27, // 26: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	10, // 27: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	1,  // 28: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	13, // 29: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	1,  // 30: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	21, // 31: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	20, // 32: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	31, // 33: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	5,  // 34: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	22, // 35: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	24, // 36: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	32, // 37: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	33, // 38: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	34, // 39: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
-	35, // 40: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	23, // 41: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	35, // 42: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 43: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	36, // 44: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	37, // 45: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	13, // 46: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	31, // 26: ledgerlock.ControlState.issuer:type_name -> ledgerlock.IssuerKey
+	27, // 27: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	10, // 28: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	1,  // 29: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	13, // 30: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	32, // 31: ledgerlock.ControlCall.issuer:type_name -> ledgerlock.IssuerChange
+	1,  // 32: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	21, // 33: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	20, // 34: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	33, // 35: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	5,  // 36: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	22, // 37: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	24, // 38: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	34, // 39: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	35, // 40: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	36, // 41: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	37, // 42: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	23, // 43: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	37, // 44: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 45: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	38, // 46: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	39, // 47: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	13, // 48: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2887,6 +2910,7 @@ func file_cluster_proto_init() {
 	file_figures_proto_init()
 	file_health_proto_init()
 	file_identity_proto_init()
+	file_join_proto_init()
 	file_links_proto_init()
 	file_register_proto_init()
 	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}

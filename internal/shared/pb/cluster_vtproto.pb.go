@@ -497,6 +497,7 @@ func (m *ControlState) CloneVT() *ControlState {
 	r.InstalledRevision = m.InstalledRevision
 	r.AccessInherited = m.AccessInherited
 	r.AccessImported = m.AccessImported
+	r.Issuer = m.Issuer.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -539,6 +540,7 @@ func (m *ControlCall) CloneVT() *ControlCall {
 	r.Rewrapped = m.Rewrapped.CloneVT()
 	r.Author = m.Author
 	r.InheritedAfter = m.InheritedAfter
+	r.Issuer = m.Issuer.CloneVT()
 	if rhs := m.Record; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1591,6 +1593,9 @@ func (this *ControlState) EqualVT(that *ControlState) bool {
 	if this.AccessImported != that.AccessImported {
 		return false
 	}
+	if !this.Issuer.EqualVT(that.Issuer) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1666,6 +1671,9 @@ func (this *ControlCall) EqualVT(that *ControlCall) bool {
 		}
 	}
 	if this.InheritedAfter != that.InheritedAfter {
+		return false
+	}
+	if !this.Issuer.EqualVT(that.Issuer) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3457,6 +3465,18 @@ func (m *ControlState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Issuer != nil {
+		size, err := m.Issuer.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.AccessImported != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessImported))
 		i--
@@ -3599,6 +3619,18 @@ func (m *ControlCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Issuer != nil {
+		size, err := m.Issuer.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.InheritedAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedAfter))
@@ -5058,6 +5090,10 @@ func (m *ControlState) SizeVT() (n int) {
 	if m.AccessImported != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessImported))
 	}
+	if m.Issuer != nil {
+		l = m.Issuer.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5126,6 +5162,10 @@ func (m *ControlCall) SizeVT() (n int) {
 	}
 	if m.InheritedAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedAfter))
+	}
+	if m.Issuer != nil {
+		l = m.Issuer.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9111,6 +9151,42 @@ func (m *ControlState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 660:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Issuer", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Issuer == nil {
+				m.Issuer = &IssuerKey{}
+			}
+			if err := m.Issuer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9587,6 +9663,42 @@ func (m *ControlCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 660:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Issuer", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Issuer == nil {
+				m.Issuer = &IssuerChange{}
+			}
+			if err := m.Issuer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15265,6 +15377,42 @@ func (m *ControlState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 660:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Issuer", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Issuer == nil {
+				m.Issuer = &IssuerKey{}
+			}
+			if err := m.Issuer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15741,6 +15889,42 @@ func (m *ControlCall) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 660:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Issuer", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Issuer == nil {
+				m.Issuer = &IssuerChange{}
+			}
+			if err := m.Issuer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

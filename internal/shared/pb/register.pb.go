@@ -146,6 +146,8 @@ type Enrolment struct {
 	Write         []*Enrolment_Prefix    `protobuf:"bytes,4,rep,name=write,proto3" json:"write,omitempty"`
 	Enrolled      uint64                 `protobuf:"varint,5,opt,name=enrolled,proto3" json:"enrolled,omitempty"` // the number of the last revocation before it
 	Expires       int64                  `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`   // in Unix seconds
+	Token         string                 `protobuf:"bytes,660,opt,name=token,proto3" json:"token,omitempty"`      // the ID of the one with which the names have joined
+	Renews        bool                   `protobuf:"varint,661,opt,name=renews,proto3" json:"renews,omitempty"`   // The names renew by themselves, which does not move expires.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,20 @@ func (x *Enrolment) GetExpires() int64 {
 	return 0
 }
 
+func (x *Enrolment) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Enrolment) GetRenews() bool {
+	if x != nil {
+		return x.Renews
+	}
+	return false
+}
+
 // Prefix is the text around each place where a prefix has its holder's name.
 type Enrolment_Prefix struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -281,14 +297,16 @@ const file_register_proto_rawDesc = "" +
 	"\fRegisterPage\x125\n" +
 	"\n" +
 	"enrolments\x18\x01 \x03(\v2\x15.ledgerlock.EnrolmentR\n" +
-	"enrolments\"\xf1\x01\n" +
+	"enrolments\"\xa1\x02\n" +
 	"\tEnrolment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x120\n" +
 	"\x04read\x18\x03 \x03(\v2\x1c.ledgerlock.Enrolment.PrefixR\x04read\x122\n" +
 	"\x05write\x18\x04 \x03(\v2\x1c.ledgerlock.Enrolment.PrefixR\x05write\x12\x1a\n" +
 	"\benrolled\x18\x05 \x01(\x04R\benrolled\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\x1a\x1e\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x15\n" +
+	"\x05token\x18\x94\x05 \x01(\tR\x05token\x12\x17\n" +
+	"\x06renews\x18\x95\x05 \x01(\bR\x06renews\x1a\x1e\n" +
 	"\x06Prefix\x12\x14\n" +
 	"\x05parts\x18\x01 \x03(\fR\x05partsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
