@@ -49,3 +49,9 @@ need() {
 		DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}" >/dev/null
 	fi
 }
+
+# install_s3_server builds the server that the tests of buckets start. It stays out of go.mod, and so out of users' builds.
+PATH=$PATH:$PWD/bin
+install_s3_server() {
+	command -v versitygw || GOBIN=$PWD/bin go install github.com/versity/versitygw/cmd/versitygw@v1.12.0
+}

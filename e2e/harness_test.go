@@ -151,7 +151,7 @@ type shell struct {
 	t              *testing.T
 	profile, state string
 	stdin          io.Reader
-	wrapper        []string
+	wrapper, env   []string
 	binary         string // empty for this build's
 }
 
@@ -186,6 +186,7 @@ func (s shell) spawn(args ...string) *command {
 	cmd := exec.Command(words[0], words[1:]...)
 	cmd.Env = append(os.Environ(), "LEDGERLOCK_PROFILE="+s.profile, "LEDGERLOCK_STATE="+s.state,
 		"GORACE=atexit_sleep_ms=0 halt_on_error=1")
+	cmd.Env = append(cmd.Env, s.env...)
 	c := &command{t: s.t, cmd: cmd}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = s.stdin, &c.stdout, &c.stderr
 	c.Process = must(local.Spawn(cmd))

@@ -1,25 +1,29 @@
 package e2e
 
 import (
+	"bytes"
+	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 )
 
 func TestAURLIsRefusedInPlaceOfAPath(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	sh, good := c.admin(), t.TempDir()
-	const url = "s3://bucket/monday"
+	const url, unknownURL = "s3://bucket/monday", "gs://bucket/monday"
 	sh.run(ok, "backup", "create", good)
 	for _, line := range [][]string{
-		{"backup", "create", url},
-		{"backup", "verify", url},
-		{"backup", "combine", url, good, good},
-		{"backup", "combine", t.TempDir(), good, url},
+		{"backup", "create", unknownURL},
+		{"backup", "verify", unknownURL},
+		{"backup", "combine", unknownURL, good, good},
+		{"backup", "combine", t.TempDir(), good, unknownURL},
 		{"backup", "seed", good, url},
-		{"accept-loss", "1", "--from", url},
+		{"accept-loss", "1", "--from", unknownURL},
 		{"restore", "--from", good, "--dir", url, "--root-keys", "root-keys"},
 		{"init", "--dir", url},
 		{"enroll", "reader", "--read", "site/", "--out", url},
@@ -30,8 +34,45 @@ func TestAURLIsRefusedInPlaceOfAPath(t *testing.T) {
 	} {
 		sh.run(usage, line...).says("is a URL")
 	}
-	if _, err := os.Stat("s3:"); err == nil {
-		t.Error("a command has made the directory s3:")
+	if made := must(filepath.Glob("*:")); len(made) > 0 {
+		t.Errorf("a command has made the directory %s", made[0])
 	}
 	sh.run(failed, "get", url).says("no version") // An object's name may be anything.
+}
+
+func TestEveryCommandTakesABackupInABucket(t *testing.T) {
+	t.Parallel()
+	s3, c := objects.S3For(t), start(t, local.Options{})
+	admin, keys := c.admin(), c.Path("node-1/root-keys")
+	admin.env = s3.Env()
+	const monday, salvage, both = objects.Bucket + "/backups/monday", objects.Bucket + "/backups/monday-salvage/", objects.Bucket + "/both"
+	s3.Inject(objects.Flaky(0.1))
+	admin.put("config", "kept")
+	admin.run(ok, "backup", "create", monday).says("is intact")
+	admin.run(failed, "backup", "create", monday).says("is not empty")
+	admin.run(ok, "backup", "create", salvage, "--salvage")
+	admin.run(ok, "backup", "combine", both, salvage, monday)
+	admin.run(ok, "backup", "verify", both).says("is intact")
+	admin.run(failed, "backup", "verify", objects.Bucket+"/backups").says("not a finished backup")
+	admin.run(failed, "backup", "verify", "s3://another").says("bucket does not exist")
+	admin.run(ok, "backup", "extract", both, "config", "--root-keys", keys).says("kept")
+	admin.run(ok, "backup", "seed", both, c.Path("node-1")).says("Seeded 2 shards")
+	admin.run(failed, "accept-loss", "1", "--from", both).says("shard 1 serves")
+	admin.restored("--from", both, "--root-keys", keys, "--rehearsal").admin().holds("config", "kept")
+
+	s3.Inject(func(*http.Request) objects.Fault { return objects.Unconditional })
+	admin.run(failed, "backup", "create", objects.Bucket+"/tuesday").says("does not honour conditional writes")
+	s3.Inject(nil)
+	admin.env = append(admin.env, "AWS_SECRET_ACCESS_KEY=mistyped")
+	admin.run(failed, "backup", "verify", monday).says("permission denied")
+}
+
+func TestTheCommandHasNoCodeThatAsksAMetadataService(t *testing.T) {
+	t.Parallel()
+	program := must(os.ReadFile(must(local.Binary())))
+	for _, trace := range []string{"credentials.(*IAM)", "/latest/meta-data"} {
+		if bytes.Contains(program, []byte(trace)) {
+			t.Errorf("the program contains %q", trace)
+		}
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
-	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -48,15 +47,6 @@ func showSteps(cmd *cobra.Command) func(step string) {
 			shown = time.Now()
 		}
 	}
-}
-
-// backupAt returns the place of a backup that is only to be read.
-func backupAt(path string) backup.Place { return backup.InDir(folder.ReadOnly(path)) }
-
-// newBackupAt returns the place for a new backup.
-func newBackupAt(path string) (backup.Place, error) {
-	dir, err := host.OpenDir(path)
-	return backup.InDir(dir), err
 }
 
 // backupReport is what the backup commands print.
@@ -163,11 +153,13 @@ func upTo(stored, logged int) string {
 
 func backupCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "create DIR",
-		Short: "Copy every shard into a new directory, while the cluster runs",
-		Long: `Copy every shard into a new directory, while the cluster runs, and verify the copy. It holds every verdict
-that was given before the command began. Contents stay sealed: keep the root keys and the admin's profile too.`,
-		Args: arguments("DIR"),
+		Use:   "create DEST",
+		Short: "Copy every shard into a new directory or a bucket, while the cluster runs",
+		Long: `Copy every shard to an empty place, while the cluster runs, and verify the copy. It holds every verdict
+that was given before the command began. Contents stay sealed: keep the root keys and the admin's profile too.
+
+` + placesHelp,
+		Args: arguments("DEST"),
 	}
 	f, scope := addClientFlags(cmd), new(rescue.Scope)
 	cmd.Flags().Uint32Var(&scope.Shard, "shard", 0, "copy only this `shard`")
@@ -182,13 +174,14 @@ that was given before the command began. Contents stay sealed: keep the root key
 			return usageErrorf("--removed needs --salvage")
 		}
 		return f.rescue(cmd, func(c *invocation, admin *rescue.Admin) error {
-			dir, err := newBackupAt(args[0])
+			dir, err := newBackupAt(c.ctx, args[0])
 			if err != nil {
 				return err
 			}
 			if _, err := admin.Backup(c.ctx, dir, *scope); err != nil {
 				return err
 			}
+			c.timer.Stop() // The rest waits for no cluster.
 			return f.verifyBackup(cmd, dir)
 		})
 	}
@@ -196,29 +189,41 @@ that was given before the command began. Contents stay sealed: keep the root key
 }
 
 func backupVerifyCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "verify DIR", Short: "Check a backup's files, chains and contents, offline", Args: arguments("DIR")}
+	cmd := &cobra.Command{Use: "verify BACKUP", Short: "Check a backup's files, chains and contents, offline", Args: arguments("BACKUP")}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return f.verifyBackup(cmd, backupAt(args[0]))
+		dir, err := backupAt(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		return f.verifyBackup(cmd, dir)
 	}
 	return cmd
 }
 
 func backupCombineCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "combine DIR SALVAGE BACKUP",
+		Use:   "combine DEST SALVAGE BACKUP",
 		Short: "Fill a salvage's gaps from another backup, offline",
 		Long: `Write a new backup that has, for each shard, the part of two others that reaches further, with any damaged contents and
 records filled in from the other. Use it before a restore, if a salvage lacks anything that your last backup has. Neither of the two is changed.`,
-		Args: arguments("DIR", "SALVAGE", "BACKUP"),
+		Args: arguments("DEST", "SALVAGE", "BACKUP"),
 	}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dir, err := newBackupAt(args[0])
+		salvage, err := backupAt(cmd.Context(), args[1])
 		if err != nil {
 			return err
 		}
-		if err := rescue.Combine(dir, backupAt(args[1]), backupAt(args[2])); err != nil {
+		other, err := backupAt(cmd.Context(), args[2])
+		if err != nil {
+			return err
+		}
+		dir, err := newBackupAt(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		if err := rescue.Combine(dir, salvage, other); err != nil {
 			return err
 		}
 		return f.verifyBackup(cmd, dir)
@@ -228,15 +233,19 @@ records filled in from the other. Use it before a restore, if a salvage lacks an
 
 func backupSeedCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "seed DIR FOLDER",
+		Use:   "seed BACKUP FOLDER",
 		Short: "Let a node's stale replicas start their repair from a backup",
 		Long: `Put a backup's shards into a node's folder, on its own machine. Its stale replicas take them in, and copy only
 the rest from their peers. A replica still rejoins only with all that it promised, so this can roll nothing back.`,
-		Args: arguments("DIR", "FOLDER"),
+		Args: arguments("BACKUP", "FOLDER"),
 	}
 	output := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		shards, err := deploy.Seed(cmd.Context(), backupAt(args[0]), args[1], showSteps(cmd))
+		from, err := backupAt(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		shards, err := deploy.Seed(cmd.Context(), from, args[1], showSteps(cmd))
 		if err != nil {
 			return err
 		}

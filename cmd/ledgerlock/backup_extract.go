@@ -15,11 +15,11 @@ import (
 
 func backupExtractCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "extract DIR OBJECT",
+		Use:   "extract BACKUP OBJECT",
 		Short: "Print one version's contents from a backup, offline",
 		Long: `Print the contents that an object has in a backup or a salvage, raw. Use it to bring back a version that the cluster
 reports as damaged or lost: extract it from a backup that has it, and commit it again.`,
-		Args: arguments("DIR", "OBJECT"),
+		Args: arguments("BACKUP", "OBJECT"),
 	}
 	version := cmd.Flags().Uint64("version", 0, "extract this `version`, from 1 (default: the newest in the backup)")
 	rootKeys := cmd.Flags().String("root-keys", "", "a node's root-keys `file`, with the keys from the time of the backup")
@@ -33,8 +33,12 @@ reports as damaged or lost: extract it from a backup that has it, and commit it 
 		if err != nil {
 			return err
 		}
+		from, err := backupAt(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
 		shown := time.Now()
-		found, err := rescue.Extract(backupAt(args[0]), args[1], proof.Version(*version), roots, func() {
+		found, err := rescue.Extract(from, args[1], proof.Version(*version), roots, func() {
 			if time.Since(shown) > 2*time.Second {
 				note(cmd, "reading the backup")
 				shown = time.Now()

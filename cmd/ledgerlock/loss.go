@@ -19,7 +19,7 @@ This cannot be undone, even if a good disk turns up. The nodes keep the old shar
 
 func acceptLossCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "accept-loss SHARD --from DIR",
+		Use:   "accept-loss SHARD --from BACKUP",
 		Short: "End a shard's refusal that no disk will mend, by going on from a backup",
 		Long: `Show what a shard would lose by going on from a backup. With --confirm, do it. To go on from what its replicas
 have left, take that first: ledgerlock backup create DIR --shard SHARD --salvage
@@ -29,7 +29,7 @@ If the command is interrupted, run it again.`,
 		Args: arguments("SHARD"),
 	}
 	f := addClientFlags(cmd)
-	from := cmd.Flags().String("from", "", "the backup's `directory`")
+	from := cmd.Flags().String("from", "", fromUsage)
 	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -41,7 +41,11 @@ If the command is interrupted, run it again.`,
 			if err := admin.AvoidTroubledNodes(c.ctx); err != nil {
 				return err
 			}
-			plan, err := admin.Assess(c.ctx, uint32(shard), backupAt(*from))
+			dir, err := backupAt(c.ctx, *from)
+			if err != nil {
+				return err
+			}
+			plan, err := admin.Assess(c.ctx, uint32(shard), dir)
 			if err != nil {
 				return err
 			}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -15,7 +16,7 @@ func resolvePaths(cmd *cobra.Command, args []string) error {
 		return nil
 	}
 	for _, name := range []string{"from", "out", "export", "token-file", "cert-file"} {
-		if flag := cmd.Flag(name); flag != nil && flag.Changed {
+		if flag := cmd.Flag(name); flag != nil && flag.Changed && !place.IsBucket(flag.Value.String()) {
 			path, err := host.Resolve(flag.Value.String())
 			if err != nil {
 				return err
@@ -27,7 +28,7 @@ func resolvePaths(cmd *cobra.Command, args []string) error {
 	}
 	if cmd.HasParent() && cmd.Parent().Name() == "backup" {
 		for i, name := range strings.Fields(cmd.Use)[1:] {
-			if name == "FOLDER" || name == "OBJECT" {
+			if name == "FOLDER" || name == "OBJECT" || place.IsBucket(args[i]) {
 				continue
 			}
 			var err error

@@ -1,25 +1,61 @@
 package main
 
 import (
+	"context"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/place"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// A path such as s3://bucket/monday is valid, and leads to a local directory named "s3:". Nobody means that.
+const placesHelp = `A backup is in a directory, or at s3://bucket/prefix. The endpoint, the region and the credentials come from
+AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from the files in ~/.aws.`
+
+const fromUsage = "the `backup`: a directory, or s3://bucket/prefix"
+
+// backupAt returns the place of a backup that is only to be read.
+func backupAt(ctx context.Context, where string) (backup.Place, error) {
+	if !place.IsBucket(where) {
+		return backup.InDir(folder.ReadOnly(where)), nil
+	}
+	store, err := place.Open(where)
+	return backup.InStore(ctx, store, ""), err
+}
+
+// newBackupAt returns the place for a new backup.
+func newBackupAt(ctx context.Context, where string) (backup.Place, error) {
+	if place.IsBucket(where) {
+		return backupAt(ctx, where)
+	}
+	dir, err := host.OpenDir(where)
+	return backup.InDir(dir), err
+}
+
+// A path such as gs://bucket/monday is valid, and leads to a local directory named "gs:". Nobody means that.
 var urlScheme = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+://`)
 
-// placeNames are what a command's usage calls an argument, or the value of a flag, that is a file or a directory.
-var placeNames = []string{"file", "path", "dir", "directory", "folder", "salvage", "backup"}
+// These are what a command's usage calls an argument, or the value of a flag, that is a local path, and one that may also be a bucket.
+var (
+	pathNames  = []string{"file", "path", "dir", "directory", "folder"}
+	placeNames = []string{"dest", "backup", "salvage", "archive"}
+)
 
-// refuseURLs fails if a command is given a URL in place of a file or a directory.
+// refuseURLs fails if a command is given a URL that it would take for a path.
 func refuseURLs(cmd *cobra.Command, args []string) (err error) {
 	check := func(name, value string) {
-		if err == nil && urlScheme.MatchString(value) && slices.Contains(placeNames, strings.ToLower(strings.Trim(name, "{[.]}"))) {
-			err = usageErrorf("%s is a URL, but this command reads and writes only local files. Give a local path, and copy to or from there with another tool", quote(value))
+		switch name = strings.ToLower(strings.Trim(name, "{[.]}")); {
+		case err != nil || !urlScheme.MatchString(value):
+		case slices.Contains(pathNames, name):
+			err = usageErrorf("%s is a URL, but this must be a local path", quote(value))
+		case slices.Contains(placeNames, name) && !place.IsBucket(value):
+			err = usageErrorf("%s is a URL, but a backup is in a local directory or at s3://bucket/prefix", quote(value))
 		}
 	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {

@@ -20,7 +20,7 @@ and its proofs count nowhere else. Enroll test clients with its admin.toml. It h
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore --from DIR --dir D --root-keys FILE",
+		Use:   "restore --from BACKUP --dir D --root-keys FILE",
 		Short: "Make a whole cluster's files again from a backup, with new nodes and anchors",
 		Long: `Make the files of a cluster that goes on from a backup, when the anchors or the control group are lost. It has the
 same CA, so clients keep their profiles, but new nodes and anchors, whose names get a tag. The profile is the old cluster's admin.toml.
@@ -34,7 +34,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 		Args: arguments(),
 	}
 	f, layout := addClientFlags(cmd), addMachineFlags(cmd)
-	from := cmd.Flags().String("from", "", "the backup's `directory`")
+	from := cmd.Flags().String("from", "", fromUsage)
 	var options deploy.RestoreOptions
 	cmd.Flags().StringVar(&options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
 	cmd.Flags().StringVar(&options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the last one known to have been in use)")
@@ -70,7 +70,11 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 				options.HistoryRetention = new(layout.keepHistory.Duration())
 			}
 			options.Topology, options.Progress = t, showSteps(cmd)
-			r, err := deploy.PrepareRestore(c.ctx, profile, backupAt(*from), options)
+			dir, err := backupAt(c.ctx, *from)
+			if err != nil {
+				return err
+			}
+			r, err := deploy.PrepareRestore(c.ctx, profile, dir, options)
 			if err != nil {
 				return err
 			}

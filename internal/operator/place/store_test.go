@@ -23,6 +23,7 @@ func eachStore(t *testing.T, test func(*testing.T, backup.Store)) {
 	t.Parallel()
 	t.Run("memory", func(t *testing.T) { test(t, objects.Memory()) })
 	t.Run("directory", func(t *testing.T) { test(t, must.Get(place.Open(t.TempDir()+"/new"))) })
+	t.Run("bucket", func(t *testing.T) { test(t, must.Get(objects.S3For(t).Open("some/prefix/"))) })
 }
 
 func read(t *testing.T, s backup.Store, name string) []byte {

@@ -1,0 +1,140 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+)
+
+// bucket is a Store under a prefix of an S3 bucket. Its client repeats a failed request for some seconds.
+type bucket struct {
+	client *minio.Core
+	name   string
+	prefix string // This is empty, or ends with a slash.
+	// uploads limits the parts that all large objects together have in flight.
+	uploads *semaphore.Weighted
+	// testing guards conditional, which is set once the server has been seen to refuse to replace an object.
+	testing     *semaphore.Weighted
+	conditional bool
+}
+
+func (b *bucket) String() string { return strings.TrimSuffix(scheme+b.name+"/"+b.prefix, "/") }
+
+// explain names the object that an error is about, and gives the error its meaning in package fs.
+func (b *bucket) explain(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	var response minio.ErrorResponse
+	switch errors.As(err, &response); {
+	case response.Code == minio.NoSuchKey:
+		err = fs.ErrNotExist
+	case response.StatusCode == http.StatusForbidden:
+		err = fmt.Errorf("%w: %w", fs.ErrPermission, err)
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF): // Callers would take these for the end of a damaged file.
+		err = errors.New("the connection broke: " + err.Error())
+	}
+	return fmt.Errorf("%s/%s at %s: %w", b, name, b.client.EndpointURL().Host, err)
+}
+
+func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	if err := checkName(name); err != nil {
+		return nil, err
+	}
+	body, info, _, err := b.client.GetObject(streamed(ctx), b.name, b.prefix+name, minio.GetObjectOptions{})
+	if err != nil {
+		return nil, b.explain(name, err)
+	}
+	return &download{ctx: ctx, bucket: b, name: name, etag: info.ETag, size: info.Size, body: body}, nil
+}
+
+// download reads an object, and goes on from where a connection broke.
+type download struct {
+	ctx          context.Context
+	bucket       *bucket
+	name, etag   string
+	size, offset int64
+	body         io.ReadCloser
+}
+
+// fruitlessResumes is how many connections in a row may break before their first byte.
+const fruitlessResumes = 5
+
+func (d *download) Read(b []byte) (int, error) {
+	for resumes := 0; ; resumes++ {
+		if d.offset == d.size {
+			return 0, io.EOF
+		}
+		n, err := d.body.Read(b)
+		if d.offset += int64(n); n > 0 || err == nil {
+			return n, nil
+		}
+		if resumes < fruitlessResumes {
+			err = d.resume()
+		}
+		if err != nil {
+			// The cause is not wrapped, since callers take an unexpected end for damage, and a missing object for one that never was.
+			return 0, d.bucket.explain(d.name, errors.Join(errors.New("the download broke off: "+err.Error()), context.Cause(d.ctx)))
+		}
+	}
+}
+
+func (d *download) resume() error {
+	var options minio.GetObjectOptions
+	if err := errors.Join(options.SetMatchETag(d.etag), options.SetRange(d.offset, d.size-1)); err != nil {
+		return err
+	}
+	body, _, _, err := d.bucket.client.GetObject(streamed(d.ctx), d.bucket.name, d.bucket.prefix+d.name, options)
+	if err == nil {
+		_ = d.body.Close()
+		d.body = body
+	}
+	return err
+}
+
+func (d *download) Close() error { return d.body.Close() }
+
+func (b *bucket) List(ctx context.Context, prefix, after string) iter.Seq2[backup.Object, error] {
+	return func(yield func(backup.Object, error) bool) {
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, StartAfter: b.prefix + after, Recursive: true}) {
+			if object.Err != nil {
+				yield(backup.Object{}, b.explain(prefix, object.Err))
+				return
+			}
+			// A console makes an empty object whose name ends with a slash, and shows it as a folder.
+			name := strings.TrimPrefix(object.Key, b.prefix)
+			if !isHidden(name) && !strings.HasSuffix(object.Key, "/") && !yield(backup.Object{Name: name, Size: object.Size}, nil) {
+				return
+			}
+		}
+		if ctx.Err() != nil { // The client may end a cancelled list as if it were whole.
+			yield(backup.Object{}, context.Cause(ctx))
+		}
+	}
+}
+
+// deleteLimit bounds a Delete, which cleans up after work whose own context has ended.
+const deleteLimit = 15 * time.Second
+
+func (b *bucket) Delete(ctx context.Context, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, deleteLimit)
+	defer cancel()
+	if err := b.explain(name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package objects
+
+import (
+	"io"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+
+	"github.com/minio/minio-go/v7/pkg/signer"
+)
+
+// Fault is what the proxy does to one request.
+type Fault int
+
+const (
+	// None passes the request on.
+	None Fault = iota
+	// Busy answers 503.
+	Busy
+	// LostRequest breaks the connection, and the server sees nothing.
+	LostRequest
+	// LostReply breaks the connection once the server has done the work.
+	LostReply
+	// CutReply breaks the connection after half of the reply's body.
+	CutReply
+	// Unconditional acts as a server that ignores If-None-Match.
+	Unconditional
+)
+
+// Inject lets a function choose the fault of each request from now on. Nil ends the faults.
+func (s *S3) Inject(choose func(*http.Request) Fault) { s.faults.Store(&choose) }
+
+// Struck counts the requests that were given a fault.
+func (s *S3) Struck() int64 { return s.struck.Load() }
+
+// Outage loses every request.
+func Outage(*http.Request) Fault { return LostRequest }
+
+// Flaky gives a share of the requests, from 0 to 1, one of the faults that a sound server and its network can have.
+func Flaky(share float64) func(*http.Request) Fault {
+	return func(*http.Request) Fault {
+		if rand.Float64() >= share {
+			return None
+		}
+		return Busy + rand.N(CutReply-Busy+1)
+	}
+}
+
+func (s *S3) handler(transport http.RoundTripper) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		fault := None
+		if choose := s.faults.Load(); choose != nil && *choose != nil {
+			fault = (*choose)(r)
+		}
+		if fault != None {
+			s.struck.Add(1)
+		}
+		proxy := &httputil.ReverseProxy{Transport: transport, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.Scheme, p.Out.URL.Host = "http", "server" // The Host header stays, since it is signed.
+		}}
+		switch fault {
+		case Busy:
+			_, _ = io.Copy(io.Discard, r.Body)
+			http.Error(w, "<Error><Code>SlowDown</Code><Message>Please reduce your request rate.</Message></Error>", http.StatusServiceUnavailable)
+			return
+		case LostRequest:
+			panic(http.ErrAbortHandler)
+		case LostReply:
+			proxy.ServeHTTP(&httptest.ResponseRecorder{}, r)
+			panic(http.ErrAbortHandler)
+		case CutReply:
+			proxy.ModifyResponse = func(reply *http.Response) error {
+				reply.Body = struct {
+					io.Reader
+					io.Closer
+				}{io.LimitReader(reply.Body, reply.ContentLength/2), reply.Body}
+				return nil
+			}
+		case Unconditional:
+			r = withoutCondition(r)
+		case None:
+		}
+		proxy.ServeHTTP(w, r)
+	}
+}
+
+// withoutCondition signs a request again, since the signature covers the header that it removes.
+func withoutCondition(r *http.Request) *http.Request {
+	r.Header.Del("If-None-Match")
+	return signer.SignV4(*r, accessKey, secretKey, "", region)
+}
