@@ -1,8 +1,6 @@
 package ledgerlock
 
 import (
-	"slices"
-
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -18,7 +16,7 @@ func (c *Client) rightsFor(suffice func(pki.Identity, string) bool, name string)
 
 func (c *Client) newestRights() *pki.Identity {
 	known, now := c.rights.Load(), &c.credentials.Current().Identity
-	if !slices.Equal(now.Read, known.Read) || !slices.Equal(now.Write, known.Write) {
+	if !now.SameRights(*known) {
 		c.pool.Reconnect()
 		c.rights.Store(now)
 	}

@@ -12,10 +12,11 @@ import (
 // Holder is a name that has been enrolled or revoked, or has connected.
 type Holder struct {
 	Name string `json:"name"`
-	// Role is client, admin or operator. It is empty, like the rights, if the name's enrolment is not on record.
+	// Role is client, admin, operator or archiver. It is empty, like the rights, if the name's enrolment is not on record.
 	Role    string    `json:"role,omitempty"`
 	Read    []string  `json:"read,omitempty"`
 	Write   []string  `json:"write,omitempty"`
+	Follow  []string  `json:"follow,omitempty"`
 	Expires time.Time `json:"expires_at,omitzero"` // Expires is when the holder's latest certificate expires.
 	// Connected is set for a name without a Role, if a certificate with that name has connected.
 	Connected bool `json:"connected,omitempty"`
@@ -27,7 +28,7 @@ type Holder struct {
 }
 
 func holderOf(e register.Entry) Holder {
-	h := Holder{Name: e.Name, Role: string(e.Role), Read: e.Read, Write: e.Write, Expires: e.Expires, Connected: e.Connected && e.Role == ""}
+	h := Holder{Name: e.Name, Role: string(e.Role), Read: e.Read, Write: e.Write, Follow: e.Follow, Expires: e.Expires, Connected: e.Connected && e.Role == ""}
 	if e.Revoked != 0 {
 		h.RevokedAt, h.MaybeRevoked = time.Unix(int64(e.Revoked), 0).UTC(), e.Role == "" && e.Unsure
 		h.Revoked = e.Revoked > e.Enrolled && !h.MaybeRevoked

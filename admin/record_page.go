@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/records"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -94,7 +95,7 @@ type Gap struct {
 	Object      string
 }
 
-func pageOf(sent *pb.RecordPage) (RecordPage, error) {
+func pageOf(sent records.Page) (RecordPage, error) {
 	page := RecordPage{FirstHash: sent.Next.First, LastHash: sent.Next.Last, Records: make([]Record, len(sent.Records))}
 	for _, gap := range sent.Gaps {
 		page.Gaps = append(page.Gaps, Gap{cmp.Or(gapCauses[gap.Cause], "unknown"), gap.First, gap.Last, strings.Clone(gap.Object)})
@@ -102,7 +103,7 @@ func pageOf(sent *pb.RecordPage) (RecordPage, error) {
 	for i, r := range sent.Records {
 		s, err := proof.ParseBody(r.Statement)
 		if err != nil {
-			return RecordPage{}, fmt.Errorf("%w: %w", errBadPage, err)
+			return RecordPage{}, fmt.Errorf("%w: %w", records.ErrBadPage, err)
 		}
 		page.Records[i] = Record{
 			Kind: recordKinds[s.Kind], Object: s.Object, ID: s.ID, Head: s.Head, Writer: s.Fence.Number,

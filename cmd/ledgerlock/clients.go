@@ -103,7 +103,7 @@ func formatHolders(holders []admin.Holder, asJSON, headings bool) []byte {
 	for _, h := range holders {
 		expires, revoked, rights := "-", "-", "unknown"
 		if h.Role != "" {
-			expires, rights = date(h.Expires), pki.Identity{Role: pki.Role(h.Role), Read: h.Read, Write: h.Write}.Rights()
+			expires, rights = date(h.Expires), pki.Identity{Role: pki.Role(h.Role), Read: h.Read, Write: h.Write, Follow: h.Follow}.Rights()
 		} else if h.Connected {
 			rights = "unknown, and it has connected"
 		}

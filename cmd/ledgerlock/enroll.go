@@ -18,8 +18,8 @@ import (
 
 func enrollCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "enroll {NAME | --list FILE} {[--write PREFIX]... [--read PREFIX]... | --role ROLE} --out PATH",
-		Short: "Write the profile of a client, an admin or an operator, or a whole fleet's",
+		Use:   "enroll {NAME | --list FILE} {[--write PREFIX]... [--read PREFIX]... [--follow PREFIX]... | --role ROLE} --out PATH",
+		Short: "Write the profile of a client, an admin, an operator or an archiver, or a whole fleet's",
 		Long: `Write the profile of a new client. It needs admin.toml and ca.key, and a running cluster only for --readmit.
 With --list it writes PATH/NAME.toml for each name, and running it again finishes the job.
 
@@ -27,7 +27,7 @@ A prefix is plain text. One such as fleet/a1, which would cover fleet/a10 too, n
 The empty prefix covers every object. In prefixes and paths, {name} stands for the client's name.
 
 With --role admin the holder may do all but issue certificates. With --role operator it may only run
-status, page, keys status and shard list. Either can be revoked.
+status, page, keys status and shard list. With --role archiver it may only keep an archive. Each can be revoked.
 
 To narrow a name's rights, revoke it, and then enroll it with --readmit.
 
@@ -41,24 +41,25 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 	var e enrolment.Enrolment
 	cmd.Flags().StringArrayVar(&e.Write, "write", nil, "it may write and read the objects under this `prefix`")
 	cmd.Flags().StringArrayVar(&e.Read, "read", nil, "it may read the objects under this `prefix`")
+	cmd.Flags().StringArrayVar(&e.Follow, "follow", nil, "it may learn of each version under this `prefix`, but not of its contents")
 	cmd.Flags().StringVar(&e.Request, "request", "", "certify the key in the certificate request in this `file`")
 	cmd.Flags().StringVar(&e.KeyFile, "key-file", defaultKeyFile, "with --request: the key's `path` on the client's machine, from beside its profile")
 	cmd.Flags().BoolVar(&e.Readmit, "readmit", false, "let a revoked name back in; its old certificates stay revoked, and a request must be for a new key")
-	cmd.Flags().StringVar((*string)(&e.Role), "role", string(pki.Client), "the holder's `role`: client, admin or operator")
+	cmd.Flags().StringVar((*string)(&e.Role), "role", string(pki.Client), "the holder's `role`: client, admin, operator or archiver")
 	addOpenPrefixFlag(cmd, &e.OpenPrefix)
 	offline := cmd.Flags().Bool("offline", false, "don't ask the cluster which names have been revoked; those stay shut out")
 	out := cmd.Flags().String("out", "", "the profile's file, or with --list the profiles' directory: a `path`")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
-	cmd.MarkFlagsOneRequired("write", "read", "role")
+	cmd.MarkFlagsOneRequired("write", "read", "follow", "role")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		switch given := cmd.Flags().Changed; {
 		case *out == "" || e.KeyFile == "" || given("request") && e.Request == "":
 			return usageErrorf("a path is empty")
-		case !slices.Contains([]pki.Role{pki.Client, pki.Admin, pki.Operator}, e.Role):
-			return usageErrorf("--role is client, admin or operator")
-		case (e.Role == pki.Client) != (len(e.Write)+len(e.Read) > 0):
-			return usageErrorf("a client needs --write or --read, and an admin or an operator takes neither")
-		case slices.ContainsFunc(slices.Concat(e.Write, e.Read), func(prefix string) bool { return strings.HasSuffix(prefix, "*") }):
+		case !slices.Contains([]pki.Role{pki.Client, pki.Admin, pki.Operator, pki.Archiver}, e.Role):
+			return usageErrorf("--role is client, admin, operator or archiver")
+		case (e.Role == pki.Client) != (len(e.Prefixes()) > 0):
+			return usageErrorf("a client needs --write, --read or --follow, and the other roles take none of those")
+		case slices.ContainsFunc(e.Prefixes(), func(prefix string) bool { return strings.HasSuffix(prefix, "*") }):
 			return usageErrorf("a prefix is plain text, and covers every name that starts with it: leave out the *")
 		case given("key-file") && e.Request == "":
 			return usageErrorf("--key-file goes with --request")

@@ -72,7 +72,7 @@ func (p *Pool) sendQueued(c *conn) (allHeld bool) {
 }
 
 func (p *Pool) write(c *conn, w *Call, now time.Duration) {
-	w.unsent, w.resendAfter = false, 2*(now-w.sentAt)+p.timing.overdue(w.size)
+	w.unsent, w.resendAfter = false, 2*(now-w.sentAt)+p.timing.overdue(w.size)+w.request.Waits()
 	if !w.deadline.IsZero() {
 		w.request.PatienceMs = uint32(min(max(w.deadline.Sub(p.rt.Now()).Milliseconds(), 1), math.MaxUint32))
 		w.request.SentMs = uint32(now / time.Millisecond)
@@ -83,7 +83,7 @@ func (p *Pool) write(c *conn, w *Call, now time.Duration) {
 
 // withdraw spares the node the copies of a read that it has yet to answer, once the call has ended.
 func (c *conn) withdraw(w *Call) {
-	if w.copies > 0 && w.request.BringsHistory() {
+	if w.copies > 0 && w.request.Withdrawable() {
 		c.wire.Send(pb.Withdrawal(w.request.Tag))
 	}
 }

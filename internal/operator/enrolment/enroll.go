@@ -38,6 +38,7 @@ type Enrolment struct {
 	Admin       *profile.Profile
 	Role        pki.Role // Empty means a client.
 	Read, Write []string
+	Follow      []string
 	Expires     time.Time // Zero means the default.
 	// Registrar knows the earlier certificates, and records the new ones. Save and SaveAll need it.
 	Registrar *Registrar
@@ -71,15 +72,18 @@ func (e *Enrolment) identity(name string) (pki.Identity, error) {
 	for _, prefix := range e.Write {
 		id.Write = append(id.Write, fill(prefix, name))
 	}
-	if id.Role == pki.Client && len(id.Read)+len(id.Write) == 0 {
-		return id, errors.New("a client needs at least one prefix to read or write")
+	for _, prefix := range e.Follow {
+		id.Follow = append(id.Follow, fill(prefix, name))
 	}
-	for _, prefix := range slices.Concat(id.Read, id.Write) {
+	if id.Role == pki.Client && len(id.Read)+len(id.Write)+len(id.Follow) == 0 {
+		return id, errors.New("a client needs at least one prefix to read, write or follow")
+	}
+	for _, prefix := range slices.Concat(id.Read, id.Write, id.Follow) {
 		if err := proof.CheckObject(prefix); prefix != "" && err != nil {
 			return id, fmt.Errorf("a prefix matches no object: %w", err)
 		}
 	}
-	return id, checkName(name)
+	return id, cmp.Or(checkName(name), e.checkLevel())
 }
 
 // profile makes the profile that is to be written to a path.

@@ -53,13 +53,13 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 
 func sameTerms(old, p *profile.Profile) bool {
 	a, b := old.Credentials, p.Credentials
-	return a.Identity.Role == b.Identity.Role && slices.Equal(a.Identity.Read, b.Identity.Read) && slices.Equal(a.Identity.Write, b.Identity.Write) && old.KeyFile == p.KeyFile &&
+	return a.Identity.SameRights(b.Identity) && old.KeyFile == p.KeyFile &&
 		(p.KeyFile == "" || pki.SameKey(a.Certificate.PublicKey, b.Certificate.PublicKey))
 }
 
 // checkApart refuses a pattern such as fleet/{name}, under which a1 could write the objects of a10.
 func (e *Enrolment) checkApart(names []string) error {
-	for _, pattern := range slices.Concat(e.Read, e.Write) {
+	for _, pattern := range e.Prefixes() {
 		if !strings.Contains(pattern, NamePlace) {
 			continue
 		}

@@ -9,7 +9,9 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // A prefix is plain text, so fleet/a1 covers fleet/a10 too. Many prefixes rightly end without a separator, as an
@@ -17,12 +19,23 @@ import (
 
 var trailingNumber = regexp.MustCompile(`[0-9]*$`)
 
+// Prefixes returns those of all the rights.
+func (e *Enrolment) Prefixes() []string { return slices.Concat(e.Read, e.Write, e.Follow) }
+
+// checkLevel refuses the rights that a cluster can't record until its upgrade is finished.
+func (e *Enrolment) checkLevel() error {
+	if e.Registrar == nil || e.Registrar.cluster == nil || len(e.Follow) == 0 && e.Role != pki.Archiver {
+		return nil
+	}
+	return e.Registrar.cluster.RequireLevel(register.Level)
+}
+
 // checkPrefixes refuses the prefixes that would give these names the objects of other clients, now or later.
 func (e *Enrolment) checkPrefixes(ctx context.Context, names []string) error {
 	if e.OpenPrefix {
 		return nil
 	}
-	for _, pattern := range slices.Concat(e.Read, e.Write) {
+	for _, pattern := range e.Prefixes() {
 		if other, err := e.longerWord(ctx, pattern); err != nil {
 			return err
 		} else if other != "" {

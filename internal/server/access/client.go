@@ -41,6 +41,7 @@ type Clients struct {
 	invitations  invitations
 	unregistered unregistered
 	lateness     lateness
+	followers    followerCalls
 	draining     atomic.Bool  // The node is about to stop.
 	reserved     atomic.Int64 // This many files are set aside for the disk.
 	served       atomic.Int64 // This many connections are with the event loops.
@@ -157,7 +158,7 @@ func (c *Client) Admit(call *frontend.Call) bool {
 		call.Fail(pb.Reply_INVALID, "%v", err)
 		return false
 	}
-	return c.checkExpiry(call) && c.checkRevocation(call) && c.admitPlan(call) && c.admitList(call)
+	return c.checkExpiry(call) && c.checkRevocation(call) && c.admitPlan(call) && c.admitList(call) && c.admitFollower(call)
 }
 
 // newAfter is the epoch of the last loss that came before the client's name, if this cluster has said so in its certificate.
@@ -173,6 +174,8 @@ func (c *Client) newAfter() uint32 {
 func (c *Client) Replying(call *frontend.Call) {
 	if call.Listing {
 		c.quota.lists.Add(-1)
+	} else if call.Following {
+		c.countFollower(call, -1)
 	}
 	c.all.timeCommit(call)
 	c.all.invite(call)

@@ -91,12 +91,21 @@ func permitList(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) 
 	return pb.Reply_OK, nil
 }
 
-// permitRecords is permit for a ReadRecords.
+// permitRecords is permit for a ReadRecords. A client gets only summaries. An ID may have been made from the contents, so it is for readers.
 func permitRecords(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
-	from := request.GetReadRecords().GetFrom()
+	call := request.GetReadRecords()
+	from, prefix, summary := call.GetFrom(), string(call.GetPrefix()), call.GetSummary()
 	switch request.Object = ""; {
-	case who.Role != pki.Admin && who.Role != pki.Node:
+	case len(prefix) > proof.MaxObjectName:
+		return pb.Reply_INVALID, fmt.Errorf("a prefix has at most %d bytes", proof.MaxObjectName)
+	case summary == pb.ReadRecords_NONE && who.Role != pki.Admin && who.Role != pki.Node && who.Role != pki.Archiver:
 		return pb.Reply_DENIED, fmt.Errorf("%s may not read the cluster's records", who)
+	case summary != pb.ReadRecords_NONE && !who.CanFollow(prefix):
+		return pb.Reply_DENIED, fmt.Errorf("%s may not follow %q", who, prefix)
+	case summary == pb.ReadRecords_WITH_IDS && !who.CanRead(prefix):
+		return pb.Reply_DENIED, fmt.Errorf("%s may not read %q", who, prefix)
+	case summary != pb.ReadRecords_NONE && !call.EqualVT(&pb.ReadRecords{From: from, Prefix: call.Prefix, Skip: call.Skip, WaitMs: call.WaitMs, Summary: summary}):
+		return pb.Reply_DENIED, errors.New("a summary comes with nothing else")
 	case from == nil || from.First > from.Last:
 		return pb.Reply_INVALID, errors.New("the range of hashes is empty")
 	}

@@ -15,16 +15,18 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 		{Role: pki.Client, Name: "w", Write: []string{"config"}},
 		{Role: pki.Admin, Name: "a"},
 		{Role: pki.Node, Name: "n"},
+		{Role: pki.Client, Name: "f", Follow: []string{""}},
+		{Role: pki.Archiver, Name: "v"},
 	}
 	allowed := map[string]string{
-		"ping": "srwan", "prepare": "rwan", "read": "rwan", "lookup": "rwan", "evidence": "rwan",
-		"list": "an", "watch": "rwan", "unwatch": "srwan", "follow": "n",
+		"ping": "srwanfv", "prepare": "rwan", "read": "rwan", "lookup": "rwan", "evidence": "rwan",
+		"list": "an", "watch": "rwan", "unwatch": "srwanfv", "follow": "n",
 		"commit": "wan", "open": "wan", "resolve": "wan", "cluster_status": "a", "rotate_keys": "a",
 		"node_status": "n", "install_keys": "n", "control": "n", "probe": "n", "retain": "n", "release": "n",
 		"use_root": "a", "access": "a",
-		"show_proof": "srwan", "resume": "a", "node_evidence": "n",
-		"acknowledge": "srwa", "acknowledgements": "n",
-		"change_map": "a", "split": "n", "restate": "n", "read_records": "an",
+		"show_proof": "srwanfv", "resume": "a", "node_evidence": "n",
+		"acknowledge": "srwaf", "acknowledgements": "n",
+		"change_map": "a", "split": "n", "restate": "n", "read_records": "anv",
 	}
 	calls := new(pb.Request).ProtoReflect().Descriptor().Oneofs().ByName("call").Fields()
 	for i := range calls.Len() {

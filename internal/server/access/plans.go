@@ -19,10 +19,10 @@ import (
 // maxRoot bounds a root's sealed contents.
 const maxRoot = 1 << 10
 
-// mayUseRoot reports whether the object is a root, and the caller may read it or else, for a write, may write anything.
+// mayUseRoot reports whether the object is a root, and the caller may read some object or, for a write, may write one.
 func mayUseRoot(who pki.Identity, request *pb.Request, write bool) bool {
 	_, isRoot := proof.IsPlanRoot(request.Object)
-	return isRoot && who.Role == pki.Client && request.GetWatch() == nil && (!write || len(who.Write) > 0)
+	return isRoot && who.Role == pki.Client && request.GetWatch() == nil && (len(who.Write) > 0 || !write && len(who.Read) > 0)
 }
 
 // maySetWaves reports whether a writer that may read a plan, and so may run its own part of it, sets the plan's mark of waves.

@@ -48,6 +48,7 @@ type quota struct {
 	nextSearch time.Duration // No dead watcher is sought until then. It is guarded by quotas.mu.
 	watches    watch.Count
 	lists      atomic.Int64
+	followers  followerCalls
 }
 
 // enter counts a new connection against its name, and returns the way to undo that.

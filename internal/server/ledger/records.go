@@ -15,7 +15,8 @@ import (
 // Only a refusal may be absent without one, once its ID has a later record.
 
 // ErrForeignPosition means that no page of this shard's history can have led to a position.
-var ErrForeignPosition = errors.New("the position is beyond the shard's history: it is from another restore of the cluster, or the shard has been rolled back")
+// The shard has been rolled back, or the position is from another restore of the cluster.
+var ErrForeignPosition = errors.New("its history is not the one that the cursor has read")
 
 // Records returns a page of what this replica has applied, or nil if the shard doesn't own the first hash.
 // Lost reports whether an error is about contents that no replica has.
@@ -27,16 +28,21 @@ func (l *Ledger) Records(call *pb.ReadRecords, lost func(error) bool) (*pb.Recor
 		return nil, nil
 	}
 	page := &pb.RecordPage{Asked: call, Next: &pb.RecordsPosition{First: from.First, Last: min(from.Last, s.Last), Epoch: s.Epoch, Shard: l.info.Id}}
-	start := s.survivingPart(from)
-	switch {
-	case call.Skip:
-		start = end
-	case from.Epoch > s.Epoch || start > end:
-		return nil, ErrForeignPosition
-	case start < from.Next:
-		page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_REWIND, First: entryAt(start)})
+	start, marked, err := end, false, error(nil)
+	if !call.Skip {
+		if start, marked, err = l.resumeAt(s, from, end); err != nil {
+			return nil, err
+		} else if start < from.Next {
+			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_REWIND, First: entryAt(start)})
+		}
 	}
-	if err := l.fill(page, start, end, lost); err != nil {
+	last, err := l.fill(page, start, end, lost)
+	if err != nil {
+		return nil, err
+	}
+	if marked && last.Kind == 0 {
+		page.Next.Bookmark = from.Bookmark
+	} else if page.Next.Bookmark, err = l.bookmarkAt(s, page.Next.Next, &last); err != nil {
 		return nil, err
 	}
 	page.CaughtUp = page.Next.Next == end
@@ -58,17 +64,24 @@ func (s *state) survivingPart(read *pb.RecordsPosition) uint64 {
 	return min(read.Next, startOf(cut.Index+1))
 }
 
-// fill gives a page the records from a position on, and its next position.
-func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) bool) (err error) {
+// fill gives a page the records from a position on, and its next position. It returns the last record that it has met and that can be marked.
+func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) bool) (last store.Encoded, err error) {
 	call, next, prefix, size := page.Asked, page.Next, string(page.Asked.Prefix), maxPageBytes
-	if call.Requests { // Each is larger than its receipt, so the page would end long before the scan.
+	// A request is larger than its receipt, so the page would end long before the scan. A follower's connection has a small budget.
+	if call.Requests || call.Summary != pb.ReadRecords_NONE {
 		size /= 4
 	}
 	var missing []store.Encoded
 	var spare []pb.RecordPage_Record
 	next.Next, err = l.store.Scan(start, end, size, func(r *store.Encoded) {
+		if markable(r) {
+			last = *r
+		}
+		if !strings.HasPrefix(r.Object, prefix) || call.Summary != pb.ReadRecords_NONE && !summarized(r) {
+			return
+		}
 		switch at := proof.Locate(r.Object); {
-		case at < next.First || at > next.Last || !strings.HasPrefix(r.Object, prefix):
+		case at < next.First || at > next.Last:
 		case r.Kind == store.Missing:
 			missing = append(missing, *r)
 		case r.Kind == proof.Receipt || !call.VersionsOnly:
@@ -83,12 +96,15 @@ func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) b
 	if err == nil && call.Requests {
 		err = l.addRequests(page, lost)
 	}
+	if err == nil && call.Summary != pb.ReadRecords_NONE {
+		err = summarize(page)
+	}
 	for _, r := range missing {
 		if r.Position < next.Next {
 			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_MISSING, Object: r.Object, First: uint64(r.Missing.First), Last: uint64(r.Missing.Last)})
 		}
 	}
-	return err
+	return last, err
 }
 
 // addRequests gives a page's receipts their requests. It ends the page early once that is full, or before one that has yet to be mended.

@@ -13,7 +13,7 @@ import (
 // accept serves one connection.
 func (n *node) accept(stream transport.Stream) {
 	who := stream.Peer()
-	if who.Role != pki.Node && who.Role != pki.Client && who.Role != pki.Admin && who.Role != pki.Operator {
+	if who.Role != pki.Node && who.Role != pki.Admin && !who.Revocable() {
 		transport.Refuse(n.Ctx, n.Runtime, stream, fmt.Sprintf("this node does not serve %s", who))
 		return
 	}

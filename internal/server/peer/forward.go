@@ -33,7 +33,7 @@ func (p *Peer) Forward(c *frontend.Call, forAdmin, relay bool) bool {
 	p.forwarded[p.tag] = c
 	p.requests.expect(now)
 	conn.Send(forwarded) // This encodes it under the lock, since the call may be recalled, answered and reused at any time after.
-	if tag := p.tag; r.BringsHistory() {
+	if tag := p.tag; r.Withdrawable() {
 		c.OnWithdrawal(func() { conn.Send(pb.Withdrawal(tag)) })
 	}
 	p.mu.Unlock()

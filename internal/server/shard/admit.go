@@ -40,7 +40,7 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 	case c.Request.GetList() != nil:
 		g.page(c, g.answerList)
 	case c.Request.GetReadRecords() != nil:
-		g.page(c, g.answerRecords)
+		g.serveRecords(c)
 	case c.Request.GetFollow() != nil && g.Id != control.Group:
 		g.watchers.Serve(c, c.Request.GetFollow())
 	case g.splitNotReady(c.Request.GetSplit()):

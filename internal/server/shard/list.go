@@ -9,23 +9,33 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// page has a call for a page of objects or records answered on the node that leads its shard.
-// One of records waits until that has begun to apply a new entry. One of objects waits only as a read does.
+// page has a call for a page of objects or records answered by a goroutine of its own.
 func (g *Shard) page(c *frontend.Call, answer func(*frontend.Call, *ledger.Ledger)) {
-	s, l := g.set, g.ledger.Load()
+	s := g.set
 	if s.reads.lists.Add(1) > access.MaxLists {
 		s.reads.lists.Add(-1)
 		c.Busy("too many listings are under way")
 		return
 	}
-	probe := &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: &pb.Probe{AsRead: c.Request.GetList() != nil}}}
-	s.Router.AskLocal(probe, func(confirmed *pb.Reply) {
+	g.whenCurrent(c, answer, func(job func()) {
 		s.Goroutines.Go(func() {
 			defer s.reads.lists.Add(-1)
+			job()
+		})
+	})
+}
+
+// whenCurrent has a call wait as a read does, until this node is known to lead. It then gives run the job that answers the call.
+func (g *Shard) whenCurrent(c *frontend.Call, answer func(*frontend.Call, *ledger.Ledger), run func(job func())) {
+	l := g.ledger.Load()
+	probe := &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: &pb.Probe{AsRead: true}}}
+	g.set.Router.AskLocal(probe, func(confirmed *pb.Reply) {
+		run(func() {
 			switch unwanted := c.Unwanted(); {
 			case confirmed.Status == pb.Reply_NOT_LEADER:
 				g.set.Router.Park(c)
 			case confirmed.Status != pb.Reply_OK:
+				access.HideAlarm(c, confirmed)
 				c.Answer(confirmed)
 			case unwanted != "":
 				c.Busy(unwanted)

@@ -94,6 +94,10 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 	for _, c := range calls {
 		m.set.parkAdmitted(c)
 	}
+	if err == nil {
+		m.store.Finish(at.Index)
+		m.waiters.applied()
+	}
 	frontend.Decided(m.answers)
 	clear(m.answers)
 	m.answers = m.answers[:0]

@@ -22,6 +22,7 @@ type readers struct {
 	set         *Set
 	differences differences
 	unpackers   fairWorkers
+	summaries   summarizer
 	recent      recentHeads
 	lists       atomic.Int64 // This many are under way, each in a goroutine of its own.
 }
@@ -32,6 +33,7 @@ func (s *Set) StartReaders() {
 	s.reads.start(s, readerGoroutines)
 	s.reads.differences.start(s, differenceGoroutines)
 	s.reads.unpackers.start(s, unpackingGoroutines)
+	s.reads.summaries.start(s, 1)
 }
 
 // add takes a call over. Read has to answer it.

@@ -3,12 +3,53 @@ package shard
 import (
 	"crypto/sha256"
 	"errors"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
+
+// serveRecords takes over a ReadRecords on the node that leads its shard.
+func (g *Shard) serveRecords(c *frontend.Call) {
+	switch call := c.Request.GetReadRecords(); {
+	case call.WaitMs > 0:
+		g.awaitRecords(c)
+	case call.Summary != pb.ReadRecords_NONE:
+		g.whenCurrent(c, g.answerRecords, func(job func()) { g.set.reads.summaries.inTurn(g.set, c, job) })
+	default:
+		g.page(c, g.answerRecords)
+	}
+}
+
+// summarizer is the one goroutine that makes a node's pages for followers. Their names take turns, and it rests between pages.
+// So any number of followers take a bounded share of the node, and fall behind if they need more. See journal/following-a-prefix.md.
+type summarizer struct {
+	fairWorkers
+	// busyUntil is when the pages so far will have been paid for with rest.
+	busyUntil time.Duration
+}
+
+const (
+	// The summarizer works for one part in summaryShare of the time, after a burst of summaryBurst.
+	summaryShare, summaryBurst = 4, 20 * time.Millisecond
+	// pageOverhead stands for what other goroutines spend on a page: its wait, its confirmation, its signature and its way back.
+	pageOverhead = 100 * time.Microsecond
+)
+
+func (w *summarizer) inTurn(s *Set, c *frontend.Call, job func()) {
+	w.add(s, c, func() {
+		began := s.Runtime.Elapsed()
+		job()
+		now := s.Runtime.Elapsed()
+		took := min(now-began, s.Election) // A longer time is that of a stall, and not of work.
+		w.busyUntil = max(w.busyUntil, began-summaryBurst) + summaryShare*(took+pageOverhead)
+		if w.busyUntil > now {
+			s.Sleep(w.busyUntil - now)
+		}
+	})
+}
 
 // answerRecords answers a ReadRecords with a page, and a statement of its digest. One signature then covers every record and gap.
 func (g *Shard) answerRecords(c *frontend.Call, l *ledger.Ledger) {
@@ -17,7 +58,7 @@ func (g *Shard) answerRecords(c *frontend.Call, l *ledger.Ledger) {
 	case !g.LeadsWith(l):
 		g.set.Router.Park(c)
 	case errors.Is(err, ledger.ErrForeignPosition):
-		c.Fail(pb.Reply_INVALID, "shard %d: %v", g.Id, err)
+		c.Fail(pb.Reply_DIVERGED, "shard %d: %v", g.Id, err)
 	case err != nil:
 		g.ReadFailed(c, err)
 	case page == nil:

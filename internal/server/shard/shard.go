@@ -146,6 +146,7 @@ type Shard struct {
 	reporting atomic.Bool // This is set while a report to the control group is under way.
 	noted     atomic.Bool // There may be a note of its silence on the disk.
 	watchers  *watch.Registry
+	waiters   recordWaiters
 	meter     quota.Meter
 	readiness readiness
 }
@@ -153,6 +154,7 @@ type Shard struct {
 // NewLocal implements route.Replicas.
 func (s *Set) NewLocal(group *route.Group) route.Local {
 	g := &Shard{Group: group, set: s, meter: quota.Meter{Shard: group.Id}}
+	g.waiters.news = s.Runtime.NewSignal()
 	g.watchers = watch.NewRegistry(s.Env, g)
 	return g
 }

@@ -58,11 +58,18 @@ func (r *Encoded) split(body []byte) error {
 	return nil
 }
 
-// End is the position before which every record has been made. It is the start of the last entry, which may be half applied.
+// Finish says that an entry has made all its records.
+func (s *Store) Finish(index uint64) { s.finished.Store(index) }
+
+// End is the position before which every record has been made. It leaves out an entry that may be half applied.
 func (s *Store) End() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return uint64(firstOf(max(s.active.through.Index, s.active.after+1)))
+	last := s.active.through.Index
+	if last == s.finished.Load() {
+		last++
+	}
+	return uint64(firstOf(max(last, s.active.after+1)))
 }
 
 // Scan visits the records from one position on, through about size bytes of rows, but not beyond End's result.

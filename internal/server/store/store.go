@@ -15,6 +15,8 @@ import (
 
 // Store is an open store.
 type Store struct {
+	finished atomic.Uint64 // See Finish.
+
 	db         *db
 	config     Config // This is what it was opened with.
 	readOnly   bool
@@ -105,6 +107,7 @@ func (s *Store) Begin(entry Point) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.active.through, s.next = entry, firstOf(entry.Index)
+	s.finished.Store(0)
 }
 
 // Record keeps a statement for good, and gives its object the statement's head and fence.

@@ -1949,6 +1949,7 @@ type Reply struct {
 	WantsAcknowledgement bool           `protobuf:"varint,372,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"` // with the loss that answers evidence: the caller's name has to acknowledge its epoch too
 	Listing              *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
 	RecordPage           []byte         `protobuf:"bytes,500,opt,name=record_page,json=recordPage,proto3" json:"record_page,omitempty"`              // an encoded RecordPage
+	NoNewRecords         bool           `protobuf:"varint,640,opt,name=no_new_records,json=noNewRecords,proto3" json:"no_new_records,omitempty"`     // answers a ReadRecords that has waited in vain
 	LevelInUse           uint32         `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`           // answers a Ping
 	TakesDeletions       bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
 	Followed             *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
@@ -2178,6 +2179,13 @@ func (x *Reply) GetRecordPage() []byte {
 		return x.RecordPage
 	}
 	return nil
+}
+
+func (x *Reply) GetNoNewRecords() bool {
+	if x != nil {
+		return x.NoNewRecords
+	}
+	return false
 }
 
 func (x *Reply) GetLevelInUse() uint32 {
@@ -2821,7 +2829,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xa0\x0e\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xc7\x0e\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2851,7 +2859,8 @@ const file_client_proto_rawDesc = "" +
 	"\x15wants_acknowledgement\x18\xf4\x02 \x01(\bR\x14wantsAcknowledgement\x12-\n" +
 	"\alisting\x18\x0e \x01(\v2\x13.ledgerlock.ListingR\alisting\x12 \n" +
 	"\vrecord_page\x18\xf4\x03 \x01(\fR\n" +
-	"recordPage\x12!\n" +
+	"recordPage\x12%\n" +
+	"\x0eno_new_records\x18\x80\x05 \x01(\bR\fnoNewRecords\x12!\n" +
 	"\flevel_in_use\x18\x90\x03 \x01(\rR\n" +
 	"levelInUse\x12(\n" +
 	"\x0ftakes_deletions\x18\xaa\x01 \x01(\bR\x0etakesDeletions\x120\n" +

@@ -725,6 +725,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Acknowledged = m.Acknowledged.CloneVT()
 	r.WantsAcknowledgement = m.WantsAcknowledgement
 	r.Listing = m.Listing.CloneVT()
+	r.NoNewRecords = m.NoNewRecords
 	r.LevelInUse = m.LevelInUse
 	r.TakesDeletions = m.TakesDeletions
 	r.Followed = m.Followed.CloneVT()
@@ -2367,6 +2368,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if string(this.RecordPage) != string(that.RecordPage) {
+		return false
+	}
+	if this.NoNewRecords != that.NoNewRecords {
 		return false
 	}
 	if string(this.Issued) != string(that.Issued) {
@@ -4535,6 +4539,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.NoNewRecords {
+		i--
+		if m.NoNewRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.RecordPage) > 0 {
 		i -= len(m.RecordPage)
 		copy(dAtA[i:], m.RecordPage)
@@ -6287,6 +6303,9 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.RecordPage)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NoNewRecords {
+		n += 3
 	}
 	l = len(m.Issued)
 	if l > 0 {
@@ -11578,6 +11597,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.RecordPage = []byte{}
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoNewRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoNewRecords = bool(v != 0)
 		case 660:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Issued", wireType)
@@ -17675,6 +17714,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecordPage = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoNewRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoNewRecords = bool(v != 0)
 		case 660:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Issued", wireType)

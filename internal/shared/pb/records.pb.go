@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReadRecords_Summary int32
+
+const (
+	ReadRecords_NONE        ReadRecords_Summary = 0
+	ReadRecords_WITHOUT_IDS ReadRecords_Summary = 1 // This is all that the right to follow allows.
+	ReadRecords_WITH_IDS    ReadRecords_Summary = 2
+)
+
+// Enum value maps for ReadRecords_Summary.
+var (
+	ReadRecords_Summary_name = map[int32]string{
+		0: "NONE",
+		1: "WITHOUT_IDS",
+		2: "WITH_IDS",
+	}
+	ReadRecords_Summary_value = map[string]int32{
+		"NONE":        0,
+		"WITHOUT_IDS": 1,
+		"WITH_IDS":    2,
+	}
+)
+
+func (x ReadRecords_Summary) Enum() *ReadRecords_Summary {
+	p := new(ReadRecords_Summary)
+	*p = x
+	return p
+}
+
+func (x ReadRecords_Summary) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReadRecords_Summary) Descriptor() protoreflect.EnumDescriptor {
+	return file_records_proto_enumTypes[0].Descriptor()
+}
+
+func (ReadRecords_Summary) Type() protoreflect.EnumType {
+	return &file_records_proto_enumTypes[0]
+}
+
+func (x ReadRecords_Summary) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReadRecords_Summary.Descriptor instead.
+func (ReadRecords_Summary) EnumDescriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{1, 0}
+}
+
 type RecordPage_Record_Contents int32
 
 const (
@@ -56,11 +105,11 @@ func (x RecordPage_Record_Contents) String() string {
 }
 
 func (RecordPage_Record_Contents) Descriptor() protoreflect.EnumDescriptor {
-	return file_records_proto_enumTypes[0].Descriptor()
+	return file_records_proto_enumTypes[1].Descriptor()
 }
 
 func (RecordPage_Record_Contents) Type() protoreflect.EnumType {
-	return &file_records_proto_enumTypes[0]
+	return &file_records_proto_enumTypes[1]
 }
 
 func (x RecordPage_Record_Contents) Number() protoreflect.EnumNumber {
@@ -114,11 +163,11 @@ func (x RecordPage_Gap_Cause) String() string {
 }
 
 func (RecordPage_Gap_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_records_proto_enumTypes[1].Descriptor()
+	return file_records_proto_enumTypes[2].Descriptor()
 }
 
 func (RecordPage_Gap_Cause) Type() protoreflect.EnumType {
-	return &file_records_proto_enumTypes[1]
+	return &file_records_proto_enumTypes[2]
 }
 
 func (x RecordPage_Gap_Cause) Number() protoreflect.EnumNumber {
@@ -127,7 +176,7 @@ func (x RecordPage_Gap_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RecordPage_Gap_Cause.Descriptor instead.
 func (RecordPage_Gap_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{2, 1, 0}
+	return file_records_proto_rawDescGZIP(), []int{2, 2, 0}
 }
 
 // RecordsPosition is how far the records of a range of hashes have been read. A child's log goes on from its parent's,
@@ -138,8 +187,10 @@ type RecordsPosition struct {
 	Last  uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
 	Next  uint64                 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"` // an entry's index times 16,384, plus a number among its records; 0 is the start
 	// Those of the shard that has answered last. They tell whether an accepted loss has taken what was read.
-	Epoch         uint32 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Shard         uint32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch uint32 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Shard uint32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The shard's sealed note of the last record before next, by which it notices that its history has become another. May be empty.
+	Bookmark      []byte `protobuf:"bytes,6,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,14 +260,26 @@ func (x *RecordsPosition) GetShard() uint32 {
 	return 0
 }
 
+func (x *RecordsPosition) GetBookmark() []byte {
+	if x != nil {
+		return x.Bookmark
+	}
+	return nil
+}
+
 // ReadRecords is answered by the shard that owns the first hash, with a record_page, and a page statement that has its SHA-256.
+// A position that is not of the shard's history gets DIVERGED.
 type ReadRecords struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *RecordsPosition       `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	Prefix        []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`                                  // of the objects' names
-	VersionsOnly  bool                   `protobuf:"varint,3,opt,name=versions_only,json=versionsOnly,proto3" json:"versions_only,omitempty"` // leaves out closures, refusals and states
-	Requests      bool                   `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`                             // each receipt comes with the request that it committed
-	Skip          bool                   `protobuf:"varint,5,opt,name=skip,proto3" json:"skip,omitempty"`                                     // the page has no records or gaps, and its position is the shard's end
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	From         *RecordsPosition       `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	Prefix       []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`                                  // of the objects' names
+	VersionsOnly bool                   `protobuf:"varint,3,opt,name=versions_only,json=versionsOnly,proto3" json:"versions_only,omitempty"` // leaves out closures, refusals and states
+	Requests     bool                   `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`                             // each receipt comes with the request that it committed
+	Skip         bool                   `protobuf:"varint,5,opt,name=skip,proto3" json:"skip,omitempty"`                                     // the page has no records or gaps, and its position is the shard's end
+	// With this the call brings no page. It is answered once the shard has more than the position has passed,
+	// or else after about this long, at most a minute, with Reply.no_new_records.
+	WaitMs        uint32              `protobuf:"varint,640,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Summary       ReadRecords_Summary `protobuf:"varint,641,opt,name=summary,proto3,enum=ledgerlock.ReadRecords_Summary" json:"summary,omitempty"` // the page has versions in place of records, and none of a rollout's own objects
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,16 +349,31 @@ func (x *ReadRecords) GetSkip() bool {
 	return false
 }
 
+func (x *ReadRecords) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ReadRecords) GetSummary() ReadRecords_Summary {
+	if x != nil {
+		return x.Summary
+	}
+	return ReadRecords_NONE
+}
+
 // RecordPage has every wanted record from one position up to another, or else a gap that says why not.
 type RecordPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Asked *ReadRecords           `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
 	// Its range ends early if the shard's does. The rest of the range stays at the position that was asked for.
-	Next          *RecordsPosition     `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	LaterEnds     []uint64             `protobuf:"fixed64,3,rep,packed,name=later_ends,json=laterEnds,proto3" json:"later_ends,omitempty"` // the last hashes of the shards within that rest, as a hint
-	CaughtUp      bool                 `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`            // the page ends after all that was decided before the call
-	Records       []*RecordPage_Record `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
-	Gaps          []*RecordPage_Gap    `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Next          *RecordsPosition      `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	LaterEnds     []uint64              `protobuf:"fixed64,3,rep,packed,name=later_ends,json=laterEnds,proto3" json:"later_ends,omitempty"` // the last hashes of the shards within that rest, as a hint
+	CaughtUp      bool                  `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`            // the page ends after all that was decided before the call
+	Records       []*RecordPage_Record  `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
+	Gaps          []*RecordPage_Gap     `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Versions      []*RecordPage_Version `protobuf:"bytes,15,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,12 +450,20 @@ func (x *RecordPage) GetGaps() []*RecordPage_Gap {
 	return nil
 }
 
+func (x *RecordPage) GetVersions() []*RecordPage_Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 // RecordsCursor is how far all of a cluster's records have been read.
 type RecordsCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Cluster       []byte                 `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Positions     []*RecordsPosition     `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"` // their ranges follow each other, and cover all hashes
+	Prefix        []byte                 `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`       // of the query
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +515,13 @@ func (x *RecordsCursor) GetCluster() []byte {
 func (x *RecordsCursor) GetPositions() []*RecordsPosition {
 	if x != nil {
 		return x.Positions
+	}
+	return nil
+}
+
+func (x *RecordsCursor) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
 	}
 	return nil
 }
@@ -517,6 +610,131 @@ func (x *RecordPage_Record) GetContents() RecordPage_Record_Contents {
 	return RecordPage_Record_PRESENT
 }
 
+// Version is what a receipt says, less all that could test a guess at the contents.
+type RecordPage_Version struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Previous      []byte                 `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	Deletes       bool                   `protobuf:"varint,5,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	Author        string                 `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Shard         uint32                 `protobuf:"varint,8,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index         uint64                 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,10,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Id            []byte                 `protobuf:"bytes,11,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordPage_Version) Reset() {
+	*x = RecordPage_Version{}
+	mi := &file_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordPage_Version) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordPage_Version) ProtoMessage() {}
+
+func (x *RecordPage_Version) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordPage_Version.ProtoReflect.Descriptor instead.
+func (*RecordPage_Version) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{2, 1}
+}
+
+func (x *RecordPage_Version) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *RecordPage_Version) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RecordPage_Version) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *RecordPage_Version) GetPrevious() []byte {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *RecordPage_Version) GetDeletes() bool {
+	if x != nil {
+		return x.Deletes
+	}
+	return false
+}
+
+func (x *RecordPage_Version) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *RecordPage_Version) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RecordPage_Version) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RecordPage_Version) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RecordPage_Version) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *RecordPage_Version) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
 type RecordPage_Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cause         RecordPage_Gap_Cause   `protobuf:"varint,1,opt,name=cause,proto3,enum=ledgerlock.RecordPage_Gap_Cause" json:"cause,omitempty"`
@@ -529,7 +747,7 @@ type RecordPage_Gap struct {
 
 func (x *RecordPage_Gap) Reset() {
 	*x = RecordPage_Gap{}
-	mi := &file_records_proto_msgTypes[5]
+	mi := &file_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +759,7 @@ func (x *RecordPage_Gap) String() string {
 func (*RecordPage_Gap) ProtoMessage() {}
 
 func (x *RecordPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[5]
+	mi := &file_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +772,7 @@ func (x *RecordPage_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPage_Gap.ProtoReflect.Descriptor instead.
 func (*RecordPage_Gap) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{2, 1}
+	return file_records_proto_rawDescGZIP(), []int{2, 2}
 }
 
 func (x *RecordPage_Gap) GetCause() RecordPage_Gap_Cause {
@@ -590,19 +808,26 @@ var File_records_proto protoreflect.FileDescriptor
 const file_records_proto_rawDesc = "" +
 	"\n" +
 	"\rrecords.proto\x12\n" +
-	"ledgerlock\"{\n" +
+	"ledgerlock\"\x97\x01\n" +
 	"\x0fRecordsPosition\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05shard\x18\x05 \x01(\rR\x05shard\"\xab\x01\n" +
+	"\x05shard\x18\x05 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bbookmark\x18\x06 \x01(\fR\bbookmark\"\xb5\x02\n" +
 	"\vReadRecords\x12/\n" +
 	"\x04from\x18\x01 \x01(\v2\x1b.ledgerlock.RecordsPositionR\x04from\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12#\n" +
 	"\rversions_only\x18\x03 \x01(\bR\fversionsOnly\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\bR\brequests\x12\x12\n" +
-	"\x04skip\x18\x05 \x01(\bR\x04skip\"\xef\x05\n" +
+	"\x04skip\x18\x05 \x01(\bR\x04skip\x12\x18\n" +
+	"\await_ms\x18\x80\x05 \x01(\rR\x06waitMs\x12:\n" +
+	"\asummary\x18\x81\x05 \x01(\x0e2\x1f.ledgerlock.ReadRecords.SummaryR\asummary\"2\n" +
+	"\aSummary\x12\b\n" +
+	"\x04NONE\x10\x00\x12\x0f\n" +
+	"\vWITHOUT_IDS\x10\x01\x12\f\n" +
+	"\bWITH_IDS\x10\x02\"\xb6\b\n" +
 	"\n" +
 	"RecordPage\x12-\n" +
 	"\x05asked\x18\x01 \x01(\v2\x17.ledgerlock.ReadRecordsR\x05asked\x12/\n" +
@@ -611,7 +836,8 @@ const file_records_proto_rawDesc = "" +
 	"later_ends\x18\x03 \x03(\x06R\tlaterEnds\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x127\n" +
 	"\arecords\x18\x05 \x03(\v2\x1d.ledgerlock.RecordPage.RecordR\arecords\x12.\n" +
-	"\x04gaps\x18\x06 \x03(\v2\x1a.ledgerlock.RecordPage.GapR\x04gaps\x1a\x87\x02\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x1a.ledgerlock.RecordPage.GapR\x04gaps\x12:\n" +
+	"\bversions\x18\x0f \x03(\v2\x1e.ledgerlock.RecordPage.VersionR\bversions\x1a\x87\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x1c\n" +
@@ -622,7 +848,20 @@ const file_records_proto_rawDesc = "" +
 	"\bContents\x12\v\n" +
 	"\aPRESENT\x10\x00\x12\v\n" +
 	"\aDROPPED\x10\x01\x12\v\n" +
-	"\aDAMAGED\x10\x02\x1a\xd1\x01\n" +
+	"\aDAMAGED\x10\x02\x1a\x88\x02\n" +
+	"\aVersion\x12\x16\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1a\n" +
+	"\bprevious\x18\x04 \x01(\fR\bprevious\x12\x18\n" +
+	"\adeletes\x18\x05 \x01(\bR\adeletes\x12\x16\n" +
+	"\x06author\x18\x06 \x01(\tR\x06author\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05shard\x18\b \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\t \x01(\x04R\x05index\x12\x17\n" +
+	"\atime_ms\x18\n" +
+	" \x01(\x03R\x06timeMs\x12\x0e\n" +
+	"\x02id\x18\v \x01(\fR\x02id\x1a\xd1\x01\n" +
 	"\x03Gap\x126\n" +
 	"\x05cause\x18\x01 \x01(\x0e2 .ledgerlock.RecordPage.Gap.CauseR\x05cause\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -635,11 +874,12 @@ const file_records_proto_rawDesc = "" +
 	"\aMISSING\x10\x03\x12\b\n" +
 	"\x04LOSS\x10\x04\x12\n" +
 	"\n" +
-	"\x06REWIND\x10\x05\"|\n" +
+	"\x06REWIND\x10\x05\"\x94\x01\n" +
 	"\rRecordsCursor\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\fR\acluster\x129\n" +
-	"\tpositions\x18\x03 \x03(\v2\x1b.ledgerlock.RecordsPositionR\tpositionsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\tpositions\x18\x03 \x03(\v2\x1b.ledgerlock.RecordsPositionR\tpositions\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\fR\x06prefixB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once
@@ -653,32 +893,36 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_records_proto_goTypes = []any{
-	(RecordPage_Record_Contents)(0), // 0: ledgerlock.RecordPage.Record.Contents
-	(RecordPage_Gap_Cause)(0),       // 1: ledgerlock.RecordPage.Gap.Cause
-	(*RecordsPosition)(nil),         // 2: ledgerlock.RecordsPosition
-	(*ReadRecords)(nil),             // 3: ledgerlock.ReadRecords
-	(*RecordPage)(nil),              // 4: ledgerlock.RecordPage
-	(*RecordsCursor)(nil),           // 5: ledgerlock.RecordsCursor
-	(*RecordPage_Record)(nil),       // 6: ledgerlock.RecordPage.Record
-	(*RecordPage_Gap)(nil),          // 7: ledgerlock.RecordPage.Gap
+	(ReadRecords_Summary)(0),        // 0: ledgerlock.ReadRecords.Summary
+	(RecordPage_Record_Contents)(0), // 1: ledgerlock.RecordPage.Record.Contents
+	(RecordPage_Gap_Cause)(0),       // 2: ledgerlock.RecordPage.Gap.Cause
+	(*RecordsPosition)(nil),         // 3: ledgerlock.RecordsPosition
+	(*ReadRecords)(nil),             // 4: ledgerlock.ReadRecords
+	(*RecordPage)(nil),              // 5: ledgerlock.RecordPage
+	(*RecordsCursor)(nil),           // 6: ledgerlock.RecordsCursor
+	(*RecordPage_Record)(nil),       // 7: ledgerlock.RecordPage.Record
+	(*RecordPage_Version)(nil),      // 8: ledgerlock.RecordPage.Version
+	(*RecordPage_Gap)(nil),          // 9: ledgerlock.RecordPage.Gap
 }
 var file_records_proto_depIdxs = []int32{
-	2, // 0: ledgerlock.ReadRecords.from:type_name -> ledgerlock.RecordsPosition
-	3, // 1: ledgerlock.RecordPage.asked:type_name -> ledgerlock.ReadRecords
-	2, // 2: ledgerlock.RecordPage.next:type_name -> ledgerlock.RecordsPosition
-	6, // 3: ledgerlock.RecordPage.records:type_name -> ledgerlock.RecordPage.Record
-	7, // 4: ledgerlock.RecordPage.gaps:type_name -> ledgerlock.RecordPage.Gap
-	2, // 5: ledgerlock.RecordsCursor.positions:type_name -> ledgerlock.RecordsPosition
-	0, // 6: ledgerlock.RecordPage.Record.contents:type_name -> ledgerlock.RecordPage.Record.Contents
-	1, // 7: ledgerlock.RecordPage.Gap.cause:type_name -> ledgerlock.RecordPage.Gap.Cause
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: ledgerlock.ReadRecords.from:type_name -> ledgerlock.RecordsPosition
+	0,  // 1: ledgerlock.ReadRecords.summary:type_name -> ledgerlock.ReadRecords.Summary
+	4,  // 2: ledgerlock.RecordPage.asked:type_name -> ledgerlock.ReadRecords
+	3,  // 3: ledgerlock.RecordPage.next:type_name -> ledgerlock.RecordsPosition
+	7,  // 4: ledgerlock.RecordPage.records:type_name -> ledgerlock.RecordPage.Record
+	9,  // 5: ledgerlock.RecordPage.gaps:type_name -> ledgerlock.RecordPage.Gap
+	8,  // 6: ledgerlock.RecordPage.versions:type_name -> ledgerlock.RecordPage.Version
+	3,  // 7: ledgerlock.RecordsCursor.positions:type_name -> ledgerlock.RecordsPosition
+	1,  // 8: ledgerlock.RecordPage.Record.contents:type_name -> ledgerlock.RecordPage.Record.Contents
+	2,  // 9: ledgerlock.RecordPage.Gap.cause:type_name -> ledgerlock.RecordPage.Gap.Cause
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -691,8 +935,8 @@ func file_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   6,
+			NumEnums:      3,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

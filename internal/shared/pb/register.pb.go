@@ -148,6 +148,7 @@ type Enrolment struct {
 	Expires       int64                  `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`   // in Unix seconds
 	Token         string                 `protobuf:"bytes,660,opt,name=token,proto3" json:"token,omitempty"`      // the ID of the one with which the names have joined
 	Renews        bool                   `protobuf:"varint,661,opt,name=renews,proto3" json:"renews,omitempty"`   // The names renew by themselves, which does not move expires.
+	Follow        []*Enrolment_Prefix    `protobuf:"bytes,640,rep,name=follow,proto3" json:"follow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +239,13 @@ func (x *Enrolment) GetRenews() bool {
 	return false
 }
 
+func (x *Enrolment) GetFollow() []*Enrolment_Prefix {
+	if x != nil {
+		return x.Follow
+	}
+	return nil
+}
+
 // Prefix is the text around each place where a prefix has its holder's name.
 type Enrolment_Prefix struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -297,7 +305,7 @@ const file_register_proto_rawDesc = "" +
 	"\fRegisterPage\x125\n" +
 	"\n" +
 	"enrolments\x18\x01 \x03(\v2\x15.ledgerlock.EnrolmentR\n" +
-	"enrolments\"\xa1\x02\n" +
+	"enrolments\"\xd8\x02\n" +
 	"\tEnrolment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x120\n" +
@@ -306,7 +314,8 @@ const file_register_proto_rawDesc = "" +
 	"\benrolled\x18\x05 \x01(\x04R\benrolled\x12\x18\n" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x15\n" +
 	"\x05token\x18\x94\x05 \x01(\tR\x05token\x12\x17\n" +
-	"\x06renews\x18\x95\x05 \x01(\bR\x06renews\x1a\x1e\n" +
+	"\x06renews\x18\x95\x05 \x01(\bR\x06renews\x125\n" +
+	"\x06follow\x18\x80\x05 \x03(\v2\x1c.ledgerlock.Enrolment.PrefixR\x06follow\x1a\x1e\n" +
 	"\x06Prefix\x12\x14\n" +
 	"\x05parts\x18\x01 \x03(\fR\x05partsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
@@ -333,11 +342,12 @@ var file_register_proto_depIdxs = []int32{
 	2, // 0: ledgerlock.RegisterPage.enrolments:type_name -> ledgerlock.Enrolment
 	3, // 1: ledgerlock.Enrolment.read:type_name -> ledgerlock.Enrolment.Prefix
 	3, // 2: ledgerlock.Enrolment.write:type_name -> ledgerlock.Enrolment.Prefix
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: ledgerlock.Enrolment.follow:type_name -> ledgerlock.Enrolment.Prefix
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_register_proto_init() }

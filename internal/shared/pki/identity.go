@@ -23,6 +23,7 @@ const (
 	Anchor   Role = "anchor"
 	Client   Role = "client"
 	Operator Role = "operator"
+	Archiver Role = "archiver"
 	Signer   Role = "signer"
 )
 
@@ -32,6 +33,8 @@ type Identity struct {
 	Name string
 	// Read and Write are the object prefixes of a client. Writing includes reading.
 	Read, Write []string
+	// Follow has the prefixes under which a client learns of each version, but not of its contents. Reading includes following.
+	Follow []string
 	// Enrolled is the number of the last revocation of a client's name before it was enrolled, or 0.
 	// Only later ones concern it. A renewal keeps it.
 	Enrolled uint64
@@ -77,7 +80,7 @@ const namedAdmin Role = "named-admin"
 
 // uri is the identity as a subject alternative name: ledgerlock://ROLE/NAME?enrolled=N&read=PREFIX&write=PREFIX.
 func (id Identity) uri() *url.URL {
-	query := url.Values{"read": id.Read, "write": id.Write}
+	query := url.Values{"read": id.Read, "write": id.Write, "follow": id.Follow}
 	if id.Enrolled != 0 {
 		query.Set("enrolled", strconv.FormatUint(id.Enrolled, 10))
 	}
@@ -104,7 +107,7 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	enrolled, err := strconv.ParseUint(cmp.Or(query.Get("enrolled"), "0"), 10, 64)
 	after, malformed := strconv.ParseUint(cmp.Or(query.Get("after"), "0"), 10, 32)
 	id := Identity{
-		Role: Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/"), Read: query["read"], Write: query["write"],
+		Role: Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/"), Read: query["read"], Write: query["write"], Follow: query["follow"],
 		Enrolled: enrolled, Expires: cert.NotAfter, Recorded: query.Has("recorded"), NewAfter: Loss{query.Get("in"), uint32(after)},
 	}
 	if id.Role == namedAdmin {

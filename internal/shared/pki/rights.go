@@ -14,13 +14,26 @@ func (id Identity) FirstAdmin() bool { return id.Role == Admin && !id.Named }
 
 // Revocable reports whether revoking the holder's name shuts it out. Machines are removed instead,
 // and the first admin has the CA's key, with which it could make itself another certificate.
-func (id Identity) Revocable() bool { return id.Role == Client || id.Role == Operator || id.Named }
+func (id Identity) Revocable() bool {
+	return id.Role == Client || id.Role == Operator || id.Role == Archiver || id.Named
+}
+
+// CanFollow reports whether the holder may learn of every version under a prefix.
+func (id Identity) CanFollow(prefix string) bool {
+	return id.CanRead(prefix) || id.Role == Client && covers(id.Follow, prefix)
+}
+
+// SameRights reports whether two certificates have the same role and list the same prefixes.
+func (id Identity) SameRights(other Identity) bool {
+	return id.Role == other.Role && slices.Equal(id.Read, other.Read) && slices.Equal(id.Write, other.Write) && slices.Equal(id.Follow, other.Follow)
+}
 
 // Covers reports whether the holder may do all that another may.
 func (id Identity) Covers(other Identity) bool {
 	return id.Role == Admin || id.Role == other.Role &&
 		!slices.ContainsFunc(other.Write, func(prefix string) bool { return !id.CanWrite(prefix) }) &&
-		!slices.ContainsFunc(other.Read, func(prefix string) bool { return !id.CanRead(prefix) })
+		!slices.ContainsFunc(other.Read, func(prefix string) bool { return !id.CanRead(prefix) }) &&
+		!slices.ContainsFunc(other.Follow, func(prefix string) bool { return !id.CanFollow(prefix) })
 }
 
 // Rights describes what the holder may do.
@@ -34,6 +47,9 @@ func (id Identity) Rights() string {
 	}
 	for _, prefix := range id.Read {
 		rights = append(rights, fmt.Sprintf("read %q", prefix))
+	}
+	for _, prefix := range id.Follow {
+		rights = append(rights, fmt.Sprintf("follow %q", prefix))
 	}
 	return strings.Join(rights, ", ")
 }

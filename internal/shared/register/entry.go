@@ -75,7 +75,7 @@ func includes(entry, id pki.Identity) bool {
 
 // rank decides an entry's role, if a name has had several.
 func rank(id pki.Identity) int {
-	return slices.Index([]pki.Role{pki.Operator, pki.Client, pki.Admin}, id.Role)
+	return slices.Index([]pki.Role{pki.Operator, pki.Archiver, pki.Client, pki.Admin}, id.Role)
 }
 
 // join returns the entry that covers both an old entry, which may be empty, and a certificate that is not from before it.
@@ -91,7 +91,7 @@ func join(entry, id pki.Identity) pki.Identity {
 	case rank(id) > rank(entry) || id.Covers(entry):
 		entry = id
 	case id.Role == entry.Role:
-		entry.Read, entry.Write = union(entry.Read, id.Read), union(entry.Write, id.Write)
+		entry.Read, entry.Write, entry.Follow = union(entry.Read, id.Read), union(entry.Write, id.Write), union(entry.Follow, id.Follow)
 	}
 	entry.Expires = expires
 	return entry

@@ -177,7 +177,7 @@ func (t *Table) Apply(change *pb.AccessChange) {
 }
 
 func (t *Table) intern(terms *pb.Enrolment) uint32 {
-	rights := &pb.Enrolment{Role: terms.Role, Read: terms.Read, Write: terms.Write}
+	rights := &pb.Enrolment{Role: terms.Role, Read: terms.Read, Write: terms.Write, Follow: terms.Follow}
 	key := string(encode(rights))
 	if _, ok := t.known[key]; !ok {
 		t.known[key], t.rights = uint32(len(t.rights)), append(t.rights, rights)

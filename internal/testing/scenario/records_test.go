@@ -136,10 +136,14 @@ func TestOnlyAnAdminReadsRecordsAndOnlyFromAPositionThatExists(t *testing.T) {
 		return c.send(who, c.b, &pb.Request{Object: object, Call: &pb.Request_ReadRecords{ReadRecords: &pb.ReadRecords{From: from, Prefix: []byte(object)}}}).wait().Status
 	}
 	must.Equal(t, status(adminID, new(pb.RecordsPosition)), pb.Reply_OK)
+	must.Equal(t, status(pki.Identity{Role: pki.Archiver, Name: "archiver"}, new(pb.RecordsPosition)), pb.Reply_OK)
 	must.Equal(t, status(applianceID, new(pb.RecordsPosition)), pb.Reply_DENIED)
 	must.Equal(t, status(pki.Identity{Role: pki.Operator, Name: "operator"}, new(pb.RecordsPosition)), pb.Reply_DENIED)
-	for _, from := range []*pb.RecordsPosition{nil, {First: 1}, {Next: 1 << 40}, {Next: math.MaxUint64}, {Epoch: 1}} {
+	for _, from := range []*pb.RecordsPosition{nil, {First: 1}} {
 		must.Equal(t, status(adminID, from), pb.Reply_INVALID)
+	}
+	for _, from := range []*pb.RecordsPosition{{Next: 1 << 40}, {Next: math.MaxUint64}, {Epoch: 1}, {Next: 1, Bookmark: []byte("forged")}} {
+		must.Equal(t, status(adminID, from), pb.Reply_DIVERGED)
 	}
 }
 

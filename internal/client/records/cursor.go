@@ -1,15 +1,15 @@
-package admin
+package records
 
 import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -18,16 +18,33 @@ import (
 // The zero value is the start. A cursor never changes, and its text may be stored.
 type Cursor struct {
 	cluster   pki.ClusterID
+	prefix    string
 	positions []*pb.RecordsPosition // Their ranges follow each other, and cover all hashes.
 }
 
 const cursorFormat = 1
 
-var errBadCursor = errors.New("the cursor is damaged, or is not one")
+var errBadCursor = fmt.Errorf("%w: the cursor is damaged, or is not one", link.ErrInvalid)
+
+// IsZero reports whether the cursor is the start of any cluster's records, under any prefix.
+func (c Cursor) IsZero() bool { return len(c.positions) == 0 }
+
+// forQuery returns the cursor as one of a cluster and a prefix, or an error if it is of others.
+func (c Cursor) forQuery(cluster pki.ClusterID, prefix string) (Cursor, error) {
+	switch {
+	case c.IsZero():
+		return Cursor{cluster, prefix, []*pb.RecordsPosition{{Last: math.MaxUint64}}}, nil
+	case c.cluster != cluster:
+		return c, fmt.Errorf("%w: the cursor is from cluster %s, not %s", link.ErrInvalid, c.cluster, cluster)
+	case c.prefix != prefix:
+		return c, fmt.Errorf("%w: the cursor is for the prefix %q, not %q", link.ErrInvalid, c.prefix, prefix)
+	}
+	return c, nil
+}
 
 // MarshalText returns one line of ASCII, which ends with a checksum.
 func (c Cursor) MarshalText() ([]byte, error) {
-	data, err := (&pb.RecordsCursor{Format: cursorFormat, Cluster: c.cluster[:], Positions: c.positions}).MarshalVT()
+	data, err := (&pb.RecordsCursor{Format: cursorFormat, Cluster: c.cluster[:], Prefix: []byte(c.prefix), Positions: c.positions}).MarshalVT()
 	return base64.RawURLEncoding.AppendEncode(nil, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))), err
 }
 
@@ -51,7 +68,7 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 	if len(stored.Cluster) != len(c.cluster) {
 		return errBadCursor
 	}
-	*c = Cursor{pki.ClusterID(stored.Cluster), stored.Positions}
+	*c = Cursor{pki.ClusterID(stored.Cluster), string(stored.Prefix), stored.Positions}
 	return nil
 }
 
@@ -66,5 +83,5 @@ func (c Cursor) after(page *pb.RecordPage) (_ Cursor, rest []*pb.RecordsPosition
 		}
 	}
 	i := slices.IndexFunc(c.positions, func(p *pb.RecordsPosition) bool { return p.First == from.First })
-	return Cursor{c.cluster, slices.Concat(c.positions[:i], []*pb.RecordsPosition{page.Next}, rest, c.positions[i+1:])}, rest
+	return Cursor{c.cluster, c.prefix, slices.Concat(c.positions[:i], []*pb.RecordsPosition{page.Next}, rest, c.positions[i+1:])}, rest
 }

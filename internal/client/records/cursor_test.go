@@ -1,4 +1,4 @@
-package admin
+package records
 
 import (
 	"bytes"
@@ -26,6 +26,8 @@ func TestACursorThatWouldSkipIsRefused(t *testing.T) {
 	for _, part := range [][]*pb.RecordsPosition{whole[:1], whole[1:]} {
 		must.Fail(t, read.UnmarshalText(must.Get(Cursor{positions: part}.MarshalText())), "damaged")
 	}
-	err := (&Client{cluster: pki.ClusterID{1}}).readPages(t.Context(), read, nil, nil)
+	_, err := read.forQuery(pki.ClusterID{1}, "")
 	must.Fail(t, err, "is from cluster")
+	_, err = read.forQuery(pki.ClusterID{}, "other/")
+	must.Fail(t, err, "is for the prefix")
 }

@@ -1,4 +1,4 @@
-package admin
+package records
 
 import (
 	"crypto/sha256"
