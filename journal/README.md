@@ -327,6 +327,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [late-claim-loses-commit](bugs/late-claim-loses-commit.md): A late claim loses an anchored promise.
 - [late-retention-drops-at-once](bugs/late-retention-drops-at-once.md): A retention of `6m` was taken on trust, and dropped months of contents at once.
 - [later-wave-overwrites-hotfix](bugs/later-wave-overwrites-hotfix.md): A later wave overwrote a hotfix in another directory.
+- [lenders-silence-taken-for-proof](bugs/lenders-silence-taken-for-proof.md): Four more ways to borrow could lose the record of a closed ID.
 - [lengthened-retention-still-drops](bugs/lengthened-retention-still-drops.md): A paused node dropped contents under a retention that had been turned off.
 - [line-takes-intent-of-line-with-id](bugs/line-takes-intent-of-line-with-id.md): A line took the intent of another that had its own ID.
 - [list-rerun-revives-narrowed-profile](bugs/list-rerun-revives-narrowed-profile.md): Running `enroll --list` again revived a profile that narrowing had ended.

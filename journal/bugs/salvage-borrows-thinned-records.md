@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The salvage borrowed the row from the latest store, which had dropped the superseded refusal. The log was then decided without it. A later store's history retention could take a fence from remade heads in the same way.
 
-**Fix.** A salvage takes such rows only as a last resort, and records their range as a hole. Its log then ends before the first request that may depend on them, and it says so.
+**Fix.** By [the rule that all borrowers share](lenders-silence-taken-for-proof.md), a salvage takes such rows only as a last resort, and records their range as a hole. Its log then ends before the first request that may depend on them, and it says so.
 
 **Test.** `scenario.TestASalvageBorrowsNoRecordsThatALaterStoreHasThinned`.
 

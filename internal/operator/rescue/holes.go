@@ -15,14 +15,15 @@ import (
 // with a record for each run of versions that the hole has taken (store/bridge.go). See journal/salvaging-past-holes.md.
 
 // scavenge takes what any copy has left of the damaged records at which the source has stopped, and has the source go on after that.
-func (s *stream) scavenge(ctx context.Context, frame *pb.Transfer) error {
+// The thinned frames are those of lenders that can read there, but may have dropped some rows.
+func (s *stream) scavenge(ctx context.Context, frame *pb.Transfer, thinned []*pb.Transfer) error {
 	var answers []*pb.Transfer
 	for _, o := range append([]offer{s.source}, s.lenders...) {
 		if answer, _ := s.askForFrame(ctx, o, true); answer != nil {
 			answers = append(answers, answer)
 		}
 	}
-	rows, reached, hole := store.MergeScavenged(answers, s.reached, s.log.StoreIndex)
+	rows, reached, hole := store.MergeScavenged(append(answers, thinned...), s.reached, s.log.StoreIndex)
 	if frame.Damaged = !store.Advances(reached, s.reached); frame.Damaged {
 		return nil
 	}
@@ -84,9 +85,12 @@ func endLog(part *pb.Part, kept []*pb.Transfer_Entry) {
 // fillHoles gives a part that has been copied to a directory what another backup's part of the same log has of its holes.
 // It returns nil if that has nothing, and leaves the file alone.
 func fillHoles(dir backup.Place, part *pb.Part, lender loaded, other *pb.Part) (*pb.Part, error) {
-	refill, name := store.NewRefill(part.Holes, other.Log.StoreIndex, other.Holes), backup.PartName(part.Shard.Id)
+	refill, name := store.NewRefill(part.Holes, part.Log.StoreIndex, other.Holes, other.Log.StoreIndex), backup.PartName(part.Shard.Id)
 	if refill == nil || other.LogOf().Id != part.LogOf().Id || other.FirstEpoch != part.FirstEpoch {
 		return nil, nil
+	}
+	if _, err := Verify(lender.dir, other); err != nil { // Only the manifest says how far the file reaches, and which holes it has.
+		return nil, err
 	}
 	if err := eachFrame(dir, name, refill.Note); err != nil {
 		return nil, err
@@ -95,7 +99,7 @@ func fillHoles(dir backup.Place, part *pb.Part, lender loaded, other *pb.Part) (
 		return nil, err
 	}
 	part = part.CloneVT()
-	part.Holes = refill.Left
+	part.Holes = refill.Finish()
 	filled, err := rewrite(dir, name, part, refill.Edit)
 	if err != nil || len(part.Holes) == 0 {
 		return filled, err

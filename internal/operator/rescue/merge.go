@@ -100,35 +100,28 @@ func (s *stream) read(ctx context.Context, frame *pb.Transfer) error {
 	return err
 }
 
-// borrow takes the next frame from the first lender that has it, and has the source go on after that.
-// Records of which a later store may have dropped some are a last resort, and their range is a hole.
+// borrow takes the next rows from the first lender that is sure to have them all, and has the source go on after those.
+// If there is none, the copy fails or scavenges.
 func (s *stream) borrow(ctx context.Context, frame *pb.Transfer) error {
-	var thinned *pb.Transfer
+	var thinned []*pb.Transfer
 	for _, lender := range s.lenders {
 		lent, log := s.askForFrame(ctx, lender, false)
 		if lent == nil {
 			continue
 		}
-		switch rows, reached := store.Borrowed(lent, s.reached, s.log.StoreIndex); {
-		case !store.Advances(reached, s.reached):
-		case store.Thinned(rows, s.reached, log, s.log), store.MaybeThinned(rows, s.reached, log, s.log) && !s.sourceIsComplete(ctx):
-			thinned = &pb.Transfer{Rows: rows, Progress: reached}
-		default:
+		borrower := store.Borrower{Index: s.log.StoreIndex, Kept: s.log.Kept, Complete: log.StoreIndex > s.log.StoreIndex && s.sourceIsComplete(ctx)}
+		if rows, reached := borrower.Whole(log, lent, s.reached); store.Advances(reached, s.reached) {
 			return s.resumeAfter(ctx, frame, rows, reached)
 		}
+		thinned = append(thinned, lent)
 	}
-	switch {
-	case !s.scavenges:
-		frame.Damaged = true
+	if frame.Damaged = !s.scavenges; frame.Damaged {
 		return nil
-	case thinned == nil:
-		return s.scavenge(ctx, frame)
 	}
-	s.holes = s.holes.With(store.HoleBetween(s.reached, thinned.Progress, s.log.StoreIndex))
-	return s.resumeAfter(ctx, frame, thinned.Rows, thinned.Progress)
+	return s.scavenge(ctx, frame, thinned)
 }
 
-// sourceIsComplete reports whether the source's store is known to be complete. The previous release has then applied no later entry.
+// sourceIsComplete reports whether the source's store is known to be complete.
 func (s *stream) sourceIsComplete(ctx context.Context) bool {
 	shard := &pb.ShardInfo{Id: s.request.Promise.Shard}
 	if shard.Id == 0 { // The control group has no objects.

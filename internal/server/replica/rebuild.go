@@ -133,7 +133,7 @@ func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure e
 		Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term, LastKept: own.Kept().GetLast()}},
 	}
 	if r.askForPatch(ctx, request, func(source answer) (moved bool) {
-		rows, moved = own.TakePatch(store.Patch{Rows: source.first.Rows, Until: source.first.Progress.GetPatch().GetUntil()})
+		rows, moved = own.TakePatch(store.Patch{Rows: source.first.Rows, Until: source.first.Progress.GetPatch().GetUntil(), Kept: source.first.Offer.GetKept()})
 		return moved
 	}) {
 		return rows, nil
@@ -206,5 +206,7 @@ func servePatch(conn *transport.Conn, want *pb.Patch, s *store.Store) error {
 			return err
 		}
 	}
-	return sendLast(conn, &pb.Transfer{Rows: patch.Rows, Progress: &pb.Progress{Patch: &pb.Patch{Index: snapshot.Index, Until: patch.Until}}})
+	return sendLast(conn, &pb.Transfer{
+		Offer: &pb.Offer{Kept: patch.Kept}, Rows: patch.Rows, Progress: &pb.Progress{Patch: &pb.Patch{Index: snapshot.Index, Until: patch.Until}},
+	})
 }

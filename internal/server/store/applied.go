@@ -70,9 +70,11 @@ func readSummary(r pebble.Reader) summary {
 }
 
 // Kept says which records the snapshot is sure to have, or is nil if it can't say.
-func (s *Snapshot) Kept() *pb.Kept {
-	if !s.summary.present {
+func (s *Snapshot) Kept() *pb.Kept { return s.summary.kept() }
+
+func (m summary) kept() *pb.Kept {
+	if !m.present {
 		return nil
 	}
-	return &pb.Kept{Horizon: s.summary.horizon, Last: s.summary.lastKept}
+	return &pb.Kept{Horizon: m.horizon, Last: m.lastKept}
 }

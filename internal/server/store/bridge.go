@@ -22,6 +22,17 @@ func (h Holes) With(hole *pb.Hole) Holes {
 	return append(h, hole)
 }
 
+// without returns what is left of the holes outside a range.
+func (h Holes) without(from, to position) (left Holes) {
+	if from >= to {
+		return h
+	}
+	for _, hole := range h {
+		left = append(left, &pb.Hole{From: hole.From, To: min(hole.To, uint64(from))}, &pb.Hole{From: max(hole.From, uint64(to)), To: hole.To})
+	}
+	return slices.DeleteFunc(left, func(hole *pb.Hole) bool { return hole.From >= hole.To })
+}
+
 func (h Holes) have(at position) bool {
 	i, _ := slices.BinarySearchFunc(h, uint64(at), func(hole *pb.Hole, at uint64) int { return cmp.Compare(hole.To-1, at) })
 	return i < len(h) && h[i].From <= uint64(at)

@@ -14,6 +14,6 @@
 //	Copying    snapshot, split, import, size
 //	Pebble     db, memtables, buffer, compaction, full, blockcheck, sector, manifest, manifestcopy, mended, unlisted
 //	Damage     scrub, mend, lost, dropped, noted, hidden, aside, readonly
-//	Rebuilding borrow, remake, patch, correct, correct_records
+//	Rebuilding lending, borrow, remake, patch, correct, correct_records
 //	Backups    check, excerpt, scavenge, bridge, refill, holes
 package store

@@ -23,14 +23,26 @@ type Import struct {
 	// gathered are rows of contents, in order, that wait for a file of their own.
 	gathered     []*pb.Transfer_Row
 	gatheredSize int
-	// progress has been made by sources up to the newest, whose retention may have dropped what an older one needs.
-	progress *pb.Progress
-	newest   uint64
-	swept    []position // This says how far each source has swept.
+	progress     *pb.Progress
+	swept        []position // This says how far each source has swept.
+	*sources
+}
+
+// sources says whose rows an import may end with. A later source may have dropped what an earlier one needs (lending.go).
+type sources struct {
+	newest uint64   // This is the index of the latest source that has made progress.
+	next   *sources // These are the sources of the store's next import, which overwrites this one's rows.
 }
 
 // Import starts an import.
-func (s *Store) Import() *Import { return &Import{store: s} }
+func (s *Store) Import() *Import {
+	im := &Import{store: s, sources: new(sources)}
+	if s.lastImport != nil {
+		s.lastImport.next = im.sources
+	}
+	s.lastImport = im.sources
+	return im
+}
 
 // Progress is what the next source may skip. It is nil at first.
 func (im *Import) Progress() *pb.Progress {
@@ -115,8 +127,10 @@ func (im *Import) writeGathered(p *pebble.DB, b *pebble.Batch) error {
 
 // Finish makes the store durable as of the snapshot's entry.
 func (im *Import) Finish(at Point) error {
-	if at.Index < im.newest {
-		return ErrBehind
+	for from := im.sources; from != nil; from = from.next {
+		if at.Index < from.newest {
+			return ErrBehind
+		}
 	}
 	err := im.store.db.write(0, true, func(p *pebble.DB, b *pebble.Batch) error {
 		if err := im.writeGathered(p, b); err != nil {

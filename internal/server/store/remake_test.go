@@ -155,7 +155,9 @@ func TestARetentionKeepsTheSignOfARefusalThatWasSupersededSinceItsHorizon(t *tes
 
 func TestALaterStoreThatMayHaveDroppedWholeRowsMayBeThinned(t *testing.T) {
 	doubted := func(index uint64, kept *pb.Kept) bool {
-		return store.MaybeThinned(nil, &pb.Progress{Contents: math.MaxUint64}, &pb.Offer{StoreIndex: index, Kept: kept}, &pb.Offer{StoreIndex: 5})
+		reached, frame := &pb.Progress{Contents: math.MaxUint64}, &pb.Transfer{Progress: &pb.Progress{Records: 6 * store.MaxRecords}}
+		_, next := store.Borrower{Index: 5}.Whole(&pb.Offer{StoreIndex: index, Kept: kept}, frame, reached)
+		return !store.Advances(next, reached)
 	}
 	must.Equal(t, doubted(5, nil), false)
 	must.Equal(t, doubted(6, nil), true)

@@ -121,12 +121,12 @@ func readAroundDamage(table sstable.Iterator, from, to position, visit func(posi
 	return err
 }
 
-// MergeScavenged puts together the answers that some stores have given to Scavenge, for a copy of one that ends at an index and has got so far.
+// MergeScavenged puts together frames that may each lack rows, such as the answers to Scavenge, for a copy of one that ends at an index and has got so far.
 // The result goes as far as the answer that ends first, since that store may be able to read on. Its Hole is nil unless it is of records.
 func MergeScavenged(answers []*pb.Transfer, reached *pb.Progress, index uint64) (rows []*pb.Transfer_Row, next *pb.Progress, hole *pb.Hole) {
 	next, byKey := reached, map[string]*pb.Transfer_Row{}
 	for _, answer := range answers {
-		more, got := Borrowed(answer, reached, index)
+		more, got := borrowed(answer, reached, index)
 		if !Advances(got, reached) {
 			continue
 		}
@@ -141,7 +141,7 @@ func MergeScavenged(answers []*pb.Transfer, reached *pb.Progress, index uint64) 
 	}
 	end := next.GetContents()
 	if next.GetRecords() > reached.GetRecords() {
-		hole = HoleBetween(reached, next, index)
+		hole = &pb.Hole{From: reached.GetRecords(), To: min(next.Records, uint64(firstOf(index+1)))}
 		end = hole.To
 	}
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {

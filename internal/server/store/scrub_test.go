@@ -88,6 +88,15 @@ func TestAnImportEndsNoEarlierThanItsRows(t *testing.T) {
 	must.Do(from(late, 2))
 	must.Equal(t, errors.Is(from(early, 1000), store.ErrBehind), true)
 	r.holds(0)
+
+	// Another import, such as that of a seed which turns out to be cut short, overwrites the rows that this one has.
+	rows = r.Import()
+	must.Do(from(early, 2))
+	first := rows
+	rows = r.Import()
+	must.Do(from(late, 2))
+	rows = first
+	must.Equal(t, errors.Is(from(early, 1000), store.ErrBehind), true)
 	must.Do(from(late, 1000))
 	r.holds(12)
 }

@@ -46,7 +46,7 @@ func (s *Store) HasLeftovers() (found bool) {
 func (im *Import) Abandon() error {
 	s := im.store
 	from, to := firstOf(s.Stored().Index+1).key(contentsRow), []byte{contentsRow + 1}
-	*im = Import{store: s}
+	*im = *s.Import()
 	err := s.db.write(0, true, func(_ *pebble.DB, b *pebble.Batch) error { return b.DeleteRange(from, to, nil) })
 	if err != nil || s.db.options.DisableAutomaticCompactions {
 		return err

@@ -30,6 +30,8 @@ type Store struct {
 	complete    atomic.Bool  // See fences.go.
 	largestLive atomic.Int64 // This is live.largest, for those without the lock.
 
+	lastImport *sources // This belongs to the replica's goroutine.
+
 	// These belong to whoever writes a checkpoint:
 	summary  summary // This is the applied row's.
 	pins     []pin   // The oldest is first.

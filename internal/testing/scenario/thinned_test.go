@@ -10,36 +10,40 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-// attemptOn returns a first attempt that follows a version, in an object's first session.
-func (c *cluster) attemptOn(object string, version uint64) *pb.Request {
+// attemptOn returns an attempt that follows a version, in an object's first session.
+func (c *cluster) attemptOn(object string, version uint64, attempt uint32) *pb.Request {
 	prepared := c.send(applianceID, c.a, &pb.Request{Object: object, Call: &pb.Request_Prepare{Prepare: new(pb.Prepare)}}).wait()
 	keys, id := must.Get(seal.KeysOf(prepared.Keys)), c.newID()
-	t := &pb.Transaction{Id: id[:], Attempt: 1, Expected: &pb.Head{Version: version}, Replaces: new(pb.Writer), Writer: &pb.Writer{Number: 1, Nonce: 1}}
+	t := &pb.Transaction{Id: id[:], Attempt: attempt, Expected: &pb.Head{Version: version}, Replaces: new(pb.Writer), Writer: &pb.Writer{Number: 1, Nonce: 1}}
 	keys.Seal(t, object, nil, new(seal.Scratch))
 	return &pb.Request{Object: object, Call: &pb.Request_Commit{Commit: t}}
 }
 
 // stopWithThinnedStore stops the nodes once only a's store has dropped a refusal, without which the log would commit a closed ID.
 // That store loses its values after any edits, and the others the refusal. It returns the receipt of the object's head.
-func (c *sites) stopWithThinnedStore(edits ...func(*server)) proof.Statement {
+func (c *sites) stopWithThinnedStore(edits ...func(*server, proof.Statement)) proof.Statement {
 	name := object
 	for proof.Locate(name) >= 1<<63 { // It stays in shard 1.
 		name += "x"
 	}
 	ask := func(request *pb.Request) proof.Statement { return c.send(applianceID, c.a, request).statement() }
-	early := c.attemptOn(name, 1)
+	early := c.attemptOn(name, 1, 1)
 	refusal := ask(early)
 	must.Equal(c.t, refusal.Kind, proof.Refusal)
 	c.RunFor(30 * time.Second)
 	each(c.nodes[1:], (*server).stopCheckpoints)
-	receipt := ask(c.attemptOn(name, 0))
+	receipt := ask(c.attemptOn(name, 0, 1))
 	must.Equal(c.t, ask(early), refusal)
 	for _, id := range []proof.ID{refusal.ID, c.newID()} { // The second checkpoint makes the drop durable.
 		resolve := resolveRequest(id)
@@ -49,7 +53,7 @@ func (c *sites) stopWithThinnedStore(edits ...func(*server)) proof.Statement {
 	}
 	each(c.nodes, (*server).kill)
 	for _, edit := range edits {
-		edit(c.a)
+		edit(c.a, refusal)
 	}
 	c.a.rotShard(1, []byte("shard"))
 	each(c.nodes[1:], func(s *server) { s.rotShard(1, refusal.Binding[:]) })
@@ -91,11 +95,15 @@ func (c *sites) salvagesNoClosedID(name string) {
 	each(c.nodes, (*server).start)
 	d := c.newDesk()
 	b := d.backUp(true)
+	d.endsAtFirstVersion(name)
+	must.Equal(c.t, b.Parts[0].NeedsNewEpoch(), true)
+}
+
+func (d *desk) endsAtFirstVersion(name string) {
 	must.Get(d.extract(name, 1))
 	if _, err := d.extract(name, 2); err == nil {
-		c.t.Error("the salvaged log commits the closed ID")
+		d.cluster.t.Error("the backup's log commits the closed ID")
 	}
-	must.Equal(c.t, b.Parts[0].NeedsNewEpoch(), true)
 }
 
 func TestASalvageBorrowsNoRecordsThatALaterStoreHasThinned(t *testing.T) {
@@ -104,7 +112,7 @@ func TestASalvageBorrowsNoRecordsThatALaterStoreHasThinned(t *testing.T) {
 
 func TestASalvageBorrowsNoRecordsThatThePreviousReleaseHasThinned(t *testing.T) {
 	c := newSites(t, beingUpgraded)
-	c.salvagesNoClosedID(c.stopWithThinnedStore((*server).undateDrops).Object)
+	c.salvagesNoClosedID(c.stopWithThinnedStore(func(s *server, _ proof.Statement) { s.undateDrops() }).Object)
 }
 
 func TestARebuildBorrowsNoRecordsThatALaterStoreHasThinned(t *testing.T) {
@@ -116,4 +124,76 @@ func TestARebuildBorrowsNoRecordsThatALaterStoreHasThinned(t *testing.T) {
 			t.Errorf("the shard serves version %d, though no store can be rebuilt. The last receipt was of version %d", head.Version, receipt.Head.Version)
 		}
 	})
+}
+
+// The row that a has thinned is hidden by the damage to its older form, so only scavenging finds it.
+func TestASalvageCountsScavengedRecordsAsAHole(t *testing.T) {
+	c := newSites(t)
+	c.salvagesNoClosedID(c.stopWithThinnedStore(func(s *server, refusal proof.Statement) { s.rotShard(1, refusal.Binding[:]) }).Object)
+}
+
+// closeAndRepeat leaves a closure in b's store. Only b's log has the object's first version, and a late copy of the closed request, which expects that version.
+func (c *sites) closeAndRepeat(name string) proof.Statement {
+	early := c.attemptOn(name, 1, 0)
+	closure := c.send(applianceID, c.a, early).statement()
+	must.Equal(c.t, closure.Kind, proof.Closure)
+	c.RunFor(30 * time.Second)
+	c.b.stopCheckpoints()
+	must.Equal(c.t, c.send(applianceID, c.a, c.attemptOn(name, 0, 0)).statement().Kind, proof.Receipt)
+	must.Equal(c.t, c.send(applianceID, c.a, early).statement(), closure)
+	c.recordCommits()
+	return closure
+}
+
+// combinesNoClosedID combines two backups. The result has to end at an object's first version.
+func (c *sites) combinesNoClosedID(name string, one, other *desk) {
+	both := c.newDesk()
+	both.Do(adminID, patience, func(p *machine.Process) {
+		must.Do(rescue.Combine(backup.InDir(p.Dir(both.disk)), backup.InDir(p.Dir(one.disk)), backup.InDir(p.Dir(other.disk))))
+	})
+	both.endsAtFirstVersion(name)
+}
+
+func TestCombiningDropsNoRecordThatALaterStoresRetentionHasDropped(t *testing.T) {
+	c := newSites(t, retaining, func(m *pb.ClusterMap) { m.Settings.HistoryRetentionMs = time.Minute.Milliseconds() })
+	closure := c.closeAndRepeat(object)
+	c.RunFor(2 * time.Minute)
+	thinned := c.a.save()
+	c.putAll() // The salvage of b reaches further, though its store is the earlier one.
+	each(c.servers(), (*server).kill)
+	later, left := c.newDesk(), c.newDesk()
+	c.a.restore(thinned)
+	later.backUp(true)
+	c.a.kill()
+	c.b.start()
+	b := left.backUp(true)
+	// The closure is put in a hole, as if the salvage had scavenged it there.
+	b.Parts[0].Holes = []*pb.Hole{{From: closure.Index * store.MaxRecords, To: (closure.Index + 1) * store.MaxRecords}}
+	left.Do(adminID, patience, func(p *machine.Process) { must.Do(backup.SaveManifest(backup.InDir(p.Dir(left.disk)), b)) })
+	c.combinesNoClosedID(object, left, later)
+}
+
+// Node b is from before a split, and its part stands in for the child's. The lender has given up the child's range.
+func TestASalvageBorrowsNoRecordsOfARangeThatALaterStoreHasGivenUp(t *testing.T) {
+	c, name := newSites(t), object
+	for proof.Locate(name) < 1<<63 {
+		name += "x"
+	}
+	closure := c.closeAndRepeat(name)
+	c.b.kill()
+	c.b.rotShard(1, closure.Binding[:])
+	c.change(&pb.MapChange{Split: 1})
+	c.RunFor(3 * time.Minute)
+	for range 3 {
+		c.putAll()
+	}
+	c.RunFor(30 * time.Second)
+	each(c.servers(), (*server).kill)
+	c.a.rotShard(1, []byte("shard"))
+	c.a.start()
+	c.b.start()
+	first, second := c.newDesk(), c.newDesk()
+	first.salvage(1)
+	second.salvage(1)
+	c.combinesNoClosedID(name, first, second)
 }
