@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -169,9 +170,10 @@ func TestARestoredProductionClusterStartsOnce(t *testing.T) {
 	layout.Development, layout.SharesHosts = false, true
 	rescuer := must(deploy.Rescuer(c.AdminProfile(), func(string) {}))
 	defer rescuer.Close()
-	r := must(deploy.PrepareRestore(patient(t), c.AdminProfile(), backup.InDir(folder.ReadOnly(taken)), deploy.RestoreOptions{RootKeysPath: c.Path("node-1/root-keys")}))
+	r := must(deploy.PrepareRestore(patient(t), c.AdminProfile(), rescue.BackupIn(backup.InDir(folder.ReadOnly(taken))), deploy.RestoreOptions{Dir: dir, RootKeysPath: c.Path("node-1/root-keys")}))
 	check(t, r.FindOld(patient(t), rescuer, nil))
-	check(t, r.Write(patient(t), dir, layout))
+	check(t, r.Write(patient(t), layout))
+	r.Close()
 	check(t, local.CopyDir(dir, kept))
 
 	restored := launchWaiting(t, dir)

@@ -92,7 +92,7 @@ func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir backup.Place) error {
 	var t table
 	var gaps string
 	t.row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "BYTES", "")
-	censuses, err := rescue.Pass{Runtime: host.Real, From: dir, Parts: b.Parts, Progress: showSteps(cmd)}.Verify(cmd.Context())
+	censuses, err := rescue.BackupIn(dir).Verify(cmd.Context(), rescue.Pass{Runtime: host.Real, Parts: b.Parts, Progress: showSteps(cmd)})
 	for i, c := range censuses {
 		part := b.Parts[i]
 		p := reportPart(part, c)

@@ -38,7 +38,7 @@ reports as damaged or lost: extract it from a backup that has it, and commit it 
 			return err
 		}
 		shown := time.Now()
-		found, err := rescue.Extract(from, args[1], proof.Version(*version), roots, func() {
+		found, err := rescue.Extract(cmd.Context(), rescue.BackupIn(from), args[1], proof.Version(*version), roots, func() {
 			if time.Since(shown) > 2*time.Second {
 				note(cmd, "reading the backup")
 				shown = time.Now()

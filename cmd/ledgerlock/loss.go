@@ -45,7 +45,7 @@ If the command is interrupted, run it again.`,
 			if err != nil {
 				return err
 			}
-			plan, err := admin.Assess(c.ctx, uint32(shard), dir)
+			plan, err := admin.Assess(c.ctx, uint32(shard), rescue.BackupIn(dir))
 			if err != nil {
 				return err
 			}

@@ -74,10 +74,21 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			if err != nil {
 				return err
 			}
-			r, err := deploy.PrepareRestore(c.ctx, profile, dir, options)
+			source := rescue.BackupIn(dir)
+			manifest, err := source.Load()
 			if err != nil {
 				return err
 			}
+			taken := time.UnixMilli(manifest.TakenMs)
+			token := "after-" + taken.UTC().Format("20060102T150405Z")
+			if *confirm == token {
+				options.Dir = layout.dir
+			}
+			r, err := deploy.PrepareRestore(c.ctx, profile, source, options)
+			if err != nil {
+				return err
+			}
+			defer r.Close()
 			var unended error
 			consequences := rehearsalConsequences
 			if !options.Rehearsal {
@@ -90,8 +101,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 				}
 				unended, consequences = r.CheckEnding(), lossConsequences+"\n"+describeEnding(r)+" If this is only practice, add --rehearsal."
 			}
-			taken := time.UnixMilli(r.Backup.TakenMs)
-			if token := "after-" + taken.UTC().Format("20060102T150405Z"); *confirm != token {
+			if *confirm != token {
 				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago.",
 					date(taken), time.Since(taken).Round(time.Second))
 				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token,
@@ -102,7 +112,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 			if unended != nil {
 				return errors.Join(r.RootKeyDoubt, codedError{unended, codeRefused})
 			}
-			if err := r.Write(c.ctx, layout.dir, t); err != nil {
+			if err := r.Write(c.ctx, t); err != nil {
 				return err
 			}
 			if r.Access.NeedsConfirmation() && !options.Rehearsal {

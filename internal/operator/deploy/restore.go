@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -63,7 +64,7 @@ func Seed(ctx context.Context, from backup.Place, path string, progress func(ste
 	if self.Role != pki.Node || !bytes.Equal(b.Parts[0].Cluster, f.Credentials.CA.Cluster[:]) || b.Map.NodeNamed(self.Name) == nil {
 		return nil, fmt.Errorf("%s is not a node of the cluster that the backup was taken of", path)
 	}
-	pass := rescue.Pass{Runtime: host.Real, From: from, Progress: progress}
+	pass := rescue.Pass{Runtime: host.Real, Progress: progress}
 	for _, part := range b.Parts {
 		if part.Shard.MemberOn(b.Map.NodeNamed(self.Name).GetId()) != nil {
 			pass.Parts, shards = append(pass.Parts, part), append(shards, part.Shard.Id)
@@ -72,10 +73,16 @@ func Seed(ctx context.Context, from backup.Place, path string, progress func(ste
 	if len(shards) == 0 {
 		return nil, fmt.Errorf("%s had no replica of the backup's shards", self.Name)
 	}
-	if _, err := pass.Verify(ctx); err != nil {
+	if _, err := rescue.BackupIn(from).Verify(ctx, pass); err != nil {
 		return nil, err
 	}
-	return shards, pass.Copy(ctx, func(from backup.Place, part *pb.Part) error { return seed(from, part, part.Shard.Id, path) })
+	log, err := host.OpenDir(filepath.Join(path, folder.DataDir, folder.LogDir))
+	if err != nil {
+		return nil, err
+	}
+	return shards, pass.Copy(ctx, from, func(from backup.Place, part *pb.Part) error {
+		return rescue.Seed(from, part, backup.InDir(log), part.Shard.Id)
+	})
 }
 
 // mustOwn refuses a user whose files a node could not read. Even root's would not do. A directory may be missing.
@@ -87,27 +94,6 @@ func mustOwn(dirs ...string) error {
 			return err
 		case !slices.Contains([]int{0, os.Geteuid()}, host.OwnerOf(info)): // The root user may own the service's folder.
 			return fmt.Errorf("run this as the user that owns %s, or its node could not read the seed", dir)
-		}
-	}
-	return nil
-}
-
-// seed puts a part into some nodes' folders. No node changes a seed, so they share one file where the file system allows it.
-func seed(from backup.Place, part *pb.Part, shard uint32, homes ...string) error {
-	written := ""
-	for _, home := range homes {
-		path := filepath.Join(home, folder.DataDir, folder.LogDir)
-		log, err := host.OpenDir(path)
-		if err != nil {
-			return err
-		}
-		if file := filepath.Join(path, backup.SeedName(shard)); written != "" && os.Link(written, file) == nil {
-			err = log.SyncDir()
-		} else {
-			written, err = file, rescue.Seed(from, part, backup.InDir(log), shard)
-		}
-		if err != nil {
-			return err
 		}
 	}
 	return nil
@@ -131,7 +117,9 @@ type Restore struct {
 	RootKeyDoubt error
 	notes        rootNotes
 	backedUpKey  string
-	parts        rescue.Pass
+	source       rescue.Source
+	dir          string
+	seedsLock    io.Closer
 	tag          string
 	registrar    *enrolment.Registrar
 	newCluster
@@ -140,6 +128,8 @@ type Restore struct {
 
 // RestoreOptions are an admin's choices for a restore.
 type RestoreOptions struct {
+	// Dir is where Write will make the cluster. It is empty if the restore is only to be shown.
+	Dir string
 	// Rehearsal gives the new cluster a CA of its own, so that it can neither pass for the real one nor harm it.
 	Rehearsal bool
 	// OldClusterIsOff is the admin's word that no machine of the old cluster will ever run again.
@@ -157,9 +147,14 @@ type RestoreOptions struct {
 	Progress func(step string)
 }
 
-// PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys.
-func PrepareRestore(ctx context.Context, admin *profile.Profile, from backup.Place, o RestoreOptions) (r *Restore, err error) {
-	r = &Restore{tag: strings.ToLower(rand.Text()[:topology.TagLength])}
+// PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys. The result must be closed.
+func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Source, o RestoreOptions) (_ *Restore, err error) {
+	r := &Restore{source: from, dir: o.Dir, tag: strings.ToLower(rand.Text()[:topology.TagLength])}
+	defer func() {
+		if err != nil {
+			r.Close()
+		}
+	}()
 	r.record, r.OldClusterIsOff = lineageOf(admin), o.OldClusterIsOff
 	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
 		return nil, err
@@ -170,7 +165,7 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from backup.Pla
 	if r.rootKeys, err = profile.ParseSecret(o.RootKeysPath, folder.ParseRootKeys); err != nil {
 		return nil, err
 	}
-	if r.Backup, err = rescue.Load(from); err != nil {
+	if r.Backup, err = from.Load(); err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(r.Backup.Parts[0].Cluster, r.issuer.CA.Cluster[:]) {
@@ -182,8 +177,7 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from backup.Pla
 	if err := rescue.CheckWhole(r.Backup); err != nil {
 		return nil, err
 	}
-	r.parts = rescue.Pass{Runtime: host.Real, From: from, Parts: r.Backup.Parts, Progress: o.Progress}
-	if r.Censuses, err = r.parts.Verify(ctx); err != nil {
+	if err := r.verify(ctx, o.Progress); err != nil {
 		return nil, err
 	}
 	if err := r.gatherAccess(); err != nil {
@@ -294,22 +288,22 @@ func (r *Restore) laterRootKey(admin *profile.Profile, file string) string {
 	return ""
 }
 
-// Write makes the cluster in dir, as Init does. Every name gets a tag of this restore's own. Names are what machines
+// Write makes the cluster, as Init does. Every name gets a tag of this restore's own. Names are what machines
 // know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
 // Unless it is a rehearsal, FindOld must have been called, and it ends the old cluster once the backup has been copied.
 // If ctx ends before that, it leaves nothing.
-func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) error {
+func (r *Restore) Write(ctx context.Context, t *topology.Topology) error {
 	if r.RootKeyDoubt != nil {
 		return r.RootKeyDoubt
 	}
 	t.Tag(r.tag)
-	adminPath, noted := filepath.Join(dir, profile.AdminFile), false
-	_, err := create(dir, t, func(scratch string) (c newCluster, err error) {
+	adminPath, noted := filepath.Join(r.dir, profile.AdminFile), false
+	_, err := create(r.dir, t, func(scratch string) (c newCluster, err error) {
 		c = r.newCluster
 		if c.clusterMap, err = rescue.Restored(r.Backup, t.ClusterMap(), time.Now()); err != nil {
 			return c, err
 		}
-		if err := r.seedAll(ctx, c.clusterMap, scratch); err != nil {
+		if err := r.placeSeeds(ctx, c.clusterMap, scratch); err != nil {
 			return c, err
 		}
 		if c.issuer.CA.Rehearsal() == "" {
@@ -329,18 +323,4 @@ func (r *Restore) Write(ctx context.Context, dir string, t *topology.Topology) e
 		_ = os.Remove(adminPath + rootNoteSuffix) // The first error is the one that matters.
 	}
 	return err
-}
-
-// seedAll puts each part into the folders, in a directory, of the nodes that a new map gives its range to.
-func (r *Restore) seedAll(ctx context.Context, m *pb.ClusterMap, dir string) error {
-	shards := m.Shards[1:]
-	err := r.parts.Copy(ctx, func(from backup.Place, part *pb.Part) error {
-		shard := shards[slices.IndexFunc(shards, func(s *pb.ShardInfo) bool { return s.First == part.Shard.First })]
-		var homes []string
-		for _, member := range shard.Members {
-			homes = append(homes, filepath.Join(dir, m.Node(member.Node).Name))
-		}
-		return seed(from, part, shard.Id, homes...)
-	})
-	return cmp.Or(context.Cause(ctx), err)
 }

@@ -23,7 +23,7 @@ func (r *Restore) gatherAccess() error {
 		err = r.registrar.CarrySettings(r.Backup.Map)
 	}
 	if err == nil {
-		r.Access, err = rescue.GatherAccess(r.parts.From, r.Backup, copied, r.registrar.Unlogged())
+		r.Access, err = rescue.GatherAccess(r.source, r.Backup, copied, r.registrar.Unlogged())
 	}
 	return err
 }

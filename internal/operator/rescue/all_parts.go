@@ -2,46 +2,22 @@ package rescue
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"runtime"
 	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// Pass is work on many of a backup's parts, side by side.
-type Pass struct {
-	Runtime host.Runtime
-	From    backup.Place
-	Parts   []*pb.Part
-	// Progress is called whenever the work has moved on, by one goroutine at a time. It may be nil.
-	Progress func(step string)
-}
-
-// Verify verifies every part, and returns a census for each. Its error names all that fail.
-func (p Pass) Verify(ctx context.Context) ([]Census, error) {
-	censuses, errs := make([]Census, len(p.Parts)), make([]error, len(p.Parts))
-	err := p.run(ctx, "verifying", 2, func(from backup.Place, i int) error {
-		censuses[i], errs[i] = Verify(from, p.Parts[i])
-		return context.Cause(ctx)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return censuses, errors.Join(errs...)
-}
-
 // Copy calls a function that reads a part once, for each part. It stops at the first error.
-func (p Pass) Copy(ctx context.Context, copyPart func(from backup.Place, part *pb.Part) error) error {
-	return p.run(ctx, "copying", 1, func(from backup.Place, i int) error { return copyPart(from, p.Parts[i]) })
+func (p Pass) Copy(ctx context.Context, from backup.Place, copyPart func(from backup.Place, part *pb.Part) error) error {
+	return p.run(ctx, from, "copying", 1, func(from backup.Place, i int) error { return copyPart(from, p.Parts[i]) })
 }
 
 // run does a job for each part, which reads that about so many times. The place that it is given fails once the work is to end.
-func (p Pass) run(ctx context.Context, verb string, reads int64, job func(from backup.Place, i int) error) error {
+func (p Pass) run(ctx context.Context, from backup.Place, verb string, reads int64, job func(from backup.Place, i int) error) error {
 	var mu sync.Mutex
 	var read, total int64
 	for _, part := range p.Parts {
@@ -56,7 +32,7 @@ func (p Pass) run(ctx context.Context, verb string, reads int64, job func(from b
 	}
 	width := min(2*runtime.GOMAXPROCS(0), partsAtOnce) // Half of them may be waiting for the disk.
 	return inParallel(ctx, p.Runtime, width, len(p.Parts), func(ctx context.Context, i int) error {
-		return job(watchedPlace{p.From, func(n int) error { count(n); return context.Cause(ctx) }}, i)
+		return job(watchedPlace{from, func(n int) error { count(n); return context.Cause(ctx) }}, i)
 	})
 }
 

@@ -3,12 +3,12 @@ package rescue
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -30,8 +30,8 @@ type Extracted struct {
 //
 // A store has only the requests that committed, so it does without the receipt, which a salvage may have lost.
 // The entries after the store are decided as a replica would.
-func Extract(dir backup.Place, object string, version proof.Version, roots seal.RootKeys, progress func()) (Extracted, error) {
-	b, err := Load(dir)
+func Extract(ctx context.Context, from Source, object string, version proof.Version, roots seal.RootKeys, progress func()) (Extracted, error) {
+	b, err := from.Load()
 	if err != nil {
 		return Extracted{}, err
 	}
@@ -40,16 +40,12 @@ func Extract(dir backup.Place, object string, version proof.Version, roots seal.
 	if i < 0 {
 		return Extracted{}, fmt.Errorf("%w: it is not of the shard that has %q", ErrNotInBackup, object)
 	}
-	x := &extraction{dir: dir, part: b.Parts[i], object: object, version: version, progress: progress}
-	found, err := x.run(roots)
-	if errors.Is(err, backup.ErrDamaged) {
-		err = fmt.Errorf("%s in %s: %w", backup.PartName(x.part.Shard.Id), dir, err)
-	}
-	return found, err
+	x := &extraction{source: from, part: b.Parts[i], object: object, version: version, progress: progress}
+	return x.run(ctx, roots)
 }
 
 type extraction struct {
-	dir      backup.Place
+	source   Source
 	part     *pb.Part
 	object   string
 	version  proof.Version
@@ -61,8 +57,8 @@ type extraction struct {
 	made    proof.Version
 }
 
-func (x *extraction) run(roots seal.RootKeys) (Extracted, error) {
-	entries, objects, err := x.readEntries()
+func (x *extraction) run(ctx context.Context, roots seal.RootKeys) (Extracted, error) {
+	entries, objects, err := x.readEntries(ctx)
 	if err != nil {
 		return Extracted{}, err
 	}
@@ -72,7 +68,7 @@ func (x *extraction) run(roots seal.RootKeys) (Extracted, error) {
 	}
 	s, log := excerpt.Store(), x.part.Log
 	defer s.Close()
-	if err := x.eachFrame(func(frame *pb.Transfer) error { return excerpt.Add(frame.Rows, x.offer) }); err != nil {
+	if err := x.eachFrame(ctx, func(frame *pb.Transfer) error { return excerpt.Add(frame.Rows, x.offer) }); err != nil {
 		return Extracted{}, err
 	}
 	if err := excerpt.Finish(store.Point{Index: log.StoreIndex, Term: log.StoreTerm}); err != nil {
@@ -104,17 +100,20 @@ func (x *extraction) run(roots seal.RootKeys) (Extracted, error) {
 	return x.open(l, o.Head.Version)
 }
 
-func (x *extraction) eachFrame(visit func(*pb.Transfer) error) error {
-	return eachFrame(x.dir, backup.PartName(x.part.Shard.Id), func(frame *pb.Transfer) error {
+func (x *extraction) eachFrame(ctx context.Context, visit func(*pb.Transfer) error) error {
+	return x.source.frames(ctx, x.part, func(_ *pb.Part, frame *pb.Transfer) error {
 		x.progress()
 		return visit(frame)
 	})
 }
 
 // readEntries also returns the objects whose requests bear on the wanted one: itself, and any whose evidence may have halted the shard.
-func (x *extraction) readEntries() (entries []*pb.Transfer_Entry, objects map[string]bool, err error) {
+func (x *extraction) readEntries(ctx context.Context) (entries []*pb.Transfer_Entry, objects map[string]bool, err error) {
 	objects = map[string]bool{x.object: true}
-	err = x.eachFrame(func(frame *pb.Transfer) error {
+	if x.part.Log.LastIndex == x.part.Log.StoreIndex {
+		return nil, objects, nil
+	}
+	err = x.eachFrame(ctx, func(frame *pb.Transfer) error {
 		entries = append(entries, frame.Entries...)
 		return nil
 	})

@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -117,11 +118,6 @@ func (a *Admin) seed(ctx context.Context, v view, shard *pb.ShardInfo, p *Plan) 
 }
 
 func (a *Admin) upload(ctx context.Context, node *pb.NodeInfo, shard uint32, plan *Plan) error {
-	file, header, err := backup.OpenPart(plan.dir, backup.PartName(plan.Part.Shard.Id))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
 	p, err := a.dial(ctx, node, pb.Hello_SEED)
 	if err != nil {
 		return err
@@ -138,18 +134,21 @@ func (a *Admin) upload(ctx context.Context, node *pb.NodeInfo, shard uint32, pla
 	if err := accepted(); err != nil {
 		return err
 	}
-	p.Send(header)
-	for frame, size := new(pb.Transfer), 0; !frame.End; size += frame.SizeVT() {
-		frame = new(pb.Transfer)
-		if err := readForNewEpoch(file, frame); err != nil {
-			return err
+	size, begun := 0, false
+	err = plan.source.frames(ctx, plan.Part, func(header *pb.Part, frame *pb.Transfer) error {
+		if !begun {
+			begun = true
+			p.Send(header)
 		}
+		store.Disinherit(frame.Rows, math.MaxUint32)
 		p.alive()
 		p.Send(frame)
-		if err := p.Drain(ctx, 2<<20); err != nil {
-			return err
-		}
+		size += frame.SizeVT()
 		a.Progress(fmt.Sprintf("shard %d: %d MiB to %s", shard, size>>20, node.Name))
+		return p.Drain(ctx, 2<<20)
+	})
+	if err != nil {
+		return err
 	}
 	return accepted()
 }

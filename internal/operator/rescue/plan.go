@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -28,7 +27,7 @@ type Plan struct {
 	// Begun is set if the loss has been accepted, and only the rest remains to be done.
 	Begun bool
 
-	dir     backup.Place
+	source  Source
 	planned *pb.ClusterMap // The changes are made for this map.
 	change  *pb.MapChange
 	// endSplit has to come before that change if the map still calls the shard unborn (unborn.go). Otherwise it is nil.
@@ -57,17 +56,17 @@ func successor(m *pb.ClusterMap, lost uint32) *pb.ShardInfo {
 }
 
 // Assess verifies a backup, and says what would be lost if a shard went on from it. It changes nothing.
-func (a *Admin) Assess(ctx context.Context, shard uint32, dir backup.Place) (*Plan, error) {
-	b, err := Load(dir)
+func (a *Admin) Assess(ctx context.Context, shard uint32, from Source) (*Plan, error) {
+	b, err := from.Load()
 	if err != nil {
 		return nil, err
 	}
-	return a.assess(ctx, &Plan{Shard: shard, Backup: b, dir: dir})
+	return a.assess(ctx, &Plan{Shard: shard, Backup: b, source: from})
 }
 
 // assess makes a plan afresh, for the shard and the backup of an earlier one. The part that that has verified is not read again.
 func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
-	shard, b, dir := earlier.Shard, earlier.Backup, earlier.dir
+	shard, b := earlier.Shard, earlier.Backup
 	v, err := a.look(ctx)
 	if err != nil {
 		return nil, err
@@ -86,7 +85,7 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	case child != nil && v.shard(child.Id).GetServing():
 		return nil, fmt.Errorf("the split of shard %d is about to end: try again", shard)
 	}
-	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Backup: b, Begun: lost == nil, dir: dir, planned: v.Map, copied: map[uint32]uint64{}}
+	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Backup: b, Begun: lost == nil, source: earlier.source, planned: v.Map, copied: map[uint32]uint64{}}
 	target := cmp.Or(lost, newShard)
 	p.Part = partFor(b, target)
 	if err = checkDescent(b, cmp.Or(p.Part, b.Parts[0]), a.CA.Cluster[:], a.CA.Rehearsal() != "", v.Map, target); p.Part == nil && !errors.Is(err, errForeign) {
@@ -99,8 +98,10 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	}
 	if p.Part == earlier.Part {
 		p.Census = earlier.Census
-	} else if p.Census, err = verify(dir, p.Part, func() { a.Progress("verifying the backup") }); err != nil {
+	} else if censuses, err := p.source.Verify(ctx, Pass{Runtime: a.Runtime, Parts: []*pb.Part{p.Part}, Progress: a.Progress}); err != nil {
 		return p, err
+	} else {
+		p.Census = censuses[0]
 	}
 	if !p.Census.holds(p.Part, target) {
 		return nil, errUncovered(target)

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
@@ -40,8 +39,8 @@ type Access struct {
 
 // GatherAccess reads a backup's access, and gives its map the later quotas and retentions. Copied is the admin's copy of the log,
 // and unlogged has its other entries. A retention never gets shorter, since the restore may be meant to bring back what that has dropped.
-func GatherAccess(from backup.Place, b *pb.Backup, copied [][]byte, unlogged *register.Table) (*Access, error) {
-	own, err := soundAccess(from, b)
+func GatherAccess(from Source, b *pb.Backup, copied [][]byte, unlogged *register.Table) (*Access, error) {
+	own, err := from.access(b)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func (h history) gather(t *testing.T, intact int, copied history) (*Access, *pb.
 	b := &pb.Backup{Map: &pb.ClusterMap{
 		Nodes: []*pb.NodeInfo{{Name: "a"}, {Name: "b"}}, Settings: &pb.Settings{HistoryRetentionMs: 50}, Values: pb.FirstValues(), Access: h.end(),
 	}}
-	return must.Get(GatherAccess(backup.InDir(dir), b, copied.changes, register.NewTable())), b.Map
+	return must.Get(GatherAccess(BackupIn(backup.InDir(dir)), b, copied.changes, register.NewTable())), b.Map
 }
 
 func TestAccessIsProvenOnlyIfNoChangeCanBeMissing(t *testing.T) {

@@ -23,7 +23,7 @@ func (a *Admin) checkUnborn(ctx context.Context, v view, child *pb.ShardInfo, p 
 	}
 	if gaps := p.Census.Gaps; !lacks && len(gaps) > 0 {
 		f := newFiller(p.Part, gaps)
-		a.newCopier(p.dir, v, child.Id, child).searchAncestor(ctx, v, parent, gaps, f)
+		a.newCopier(nil, v, child.Id, child).searchAncestor(ctx, v, parent, gaps, f) // It writes no file.
 		lacks = len(f.found) > 0
 	}
 	if lacks {

@@ -101,7 +101,11 @@ func (c *Census) countCommits() {
 // and all contents against their receipts. It needs no key and no cluster.
 func Verify(dir backup.Place, part *pb.Part) (Census, error) { return verify(dir, part, func() {}) }
 
-func verify(dir backup.Place, part *pb.Part, progress func()) (census Census, err error) {
+func verify(dir backup.Place, part *pb.Part, progress func()) (Census, error) {
+	return verifyFrames(dir, part, func(*pb.Part, *pb.Transfer) error { progress(); return nil })
+}
+
+func verifyFrames(dir backup.Place, part *pb.Part, visit Visitor) (census Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
 	census.loggedSplits, census.endedAt = map[uint32]uint64{}, map[uint32]uint64{}
 	defer func() {
@@ -112,17 +116,17 @@ func verify(dir backup.Place, part *pb.Part, progress func()) (census Census, er
 	var readers [2]rowReader
 	digest := sha256.New()
 	for i, hash := range [...]io.Writer{digest, io.Discard} {
-		r, _, err := backup.OpenHashedPart(dir, name, hash)
+		r, header, err := backup.OpenHashedPart(dir, name, hash)
 		if err != nil {
 			return census, err
 		}
 		defer r.Close()
-		readers[i] = rowReader{Reader: r, progress: progress, index: part.Log.GetStoreIndex()}
+		readers[i] = rowReader{Reader: r, header: header, index: part.Log.GetStoreIndex()}
 	}
 	if len(part.Cluster) != len(pki.ClusterID{}) {
 		return census, backup.ErrDamaged
 	}
-	readers[0].entry = census.countLogged
+	readers[0].entry, readers[0].visit = census.countLogged, visit
 	census.Census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
 		return isRequestOf(pki.ClusterID(part.Cluster), receipt.Object, receipt.Binding, encoded)
 	})
@@ -133,43 +137,63 @@ func verify(dir backup.Place, part *pb.Part, progress func()) (census Census, er
 	if err = readers[0].SkipRest(); err == nil && (!bytes.Equal(digest.Sum(nil), part.Sha256) || readers[0].index != part.Log.GetLastIndex()) {
 		err = errors.New("it is not the file that the manifest names")
 	}
-	return census, err
+	if err != nil {
+		return census, err
+	}
+	return census, visit(readers[0].header, &readers[0].frame)
 }
 
 type rowReader struct {
 	*backup.Reader
-	progress func()
-	entry    func(*pb.Transfer_Entry) error // This may be nil.
-	frame    pb.Transfer
-	index    uint64 // This is the index of the last entry so far.
+	header *pb.Part
+	// These may be nil. A frame is visited once its rows have been checked, and the last one is left to the caller.
+	entry func(*pb.Transfer_Entry) error
+	visit Visitor
+	frame pb.Transfer
+	rows  []*pb.Transfer_Row // These are the frame's that have yet to be checked.
+	index uint64             // This is the index of the last entry so far.
 }
 
 func (r *rowReader) next() (*pb.Transfer_Row, error) {
-	for len(r.frame.Rows) == 0 {
+	for {
+		for len(r.rows) > 0 {
+			row := r.rows[0]
+			if r.rows = r.rows[1:]; !holdsRetiredKeys(row) {
+				return row, nil
+			}
+		}
 		if r.frame.End {
 			return nil, io.EOF
 		}
-		r.progress()
-		r.frame.Reset()
-		if err := r.Read(&r.frame); err != nil {
+		if err := r.nextFrame(); err != nil {
 			return nil, err
 		}
-		r.frame.Rows = slices.DeleteFunc(r.frame.Rows, holdsRetiredKeys)
-		for _, e := range r.frame.Entries {
-			if r.index++; e.Index != r.index {
-				return nil, fmt.Errorf("it lacks entry %d", r.index)
-			}
-			if r.entry == nil {
-				continue
-			}
-			if err := r.entry(e); err != nil {
-				return nil, err
-			}
+	}
+}
+
+func (r *rowReader) nextFrame() error {
+	if r.visit != nil {
+		if err := r.visit(r.header, &r.frame); err != nil {
+			return err
 		}
 	}
-	row := r.frame.Rows[0]
-	r.frame.Rows = r.frame.Rows[1:]
-	return row, nil
+	r.frame.Reset()
+	if err := r.Read(&r.frame); err != nil {
+		return err
+	}
+	r.rows = r.frame.Rows
+	for _, e := range r.frame.Entries {
+		if r.index++; e.Index != r.index {
+			return fmt.Errorf("it lacks entry %d", r.index)
+		}
+		if r.entry == nil {
+			continue
+		}
+		if err := r.entry(e); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // holdsRetiredKeys reports whether a row is one of the values that grow with the years. No census needs them.

@@ -42,32 +42,42 @@ var ErrDamaged = errors.New("it is damaged or cut short")
 // ErrRemade means that a part can't seed the repair of a shard that goes on.
 var ErrRemade = errors.New("it has remade heads or lacks records, so only a restore or an accepted loss can go on from it")
 
-// save writes a file, which has its name only once it is whole and durable. It returns its SHA-256 and size.
-func save(place Place, name string, format int, frames func(write func(transport.Outgoing) error) error) (sum []byte, size int64, err error) {
-	digest := sha256.New()
-	err = place.Write(name, func(file io.Writer) error {
-		add := func(b []byte) error {
-			digest.Write(b)
-			n, err := file.Write(b)
-			size += int64(n)
-			return err
-		}
-		if err := add(fmt.Appendf(nil, heading, format)); err != nil {
-			return err
-		}
-		var frame []byte
-		return frames(func(m transport.Outgoing) error {
-			length := 8 + m.SizeVT()
-			frame = slices.Grow(frame[:0], length)[:length]
-			if _, err := m.MarshalToSizedBufferVT(frame[8:]); err != nil {
-				return err
-			}
-			binary.BigEndian.PutUint32(frame, uint32(len(frame)-8))
-			binary.BigEndian.PutUint32(frame[4:], crc32.ChecksumIEEE(frame[8:]))
-			return add(frame)
-		})
-	})
-	return digest.Sum(nil), size, err
+// Writer writes a file's frames.
+type Writer struct {
+	file  io.Writer
+	frame []byte
+}
+
+func begin(file io.Writer, format int, first transport.Outgoing) (*Writer, error) {
+	if _, err := fmt.Fprintf(file, heading, format); err != nil {
+		return nil, err
+	}
+	w := &Writer{file: file}
+	return w, w.Write(first)
+}
+
+// BeginPart starts a shard's file, with its first frame.
+func BeginPart(file io.Writer, part *pb.Part) (*Writer, error) {
+	format := plainFormat
+	if len(part.Holes) > 0 {
+		format = holesFormat
+	} else if part.RemadeHeads {
+		format = remadeFormat
+	}
+	return begin(file, format, part)
+}
+
+// Write adds a frame.
+func (w *Writer) Write(m transport.Outgoing) error {
+	length := 8 + m.SizeVT()
+	w.frame = slices.Grow(w.frame[:0], length)[:length]
+	if _, err := m.MarshalToSizedBufferVT(w.frame[8:]); err != nil {
+		return err
+	}
+	binary.BigEndian.PutUint32(w.frame, uint32(length-8))
+	binary.BigEndian.PutUint32(w.frame[4:], crc32.ChecksumIEEE(w.frame[8:]))
+	_, err := w.file.Write(w.frame)
+	return err
 }
 
 // SaveManifest finishes a backup.
@@ -79,8 +89,10 @@ func SaveManifest(place Place, b *pb.Backup) error {
 	if slices.ContainsFunc(b.Parts, (*pb.Part).NeedsLevel2) || b.Map.GetAccess() != nil {
 		format = holesFormat
 	}
-	_, _, err := save(place, Manifest, format, func(write func(transport.Outgoing) error) error { return write(b) })
-	return err
+	return place.Write(Manifest, func(file io.Writer) error {
+		_, err := begin(file, format, b)
+		return err
+	})
 }
 
 // Reader reads a file.
@@ -170,18 +182,13 @@ func OpenHashedPart(place Place, name string, digest io.Writer) (*Reader, *pb.Pa
 
 // SavePart writes a shard's file from its frames, up to the one that ends them. It returns the part as a manifest has it.
 func SavePart(place Place, name string, part *pb.Part, next func(*pb.Transfer) error) (*pb.Part, error) {
-	format := plainFormat
-	if len(part.Holes) > 0 {
-		format = holesFormat
-	} else if part.RemadeHeads {
-		format = remadeFormat
-	}
-	sum, size, err := save(place, name, format, func(write func(transport.Outgoing) error) error {
-		err := write(part)
+	digest, size := sha256.New(), new(byteCount)
+	err := place.Write(name, func(file io.Writer) error {
+		w, err := BeginPart(io.MultiWriter(file, digest, size), part)
 		for frame := new(pb.Transfer); err == nil && !frame.End; {
 			frame.Reset()
 			if err = next(frame); err == nil {
-				err = write(frame)
+				err = w.Write(frame)
 			}
 		}
 		return err
@@ -190,6 +197,13 @@ func SavePart(place Place, name string, part *pb.Part, next func(*pb.Transfer) e
 		return nil, err
 	}
 	part = part.CloneVT()
-	part.Sha256, part.Bytes = sum, size
+	part.Sha256, part.Bytes = digest.Sum(nil), int64(*size)
 	return part, nil
+}
+
+type byteCount int64
+
+func (c *byteCount) Write(b []byte) (int, error) {
+	*c += byteCount(len(b))
+	return len(b), nil
 }

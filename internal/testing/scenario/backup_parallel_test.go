@@ -24,7 +24,7 @@ func (d *desk) timeBackup(scope rescue.Scope) (took time.Duration, objects int) 
 		if took = p.Elapsed() - began; err != nil {
 			return err
 		}
-		censuses, err := rescue.Pass{Runtime: p, From: place, Parts: b.Parts}.Verify(ctx)
+		censuses, err := rescue.BackupIn(place).Verify(ctx, rescue.Pass{Runtime: p, Parts: b.Parts})
 		for _, c := range censuses {
 			objects += c.Objects + c.LoggedObjects
 		}

@@ -54,7 +54,7 @@ func (d *desk) backUp(salvage bool) (b *pb.Backup) {
 
 func (d *desk) acceptLoss() error {
 	return d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
-		plan, err := admin.Assess(ctx, 1, backup.InDir(p.Dir(d.disk)))
+		plan, err := admin.Assess(ctx, 1, rescue.BackupIn(backup.InDir(p.Dir(d.disk))))
 		if err == nil {
 			_, err = admin.Accept(ctx, plan)
 		}

@@ -19,7 +19,7 @@ import (
 func (d *desk) extract(object string, version ledgerlock.Version) (contents string, err error) {
 	d.Do(adminID, patience, func(p *machine.Process) {
 		var found rescue.Extracted
-		found, err = rescue.Extract(backup.InDir(p.Dir(d.disk)), object, version, seal.RootKeys{{1}}, func() {})
+		found, err = rescue.Extract(context.Background(), rescue.BackupIn(backup.InDir(p.Dir(d.disk))), object, version, seal.RootKeys{{1}}, func() {})
 		contents = string(found.Contents)
 	})
 	return contents, err

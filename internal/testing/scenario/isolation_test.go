@@ -48,7 +48,7 @@ func TestAShardThatLacksARootKeyWaitsForItAndStopsNoOther(t *testing.T) {
 	var plan *rescue.Plan
 	accept := func(ctx context.Context, p *machine.Process, admin *rescue.Admin) (err error) {
 		if plan == nil {
-			plan, err = admin.Assess(ctx, 1, backup.InDir(p.Dir(d.disk)))
+			plan, err = admin.Assess(ctx, 1, rescue.BackupIn(backup.InDir(p.Dir(d.disk))))
 			c.a.roots = seal.RootKeys{newRoot, newRoot}
 			c.After(0, c.a.restart)
 		}

@@ -35,7 +35,7 @@ func TestALossIsAcceptedWhileAScriptEnrollsAppliances(t *testing.T) {
 				_, _ = script.Record(enrolling, slices.Values([]register.Entry{{Identity: pki.Identity{Role: pki.Client, Name: fmt.Sprint("site-", n)}}}))
 			}
 		})
-		plan, err := admin.Assess(ctx, 1, backup.InDir(p.Dir(d.disk)))
+		plan, err := admin.Assess(ctx, 1, rescue.BackupIn(backup.InDir(p.Dir(d.disk))))
 		if err != nil {
 			return err
 		}

@@ -43,7 +43,7 @@ func TestALossIsAcceptedWhileNodesOnReadOnlyDisksRun(t *testing.T) {
 		config.Addresses = []string{"b"}
 		admin = rescue.New(config)
 		must.Do(admin.AvoidTroubledNodes(ctx))
-		_, err := admin.Accept(ctx, must.Get(admin.Assess(ctx, 1, backup.InDir(p.Dir(d.disk)))))
+		_, err := admin.Accept(ctx, must.Get(admin.Assess(ctx, 1, rescue.BackupIn(backup.InDir(p.Dir(d.disk))))))
 		return err
 	}))
 	c.ends(c.newClientOf([]string{"a"}, applianceID, c.NewDisk("state")).put("v4"), "v4")

@@ -22,7 +22,7 @@ func TestTheLossOfAShardThatServesElsewhereIsRefused(t *testing.T) {
 	err := d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
 		throughA := admin.Config
 		throughA.Addresses = []string{"a"}
-		_, err := rescue.New(throughA).Assess(ctx, 1, backup.InDir(p.Dir(d.disk)))
+		_, err := rescue.New(throughA).Assess(ctx, 1, rescue.BackupIn(backup.InDir(p.Dir(d.disk))))
 		return err
 	})
 	if !strings.HasPrefix(fmt.Sprint(err), "shard 1 serves") {

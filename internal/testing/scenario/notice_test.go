@@ -266,7 +266,7 @@ func TestNoLossIsAcknowledgedBeforeItsOldShardHasEnded(t *testing.T) {
 	d.backUp(false)
 	each([]*server{c.b, c.c}, (*server).kill)
 	_ = d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
-		plan := must.Get(admin.Assess(ctx, 1, backup.InDir(p.Dir(d.disk))))
+		plan := must.Get(admin.Assess(ctx, 1, rescue.BackupIn(backup.InDir(p.Dir(d.disk)))))
 		brief, cancel := p.WithTimeout(moment)
 		defer cancel()
 		_, err := admin.Accept(brief, plan)

@@ -46,7 +46,7 @@ func (c *cluster) writeFoldersWith(d *desk, b *pb.Backup, copied [][]byte, prove
 	var access *rescue.Access
 	b = b.CloneVT()
 	d.Do(adminID, patience, func(p *machine.Process) {
-		access = must.Get(rescue.GatherAccess(backup.InDir(p.Dir(d.disk)), b, copied, register.NewTable()))
+		access = must.Get(rescue.GatherAccess(rescue.BackupIn(backup.InDir(p.Dir(d.disk))), b, copied, register.NewTable()))
 	})
 	prove(access)
 	machines := b.Map.CloneVT()

@@ -136,7 +136,7 @@ func inUpperHalf(m *pb.ClusterMap) {
 
 func (d *desk) acceptLossOf(shard uint32) error {
 	return d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
-		plan, err := admin.Assess(ctx, shard, backup.InDir(p.Dir(d.disk)))
+		plan, err := admin.Assess(ctx, shard, rescue.BackupIn(backup.InDir(p.Dir(d.disk))))
 		if err == nil {
 			_, err = admin.Accept(ctx, plan)
 		}

@@ -95,7 +95,7 @@ func TestALossIsAcceptedThoughTheMapHasChangedSinceThePlan(t *testing.T) {
 	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
 	c.RunFor(patience)
 	must.Do(d.run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
-		plan := must.Get(admin.Assess(ctx, 1, backup.InDir(p.Dir(d.disk))))
+		plan := must.Get(admin.Assess(ctx, 1, rescue.BackupIn(backup.InDir(p.Dir(d.disk)))))
 		other := link.New(p, p, []string{"a"}, proof.NewVerifier(c.issuer.CA))
 		defer other.Close()
 		must.Get(other.ChangeMap(ctx, &pb.MapChange{Values: []*pb.Value{{Name: "greeting", Data: []byte("hello")}}}))

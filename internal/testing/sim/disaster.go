@@ -160,7 +160,7 @@ func (s *sim) acceptLoss(waiter *machine.Process, lost *pb.ShardInfo, b *taken) 
 			limit = progressBound
 		}
 		s.atDesk(waiter, limit, func(ctx context.Context, p *machine.Process, admin *rescue.Admin) {
-			plan, err := admin.Assess(ctx, lost.Id, backup.InDir(p.Dir(b.disk)))
+			plan, err := admin.Assess(ctx, lost.Id, rescue.BackupIn(backup.InDir(p.Dir(b.disk))))
 			if err != nil || s.calm && !plan.Begun {
 				s.log.Info("no loss is accepted", "error", err)
 				s.returnRoot(err)

@@ -1,0 +1,61 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// WriteSeeds is a source's Verify, and in the same reading writes each part as the seed of a new epoch, under the part's name.
+// So a distant source is not read again, and can't change after it was verified. If it fails, none of the files may be used.
+func (p Pass) WriteSeeds(ctx context.Context, from Source, to host.Dir) (_ []Census, err error) {
+	seeds := make([]seedWriter, len(p.Parts))
+	for i, part := range p.Parts {
+		seeds[i] = seedWriter{dir: to, name: backup.PartName(part.Shard.Id)}
+		p.visitors = append(p.visitors, seeds[i].write)
+	}
+	censuses, err := from.Verify(ctx, p)
+	for i := range seeds {
+		err = errors.Join(err, seeds[i].close())
+	}
+	return censuses, err
+}
+
+type seedWriter struct {
+	dir    host.Dir
+	name   string
+	file   host.File // This is open from the first frame to the last.
+	frames *backup.Writer
+}
+
+func (s *seedWriter) write(header *pb.Part, frame *pb.Transfer) error {
+	if s.file == nil {
+		file, err := s.dir.Create(s.name)
+		if err != nil {
+			return err
+		}
+		s.file = file
+		if s.frames, err = backup.BeginPart(io.NewOffsetWriter(file, 0), header); err != nil {
+			return err
+		}
+	}
+	store.Disinherit(frame.Rows, math.MaxUint32)
+	if err := s.frames.Write(frame); err != nil || !frame.End {
+		return err
+	}
+	return errors.Join(s.file.Sync(), s.close())
+}
+
+func (s *seedWriter) close() (err error) {
+	if s.file != nil {
+		err = s.file.Close()
+	}
+	s.file, s.frames = nil, nil
+	return err
+}

@@ -1,0 +1,82 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Source is what a cluster or a shard can go on from: a backup, or an archive. One goroutine at a time may use it.
+type Source interface {
+	// Load returns its manifest.
+	Load() (*pb.Backup, error)
+	// Verify reads all of some parts of that manifest, and returns a census for each.
+	Verify(ctx context.Context, p Pass) ([]Census, error)
+	// frames visits one part's frames. It checks no more than it must, so it may get past damage that Verify refuses.
+	frames(ctx context.Context, part *pb.Part, visit Visitor) error
+	// access returns as much of the access log as is sound. Verify must have been called.
+	access(b *pb.Backup) ([][]byte, error)
+}
+
+// Visitor takes the frames of one part in order, each with the part's first frame. It may change their rows' values, and keeps no row.
+// A frame may be empty. The one with End comes only if no fault was found.
+type Visitor func(header *pb.Part, frame *pb.Transfer) error
+
+// Pass is work on many parts, side by side.
+type Pass struct {
+	Runtime host.Runtime
+	Parts   []*pb.Part
+	// Progress is called whenever the work has moved on, by one goroutine at a time. It may be nil.
+	Progress func(step string)
+	// visitors is nil, or has one for each part.
+	visitors []Visitor
+}
+
+// BackupIn returns the backup in a place as a Source.
+func BackupIn(place backup.Place) Source { return backupSource{place} }
+
+type backupSource struct{ place backup.Place }
+
+func (s backupSource) Load() (*pb.Backup, error) { return Load(s.place) }
+
+func (s backupSource) access(b *pb.Backup) ([][]byte, error) { return soundAccess(s.place, b) }
+
+func (s backupSource) frames(_ context.Context, part *pb.Part, visit Visitor) error {
+	name := backup.PartName(part.Shard.Id)
+	r, header, err := backup.OpenPart(s.place, name)
+	if err != nil {
+		return fmt.Errorf("%s in %s: %w", name, s.place, err)
+	}
+	defer r.Close()
+	for frame := new(pb.Transfer); !frame.End; {
+		frame = new(pb.Transfer)
+		if err := r.Read(frame); err != nil {
+			return fmt.Errorf("%s in %s: %w", name, s.place, err)
+		}
+		if err := visit(header, frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Verify has an error that names all parts that fail.
+func (s backupSource) Verify(ctx context.Context, p Pass) ([]Census, error) {
+	censuses, errs := make([]Census, len(p.Parts)), make([]error, len(p.Parts))
+	err := p.run(ctx, s.place, "verifying", 2, func(from backup.Place, i int) error {
+		visit := Visitor(func(*pb.Part, *pb.Transfer) error { return nil })
+		if p.visitors != nil {
+			visit = p.visitors[i]
+		}
+		censuses[i], errs[i] = verifyFrames(from, p.Parts[i], visit)
+		return context.Cause(ctx)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return censuses, errors.Join(errs...)
+}
