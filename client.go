@@ -62,6 +62,10 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	c.uncompressed, c.plainReads = s.Uncompressed, s.PlainReads
 	c.rights.Store(&c.identity)
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
+	if s.Place == nil && s.Runtime == host.Real {
+		s.Place = link.Here()
+	}
+	c.pool.RunsAt(s.Place)
 	if s.EagerMoves {
 		c.pool.MoveEagerly()
 	}

@@ -18,7 +18,7 @@ import (
 
 const (
 	reportFormat = 1
-	reportMark   = proof.RolloutRecordMark + "report/"
+	reportMark   = proof.ReportMark
 	keyBytes     = 8
 	// MaxReportName leaves room for the rest of the marker's name.
 	MaxReportName = proof.MaxObjectName - len(reportMark) - 2*keyBytes

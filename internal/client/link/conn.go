@@ -88,7 +88,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 		c.stream.at.Store(int64(p.rt.Elapsed()))
 		c.arrival.notePart(c.heardAt())
 	})
-	hello.ReportsProgress = true
+	hello.ReportsProgress, hello.Place = true, p.place
 	c.wire = transport.NewConn(p.rt, &c.stream, hello)
 	p.mu.Lock()
 	defer p.mu.Unlock()

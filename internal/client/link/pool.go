@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -28,6 +29,7 @@ type Pool struct {
 	verifier *proof.Verifier
 	memory   Memory     // This may be nil.
 	homes    HomeMemory // This may be nil.
+	place    *pb.Place  // This may be nil.
 	homeKey  string
 	proofs   Proofs // This may be nil.
 

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -31,6 +32,8 @@ type Client struct {
 	// Isolated makes the client share no checked signatures or certificates, addresses of nodes or limit on dials with the others
 	// in its process. It is for a load that stands for separate appliances.
 	Isolated bool
+	// Place is where the client says that it runs. A simulated client says nothing by default.
+	Place *pb.Place
 	// Home replaces the state directory's memory of the node to dial first.
 	Home link.HomeMemory
 	// OnState is given the state directory, before its first use.

@@ -83,6 +83,8 @@ type Client struct {
 	passed  pass          // This names the last view that had not revoked it. It belongs to the loop.
 	// askAgainAt is when it may next be asked to move. It belongs to Spread.
 	askAgainAt time.Duration
+	// Origin is set before an event loop has the connection.
+	Origin *Origin
 }
 
 // HoldUp says when a call last waited for a leader, and for which shard's.
@@ -127,6 +129,7 @@ func (c *Client) Serve(loops *frontend.Server, stream transport.Stream, hello *p
 	}
 	c.all.served.Add(1)
 	c.all.noteArrival(hello)
+	c.Origin = originOf(stream, hello, c.all.Runtime.Elapsed())
 	c.keys.warnsTwice = hello.Level > 0
 	served := loops.NewConn(stream, c)
 	served.WantsProgress = hello.ReportsProgress
@@ -207,7 +210,12 @@ func (c *Client) Deliver(tag uint64, news *frontend.News) {
 }
 
 // push sends a reply that answers no call.
-func (c *Client) push(reply *pb.Reply, news *frontend.News) { c.served.Load().Push(reply, news) }
+func (c *Client) push(reply *pb.Reply, news *frontend.News) {
+	if reply.Tag == 0 {
+		c.Origin.noticed.Store(int64(c.all.Runtime.Elapsed()))
+	}
+	c.served.Load().Push(reply, news)
+}
 
 // CloseIf closes the connections for which a condition holds.
 func (s *Clients) CloseIf(condition func(*Client) bool) {

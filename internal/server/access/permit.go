@@ -35,6 +35,8 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		if request.TurnToken != 0 { // A turn holds up the object's writers.
 			allowed, act = who.CanWrite(request.Object), "write"
 		}
+	case *pb.Request_Contacts: // Package contact checks the right to each marker, away from the event loop.
+		allowed = who.Role == pki.Admin || who.Role == pki.Client
 	case *pb.Request_Acknowledge:
 		allowed = who.Role == pki.Admin || who.Role == pki.Client && len(request.GetAcknowledge().GetNames()) == 0
 	case *pb.Request_ClusterStatus:
@@ -69,6 +71,7 @@ func checkSize(request *pb.Request, frame int) error {
 	case frame <= maxChange && (len(request.GetAcknowledge().GetNames()) > 0 || request.GetAcknowledgements() != nil):
 	case contents > proof.MaxContents+seal.Overhead || request.GetCommit().UnpackedSize() > proof.MaxContents:
 		return fmt.Errorf("the contents are over the limit of %d bytes", proof.MaxContents)
+	case frame <= pb.MaxContactsCall && request.GetContacts() != nil, request.GetNodeStatus() != nil:
 	case request.GetFollow() != nil: // Only nodes send it.
 	case len(request.GetPing().GetPadding()) == pb.PingPadding && frame <= pb.PingPadding+maxEnvelope:
 	case frame-contents > maxEnvelope:

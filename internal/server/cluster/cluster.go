@@ -35,6 +35,7 @@ type Router interface {
 type Local interface {
 	Status() *pb.NodeStatus
 	Links() *reach.Links
+	Sightings(*pb.SightingsCall) *pb.Sightings
 	// Usable reports whether the node can anchor its writes.
 	Usable() bool
 	// AnchoredMap is the version of the newest map that the node has acted on, even before a restart.

@@ -39,7 +39,9 @@ func (i *inquiry) keep(l *statusLink) {
 func (c *Cluster) AnswerStatus(call *pb.NodeStatusCall) *pb.Reply {
 	switch p := c.member(call.GetOfNode()); {
 	case p != nil && p.Id != c.ID:
-		return p.ask(&pb.NodeStatusCall{TestLinks: call.TestLinks}, c.statusTimeout(call))
+		return p.ask(&pb.NodeStatusCall{TestLinks: call.TestLinks, Sightings: call.Sightings}, c.statusTimeout(call))
+	case call.GetSightings() != nil:
+		return &pb.Reply{NodeStatus: &pb.NodeStatus{Id: c.ID, Sightings: c.local.Sightings(call.Sightings)}}
 	case call.GetTestLinks():
 		return &pb.Reply{NodeStatus: &pb.NodeStatus{Id: c.ID, Links: c.local.Links().TestAll()}}
 	}
@@ -106,11 +108,12 @@ type answer struct {
 
 // askAnyWay asks a node for its status, and also asks through others once that has failed or is late.
 // It returns the first status that comes by a deadline. Without one, it returns why the node itself has given none.
-func (p *member) askAnyWay(deadline time.Duration) answer {
+// With sightings, it asks only for those.
+func (p *member) askAnyWay(deadline time.Duration, sightings *pb.SightingsCall) answer {
 	c := p.cluster
 	answers, owed := host.NewMailbox[answer](c.Runtime), 0
 	askThrough := func(from *member) {
-		call := &pb.NodeStatusCall{OfNode: p.Id}
+		call := &pb.NodeStatusCall{OfNode: p.Id, Sightings: sightings}
 		owed++
 		c.Runtime.Go(func() { answers.Put(answer{from.ask(call, c.statusTimeout(call)), from}) })
 	}

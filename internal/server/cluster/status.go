@@ -77,7 +77,7 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 
 // describe gets a node's status by a deadline. It may then have the node test its links, which takes longer.
 func (p *member) describe(deadline time.Duration, testLinks bool) *pb.Reply {
-	a := p.askAnyWay(deadline)
+	a := p.askAnyWay(deadline, nil)
 	if testLinks && a.NodeStatus.GetLinks() != nil {
 		call := &pb.NodeStatusCall{OfNode: p.Id, TestLinks: true}
 		tested := a.from.ask(call, p.cluster.statusTimeout(call))

@@ -36,7 +36,10 @@ func (h *handler) Handle(c *frontend.Call) {
 	case *pb.Request_Resume, *pb.Request_NodeEvidence, *pb.Request_ShowProof:
 		h.resume.Serve(from, c)
 	case *pb.Request_Watch:
+		h.agents.NoteWatch(from, c.Request)
 		h.watch(from, c)
+	case *pb.Request_Contacts:
+		h.admin.UnlessRevoked(from, c, h.contacts.Serve)
 	case *pb.Request_Acknowledge:
 		if len(c.Request.GetAcknowledge().GetNames()) == 0 {
 			h.names.Acknowledge(c)
@@ -84,6 +87,7 @@ func (h *handler) Broken(conn *frontend.Conn, err error) {
 func (h *handler) Closed(conn *frontend.Conn) {
 	c := conn.Owner.(*access.Client)
 	h.watches.UnwatchAll(&c.Watches)
+	h.agents.NoteClosed(c)
 	c.Release()
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/adminapi"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
+	"github.com/ledgerlock/ledgerlock/internal/server/contact"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/hosting"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
@@ -95,6 +96,8 @@ type node struct {
 	shards   *shard.Set
 	hosting  *hosting.Host
 	watches  *watch.Hub
+	agents   *contact.Book
+	contacts *contact.Service
 	cluster  *cluster.Cluster
 	time     *cluster.Timekeeper
 	admin    *adminapi.API
@@ -168,6 +171,7 @@ func Run(ctx context.Context, c Config) error {
 	n.started.Notify()
 	c.Listener.JudgeExpiry(n.time.Expired)
 	transport.JudgeFormerClients(c.Listener, n.formerClient)
+	n.agents.Begin()
 	n.Start(func() error { return c.Listener.Serve(n.accept) })
 
 	failed := c.Runtime.NewSignal()
@@ -212,6 +216,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env.LongestTurn = n.rounds.LongestTurn
 	n.watches, n.names = watch.NewHub(env, n.router), notice.New(env, n.router.Ask)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
+	n.agents, n.contacts = contact.NewBook(env, n.clients.Named), contact.NewService(env, n.cluster.SightingsAt)
 	n.admin = adminapi.New(env, n.cluster, c.RootKeys, n.log.AccessNumber)
 	n.shards = shard.NewSet(shard.Config{
 		Env: env, Router: n.router, Names: n.names, Time: n.time, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
@@ -258,6 +263,7 @@ func (n *node) followMap(old, latest *pb.ClusterMap) {
 	n.anchors.UseLevel(latest.LevelInUse())
 	n.listenForRelays(latest)
 	n.clients.AnnounceNodes(old, latest)
+	n.agents.FollowMap(old, latest)
 	n.cluster.FollowLevel(old, latest, n.config.MarkLevel)
 	n.shards.FollowMap(latest)
 	n.clients.FollowMap(latest)

@@ -96,3 +96,6 @@ func (n *node) describeMetrics() *pb.NodeFigures {
 	}
 	return m
 }
+
+// Sightings implements cluster.Local.
+func (n *node) Sightings(call *pb.SightingsCall) *pb.Sightings { return n.agents.Sightings(call) }

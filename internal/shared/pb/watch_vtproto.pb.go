@@ -113,6 +113,7 @@ func (m *Watch) CloneVT() *Watch {
 	r.Authors = m.Authors
 	r.TakesCompressed = m.TakesCompressed
 	r.IsBase = m.IsBase
+	r.HeartbeatMs = m.HeartbeatMs
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -361,6 +362,9 @@ func (this *Watch) EqualVT(that *Watch) bool {
 		return false
 	}
 	if this.IsBase != that.IsBase {
+		return false
+	}
+	if this.HeartbeatMs != that.HeartbeatMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -749,6 +753,13 @@ func (m *Watch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeartbeatMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeartbeatMs))
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsBase {
 		i--
@@ -1170,6 +1181,9 @@ func (m *Watch) SizeVT() (n int) {
 	}
 	if m.IsBase {
 		n += 2
+	}
+	if m.HeartbeatMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeartbeatMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1977,6 +1991,25 @@ func (m *Watch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBase = bool(v != 0)
+		case 710:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeartbeatMs", wireType)
+			}
+			m.HeartbeatMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeartbeatMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3288,6 +3321,25 @@ func (m *Watch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBase = bool(v != 0)
+		case 710:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeartbeatMs", wireType)
+			}
+			m.HeartbeatMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeartbeatMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

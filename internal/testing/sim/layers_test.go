@@ -20,7 +20,7 @@ var (
 	shared = under("shared", [][]string{{"compression", "host", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}})
 	server = under("server", [][]string{
 		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
-		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"access"}, {"adminapi", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
+		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"access"}, {"adminapi", "contact", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
 	client = append(under("client", [][]string{{"intent", "link", "profile"}, {"fleet", "records", "setup"}}), []string{adminLibrary}, []string{library})
 )

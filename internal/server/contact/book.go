@@ -1,0 +1,222 @@
+// Package contact knows when the cluster last heard from each agent.
+//
+// An agent watches the marker of its report, so its node records which connection is whose (book.go). The time of a
+// connection's last request is one that package access keeps anyway, so neither a commit nor a heartbeat does any work here.
+// Nothing is written to a disk. A node that is asked puts the question to every node (inquiry.go), and says that an
+// agent is off only if all of them answer, and none can have forgotten it (judge.go).
+//
+// A node has one Book and one Service, which any goroutine may use.
+package contact
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+const (
+	// maxAgentsOfConn bounds what one connection can make a node record. An agent needs one.
+	maxAgentsOfConn = 64
+	// A node remembers the departures of at least maxDepartures agents, and at most twice as many.
+	maxDepartures = 1 << 19
+	// maxSightings is how many connections a node describes for one agent or name.
+	maxSightings = 3
+	// longestSilence is the time within which every release of the library pings, whatever its heartbeat is.
+	longestSilence = 10 * time.Minute
+	// moveTime is how long an agent whose connection has ended may take to show up at another node.
+	moveTime = 3 * time.Second
+)
+
+// agentKey stands for the name of an agent's marker.
+type agentKey [16]byte
+
+func keyOf(marker string) agentKey {
+	sum := sha256.Sum256([]byte(marker))
+	return agentKey(sum[:len(agentKey{})])
+}
+
+// Book is one node's record of its agents.
+type Book struct {
+	*nodeenv.Env
+	named         func(name string) []*access.Client
+	maxDepartures int
+
+	mu     sync.Mutex
+	conns  map[*access.Client]agentConn
+	agents map[agentKey][]*access.Client // Invariant: this is the inverse of conns, and has no empty list.
+	// An agent's last connection to have ended is in departed, or else in departedEarlier, which is dropped when departed is full.
+	departed, departedEarlier map[agentKey]*visit
+	departedSince             time.Duration // Departed was empty at this time.
+	completeSince             time.Duration // No agent that was here after this time has been forgotten.
+}
+
+// agentConn is what an open connection's watches have said.
+type agentConn struct {
+	agents    []agentKey
+	heartbeat time.Duration // This is 0 if the client has not said, as earlier releases don't.
+}
+
+// visit is one connection, which may have ended.
+type visit struct {
+	access.Arrival
+	name           string
+	heard, noticed time.Duration
+	heartbeat      time.Duration
+	ended          time.Duration // This is 0 while it is open.
+}
+
+// NewBook returns an empty record. Named is access.Clients.Named.
+func NewBook(env *nodeenv.Env, named func(name string) []*access.Client) *Book {
+	return &Book{
+		Env: env, named: named, maxDepartures: maxDepartures,
+		conns: map[*access.Client]agentConn{}, agents: map[agentKey][]*access.Client{}, departed: map[agentKey]*visit{},
+	}
+}
+
+// Begin says that the record is complete only from now on. The node calls it when it starts to accept connections.
+func (b *Book) Begin() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.completeSince = b.Runtime.Elapsed()
+}
+
+// FollowMap begins again when the cluster's nodes change. One that leaves takes its record with it,
+// and one that is new may have agents before every other node knows to ask it.
+func (b *Book) FollowMap(old, latest *pb.ClusterMap) {
+	if !slices.EqualFunc(old.GetNodes(), latest.Nodes, func(x, y *pb.NodeInfo) bool { return x.Id == y.Id }) {
+		b.Begin()
+	}
+}
+
+// NoteWatch records that a connection is an agent's, if it watches a marker that it may write. The call has been admitted.
+func (b *Book) NoteWatch(c *access.Client, request *pb.Request) {
+	if !proof.IsReportMarker(request.Object) || !c.Who.CanWrite(request.Object) {
+		return
+	}
+	key := keyOf(request.Object)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if agents := b.conns[c].agents; len(agents) < maxAgentsOfConn && !slices.Contains(agents, key) {
+		b.conns[c] = agentConn{append(agents, key), time.Duration(request.GetWatch().GetHeartbeatMs()) * time.Millisecond}
+		b.agents[key] = append(b.agents[key], c)
+	}
+}
+
+// NoteClosed records the departure of a connection's agents.
+func (b *Book) NoteClosed(c *access.Client) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	agents := b.conns[c].agents
+	if len(agents) == 0 {
+		return
+	}
+	v := b.visitOf(c)
+	v.name, v.ended = strings.Clone(v.name), b.Runtime.Elapsed() // The name must not keep the certificate in memory.
+	delete(b.conns, c)
+	for _, key := range agents {
+		if b.agents[key] = slices.DeleteFunc(b.agents[key], func(other *access.Client) bool { return other == c }); len(b.agents[key]) == 0 {
+			delete(b.agents, key)
+		}
+		if len(b.departed) >= b.maxDepartures {
+			b.completeSince = max(b.completeSince, b.departedSince)
+			b.departedEarlier, b.departed, b.departedSince = b.departed, map[agentKey]*visit{}, v.ended
+		}
+		if last := b.departure(key); last == nil || last.heard <= v.heard { // A dead connection may end long after its successor.
+			b.departed[key] = &v
+		}
+	}
+}
+
+func (b *Book) departure(key agentKey) *visit { return cmp.Or(b.departed[key], b.departedEarlier[key]) }
+
+func (b *Book) visitOf(c *access.Client) visit {
+	return visit{
+		Arrival: c.Origin.Arrival, name: c.Who.Name,
+		heard: max(c.Heard(), c.Origin.Opened), noticed: c.Origin.Noticed(), heartbeat: b.conns[c].heartbeat,
+	}
+}
+
+// Sightings answers another node, or this one.
+func (b *Book) Sightings(call *pb.SightingsCall) *pb.Sightings {
+	answer := new(pb.Sightings)
+	add := func(index int, visits []visit) {
+		slices.SortStableFunc(visits, func(x, y visit) int { return cmp.Or(cmp.Compare(x.ended, y.ended), cmp.Compare(y.heard, x.heard)) })
+		for _, v := range visits[:min(len(visits), maxSightings)] {
+			answer.Sightings = append(answer.Sightings, b.describe(index, v))
+		}
+	}
+	for i := range len(call.Agents) / len(agentKey{}) {
+		add(i, b.visitsOfAgent(agentKey(call.Agents[i*len(agentKey{}):])))
+	}
+	for i, name := range call.Names {
+		add(i, b.visitsOfName(name))
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	answer.CompleteForMs = millis(b.Runtime.Elapsed() - b.completeSince)
+	return answer
+}
+
+func (b *Book) visitsOfAgent(key agentKey) (visits []visit) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, c := range b.agents[key] {
+		visits = append(visits, b.visitOf(c))
+	}
+	if last := b.departure(key); last != nil {
+		visits = append(visits, *last)
+	}
+	return visits
+}
+
+// visitsOfName returns a visit for each machine, which spans all the connections that the name has open from there.
+func (b *Book) visitsOfName(name string) (visits []visit) {
+	clients, places := b.named(name), map[uint64]int{}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, c := range clients {
+		v := b.visitOf(c)
+		if i, ok := places[v.Machine]; ok {
+			visits[i].Opened, visits[i].heard = min(visits[i].Opened, v.Opened), max(visits[i].heard, v.heard)
+		} else if v.Machine != 0 {
+			places[v.Machine], visits = len(visits), append(visits, v)
+		}
+	}
+	return visits
+}
+
+func (b *Book) describe(index int, v visit) *pb.Sighting {
+	now, overdue := b.Runtime.Elapsed(), overdueAfter(v.heartbeat)
+	s := &pb.Sighting{
+		Index: uint32(index), Presence: pb.Contact_OFF, Name: v.name, Place: &pb.Place{Machine: v.Machine, Process: v.Process},
+		OpenedAgoMs: millis(now - v.Opened), HeardAgoMs: millis(now - v.heard), OverdueAfterMs: millis(overdue), ReadLate: b.MayBeStale(v.heard),
+	}
+	if v.Address != nil {
+		s.Address = v.Address.String()
+	}
+	switch open := v.ended == 0; {
+	case open && now-max(v.heard, v.noticed) <= overdue:
+		s.Presence = pb.Contact_ONLINE
+	case open && b.MayBeStale(now-overdue): // The node has been paused, so the silence may be its own.
+		s.Presence = pb.Contact_UNKNOWN
+	case !open && now-v.ended < moveTime:
+		s.Presence = pb.Contact_LEAVING
+	}
+	return s
+}
+
+// overdueAfter is the longest that a client with some heartbeat is silent while it is in touch, with time for lost packets.
+func overdueAfter(heartbeat time.Duration) time.Duration {
+	heartbeat = min(cmp.Or(heartbeat, longestSilence), longestSilence)
+	return heartbeat + 5*time.Second + min(heartbeat/4, 15*time.Second)
+}
+
+func millis(d time.Duration) uint64 { return uint64(max(d, 0).Milliseconds()) }

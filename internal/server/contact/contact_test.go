@@ -1,0 +1,103 @@
+package contact
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+type stoppedClock struct {
+	host.Runtime
+	now time.Duration
+}
+
+func (c *stoppedClock) Elapsed() time.Duration { return c.now }
+
+type rig struct {
+	*Book
+	clock *stoppedClock
+}
+
+func newRig() rig {
+	clock := &stoppedClock{host.Real, time.Hour}
+	return rig{NewBook(nodeenv.New(1, &pb.ClusterMap{Settings: &pb.Settings{ElectionTimeoutMs: 300}}, clock, nil, nil), nil), clock}
+}
+
+func markerOf(i int) string { return fmt.Sprint("a", i, proof.ReportMark) }
+
+// connect opens a connection for an agent of the previous release, which names neither its heartbeat nor its place.
+func (r rig) connect(i int) *access.Client {
+	c := &access.Client{Who: pki.Identity{Role: pki.Admin}, Origin: &access.Origin{Arrival: access.Arrival{Opened: r.clock.now}}}
+	r.NoteWatch(c, &pb.Request{Object: markerOf(i)})
+	return c
+}
+
+func (r rig) presenceAfter(d time.Duration, i int) pb.Contact_Presence {
+	r.clock.now += d
+	key := keyOf(markerOf(i))
+	answer := r.Sightings(&pb.SightingsCall{Agents: key[:]})
+	return judge(answer.Sightings, coverage{completeForMs: answer.CompleteForMs}).Presence
+}
+
+func TestAnAgentThatNamesNoHeartbeatGetsTheLongest(t *testing.T) {
+	r := newRig()
+	r.connect(0)
+	must.Equal(t, r.presenceAfter(10*time.Minute, 0), pb.Contact_ONLINE)
+	must.Equal(t, r.presenceAfter(time.Minute, 0), pb.Contact_OFF)
+}
+
+func TestAForgottenAgentIsNotOff(t *testing.T) {
+	r := newRig()
+	r.maxDepartures = 2
+	for i := range 9 {
+		r.NoteClosed(r.connect(i))
+		r.clock.now += time.Second
+	}
+	must.Equal(t, fmt.Sprint(len(r.conns), len(r.agents), len(r.departed)+len(r.departedEarlier)), "0 0 3")
+	must.Equal(t, r.presenceAfter(moveTime, 8), pb.Contact_OFF)
+	must.Equal(t, r.presenceAfter(0, 0), pb.Contact_UNKNOWN)
+}
+
+func TestANodeThatLeavesTakesItsRecordAlong(t *testing.T) {
+	r := newRig()
+	one, two := &pb.ClusterMap{Nodes: []*pb.NodeInfo{{Id: 1}}}, &pb.ClusterMap{Nodes: []*pb.NodeInfo{{Id: 1}, {Id: 2}}}
+	r.FollowMap(two, two.CloneVT())
+	must.Equal(t, r.presenceAfter(0, 0), pb.Contact_OFF)
+	r.FollowMap(two, one)
+	must.Equal(t, r.presenceAfter(time.Minute, 0), pb.Contact_UNKNOWN)
+}
+
+func TestAConnectionStandsForFewAgents(t *testing.T) {
+	r := newRig()
+	c := r.connect(0)
+	for i := range 2 * maxAgentsOfConn {
+		r.NoteWatch(c, &pb.Request{Object: markerOf(i)})
+	}
+	must.Equal(t, len(r.agents), maxAgentsOfConn)
+}
+
+func TestASightingFromBeforeARestartSettlesNothing(t *testing.T) {
+	old := []*pb.Sighting{{Presence: pb.Contact_OFF, HeardAgoMs: 500_000, OverdueAfterMs: 80_000}}
+	must.Equal(t, judge(old, coverage{completeForMs: 70_000}).Presence, pb.Contact_UNKNOWN)
+	later := judge(old, coverage{completeForMs: 90_000})
+	must.Equal(t, later.Presence == pb.Contact_OFF && later.Last == nil, true)
+}
+
+func TestARequestThatWasReadLateMakesNoClone(t *testing.T) {
+	sightings := []*pb.Sighting{
+		{Presence: pb.Contact_ONLINE, Place: &pb.Place{Process: 1}, OpenedAgoMs: 90_000},
+		{Presence: pb.Contact_ONLINE, Place: &pb.Place{Process: 2}, OpenedAgoMs: 30_000},
+		{Presence: pb.Contact_ONLINE, OpenedAgoMs: 30_000},
+	}
+	must.Equal(t, len(findClones(sightings, (*pb.Place).GetProcess, 0)), 2)
+	sightings[0].ReadLate = true
+	must.Equal(t, len(findClones(sightings, (*pb.Place).GetProcess, 0)), 0)
+}
