@@ -31,7 +31,7 @@ func (c *Client) fleetCalls() fleetClient {
 func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
 	return func(yield func(fleet.Head, error) bool) {
 		for entry, err := range f.client.list(ctx, prefix, "", true) {
-			if !yield(fleet.Head{Object: entry.Object, Version: entry.Head.Version, Deleted: entry.Deleted}, err) {
+			if !yield(fleet.Head{Object: entry.Object, Version: entry.Head.Version, Hash: entry.Head.Hash, Deleted: entry.Deleted}, err) {
 				return
 			}
 		}
@@ -75,6 +75,11 @@ func (f fleetClient) Level(ctx context.Context) (uint32, error) {
 		err = link.StatusError(reply)
 	}
 	return reply.GetLevelInUse(), err
+}
+
+func (f fleetClient) Contacts(ctx context.Context, call *pb.ContactsCall) (*pb.Contacts, error) {
+	reply, err := f.client.pool.Ask(ctx, &pb.Request{Call: &pb.Request_Contacts{Contacts: call}})
+	return reply.GetContacts(), err
 }
 
 func (f fleetClient) Lookup(ctx context.Context, object string, id ID) (fleet.Answer, error) {

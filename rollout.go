@@ -39,10 +39,14 @@ type Rollout struct {
 
 	// Waves, if set, takes the objects in their order, and after each wave waits for the agents' reports on all that have
 	// committed. The last wave is 100%. If Patience passes with no new report, the silent objects count as failed.
+	// Those whose agents were off before their wave, or are held, don't. A wave passes only if one of its objects has been applied.
 	// A run without Waves takes those of the plan, and its MaxFailed.
 	Waves []RolloutWave
 	// MaxFailed is how many objects may fail, in all waves together, before the rollout stops.
 	MaxFailed int
+	// Watch is how long each wave is watched once its reports are in. An agent that fails in that time counts, and so does one
+	// that has applied the change and is not heard from after it. 0 takes the time of the plan.
+	Watch time.Duration
 	// Rate is the most commits to start in a second. 0 is no limit.
 	Rate float64
 	// DryRun changes nothing, and stores no plan. PlanOnly stores the plan, and commits to none of its objects.
@@ -73,8 +77,11 @@ type (
 const (
 	// StoppedFailed means that more than MaxFailed objects have failed.
 	StoppedFailed = fleet.StopFailed
-	// StoppedSilent means that the failed and the silent together are more than that, or that none has reported.
+	// StoppedSilent means that the failed and the silent together are more than that, or that some of the wave
+	// are silent and none has applied the change.
 	StoppedSilent = fleet.StopSilent
+	// StoppedUnproven means that none of the wave has applied the change, though none is silent. They may all be off.
+	StoppedUnproven = fleet.StopUnproven
 	// StoppedUnfinished means that the context ended, or that a call failed.
 	StoppedUnfinished = fleet.StopUnfinished
 )
@@ -118,13 +125,21 @@ type RolloutCounts struct {
 	// Waves and MaxFailed are those that the run goes by: its own, or else the plan's.
 	Waves     int `json:"-"`
 	MaxFailed int `json:"-"`
-	// Applied, Failed and Silent divide the committed objects by what the agents had reported at the last count.
+	// Applied, Failed, Silent, Off and Held divide the committed objects by what the agents had reported at the last count.
 	// They include those that only the rollout's other runs name.
 	Applied int `json:"-"`
 	Failed  int `json:"-"`
 	Silent  int `json:"-"`
+	Off     int `json:"-"`
+	Held    int `json:"-"`
+	// RolledBack is those of Failed whose agents have gone back to their last good version.
+	RolledBack int `json:"-"`
 	// Waiting means that the wave has committed, and that its reports are awaited.
 	Waiting bool `json:"-"`
+	// Watching means that those are in. Watch is then how long the wave is to be watched, and Watched how long it has been.
+	Watching bool          `json:"-"`
+	Watch    time.Duration `json:"-"`
+	Watched  time.Duration `json:"-"`
 	// Stopped is empty unless the rollout has stopped. Check it beside Outcome: it can be set after the last wave too.
 	Stopped RolloutStop `json:"-"`
 }
@@ -159,7 +174,7 @@ func (c *Client) Rollout(ctx context.Context, plan Rollout) (RolloutCounts, erro
 		ID: plan.ID, Prefix: plan.Prefix, Match: plan.Match, Message: plan.Message, Objects: plan.Objects, All: plan.All, Include: plan.Include,
 		Contents: plan.Contents, ContentsOf: plan.ContentsOf, SkipUnchanged: plan.SkipUnchanged, OnlyExisting: plan.OnlyExisting,
 		Rate: plan.Rate, DryRun: plan.DryRun, PlanOnly: plan.PlanOnly, Compare: plan.Compare,
-		Waves: plan.Waves, MaxFailed: plan.MaxFailed, IncludeReports: plan.IncludeReports, IncludeDeleted: plan.IncludeDeleted,
+		Waves: plan.Waves, MaxFailed: plan.MaxFailed, Watch: plan.Watch, IncludeReports: plan.IncludeReports, IncludeDeleted: plan.IncludeDeleted,
 		Reported: func(status RolloutStatus) {
 			if plan.Reported != nil {
 				plan.Reported(status)
@@ -199,11 +214,12 @@ type RolloutQuery struct {
 
 type (
 	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted, or has NoPlan.
-	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Waves and MaxFailed.
+	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Waves, MaxFailed and Watch.
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report
 	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.
-	// ShowRollout adds the Report of a committed object's agent, with its ReportObject and any Error.
+	// ShowRollout adds the Report of a committed object's agent, with its ReportObject, any Error, whether it has RolledBack,
+	// and any kind of Silence: "unconfirmed", "after_applying" or "maybe_off".
 	RolloutStatus = fleet.Status
 	// RolloutState is what has become of a rollout, or of its revert, on one object.
 	RolloutState = fleet.State
@@ -243,6 +259,10 @@ const (
 	RolloutFailed = fleet.Failed
 	// RolloutSilent means that no report that the profile may read speaks of the version.
 	RolloutSilent = fleet.Silent
+	// RolloutOff means that the agent was off before its wave, and that no run has seen it return.
+	RolloutOff = fleet.Off
+	// RolloutHeld means that a technician holds the file.
+	RolloutHeld = fleet.Held
 )
 
 // Errors of the calls about a rollout.

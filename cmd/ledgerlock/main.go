@@ -107,7 +107,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	group("Growing and shrinking:", nodeCommand(), shardCommand(), anchorCommand(), zoneCommand(), moveCommand())
 	group("Objects:", idCommand(), commitCommand(), deleteCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())
 	group("Following objects:", listCommand(), watchCommand(), agentCommand())
-	group("Many objects:", rolloutCommand(), rolloutsCommand(), auditCommand())
+	group("Many objects:", rolloutCommand(), rolloutsCommand(), fleetCommand(), auditCommand())
 	group("For programs in other languages:", gatewayCommand())
 	root.AddCommand(benchCommand(), versionCommand())
 	useDecimalFlags(root)

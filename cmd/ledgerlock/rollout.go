@@ -48,11 +48,12 @@ It gives up once no object has answered for the length of --timeout.
 
 With --waves it takes the objects in the order of their names, or of their list. After each wave it waits for the
 reports of agent --report, and stops if more than --max-failed have failed in all. If no report comes for the
-length of --timeout, the silent count as failed. The same command carries a stopped rollout on, from any machine.
-A run without --waves takes those of the plan.
+length of --timeout, the silent count as failed. Appliances that were off before their wave, or that a technician
+holds, don't count, but a wave passes only once one of its appliances has applied the change. The same command
+carries a stopped rollout on, from any machine. A run without --waves or --watch takes those of the plan.
 
-Exit codes: 0 every object committed. Otherwise the first that applies: 6 it stopped for failed or silent
-appliances, 5 the ID belongs to another plan or other contents, 4 some object has no proof yet, 3 the ID is closed on
+Exit codes: 0 every object committed. Otherwise the first that applies: 6 a wave did not pass,
+5 the ID belongs to another plan or other contents, 4 some object has no proof yet, 3 the ID is closed on
 some object. 1 means that this run sent no commit. A dry run exits 0, or 5.`,
 	}
 	r, flags := addRolloutFlags(cmd), cmd.Flags()
@@ -102,7 +103,7 @@ func (r *rolloutFlags) execute(cmd *cobra.Command, args []string) (err error) {
 	case r.planOnly && r.namesObjects() && !r.create:
 		return usageErrorf("a plan covers all of --prefix and --match, so it takes --objects and --list only with --create")
 	}
-	plan := ledgerlock.Rollout{Message: r.message, Rate: r.rate, DryRun: r.dryRun, PlanOnly: r.planOnly, Patience: r.timeout, MaxFailed: r.maxFailed}
+	plan := ledgerlock.Rollout{Message: r.message, Rate: r.rate, DryRun: r.dryRun, PlanOnly: r.planOnly, Patience: r.timeout, MaxFailed: r.maxFailed, Watch: r.watch}
 	if plan.Waves, err = r.parseWaves(cmd); err != nil {
 		return err
 	}
@@ -178,7 +179,7 @@ func (r *rolloutFlags) run(c *invocation, plan ledgerlock.Rollout) error {
 		case n.Asked < n.Objects || r.dryRun:
 			bar.show("checking", n.Asked, n.Objects)
 		case n.Waiting:
-			bar.show(fmt.Sprintf("wave %d of %d: waiting for reports", n.Wave, n.Waves), n.Applied+n.Failed, n.Applied+n.Failed+n.Silent)
+			showWave(bar, n)
 		default:
 			bar.show("committing", n.Objects-n.Unsent, n.Objects)
 		}
@@ -238,7 +239,7 @@ func (r *rolloutFlags) print(c *invocation, n rolloutResult) {
 	text := fmt.Sprintf("%s: %s under %s, ID %s: %d committed (%d earlier), %d closed, %d reused, %d unknown (%d not sent)",
 		n.Outcome, plural(n.Objects, "object"), quote(r.prefix), n.ID, n.Committed, n.Earlier, n.Closed, n.Reused, n.Unknown, n.Unsent)
 	if w := n.WaveResult; w != nil {
-		text += fmt.Sprintf("; wave %d of %d: %d applied, %d failed, %d silent", w.Wave, w.Of, w.Applied, w.Failed, w.Silent)
+		text += fmt.Sprintf("; wave %d of %d: %s", w.Wave, w.Of, w.reportCounts)
 	}
 	switch title := "dry run"; {
 	case n.ContentsChanged:
@@ -295,7 +296,7 @@ func (r *rolloutFlags) print(c *invocation, n rolloutResult) {
 func (r *rolloutFlags) advise(c *invocation, n rolloutResult) error {
 	flags := append(r.given(c.cmd), "--id", n.ID.String())
 	if !r.planOnly {
-		flags = append(flags, givenFlags(c.cmd, "rate", "verdicts", "waves", "max-failed")...)
+		flags = append(flags, givenFlags(c.cmd, "rate", "verdicts", "waves", "max-failed", "watch")...)
 	}
 	again := suggest(c.cmd, "rollout", c.cmd.Flags().Args(), append(flags, c.compressFlag()...)...)
 	if n.WaveResult != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 )
 
 // The states that a command counts, in the order in which it prints them.
@@ -73,7 +74,8 @@ func showRolloutCommand() *cobra.Command {
 		Long: `Count the objects where the rollout has committed, where its ID is closed, that have moved (another change
 came first), and that are pending. It changes nothing.
 
-Each committed object is also applied, failed or silent, by what agent --report has said about its version.
+Each committed object is also applied, failed, held or silent, by what agent --report has said about its version,
+or off if a run in waves has recorded that its agent was off before the change.
 Reports are found under any name that this profile may read. --list prints each object, and why it failed.`,
 	}
 	r := addReportFlags(cmd, rolloutStates)
@@ -157,6 +159,7 @@ type reportFlags struct {
 	prefix        string
 	list          bool
 	countsReports bool
+	anyReport     bool     // Something is known of the agent of some object.
 	revertIDs     *idFlags // This is nil unless the command is a revert.
 }
 
@@ -213,7 +216,7 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 		if len(report.Others) > 0 {
 			note(r.cmd, "left alone: %s on which the ID has committed other contents than this rollout's, such as %q", plural(len(report.Others), "object"), report.Others[0])
 		}
-		if r.countsReports && counts[ledgerlock.RolloutSilent] > 0 && counts[ledgerlock.RolloutApplied]+counts[ledgerlock.RolloutFailed] == 0 {
+		if r.countsReports && counts[ledgerlock.RolloutSilent] > 0 && !r.anyReport {
 			note(r.cmd, "%s", noReports)
 		}
 		r.printSummary(id, report, objects, counts)
@@ -226,7 +229,10 @@ func (r *reportFlags) run(idText string, call func(*invocation, ledgerlock.Rollo
 
 // take counts one object, and prints it if need be.
 func (r *reportFlags) take(o ledgerlock.RolloutStatus, counts map[ledgerlock.RolloutState]int, bar *progressBar) {
-	counts[o.State]++
+	if counts[o.State]++; o.RolledBack {
+		counts[fleet.RolledBack]++
+	}
+	r.anyReport = r.anyReport || o.Report != "" && (o.Report != ledgerlock.RolloutSilent || o.Silence != "")
 	if counts[o.Report]++; counts[o.State] <= maxNamedMoved+1 {
 		bar.clear()
 	}
@@ -256,7 +262,7 @@ func statusLine(o ledgerlock.RolloutStatus) string {
 	if o.Error != "" {
 		line += fmt.Sprintf(" %q", o.Error)
 	}
-	return line
+	return line + remark(o)
 }
 
 func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutReport, objects int, counts map[ledgerlock.RolloutState]int) {
@@ -268,9 +274,11 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 		}
 	}
 	if r.countsReports {
-		applied, failed, silent := counts[ledgerlock.RolloutApplied], counts[ledgerlock.RolloutFailed], counts[ledgerlock.RolloutSilent]
-		summary["applied"], summary["failed"], summary["silent"] = applied, failed, silent
-		parts[len(parts)-1] += fmt.Sprintf("; of the committed, %d applied, %d failed, %d silent", applied, failed, silent)
+		for _, report := range []fleet.State{fleet.Applied, fleet.Failed, fleet.RolledBack, fleet.Silent, fleet.Off, fleet.Held} {
+			summary[string(report)] = counts[report]
+		}
+		n := reportCounts{counts[fleet.Applied], counts[fleet.Failed], counts[fleet.RolledBack], counts[fleet.Silent], counts[fleet.Off], counts[fleet.Held]}
+		parts[len(parts)-1] += "; of the committed, " + n.String()
 	}
 	title := fmt.Sprint("rollout ", id)
 	if r.reverts() {
@@ -289,6 +297,10 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 			waves := strings.ReplaceAll(strings.Trim(fmt.Sprint(report.Waves), "[]"), " ", ",")
 			summary["waves"], summary["max_failed"] = waves, report.MaxFailed
 			text += fmt.Sprintf("; --waves %s --max-failed %d", waves, report.MaxFailed)
+		}
+		if report.Watch > 0 {
+			summary["watch_seconds"] = report.Watch.Seconds()
+			text += fmt.Sprint(" --watch ", report.Watch)
 		}
 		if text += "; planned by " + quote(report.Author); report.Message != "" {
 			text += fmt.Sprintf(": %q", report.Message)

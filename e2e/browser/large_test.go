@@ -22,6 +22,13 @@ type large struct {
 	started       time.Time
 }
 
+func (large) FleetStatus(_ context.Context, _ ledgerlock.FleetQuery, each func(ledgerlock.Appliance)) error {
+	for i := range 60_000 {
+		each(ledgerlock.Appliance{Object: fmt.Sprint("fleet/", i), State: ledgerlock.ApplianceUnreported, Wanted: 1})
+	}
+	return nil
+}
+
 func (large) RecentRollouts(context.Context, string, int) ([]ledgerlock.BegunRollout, error) {
 	return nil, nil
 }

@@ -38,10 +38,13 @@ func TestThePageFollowsARollout(t *testing.T) {
 	r.startAgent(prefix+"1", "true")
 	r.startAgent(prefix+"2", `echo '<img id="markup">'; false`)
 	r.shows("#rollout", "1 applied", "1 failed", "1 silent", prefix+"2/config", `<img id="markup">`)
+	r.shows("#fleet", "1 current", "1 failed", "2 unreported", "2 online", prefix+"2/config", `<img id="markup">`, "s ago")
 	if r.value(`document.getElementById("markup")`) != "null" {
 		t.Error("an appliance's words did not stay text")
 	}
 	r.screenshot("rollout")
+	must.Get(chromedp.RunResponse(r.ctx, chromedp.Click(chromedp.CSS("#labels .bad a"))))
+	r.shows("#fleet", "1 of 4 match", prefix+"2/config")
 
 	back := must.Get(r.client.NewID(ctx))
 	must.Get(r.client.RevertRollout(ctx, ledgerlock.RolloutQuery{ID: plan.ID, Prefix: prefix}, back, 0))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -44,6 +45,8 @@ type Client interface {
 	Level(ctx context.Context) (uint32, error)
 	// MarkerContents returns what the marker of a report on an object holds, if a reader of that object has made it.
 	MarkerContents(ctx context.Context, report, object string) ([]byte, error)
+	// Contacts asks the nodes about agents.
+	Contacts(ctx context.Context, call *pb.ContactsCall) (*pb.Contacts, error)
 	// Lookup returns the ID's verdict, if it has one.
 	Lookup(ctx context.Context, object string, id proof.ID) (Answer, error)
 	// Check is Lookup for a caller that means to commit these contents, so the answer may be Reused.
@@ -73,6 +76,7 @@ var (
 type Head struct {
 	Object  string
 	Version proof.Version
+	Hash    proof.Hash
 	Deleted bool
 }
 

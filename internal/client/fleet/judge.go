@@ -21,17 +21,19 @@ type Status struct {
 	Version proof.Version `json:"version,omitzero"`
 	// Cause is why the state is unknown.
 	Cause error `json:"-"`
-	// Report is what the object's appliance says of that version: Applied, Failed or Silent. Only Show and waves set it.
+	// Report is what the object's appliance says of that version: Applied, Failed, Held, Off or Silent. Only Show and waves set it.
 	Report State `json:"report,omitzero"`
 	// ReportObject is where it says so, and Error why it failed. That is the appliance's own text.
 	ReportObject string `json:"report_object,omitzero"`
 	Error        string `json:"error,omitzero"`
+	// RolledBack is set if an appliance that has failed has gone back to its last good version.
+	RolledBack bool    `json:"rolled_back,omitzero"`
+	Silence    Silence `json:"silence,omitzero"`
 
 	hash    proof.Hash    // This is that of the version.
 	head    proof.Version // This was the object's head when it was asked.
 	deleted bool          // The object was deleted when the reports were counted.
-	heard   bool          // An agent of the object had reported on that version, or on a later one.
-	lagging bool          // An agent of the object had reported only on earlier ones, or on none.
+	weight  weight        // This is the highest among its agents.
 }
 
 // outside is the state of an object that had to be asked, but that the rollout is not meant for. No report has it.

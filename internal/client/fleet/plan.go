@@ -9,6 +9,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -37,12 +38,13 @@ type change struct {
 
 // header is what a plan says of all its objects. A revert's has no pages, since it shares those of the rollout that it undoes.
 type header struct {
-	Change    change `json:"change"`
-	Match     string `json:"match,omitzero"`
-	Waves     []Wave `json:"waves,omitzero"`
-	MaxFailed int    `json:"max_failed,omitzero"`
-	Message   string `json:"message,omitzero"`
-	Pages     int    `json:"pages"`
+	Change    change        `json:"change"`
+	Match     string        `json:"match,omitzero"`
+	Waves     []Wave        `json:"waves,omitzero"`
+	MaxFailed int           `json:"max_failed,omitzero"`
+	Watch     time.Duration `json:"watch_ns,omitzero"`
+	Message   string        `json:"message,omitzero"`
+	Pages     int           `json:"pages"`
 }
 
 // entry is what a plan says about one object.

@@ -120,7 +120,7 @@ func (f Fleet) readHeader(ctx context.Context, id proof.ID) (*plan, error) {
 	if _, p.header, err = readPage[header](ctx, f.Client, p, 0); err != nil {
 		return nil, err
 	}
-	if p.Pages < 0 || p.Pages > maxPages || checkWaves(p.Waves, p.MaxFailed) != nil {
+	if p.Pages < 0 || p.Pages > maxPages || checkWaves(p.Waves, p.MaxFailed) != nil || checkWatch(p.Waves, p.Watch) != nil {
 		return nil, &brokenPlan{prefix, errors.New("its header is malformed")}
 	}
 	return p, nil
@@ -166,18 +166,23 @@ func (f Fleet) storePlan(ctx context.Context, draft *plan) (*plan, error) {
 		return nil, fmt.Errorf("storing the rollout's plan: %w", err)
 	}
 	root := pack(name)
-	a, err := call(ctx, f, func(ctx context.Context) (Answer, error) {
-		a, err := f.Client.CreateOnce(ctx, proof.PlanRoot(draft.id), draft.id, root)
-		if a.State == Unknown {
-			err = cmp.Or(err, a.Cause)
-		}
-		return a, err
-	})
+	a, err := f.createOnce(ctx, proof.PlanRoot(draft.id), draft.id, root)
 	if err != nil || a.State != Committed || !a.Verdict.Matches(root) {
 		return f.planAt(ctx, draft.id, a, err)
 	}
 	draft.name, draft.isNew = name, true
 	return draft, nil
+}
+
+// createOnce makes that call within the idle time-out. It returns an error if there was no verdict.
+func (f Fleet) createOnce(ctx context.Context, object string, id proof.ID, contents []byte) (Answer, error) {
+	return call(ctx, f, func(ctx context.Context) (Answer, error) {
+		a, err := f.Client.CreateOnce(ctx, object, id, contents)
+		if a.State == Unknown {
+			err = cmp.Or(err, a.Cause)
+		}
+		return a, err
+	})
 }
 
 // setMark closes an ID on a mark's object. An ID that is too old for that object's shard goes without.

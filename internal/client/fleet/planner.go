@@ -45,7 +45,7 @@ func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
 	if err == nil && spec.ContentsOf != nil {
 		entries, err = p.addDigests(ctx, entries)
 	}
-	h := header{Change: spec.change(), Match: spec.Match, Waves: spec.Waves, MaxFailed: spec.MaxFailed, Message: spec.Message}
+	h := header{Change: spec.change(), Match: spec.Match, Waves: spec.Waves, MaxFailed: spec.MaxFailed, Watch: spec.Watch, Message: spec.Message}
 	return &plan{header: h, id: spec.ID, prefix: spec.Prefix, pages: entries}, err
 }
 

@@ -24,6 +24,8 @@ type run struct {
 	plan    *plan
 	targets iter.Seq[entry]
 	due     time.Duration // This is the earliest start of the next commit, by the rate.
+	// beforeBatch, if set, comes before the commits to each batch of targets.
+	beforeBatch func(context.Context, []target) error
 
 	mu        sync.Mutex
 	counts    Counts
@@ -130,14 +132,15 @@ func (r *run) refuse(d difference) Counts {
 	return counts
 }
 
-// begin follows the choice of the targets. A run without waves of its own takes the plan's.
+// begin follows the choice of the targets. A run without waves or a time to watch them takes the plan's.
 func (r *run) begin() {
 	if len(r.Waves) == 0 {
 		r.Waves, r.MaxFailed = r.plan.Waves, r.plan.MaxFailed
 	}
 	c := &r.counts
 	c.Unknown, c.Unsent, c.Waves, c.MaxFailed = c.Objects, c.Objects, len(r.Waves), r.MaxFailed
-	c.Aborted = r.plan.aborted
+	r.Watch = cmp.Or(r.Watch, r.plan.Watch)
+	c.Aborted, c.Watch = r.plan.aborted, r.Watch
 	r.reported, r.left = make([]bool, c.Objects), c.Objects
 }
 
@@ -218,6 +221,11 @@ func (r *run) commitNext(ctx context.Context, n int) error {
 }
 
 func (r *run) commitBatch(ctx context.Context, batch []target) error {
+	if r.beforeBatch != nil {
+		if err := r.beforeBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
 	s := r.sweep(maxCalls, r.progress)
 	s.rate, s.due = r.Rate, r.due
 	defer func() { r.due = s.due }()

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -35,10 +36,11 @@ type Report struct {
 	Aborted bool
 	// NoPlan means that the rollout has lost its plan, or never had one, so that no new run goes on with it.
 	NoPlan bool
-	// Author, Message, Match, Waves and MaxFailed are the plan's. Only Show sets them.
+	// Author, Message, Match, Waves, MaxFailed and Watch are the plan's. Only Show sets them.
 	Author, Message, Match string
 	Waves                  []Wave
 	MaxFailed              int
+	Watch                  time.Duration
 	// Unstored means that a revert has worked without a plan of its own, which the cluster could not take.
 	Unstored bool
 	// Others are the objects that a revert leaves out, since the ID has committed other contents there than the rollout's.
@@ -151,22 +153,30 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{Prefix: p.under, Aborted: p.aborted, NoPlan: p.old != nil, Message: p.Message, Match: p.Match, Waves: p.Waves, MaxFailed: p.MaxFailed}
+	report := Report{
+		Prefix: p.under, Aborted: p.aborted, NoPlan: p.old != nil,
+		Message: p.Message, Match: p.Match, Waves: p.Waves, MaxFailed: p.MaxFailed, Watch: p.Watch,
+	}
 	if p.old == nil {
 		if report.Author, err = call(ctx, f, func(ctx context.Context) (string, error) { return f.author(ctx, q.ID) }); err != nil {
 			return Report{}, err
 		}
 	}
-	var listed *reportIndex
+	var listed reportIndex
+	log, hasListed := f.newWaveLog(p.plan), false
 	var held []Status // These wait for their reports, and for a sign that a rollout without a record has begun.
 	var unread error
 	each, asked, began := q.collect(&report), 0, p.old == nil || len(p.old.records) > 0
 	release := func() {
-		if listed == nil && unread == nil && slices.ContainsFunc(held, func(s Status) bool { return s.State == Committed }) {
-			listed, unread = f.listReports(ctx)
+		if !hasListed && slices.ContainsFunc(held, func(s Status) bool { return s.State == Committed }) {
+			listed, unread = f.listReports(ctx, func(Head) {})
+			hasListed = true
 		}
-		if listed != nil && unread == nil {
-			unread = f.newTally().count(ctx, listed, held, q.ticker("reading reports", len(held)))
+		if hasListed && unread == nil {
+			unread = log.readOn(ctx)
+		}
+		if hasListed && unread == nil {
+			unread = f.newTally(log).count(ctx, listed, held, q.ticker("reading reports", len(held)))
 		}
 		for i := 0; i < len(held) && unread == nil; i++ {
 			each(held[i])

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -26,6 +27,7 @@ type Rollout struct {
 	DryRun, PlanOnly               bool
 	Waves                          []Wave
 	MaxFailed                      int
+	Watch                          time.Duration
 	IncludeReports, IncludeDeleted bool
 	OnlyExisting, SkipUnchanged    bool
 	Compare                        func(object string, before, after []byte)
@@ -44,14 +46,16 @@ type Counts struct {
 	Aborted                                                             bool
 	Planned, Asked, Reports, Deleted, NoContents, Halted                int
 	Wave, Waves, MaxFailed, Applied, Failed, Silent                     int
-	Waiting                                                             bool
+	Off, Held, RolledBack                                               int
+	Waiting, Watching                                                   bool
+	Watch, Watched                                                      time.Duration
 	Stopped                                                             Stop
 }
 
 func (r Rollout) check() error {
-	switch _, err := path.Match(r.Match, ""); {
-	case err != nil || len(r.Match) > proof.MaxObjectName || !utf8.ValidString(r.Match):
-		return fmt.Errorf("%.100q is not a pattern of object names", r.Match)
+	switch err := checkMatch(r.Match); {
+	case err != nil:
+		return err
 	case r.ContentsOf != nil && r.Contents != nil:
 		return errors.New("a rollout has either Contents or ContentsOf")
 	case r.All && len(r.Objects) > 0:
@@ -72,7 +76,15 @@ func (r Rollout) check() error {
 			return &ObjectError{object, err}
 		}
 	}
-	return cmp.Or(checkPrefix(r.Prefix), checkSize(r.Contents), checkMessage(r.Message), checkRate(r.Rate), checkWaves(r.Waves, r.MaxFailed))
+	return cmp.Or(checkPrefix(r.Prefix), checkSize(r.Contents), checkMessage(r.Message), checkRate(r.Rate),
+		checkWaves(r.Waves, r.MaxFailed), checkWatch(r.Waves, r.Watch))
+}
+
+func checkMatch(pattern string) error {
+	if _, err := path.Match(pattern, ""); err != nil || len(pattern) > proof.MaxObjectName || !utf8.ValidString(pattern) {
+		return fmt.Errorf("%.100q is not a pattern of object names", pattern)
+	}
+	return nil
 }
 
 func checkPrefix(prefix string) error {

@@ -5,125 +5,150 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Silence says more about an object that is Silent, where more is known.
+type Silence string
+
+const (
+	// Unconfirmed means that its agent was about to install the version, and has not been able to confirm it.
+	Unconfirmed Silence = "unconfirmed"
+	// AfterApplying means that its agent had applied the version, and lost contact while its wave was watched.
+	AfterApplying Silence = "after_applying"
+	// MaybeOff means that it is not known whether its agent was off before its wave.
+	MaybeOff Silence = "maybe_off"
 )
 
 // tally finds out what appliances have reported about the versions of one rollout.
 // It can be counted again and again, and then reads only the reports that have changed.
 type tally struct {
 	Fleet
+	log   *waveLog
 	known map[reportOn]reading
 }
 
-// reportOn is a report object, and a configuration that it is about.
+// reportOn is a report object, and a configuration that it is about. So it stands for one agent.
 type reportOn struct{ report, object string }
+
+func (r reportOn) markerName() string { return ReportMarker(r.report, r.object) }
 
 // reading is what one version of a report says about the rollout's version.
 type reading struct {
-	version proof.Version
-	Outcome
-	// other is set if it does not mention that version, but proves that its agent has dealt with this one.
-	other  proof.Version
-	shared bool // The source was shared when it was read.
-	// awaited is set if a marker shows that an agent follows the object, and no report of it has a version in the history.
-	awaited bool
+	of edition
+	// status is the agent's on that version. It is empty if the report does not mention it.
+	status     State
+	failure    string
+	rolledBack bool
+	// passed is set if the report proves instead that its agent has gone on to a later version.
+	passed bool
+	// lagging is set if the report or its marker proves that an agent follows the object, and has yet to come to the version.
+	lagging bool
 }
 
-// source is a report that a listing has found, or the marker of one that has never had a version.
+// edition is all that a reading depends on.
+type edition struct {
+	version, marker proof.Version // These are as in a listedReport.
+	// needsProof is set if it matters whether a lagging agent is real: beside another agent, or if it was absent before its wave.
+	// The object is otherwise silent anyway.
+	needsProof bool
+}
+
+// source is a report on one of the rollout's objects.
 type source struct {
 	reportOn
-	version proof.Version
-	marker  proof.Version // This is the head of the report's marker.
+	edition
+	absence absence
 	about   *Status
-	shared  bool // Another report is about the same object.
 }
 
-func (f Fleet) newTally() *tally { return &tally{f, map[reportOn]reading{}} }
+// weight orders what the agents of one object can have made of a version. The highest decides.
+type weight uint8
+
+const (
+	noAgent weight = iota
+	agentPassed
+	agentApplied
+	agentOff
+	agentHeld
+	agentAwaited
+	agentFailed
+)
+
+func (f Fleet) newTally(log *waveLog) *tally { return &tally{f, log, map[reportOn]reading{}} }
 
 // count fills in what has been reported for each of the objects that are Committed.
-// If several agents follow one object, it has failed if any of them says so, and is otherwise silent while any of them is.
-func (t *tally) count(ctx context.Context, listed *reportIndex, statuses []Status, tick func(done int)) error {
-	sources := listed.sourcesOf(statuses)
-	var changed []source
-	for _, s := range sources {
-		if known := t.known[s.reportOn]; known.version != s.version || s.shared && !known.shared {
-			changed = append(changed, s)
-		}
-	}
+func (t *tally) count(ctx context.Context, listed reportIndex, statuses []Status, tick func(done int)) error {
+	sources := t.sourcesOf(listed, statuses)
+	changed := slices.Collect(filter(slices.Values(sources), func(s source) bool { return t.known[s.reportOn].of != s.edition }))
 	readings := make([]reading, len(changed))
 	sweep := t.contentsSweep(tick)
 	err := sweep.run(ctx, len(changed), func(ctx context.Context, i int) (err error) {
 		readings[i], err = t.read(ctx, changed[i], sweep)
-		return err
+		if err == nil {
+			readings[i].of = changed[i].edition
+		}
+		return fatal(err)
 	})
 	if err != nil {
 		return err
 	}
 	for i, s := range changed {
-		readings[i].shared = s.shared
 		t.known[s.reportOn] = readings[i]
 	}
-	for _, s := range sources {
-		said, status := t.known[s.reportOn], s.about
-		status.heard = status.heard || said.Status == Applied || said.Status == Failed || said.other > status.Version
-		status.lagging = status.lagging || said.awaited || said.other > 0 && said.other < status.Version
-		if said.Status == Failed && status.Report != Failed || said.Status == Applied && status.Report == Silent {
-			status.Report, status.ReportObject, status.Error = said.Status, s.report, said.Error
+	for i := range statuses {
+		if s := &statuses[i]; s.State == Committed {
+			s.Report, s.ReportObject, s.Error, s.RolledBack, s.Silence, s.weight = Silent, "", "", false, "", noAgent
 		}
 	}
 	for _, s := range sources {
-		if status := s.about; status.Report == Applied && status.lagging {
-			status.Report, status.ReportObject, status.Error = Silent, "", ""
+		said, status := t.known[s.reportOn], s.about
+		if weight, report, silence := weigh(said, s.absence); weight > status.weight {
+			status.weight, status.Report, status.Silence = weight, report, silence
+			status.ReportObject, status.Error, status.RolledBack = s.report, said.failure, said.rolledBack
 		}
 	}
 	return nil
 }
 
-// reportIndex is what one listing has shown.
-type reportIndex struct {
-	reports map[string][]listedReport // These are keyed by the reportKey of the object that they are about.
-	deleted map[string]bool
+// weigh tells what one agent has made of the version. Its own report stands over the record that it was off.
+func weigh(said reading, absent absence) (weight, State, Silence) {
+	switch {
+	case said.status == Failed:
+		return agentFailed, Failed, ""
+	case said.status == Held:
+		return agentHeld, Held, ""
+	case said.status == Confirming:
+		return agentAwaited, Silent, Unconfirmed
+	case said.status == Applied && absent == lostInWatch:
+		return agentAwaited, Silent, AfterApplying
+	case said.status == Applied:
+		return agentApplied, Applied, ""
+	case said.passed:
+		return agentPassed, Silent, ""
+	case !said.lagging:
+		return noAgent, Silent, ""
+	case absent == offBefore:
+		return agentOff, Off, ""
+	case absent == unknownBefore:
+		return agentAwaited, Silent, MaybeOff
+	}
+	return agentAwaited, Silent, ""
 }
 
-// listedReport is a report, or the marker of one that has never had a version.
-type listedReport struct {
-	name            string
-	version, marker proof.Version
-}
-
-// listReports lists all that the profile may read, since a report may have any name.
-func (f Fleet) listReports(ctx context.Context) (*reportIndex, error) {
-	index := &reportIndex{map[string][]listedReport{}, map[string]bool{}}
-	var last Head // This is the last ordinary object.
-	return index, f.list(ctx, "", func(head Head) {
-		if report, key, isMarker := cutMarker(head.Object); isMarker {
-			found := listedReport{head.Object, head.Version, head.Version}
-			if report == last.Object {
-				found.name, found.version = last.Object, last.Version
-			}
-			key = strings.Clone(key)
-			index.reports[key] = append(index.reports[key], found)
-		} else if !proof.IsRolloutRecord(head.Object) {
-			if last = head; head.Deleted {
-				index.deleted[head.Object] = true
-			}
-		}
-	})
-}
-
-// sourcesOf returns the reports on the objects that are Committed, and resets those to Silent.
-func (index *reportIndex) sourcesOf(statuses []Status) (sources []source) {
+// sourcesOf returns the reports on the objects that are Committed.
+func (t *tally) sourcesOf(listed reportIndex, statuses []Status) (sources []source) {
 	for i := range statuses {
 		s := &statuses[i]
 		if s.State != Committed {
 			continue
 		}
-		s.Report, s.ReportObject, s.Error, s.heard, s.lagging, s.deleted = Silent, "", "", false, false, index.deleted[s.Object]
-		reports := index.reports[reportKey(s.Object)]
+		reports := listed.on(s.Object)
 		for _, r := range reports {
-			sources = append(sources, source{reportOn{r.name, s.Object}, r.version, r.marker, s, len(reports) > 1})
+			agent := reportOn{r.name, s.Object}
+			absent := t.log.absenceOf(agent)
+			sources = append(sources, source{agent, edition{r.version, r.marker, len(reports) > 1 || absent != inTouch}, absent, s})
 		}
 	}
 	return sources
@@ -131,55 +156,58 @@ func (index *reportIndex) sourcesOf(statuses []Status) (sources []source) {
 
 // read takes whatever is not a report on the very version for silence, so no appliance can stop the count.
 func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, error) {
-	if report, _, isMarker := cutMarker(s.report); isMarker {
-		return t.readMarker(ctx, s, report, sweep)
-	}
-	contents, err := t.contents(ctx, s.report, s.version, sweep)
+	outcomes, err := t.readOutcomes(ctx, s.reportOn, s.version, sweep)
 	if err != nil {
-		return reading{}, fatal(err)
+		return reading{}, err
 	}
-	outcomes := ParseReport(contents, s.object)
-	for _, o := range outcomes {
-		if o.Hash == s.about.hash {
-			o.Error = Clip(o.Error)
-			return reading{version: s.version, Outcome: o}, nil
+	for i, o := range outcomes {
+		if o.Hash == s.about.hash && (o.Status != Confirming || i == 0) { // A later version may have overtaken one that was never confirmed.
+			return reading{status: o.Status, failure: Clip(o.Error), rolledBack: o.RolledBack}, nil
 		}
 	}
-	// An earlier version matters only beside another agent's report, since the object is silent otherwise.
-	if len(outcomes) == 0 || outcomes[0].Version == 0 || outcomes[0].Version < s.about.Version && !s.shared {
-		return reading{version: s.version}, nil
+	if s.version > 0 && (len(outcomes) == 0 || outcomes[0].Version == 0 || outcomes[0].Version < s.about.Version && !s.needsProof) {
+		return reading{}, nil
 	}
-	if !s.shared {
-		outcomes = outcomes[:1]
+	if !s.needsProof {
+		outcomes = outcomes[:min(len(outcomes), 1)]
 	}
 	// The newest may be of versions that a loss or a retention has taken. Their agent is still to be waited for.
-	for _, o := range slices.DeleteFunc(outcomes, func(o Outcome) bool { return o.Version == 0 }) {
-		switch genuine, err := t.isGenuine(ctx, s, o); {
-		case err != nil:
-			return reading{}, fatal(err)
-		case genuine:
-			return reading{version: s.version, other: o.Version}, nil
+	for _, o := range outcomes {
+		if genuine, err := t.isGenuine(ctx, s.object, o, s.about.Version); err != nil {
+			return reading{}, err
+		} else if genuine {
+			return reading{passed: o.Version > s.about.Version, lagging: o.Version <= s.about.Version}, nil
 		}
 	}
-	return t.readMarker(ctx, s, s.report, sweep)
+	if !s.needsProof {
+		return reading{}, nil
+	}
+	follows, err := t.hasGenuineMarker(ctx, s.reportOn, s.marker, sweep)
+	return reading{lagging: follows}, err
 }
 
-// readMarker finds out whether a report's marker was made by a reader of the object.
-func (t *tally) readMarker(ctx context.Context, s source, report string, sweep *sweep) (reading, error) {
-	if !s.shared { // The object is silent anyway.
-		return reading{version: s.version}, nil
+// readOutcomes returns what a version of a report says, newest first. Version 0 says nothing.
+func (f Fleet) readOutcomes(ctx context.Context, agent reportOn, version proof.Version, sweep *sweep) ([]Outcome, error) {
+	if version == 0 {
+		return nil, nil
 	}
-	contents, err := t.contents(ctx, ReportMarker(report, s.object), s.marker, sweep)
+	contents, err := f.readIfKept(ctx, agent.report, version, sweep)
+	return ParseReport(contents, agent.object), err
+}
+
+// hasGenuineMarker finds out whether a report's marker was made by a reader of the object.
+func (f Fleet) hasGenuineMarker(ctx context.Context, agent reportOn, version proof.Version, sweep *sweep) (bool, error) {
+	contents, err := f.readIfKept(ctx, agent.markerName(), version, sweep)
 	if err != nil {
-		return reading{}, fatal(err)
+		return false, err
 	}
-	genuine, err := t.Client.MarkerContents(ctx, report, s.object)
-	return reading{version: s.version, awaited: err == nil && bytes.Equal(contents, genuine)}, fatal(err)
+	genuine, err := f.Client.MarkerContents(ctx, agent.report, agent.object)
+	return err == nil && bytes.Equal(contents, genuine), err
 }
 
-// contents returns nil for a version that has none.
-func (t *tally) contents(ctx context.Context, object string, version proof.Version, sweep *sweep) ([]byte, error) {
-	contents, err := t.Client.Read(ctx, object, version)
+// readIfKept returns nil for a version that has no contents.
+func (f Fleet) readIfKept(ctx context.Context, object string, version proof.Version, sweep *sweep) ([]byte, error) {
+	contents, err := f.Client.Read(ctx, object, version)
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDeleted) || errors.Is(err, ErrDropped) {
 		err = nil
 	}
@@ -188,12 +216,15 @@ func (t *tally) contents(ctx context.Context, object string, version proof.Versi
 }
 
 // isGenuine reports whether an outcome has its version's hash, which only a reader of the object can know.
-func (t *tally) isGenuine(ctx context.Context, s source, o Outcome) (bool, error) {
+// Kept is a version whose receipt is likely to be there.
+func (f Fleet) isGenuine(ctx context.Context, object string, o Outcome, kept proof.Version) (bool, error) {
 	version := o.Version
-	if version+1 == s.about.Version { // A retention may have dropped that one, but the next names its hash.
+	if version == 0 {
+		return false, nil
+	} else if version+1 == kept { // A retention may have dropped that one, but the next names its hash.
 		version++
 	}
-	receipt, err := t.Client.Receipt(ctx, s.object, version)
+	receipt, err := f.Client.Receipt(ctx, object, version)
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDropped) {
 		return false, nil
 	} else if version != o.Version {

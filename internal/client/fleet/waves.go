@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -15,8 +14,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// The plan says only which waves a rollout has. Where a run stands follows from how many objects have committed, and whether it may
-// go on follows from their reports. So a run on any machine takes up the same wave, and stops for the same failures.
+// Where a run stands follows from how many objects have committed. Whether it may go on follows from their reports, and from
+// the record of who was off (wave_log.go). So a run on any machine takes up the same wave, and stops for the same reasons.
 
 const (
 	// minPoll is the least pause between two counts of the reports. A count that took longer sets the pause.
@@ -25,63 +24,6 @@ const (
 	checkEvery = 5 * time.Second
 )
 
-// Wave is how many of a rollout's objects have the change when the wave ends, with those of the waves before.
-// One field is set.
-type Wave struct {
-	Percent float64 `json:"percent,omitzero"`
-	Objects int     `json:"objects,omitzero"`
-}
-
-// Size returns the wave's number of objects. A share is rounded up, so that no wave is empty.
-func (w Wave) Size(objects int) int {
-	const roundingError = 1e-9
-	return min(max(w.Objects, int(math.Ceil(w.Percent*float64(objects)/100-roundingError)), 1), objects)
-}
-
-// String writes the wave as ParseWaves reads it.
-func (w Wave) String() string {
-	if w.Objects > 0 {
-		return strconv.Itoa(w.Objects)
-	}
-	return strconv.FormatFloat(w.Percent, 'f', -1, 64) + "%"
-}
-
-// ParseWaves reads a list such as "5,10%,100%".
-func ParseWaves(text string) ([]Wave, error) {
-	var waves []Wave
-	for item := range strings.SplitSeq(text, ",") {
-		var w Wave
-		var err error
-		if number, isShare := strings.CutSuffix(strings.TrimSpace(item), "%"); isShare {
-			w.Percent, err = strconv.ParseFloat(number, 64)
-		} else {
-			w.Objects, err = strconv.Atoi(number)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%q is neither a share, such as 10%%, nor a number of objects", item)
-		}
-		waves = append(waves, w)
-	}
-	return waves, checkWaves(waves, 0)
-}
-
-func checkWaves(waves []Wave, maxFailed int) error {
-	var most Wave
-	for _, w := range waves {
-		if !(w.Objects == 0 && w.Percent > most.Percent && w.Percent <= 100 || w.Percent == 0 && w.Objects > most.Objects && most.Percent < 100) {
-			return errors.New("each wave includes those before it, so they must rise, from above 0 up to 100%")
-		}
-		most = Wave{max(most.Percent, w.Percent), max(most.Objects, w.Objects)}
-	}
-	switch {
-	case len(waves) > 0 && most.Percent != 100:
-		return errors.New("the last wave must be 100%")
-	case maxFailed < 0 || maxFailed > 0 && len(waves) == 0:
-		return errors.New("a limit on failures needs waves, and can't be negative")
-	}
-	return nil
-}
-
 // Stop is why a rollout in waves has not gone on, or has not ended well.
 type Stop string
 
@@ -89,6 +31,7 @@ type Stop string
 const (
 	StopFailed     Stop = "failed"
 	StopSilent     Stop = "silent"
+	StopUnproven   Stop = "unproven"
 	StopUnfinished Stop = "unfinished"
 )
 
@@ -113,13 +56,22 @@ func (r *run) checkWavesKept(ctx context.Context) error {
 // waves is a run that commits in waves.
 type waves struct {
 	*run
-	tally    *tally
-	statuses []Status // These are all the committed objects, as of the last count.
-	reports  int      // This counts those of them of which an agent has been heard.
+	log   *waveLog
+	tally *tally
+	// wave is the number that the log has for the wave under way, and entered is that of the last to which this run has added objects.
+	wave, entered int
+
+	// These are as of the last count.
+	listed    reportIndex
+	statuses  []Status // These are all the committed objects.
+	awaited   int      // This counts those of them whose reports are still to come.
+	countTook time.Duration
 }
 
 func (r *run) commitInWaves(ctx context.Context) error {
-	w := &waves{run: r, tally: r.newTally()}
+	log := r.newWaveLog(r.plan)
+	w := &waves{run: r, log: log, tally: r.newTally(log)}
+	r.beforeBatch = w.enter
 	err := w.commitAll(ctx)
 	if err != nil && r.counts.Stopped == "" {
 		r.counts.Stopped = StopUnfinished
@@ -136,22 +88,34 @@ func (w *waves) commitAll(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := w.addOtherRuns(ctx); err != nil {
+	if err := w.takeUp(ctx); err != nil {
 		return fmt.Errorf("finding the earlier waves: %w", err)
 	}
 	for {
-		if w.reached()+len(w.committed) > 0 {
-			if err := w.await(ctx); err != nil {
-				return err
-			}
-		}
-		if w.left == 0 {
-			return nil
+		if err := w.await(ctx); err != nil || w.left == 0 {
+			return err
 		}
 		if err := w.commitUpTo(ctx, w.Waves[w.waveOf(w.reached()+1)].Size(w.counts.Objects)); err != nil {
 			return err
 		}
 	}
+}
+
+// takeUp finds what earlier runs have done. If this one can store no record, neither could the earlier runs of its profile,
+// so it takes the objects that no record has for the last wave.
+func (w *waves) takeUp(ctx context.Context) error {
+	if err := w.addOtherRuns(ctx); err != nil {
+		return err
+	}
+	return w.log.add(ctx, func() (waveRecord, error) {
+		r := waveRecord{Wave: w.lastWave() + 1}
+		for i := 0; i < len(w.committed) && w.log.unwritable; i++ {
+			if key := keyOfName(w.committed[i].Object); w.log.waveOf[key] == 0 {
+				r.Objects = append(r.Objects, key)
+			}
+		}
+		return r, nil
+	})
 }
 
 // addOtherRuns finds the objects of the plan that have committed, and that this run does not name. Their reports count too.
@@ -178,8 +142,26 @@ func (w *waves) waveOf(objects int) int {
 	return slices.IndexFunc(w.Waves, func(wave Wave) bool { return wave.Size(w.counts.Objects) >= objects })
 }
 
+// lastWave returns the log's number of the last wave in which an object has committed. Those of runs without waves have 0.
+func (w *waves) lastWave() (last int) {
+	for _, s := range w.committed {
+		last = max(last, int(w.log.waveOf[keyOfName(s.Object)]))
+	}
+	return last
+}
+
+func (w *waves) inWave(object string) bool { return int(w.log.waveOf[keyOfName(object)]) == w.wave }
+
+// isWhole reports whether the wave under way has all of its objects. It may not if a run was killed, or has brought wider waves.
+func (w *waves) isWhole() bool {
+	reached := w.reached()
+	return w.left == 0 || reached == 0 || reached == w.Waves[w.waveOf(reached)].Size(w.counts.Objects)
+}
+
 func (w *waves) commitUpTo(ctx context.Context, size int) error {
-	w.counts.Wave = w.waveOf(size) + 1
+	if w.counts.Wave = w.waveOf(size) + 1; w.isWhole() || w.wave == 0 {
+		w.wave++
+	}
 	batch := size
 	if w.Rate > 0 {
 		batch = int(min(math.Ceil(w.Rate*checkEvery.Seconds()), float64(size)))
@@ -191,70 +173,134 @@ func (w *waves) commitUpTo(ctx context.Context, size int) error {
 		if w.left == 0 || w.reached() >= size {
 			return nil
 		}
-		if _, err := w.count(ctx); err != nil {
+		if err := w.count(ctx); err != nil {
 			return err
 		}
 	}
 }
 
-// await returns nil once the rollout may go on. When the idle time-out has passed, the silent count as failed,
-// since a bad configuration may have cut them off. With no report at all, it never goes on.
+// await returns nil once the rollout may go on.
 func (w *waves) await(ctx context.Context) error {
 	c := &w.counts
-	c.Wave, c.Waiting = w.waveOf(w.reached())+1, true
+	c.Wave, c.Waiting = w.waveOf(w.reached())+1, w.reached()+len(w.committed) > 0
 	defer func() { c.Waiting = false }()
-	for heard, news := w.Runtime.Elapsed(), 0; ; {
-		began := w.Runtime.Elapsed()
-		awaited, err := w.count(ctx)
-		if err != nil {
+	if err := w.awaitReports(ctx); err != nil || !c.Waiting {
+		return err
+	}
+	if w.reached() == c.Committed { // Otherwise this run's last wave may have only objects without a verdict.
+		w.wave = w.lastWave()
+	}
+	if !w.isWhole() {
+		return nil
+	}
+	if err := w.checkProven(); err != nil || w.Watch == 0 || w.log.watched[w.wave] {
+		return err
+	}
+	if err := w.watch(ctx); err != nil {
+		return err
+	}
+	if err := w.awaitReports(ctx); err != nil {
+		return err
+	}
+	return w.log.add(ctx, func() (waveRecord, error) { return waveRecord{Wave: w.wave, Watched: true}, w.checkProven() })
+}
+
+// awaitReports returns once no more reports are to come, or none has come for the idle time-out.
+// The silent then count as failed, since the change may have cut them off.
+func (w *waves) awaitReports(ctx context.Context) error {
+	c := &w.counts
+	most := math.MinInt
+	for heard, pause := w.Runtime.Elapsed(), time.Duration(0); ; pause = max(minPoll, w.countTook) {
+		if err := w.countAfter(ctx, pause); err != nil {
 			return err
 		}
 		now := w.Runtime.Elapsed()
-		if sum := w.reports + c.Applied + c.Failed; sum > news { // An object's second agent is news too.
-			heard, news = now, sum
+		if news := len(w.statuses) - w.awaited - 2*c.Off; news > most { // A return is news, and so is the report that follows it.
+			heard, most = now, news
 		}
-		if awaited == 0 || w.IdleTimeout > 0 && began-heard > w.IdleTimeout {
-			if w.reports == 0 || c.Failed+awaited > w.MaxFailed {
-				c.Stopped = StopSilent
-				return errStopped
-			}
-			return nil
-		}
-		if !host.Sleep(ctx, w.Runtime, max(minPoll, now-began)) {
-			return context.Cause(ctx)
+		if w.awaited == 0 || w.IdleTimeout > 0 && now-w.countTook-heard > w.IdleTimeout {
+			break
 		}
 	}
+	if c.Failed+w.awaited > w.MaxFailed {
+		return w.stop(StopSilent)
+	}
+	return nil
 }
 
-// count reads the reports, and stops the rollout if too many have failed. It returns how many are still to come.
-// None is to come for a deleted object, or from an agent that has skipped to a later version and reported on that.
-// A later version alone excuses nobody, since the appliance may be cut off and never fetch it.
-func (w *waves) count(ctx context.Context) (awaited int, err error) {
+// checkProven stops the rollout unless an appliance of the wave under way has applied the change.
+func (w *waves) checkProven() error {
+	reason := StopUnproven
+	for _, s := range w.statuses {
+		switch {
+		case !w.inWave(s.Object):
+		case s.Report == Applied:
+			return nil
+		case s.isAwaited():
+			reason = StopSilent
+		}
+	}
+	return w.stop(reason)
+}
+
+func (w *waves) stop(reason Stop) error {
+	w.counts.Stopped = reason
+	return errStopped
+}
+
+func (w *waves) pause(ctx context.Context, d time.Duration) error {
+	if d > 0 && !host.Sleep(ctx, w.Runtime, d) {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (w *waves) countAfter(ctx context.Context, pause time.Duration) error {
+	if err := w.pause(ctx, pause); err != nil {
+		return err
+	}
+	return w.count(ctx)
+}
+
+// count reads the reports, and stops the rollout if too many have failed.
+func (w *waves) count(ctx context.Context) (err error) {
+	began, deleted := w.Runtime.Elapsed(), map[string]bool{}
 	slices.SortFunc(w.committed, func(a, b Status) int { return strings.Compare(a.Object, b.Object) })
-	statuses := w.committed
-	listed, err := w.listReports(ctx)
+	w.listed, err = w.listReports(ctx, func(head Head) {
+		if head.Deleted {
+			deleted[head.Object] = true
+		}
+	})
 	if err == nil {
-		err = w.tally.count(ctx, listed, statuses, nil)
+		err = w.noteReturns(ctx)
+	}
+	if err == nil {
+		err = w.tally.count(ctx, w.listed, w.committed, nil)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("reading the reports: %w", err)
+		return fmt.Errorf("reading the reports: %w", err)
 	}
-	byReport := map[State]int{}
-	w.reports = 0
-	for _, s := range statuses {
-		if byReport[s.Report]++; s.heard {
-			w.reports++
+	c, byReport := &w.counts, map[State]int{}
+	w.statuses, w.awaited, c.RolledBack = w.committed, 0, 0
+	for i := range w.statuses {
+		s := &w.statuses[i]
+		if s.deleted = deleted[s.Object]; s.isAwaited() {
+			w.awaited++
 		}
-		if s.Report == Silent && !s.deleted && (!s.heard || s.lagging) {
-			awaited++
+		if byReport[s.Report]++; s.RolledBack {
+			c.RolledBack++
 		}
 	}
-	c := &w.counts
-	w.statuses, c.Applied, c.Failed, c.Silent = statuses, byReport[Applied], byReport[Failed], byReport[Silent]
-	w.progress(0)
-	if c.Failed > w.MaxFailed {
-		c.Stopped = StopFailed
-		return awaited, errStopped
+	c.Applied, c.Failed, c.Silent, c.Off, c.Held = byReport[Applied], byReport[Failed], byReport[Silent], byReport[Off], byReport[Held]
+	w.countTook = w.Runtime.Elapsed() - began
+	if w.progress(0); c.Failed > w.MaxFailed {
+		return w.stop(StopFailed)
 	}
-	return awaited, nil
+	return nil
+}
+
+// isAwaited reports whether a report on the object is still to come. None is for a deleted object, or from an agent that has
+// reported on a later version. A later version alone excuses nobody, since the appliance may be cut off and never fetch it.
+func (s *Status) isAwaited() bool {
+	return !s.deleted && (s.weight == noAgent || s.weight == agentAwaited)
 }

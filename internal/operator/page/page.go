@@ -27,6 +27,7 @@ type Cluster interface {
 	Lookup(ctx context.Context, object string, id ledgerlock.ID) (ledgerlock.Verdict, error)
 	RecentRollouts(ctx context.Context, prefix string, limit int) ([]ledgerlock.BegunRollout, error)
 	ShowRollout(ctx context.Context, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error)
+	FleetStatus(ctx context.Context, q ledgerlock.FleetQuery, each func(ledgerlock.Appliance)) error
 }
 
 // Through returns the cluster of an admin's client.
@@ -45,7 +46,7 @@ func Serve(address string, cluster Cluster) (*web.Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, secret := &page{cluster: cluster, layout: layout, rollouts: rollouts{counts: map[choice]*counting{}}}, rand.Text()
+	p, secret := &page{cluster: cluster, layout: layout}, rand.Text()
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{secret}/{$}", p.show)
 	mux.HandleFunc("GET /{secret}/verdict.json", p.download)
@@ -80,13 +81,16 @@ type page struct {
 	cluster  Cluster
 	layout   *template.Template
 	history  history
-	rollouts rollouts
+	rollouts background[choice, rolloutView]
+	fleets   background[fleetChoice, fleetView]
 }
 
 func (p *page) show(w http.ResponseWriter, r *http.Request) {
 	query := r.URL.Query()
 	v := newView(p.history.refresh(p.cluster), query.Get("filter"))
-	v.Rollout = p.rollouts.refresh(p.cluster, choiceOf(query))
+	rollout, appliances := choiceOf(query), fleetChoiceOf(query)
+	v.Rollout, v.Fleet = p.rollouts.refresh(p.cluster, rollout), p.fleets.refresh(p.cluster, appliances)
+	v.Rollout.Chosen, v.Fleet.Chosen = rollout, appliances
 	if query.Has("id") {
 		v.Lookup = lookUp(r.Context(), p.cluster, query)
 	}

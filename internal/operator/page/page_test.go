@@ -25,6 +25,10 @@ func (*counted) RecentRollouts(context.Context, string, int) ([]ledgerlock.Begun
 	return nil, nil
 }
 
+func (*counted) FleetStatus(context.Context, ledgerlock.FleetQuery, func(ledgerlock.Appliance)) error {
+	return nil
+}
+
 func (c *counted) Status(context.Context) (*admin.Status, error) {
 	c.statuses.Add(1)
 	return &admin.Status{Cluster: "the-cluster"}, nil

@@ -3,11 +3,9 @@ package page
 import (
 	"cmp"
 	"context"
-	"errors"
+	"maps"
 	"net/url"
-	"reflect"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -16,12 +14,6 @@ import (
 const (
 	maxRecent   = 5
 	maxFailures = 10
-	// maxChoices bounds the rollouts that several browsers can have counted at once.
-	maxChoices = 4
-	// Counting reads every object of a rollout. So the pause after a count is a multiple of the time that it took,
-	// and a longer one if nothing had changed.
-	busyPause, idlePause = 2, 10
-	countTimeout         = 5 * time.Minute
 )
 
 // choice is a rollout as it was typed. The zero choice is the newest.
@@ -52,58 +44,10 @@ type rolloutView struct {
 	At       time.Time
 }
 
-// rollouts counts in the background, and only while a browser asks, so that no page waits for a large fleet.
-type rollouts struct {
-	mu     sync.Mutex
-	counts map[choice]*counting
-}
-
-type counting struct {
-	view    rolloutView
-	running bool
-	due     time.Time
-}
-
-func (r *rollouts) refresh(cluster Cluster, chosen choice) rolloutView {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	c := r.counts[chosen]
-	if c == nil {
-		for other, old := range r.counts {
-			if len(r.counts) >= maxChoices && !old.running {
-				delete(r.counts, other)
-			}
-		}
-		if c = (&counting{view: rolloutView{Chosen: chosen}}); len(r.counts) >= maxChoices {
-			return c.view
-		}
-		r.counts[chosen] = c
-	}
-	if !c.running && !time.Now().Before(c.due) {
-		c.running = true
-		go r.recount(cluster, chosen, c)
-	}
-	return c.view
-}
-
-func (r *rollouts) recount(cluster Cluster, chosen choice, c *counting) {
-	ctx, cancel := context.WithTimeout(context.Background(), countTimeout)
-	defer cancel()
-	v := rolloutView{Chosen: chosen, Shown: chosen, Counted: true, At: time.Now(), Counts: map[string]int{}}
-	err := v.count(ctx, cluster)
-	if errors.Is(err, ledgerlock.ErrDenied) {
-		v.Problem = "This profile may not read their objects."
-	} else if err != nil {
-		v.Problem = err.Error()
-	}
-
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	pause := busyPause * time.Since(v.At)
-	if err == nil && v.Shown == c.view.Shown && reflect.DeepEqual(v.Counts, c.view.Counts) {
-		pause = idlePause * time.Since(v.At)
-	}
-	c.view, c.running, c.due = v, false, time.Now().Add(min(max(pause, minInterval), 2*time.Minute))
+func (c choice) count(ctx context.Context, cluster Cluster, last rolloutView) (rolloutView, bool) {
+	v := rolloutView{Shown: c, Counted: true, At: time.Now(), Counts: map[string]int{}}
+	v.Problem = problemOf(v.count(ctx, cluster))
+	return v, v.Problem == "" && v.Shown == last.Shown && maps.Equal(v.Counts, last.Counts)
 }
 
 func (v *rolloutView) count(ctx context.Context, cluster Cluster) (err error) {
@@ -117,20 +61,19 @@ func (v *rolloutView) count(ctx context.Context, cluster Cluster) (err error) {
 	if err != nil {
 		return err
 	}
-	report, err := cluster.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: id, Prefix: v.Shown.Prefix, Patience: callTimeout})
-	if err != nil {
-		return err
-	}
+	report, err := cluster.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: id, Prefix: v.Shown.Prefix, Patience: callTimeout, Each: v.add})
 	v.Shown.Prefix, v.Author, v.Message = cmp.Or(report.Prefix, v.Shown.Prefix), report.Author, report.Message
-	v.Aborted, v.NoPlan, v.Objects = report.Aborted, report.NoPlan, len(report.Objects)
-	for _, o := range report.Objects {
-		v.Counts[string(o.State)]++
-		v.Counts[string(o.Report)]++
-		if o.Report == ledgerlock.RolloutFailed && len(v.Failures) < maxFailures {
-			v.Failures = append(v.Failures, o)
-		}
+	v.Aborted, v.NoPlan = report.Aborted, report.NoPlan
+	return err
+}
+
+func (v *rolloutView) add(o ledgerlock.RolloutStatus) {
+	v.Objects++
+	v.Counts[string(o.State)]++
+	v.Counts[string(o.Report)]++
+	if o.Report == ledgerlock.RolloutFailed && len(v.Failures) < maxFailures {
+		v.Failures = append(v.Failures, o)
 	}
-	return nil
 }
 
 // share is one part of a rollout's bar. Start and Width are percentages.
@@ -145,6 +88,7 @@ func (v rolloutView) Shares() (shares []share) {
 	start := 0.0
 	for i, s := range []share{
 		{Name: "applied", Class: "good"}, {Name: "failed", Class: "bad"}, {Name: "silent", Class: "warn"}, {Name: "pending", Class: "idle"},
+		{Name: "off", Class: "idle"}, {Name: "held", Class: "busy"},
 		{Name: "moved", Class: "busy"}, {Name: "closed", Class: "idle"}, {Name: "reused", Class: "warn"}, {Name: "too_old", Class: "warn"},
 		{Name: "unknown", Class: "warn"},
 	} {

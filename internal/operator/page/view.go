@@ -25,6 +25,7 @@ type view struct {
 	Filter          string
 	Lookup          lookup
 	Rollout         rolloutView
+	Fleet           fleetView
 
 	Problems           rows[string]
 	Measured           bool

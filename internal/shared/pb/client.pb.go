@@ -184,6 +184,7 @@ type Hello struct {
 	EarliestMs      int64                  `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`                 // new IDs must be dated no earlier, whatever the clock says
 	Level           uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`                                            // the feature level of the sender's build
 	Address         string                 `protobuf:"bytes,220,opt,name=address,proto3" json:"address,omitempty"`                                         // a node's own, so that a client can tell whether something stands between them
+	Place           *Place                 `protobuf:"bytes,710,opt,name=place,proto3" json:"place,omitempty"`                                             // a client's own
 	KeyGeneration   uint64                 `protobuf:"varint,221,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`       // the newest that a client has heard of, if it wants the notices of later ones
 	ReportsProgress bool                   `protobuf:"varint,222,opt,name=reports_progress,json=reportsProgress,proto3" json:"reports_progress,omitempty"` // a client wants notices with receiving, and a node sends them to those that do
 	Ca              []byte                 `protobuf:"bytes,660,opt,name=ca,proto3" json:"ca,omitempty"`                                                   // for an applicant: the CA's certificate
@@ -284,6 +285,13 @@ func (x *Hello) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Hello) GetPlace() *Place {
+	if x != nil {
+		return x.Place
+	}
+	return nil
 }
 
 func (x *Hello) GetKeyGeneration() uint64 {
@@ -553,6 +561,7 @@ type Request struct {
 	//	*Request_List
 	//	*Request_Watch
 	//	*Request_Unwatch
+	//	*Request_Contacts
 	//	*Request_ShowProof
 	//	*Request_Acknowledge
 	//	*Request_Follow
@@ -875,6 +884,15 @@ func (x *Request) GetUnwatch() *Unwatch {
 	return nil
 }
 
+func (x *Request) GetContacts() *ContactsCall {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Contacts); ok {
+			return x.Contacts
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetShowProof() *Proof {
 	if x != nil {
 		if x, ok := x.Call.(*Request_ShowProof); ok {
@@ -1103,6 +1121,10 @@ type Request_Unwatch struct {
 	Unwatch *Unwatch `protobuf:"bytes,40,opt,name=unwatch,proto3,oneof"`
 }
 
+type Request_Contacts struct {
+	Contacts *ContactsCall `protobuf:"bytes,710,opt,name=contacts,proto3,oneof"`
+}
+
 type Request_ShowProof struct {
 	ShowProof *Proof `protobuf:"bytes,330,opt,name=show_proof,json=showProof,proto3,oneof"` // an exported proof, for a node that wants_proofs; the reply is empty
 }
@@ -1206,6 +1228,8 @@ func (*Request_List) isRequest_Call() {}
 func (*Request_Watch) isRequest_Call() {}
 
 func (*Request_Unwatch) isRequest_Call() {}
+
+func (*Request_Contacts) isRequest_Call() {}
 
 func (*Request_ShowProof) isRequest_Call() {}
 
@@ -1953,6 +1977,7 @@ type Reply struct {
 	LevelInUse           uint32         `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`           // answers a Ping
 	TakesDeletions       bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
 	Followed             *Followed      `protobuf:"bytes,15,opt,name=followed,proto3" json:"followed,omitempty"`
+	Contacts             *Contacts      `protobuf:"bytes,710,opt,name=contacts,proto3" json:"contacts,omitempty"`
 	ClusterStatus        *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
 	NodeStatus           *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	WantsProofs          bool           `protobuf:"varint,330,opt,name=wants_proofs,json=wantsProofs,proto3" json:"wants_proofs,omitempty"` // in a notice: the node waits for an admin's word, and asks for the client's latest proof of each shard
@@ -2205,6 +2230,13 @@ func (x *Reply) GetTakesDeletions() bool {
 func (x *Reply) GetFollowed() *Followed {
 	if x != nil {
 		return x.Followed
+	}
+	return nil
+}
+
+func (x *Reply) GetContacts() *Contacts {
+	if x != nil {
+		return x.Contacts
 	}
 	return nil
 }
@@ -2669,7 +2701,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\xe0\x04\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x8a\x05\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2681,7 +2713,8 @@ const file_client_proto_rawDesc = "" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +
 	"earliestMs\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x19\n" +
-	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\x12&\n" +
+	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\x12(\n" +
+	"\x05place\x18\xc6\x05 \x01(\v2\x11.ledgerlock.PlaceR\x05place\x12&\n" +
 	"\x0ekey_generation\x18\xdd\x01 \x01(\x04R\rkeyGeneration\x12*\n" +
 	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\x12\x0f\n" +
 	"\x02ca\x18\x94\x05 \x01(\fR\x02ca\x12#\n" +
@@ -2709,7 +2742,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x88\x12\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc1\x12\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2750,7 +2783,8 @@ const file_client_proto_rawDesc = "" +
 	"\bevidence\x18\r \x01(\v2\x11.ledgerlock.ProofH\x00R\bevidence\x12&\n" +
 	"\x04list\x18\x0e \x01(\v2\x10.ledgerlock.ListH\x00R\x04list\x12)\n" +
 	"\x05watch\x18\x0f \x01(\v2\x11.ledgerlock.WatchH\x00R\x05watch\x12/\n" +
-	"\aunwatch\x18( \x01(\v2\x13.ledgerlock.UnwatchH\x00R\aunwatch\x123\n" +
+	"\aunwatch\x18( \x01(\v2\x13.ledgerlock.UnwatchH\x00R\aunwatch\x127\n" +
+	"\bcontacts\x18\xc6\x05 \x01(\v2\x18.ledgerlock.ContactsCallH\x00R\bcontacts\x123\n" +
 	"\n" +
 	"show_proof\x18\xca\x02 \x01(\v2\x11.ledgerlock.ProofH\x00R\tshowProof\x12<\n" +
 	"\vacknowledge\x18\xf2\x02 \x01(\v2\x17.ledgerlock.AcknowledgeH\x00R\vacknowledge\x12,\n" +
@@ -2829,7 +2863,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xc7\x0e\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xfa\x0e\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2864,7 +2898,8 @@ const file_client_proto_rawDesc = "" +
 	"\flevel_in_use\x18\x90\x03 \x01(\rR\n" +
 	"levelInUse\x12(\n" +
 	"\x0ftakes_deletions\x18\xaa\x01 \x01(\bR\x0etakesDeletions\x120\n" +
-	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x12@\n" +
+	"\bfollowed\x18\x0f \x01(\v2\x14.ledgerlock.FollowedR\bfollowed\x121\n" +
+	"\bcontacts\x18\xc6\x05 \x01(\v2\x14.ledgerlock.ContactsR\bcontacts\x12@\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +
 	"nodeStatus\x12\"\n" +
@@ -2972,103 +3007,109 @@ var file_client_proto_goTypes = []any{
 	(*Keys)(nil),              // 19: ledgerlock.Keys
 	(*Sealed)(nil),            // 20: ledgerlock.Sealed
 	(*Route)(nil),             // 21: ledgerlock.Route
-	(*List)(nil),              // 22: ledgerlock.List
-	(*Watch)(nil),             // 23: ledgerlock.Watch
-	(*Unwatch)(nil),           // 24: ledgerlock.Unwatch
-	(*Acknowledge)(nil),       // 25: ledgerlock.Acknowledge
-	(*Follow)(nil),            // 26: ledgerlock.Follow
-	(*ClusterStatusCall)(nil), // 27: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),        // 28: ledgerlock.RotateKeys
-	(*MapChange)(nil),         // 29: ledgerlock.MapChange
-	(*UseRoot)(nil),           // 30: ledgerlock.UseRoot
-	(*Resume)(nil),            // 31: ledgerlock.Resume
-	(*AccessCall)(nil),        // 32: ledgerlock.AccessCall
-	(*ReadRecords)(nil),       // 33: ledgerlock.ReadRecords
-	(*NodeStatusCall)(nil),    // 34: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),      // 35: ledgerlock.EvidenceCall
-	(*Keyring)(nil),           // 36: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 37: ledgerlock.ControlCall
-	(*Retention)(nil),         // 38: ledgerlock.Retention
-	(*Release)(nil),           // 39: ledgerlock.Release
-	(*Restate)(nil),           // 40: ledgerlock.Restate
-	(*Acknowledgements)(nil),  // 41: ledgerlock.Acknowledgements
-	(*Versions)(nil),          // 42: ledgerlock.Versions
-	(*Acknowledged)(nil),      // 43: ledgerlock.Acknowledged
-	(*Listing)(nil),           // 44: ledgerlock.Listing
-	(*Followed)(nil),          // 45: ledgerlock.Followed
-	(*ClusterStatus)(nil),     // 46: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 47: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),        // 48: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),      // 49: ledgerlock.NodeEvidence
-	(*ControlState)(nil),      // 50: ledgerlock.ControlState
-	(*AccessReply)(nil),       // 51: ledgerlock.AccessReply
+	(*Place)(nil),             // 22: ledgerlock.Place
+	(*List)(nil),              // 23: ledgerlock.List
+	(*Watch)(nil),             // 24: ledgerlock.Watch
+	(*Unwatch)(nil),           // 25: ledgerlock.Unwatch
+	(*ContactsCall)(nil),      // 26: ledgerlock.ContactsCall
+	(*Acknowledge)(nil),       // 27: ledgerlock.Acknowledge
+	(*Follow)(nil),            // 28: ledgerlock.Follow
+	(*ClusterStatusCall)(nil), // 29: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),        // 30: ledgerlock.RotateKeys
+	(*MapChange)(nil),         // 31: ledgerlock.MapChange
+	(*UseRoot)(nil),           // 32: ledgerlock.UseRoot
+	(*Resume)(nil),            // 33: ledgerlock.Resume
+	(*AccessCall)(nil),        // 34: ledgerlock.AccessCall
+	(*ReadRecords)(nil),       // 35: ledgerlock.ReadRecords
+	(*NodeStatusCall)(nil),    // 36: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),      // 37: ledgerlock.EvidenceCall
+	(*Keyring)(nil),           // 38: ledgerlock.Keyring
+	(*ControlCall)(nil),       // 39: ledgerlock.ControlCall
+	(*Retention)(nil),         // 40: ledgerlock.Retention
+	(*Release)(nil),           // 41: ledgerlock.Release
+	(*Restate)(nil),           // 42: ledgerlock.Restate
+	(*Acknowledgements)(nil),  // 43: ledgerlock.Acknowledgements
+	(*Versions)(nil),          // 44: ledgerlock.Versions
+	(*Acknowledged)(nil),      // 45: ledgerlock.Acknowledged
+	(*Listing)(nil),           // 46: ledgerlock.Listing
+	(*Followed)(nil),          // 47: ledgerlock.Followed
+	(*Contacts)(nil),          // 48: ledgerlock.Contacts
+	(*ClusterStatus)(nil),     // 49: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 50: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),        // 51: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),      // 52: ledgerlock.NodeEvidence
+	(*ControlState)(nil),      // 53: ledgerlock.ControlState
+	(*AccessReply)(nil),       // 54: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
 	3,  // 1: ledgerlock.Hello.nodes:type_name -> ledgerlock.NodeList
-	4,  // 2: ledgerlock.Request.seen:type_name -> ledgerlock.Head
-	7,  // 3: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
-	10, // 4: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
-	11, // 5: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
-	13, // 6: ledgerlock.Request.open:type_name -> ledgerlock.Open
-	14, // 7: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
-	15, // 8: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
-	16, // 9: ledgerlock.Request.read:type_name -> ledgerlock.Read
-	18, // 10: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
-	22, // 11: ledgerlock.Request.list:type_name -> ledgerlock.List
-	23, // 12: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
-	24, // 13: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
-	18, // 14: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
-	25, // 15: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
-	26, // 16: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	27, // 17: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	28, // 18: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	29, // 19: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	30, // 20: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	31, // 21: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	32, // 22: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	33, // 23: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
-	34, // 24: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	35, // 25: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	36, // 26: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	37, // 27: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	8,  // 28: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	9,  // 29: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	38, // 30: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	39, // 31: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	40, // 32: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	41, // 33: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	4,  // 34: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 35: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 36: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 37: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 38: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 39: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	4,  // 40: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	1,  // 41: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 42: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 43: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 44: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 45: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 46: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 47: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	42, // 48: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	43, // 49: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	44, // 50: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	45, // 51: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	46, // 52: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	47, // 53: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	48, // 54: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	49, // 55: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	50, // 56: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	51, // 57: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 58: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 59: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	22, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
+	4,  // 3: ledgerlock.Request.seen:type_name -> ledgerlock.Head
+	7,  // 4: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
+	10, // 5: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
+	11, // 6: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
+	13, // 7: ledgerlock.Request.open:type_name -> ledgerlock.Open
+	14, // 8: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
+	15, // 9: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
+	16, // 10: ledgerlock.Request.read:type_name -> ledgerlock.Read
+	18, // 11: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
+	23, // 12: ledgerlock.Request.list:type_name -> ledgerlock.List
+	24, // 13: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
+	25, // 14: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
+	26, // 15: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
+	18, // 16: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
+	27, // 17: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
+	28, // 18: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	29, // 19: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	30, // 20: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	31, // 21: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	32, // 22: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	33, // 23: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	34, // 24: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	35, // 25: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
+	36, // 26: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	37, // 27: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	38, // 28: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	39, // 29: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 30: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 31: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	40, // 32: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	41, // 33: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	42, // 34: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	43, // 35: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	4,  // 36: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 37: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 38: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 39: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 40: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 41: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	4,  // 42: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	1,  // 43: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 44: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 45: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 46: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 47: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 48: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 49: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	44, // 50: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	45, // 51: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	46, // 52: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	47, // 53: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	48, // 54: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	49, // 55: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	50, // 56: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	51, // 57: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	52, // 58: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	53, // 59: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	54, // 60: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 61: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 62: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3078,6 +3119,7 @@ func file_client_proto_init() {
 	}
 	file_access_proto_init()
 	file_cluster_proto_init()
+	file_contacts_proto_init()
 	file_storage_proto_init()
 	file_watch_proto_init()
 	file_identity_proto_init()
@@ -3096,6 +3138,7 @@ func file_client_proto_init() {
 		(*Request_List)(nil),
 		(*Request_Watch)(nil),
 		(*Request_Unwatch)(nil),
+		(*Request_Contacts)(nil),
 		(*Request_ShowProof)(nil),
 		(*Request_Acknowledge)(nil),
 		(*Request_Follow)(nil),

@@ -1687,6 +1687,7 @@ type NodeStatusCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OfNode        uint32                 `protobuf:"varint,410,opt,name=of_node,json=ofNode,proto3" json:"of_node,omitempty"`          // if this is another node, the call is passed on to it
 	TestLinks     bool                   `protobuf:"varint,411,opt,name=test_links,json=testLinks,proto3" json:"test_links,omitempty"` // the answer has only the ID and the links, once they have been tested
+	Sightings     *SightingsCall         `protobuf:"bytes,710,opt,name=sightings,proto3" json:"sightings,omitempty"`                   // the answer has only the ID and the sightings
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1734,13 @@ func (x *NodeStatusCall) GetTestLinks() bool {
 		return x.TestLinks
 	}
 	return false
+}
+
+func (x *NodeStatusCall) GetSightings() *SightingsCall {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
 }
 
 type ClusterStatus struct {
@@ -1915,6 +1923,7 @@ func (x *ShardStatus) GetKeyGeneration() uint64 {
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sightings     *Sightings             `protobuf:"bytes,710,opt,name=sightings,proto3" json:"sightings,omitempty"`
 	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"` // empty if the node answers and can anchor its writes
 	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Anchors       []*AnchorStatus        `protobuf:"bytes,4,rep,name=anchors,proto3" json:"anchors,omitempty"`
@@ -1972,6 +1981,13 @@ func (x *NodeStatus) GetId() uint32 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetSightings() *Sightings {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetProblem() string {
@@ -2538,7 +2554,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
-	"ledgerlock\x1a\rstorage.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\x1a\n" +
+	"ledgerlock\x1a\rstorage.proto\x1a\x0econtacts.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\x1a\n" +
 	"join.proto\x1a\vlinks.proto\x1a\x0eregister.proto\"\x9a\x03\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
@@ -2709,11 +2725,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\temergency\x18\x02 \x01(\bR\temergency\"3\n" +
 	"\x11ClusterStatusCall\x12\x1e\n" +
 	"\n" +
-	"test_links\x18\x9a\x03 \x01(\bR\ttestLinks\"J\n" +
+	"test_links\x18\x9a\x03 \x01(\bR\ttestLinks\"\x84\x01\n" +
 	"\x0eNodeStatusCall\x12\x18\n" +
 	"\aof_node\x18\x9a\x03 \x01(\rR\x06ofNode\x12\x1e\n" +
 	"\n" +
-	"test_links\x18\x9b\x03 \x01(\bR\ttestLinks\"\xe7\x02\n" +
+	"test_links\x18\x9b\x03 \x01(\bR\ttestLinks\x128\n" +
+	"\tsightings\x18\xc6\x05 \x01(\v2\x19.ledgerlock.SightingsCallR\tsightings\"\xe7\x02\n" +
 	"\rClusterStatus\x12(\n" +
 	"\x03map\x18\x01 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.ledgerlock.NodeStatusR\x05nodes\x12/\n" +
@@ -2729,10 +2746,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\xe0\x05\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\x96\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x124\n" +
+	"\tsightings\x18\xc6\x05 \x01(\v2\x15.ledgerlock.SightingsR\tsightings\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x122\n" +
 	"\aanchors\x18\x04 \x03(\v2\x18.ledgerlock.AnchorStatusR\aanchors\x125\n" +
@@ -2836,13 +2854,15 @@ var file_cluster_proto_goTypes = []any{
 	(*Release)(nil),            // 30: ledgerlock.Release
 	(*IssuerKey)(nil),          // 31: ledgerlock.IssuerKey
 	(*IssuerChange)(nil),       // 32: ledgerlock.IssuerChange
-	(*KeyringStatus)(nil),      // 33: ledgerlock.KeyringStatus
-	(*NodeIdentity)(nil),       // 34: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 35: ledgerlock.NodeFigures
-	(*LinkReport)(nil),         // 36: ledgerlock.LinkReport
-	(*Slowness)(nil),           // 37: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 38: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 39: ledgerlock.ReplicaFigures
+	(*SightingsCall)(nil),      // 33: ledgerlock.SightingsCall
+	(*KeyringStatus)(nil),      // 34: ledgerlock.KeyringStatus
+	(*Sightings)(nil),          // 35: ledgerlock.Sightings
+	(*NodeIdentity)(nil),       // 36: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 37: ledgerlock.NodeFigures
+	(*LinkReport)(nil),         // 38: ledgerlock.LinkReport
+	(*Slowness)(nil),           // 39: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 40: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 41: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -2877,28 +2897,30 @@ var file_cluster_proto_depIdxs = []int32{
 	1,  // 29: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
 	13, // 30: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
 	32, // 31: ledgerlock.ControlCall.issuer:type_name -> ledgerlock.IssuerChange
-	1,  // 32: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	21, // 33: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	20, // 34: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	33, // 35: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	5,  // 36: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	22, // 37: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	24, // 38: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	34, // 39: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	35, // 40: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	36, // 41: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
-	37, // 42: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	23, // 43: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	37, // 44: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 45: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	38, // 46: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	39, // 47: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	13, // 48: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	33, // 32: ledgerlock.NodeStatusCall.sightings:type_name -> ledgerlock.SightingsCall
+	1,  // 33: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	21, // 34: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	20, // 35: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	34, // 36: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	5,  // 37: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	35, // 38: ledgerlock.NodeStatus.sightings:type_name -> ledgerlock.Sightings
+	22, // 39: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	24, // 40: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	36, // 41: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	37, // 42: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	38, // 43: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	39, // 44: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	23, // 45: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
+	39, // 46: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 47: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	40, // 48: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	41, // 49: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	13, // 50: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2907,6 +2929,7 @@ func file_cluster_proto_init() {
 		return
 	}
 	file_storage_proto_init()
+	file_contacts_proto_init()
 	file_figures_proto_init()
 	file_health_proto_init()
 	file_identity_proto_init()

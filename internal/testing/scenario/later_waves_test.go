@@ -71,10 +71,12 @@ func TestAHotfixDoesNotExcuseASilentCanary(t *testing.T) {
 	w.ends(running, "4 committed, 3 applied, 0 failed, 1 silent, stopped: ")
 }
 
-func TestARolloutGoesOnOnceItsOnlyCanaryHasReportedOnAHotfix(t *testing.T) {
+func TestACanaryThatSkipsToAHotfixProvesNothing(t *testing.T) {
 	w := newWaveRig(t, 2)
 	w.ends(w.newClient().rollout(w.plan), "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
 	w.reportOnLater(0, w.agents.putTo(w.plan.Objects[0], "hotfix").Receipt.Head())
+	w.ends(w.newClient().rollout(w.plan), "1 committed, 0 applied, 0 failed, 1 silent, stopped: unproven")
+	w.plan.Waves = w.plan.Waves[1:]
 	running := w.newClient().rollout(w.plan)
 	w.report(1, fleet.Applied)
 	w.ends(running, "2 committed, 1 applied, 0 failed, 1 silent, stopped: ")

@@ -4,7 +4,7 @@
 
 const filter = document.getElementById("filter");
 const query = new URLSearchParams(location.search);
-const rollout = { rollout: query.get("rollout") ?? "", prefix: query.get("prefix") ?? "" };
+const chosen = Object.fromEntries(["rollout", "prefix", "under", "only"].map((name) => [name, query.get(name) ?? ""]));
 let timer, latest = 0;
 
 async function refresh() {
@@ -13,7 +13,7 @@ async function refresh() {
   if (document.hidden) return; // an unseen page costs the cluster nothing
   let fresh;
   try {
-    const response = await fetch("./?" + new URLSearchParams({ filter: filter.value, ...rollout }), { signal: AbortSignal.timeout(20000) });
+    const response = await fetch("./?" + new URLSearchParams({ filter: filter.value, ...chosen }), { signal: AbortSignal.timeout(20000) });
     if (response.ok) fresh = new DOMParser().parseFromString(await response.text(), "text/html");
   } catch {
     // shown below

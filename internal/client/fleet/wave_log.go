@@ -1,0 +1,196 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// The nodes know only who is in touch now. So a run in waves records what it has learned from them, beside the plan's pages,
+// and every run judges by those records. They are numbered, and each is created once. A run reads them all, then asks the nodes,
+// and then creates the next. If another run has created that one first, it starts over. So each record is newer than all before it.
+
+const (
+	// waveRecordMark follows a plan's name in that of a record, before its number.
+	waveRecordMark = "w"
+	// maxKeys bounds the objects of a record, and its agents, so that it fits an object.
+	maxKeys = 16 << 10
+)
+
+// absence is what the records say of an agent's contact with the cluster.
+type absence string
+
+const (
+	inTouch absence = ""
+	// The agent was off just before its object was committed to, or the nodes could not say.
+	offBefore     absence = "off"
+	unknownBefore absence = "unknown"
+	// The agent had applied the version, and was not heard from once its wave had been watched.
+	lostInWatch absence = "lost"
+)
+
+// nameKey stands for the name of an object or a marker.
+type nameKey [12]byte
+
+func keyOfName(name string) nameKey {
+	sum := sha256.Sum256([]byte(name))
+	return nameKey(sum[:])
+}
+
+func (k nameKey) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, k[:]), nil
+}
+
+func (k *nameKey) UnmarshalText(text []byte) error {
+	decoded, err := base64.StdEncoding.AppendDecode(nil, text)
+	copy(k[:], decoded)
+	return err
+}
+
+// waveRecord is one step of a rollout in waves.
+type waveRecord struct {
+	// Nonce lets a run tell its own record from another's that says the same.
+	Nonce uint64 `json:"nonce"`
+	// Wave counts the waves of all runs, from 1. Objects are about to be committed to in that wave.
+	Wave    int       `json:"wave,omitzero"`
+	Objects []nameKey `json:"objects,omitzero"`
+	// Watched means that the wave has been watched for its time, and has passed.
+	Watched bool `json:"watched,omitzero"`
+	// Agents has the markers of those whose absence differs from what earlier records say.
+	Agents map[nameKey]absence `json:"agents,omitzero"`
+}
+
+// waveLog is what a plan's records add up to.
+type waveLog struct {
+	Fleet
+	plan *plan
+	next int // This is the number of the first record that has not been read.
+	// unwritable means that this run can add no record, for want of rights or because the ID is too old. It then excuses nobody.
+	unwritable bool
+
+	waveOf   map[nameKey]int32
+	watched  map[int]bool
+	absences map[nameKey]absence
+}
+
+func (f Fleet) newWaveLog(p *plan) *waveLog {
+	return &waveLog{
+		Fleet: f, plan: p, unwritable: p.name == "" || !f.Identity.CanWrite(p.name),
+		waveOf: map[nameKey]int32{}, watched: map[int]bool{}, absences: map[nameKey]absence{},
+	}
+}
+
+func (l *waveLog) nextName() string { return l.plan.name + waveRecordMark + strconv.Itoa(l.next) }
+
+func (l *waveLog) absenceOf(agent reportOn) absence {
+	if len(l.absences) == 0 {
+		return inTouch
+	}
+	return l.absences[keyOfName(agent.markerName())]
+}
+
+func (l *waveLog) apply(r waveRecord) {
+	for _, object := range r.Objects {
+		l.waveOf[object] = int32(r.Wave)
+	}
+	if r.Watched || len(r.Objects) > 0 {
+		l.watched[r.Wave] = r.Watched
+	}
+	for agent, absent := range r.Agents {
+		if l.absences[agent] = absent; absent == inTouch {
+			delete(l.absences, agent)
+		}
+	}
+}
+
+// readOn reads the records that have been added since it last did.
+func (l *waveLog) readOn(ctx context.Context) error {
+	for ; l.plan.name != ""; l.next++ {
+		a, err := l.ask(ctx, l.Client.Lookup, l.nextName(), l.plan.id)
+		if err == nil && a.Head > 0 {
+			err = l.readNext(ctx)
+		}
+		switch {
+		case errors.Is(err, link.ErrTooOld), errors.Is(err, link.ErrRolledBack):
+			l.unwritable = true
+			return nil
+		case err != nil:
+			return fmt.Errorf("reading the record of the waves: %w", err)
+		case a.State == Unknown && a.Head == 0: // A number on which the ID has been closed is passed over.
+			return nil
+		}
+		l.Client.Settle(l.nextName(), l.plan.id) // A run that was killed may have left this intent.
+	}
+	return nil
+}
+
+func (l *waveLog) readNext(ctx context.Context) error {
+	data, err := call(ctx, l.Fleet, func(ctx context.Context) ([]byte, error) { return l.Client.Read(ctx, l.nextName(), 1) })
+	if err != nil && !isGone(err) && !errors.Is(err, ErrDeleted) {
+		return err
+	}
+	if r, unreadable := unpack[waveRecord](data); unreadable == nil {
+		l.apply(r)
+	} else { // It may have said that any of those who were off had returned.
+		excuseNobody(l.absences)
+	}
+	return nil
+}
+
+func excuseNobody(absences map[nameKey]absence) {
+	for agent, absent := range absences {
+		if absent == offBefore {
+			absences[agent] = unknownBefore
+		}
+	}
+}
+
+// add records what observe finds, which it calls again whenever another run has added a record first.
+func (l *waveLog) add(ctx context.Context, observe func() (waveRecord, error)) error {
+	for stored := false; !stored; {
+		if err := l.readOn(ctx); err != nil {
+			return err
+		}
+		r, err := observe()
+		if err != nil {
+			return err
+		}
+		if l.unwritable {
+			excuseNobody(r.Agents)
+			l.apply(r)
+			return nil
+		}
+		if stored, err = l.store(ctx, r); fatal(err) != nil {
+			return fmt.Errorf("recording the wave: %w", err)
+		}
+		l.unwritable = err != nil
+	}
+	return nil
+}
+
+// store creates as many records as one takes. It reports false if another run has taken one of their numbers.
+func (l *waveLog) store(ctx context.Context, r waveRecord) (bool, error) {
+	agents := slices.SortedFunc(maps.Keys(r.Agents), func(a, b nameKey) int { return bytes.Compare(a[:], b[:]) })
+	for len(r.Objects)+len(agents) > 0 || r.Watched {
+		part := waveRecord{host.Random(), r.Wave, r.Objects[:min(len(r.Objects), maxKeys)], r.Watched, map[nameKey]absence{}}
+		for _, agent := range agents[:min(len(agents), maxKeys)] {
+			part.Agents[agent] = r.Agents[agent]
+		}
+		data := pack(part)
+		if a, err := l.createOnce(ctx, l.nextName(), l.plan.id, data); err != nil || a.State != Committed || !a.Verdict.Matches(data) {
+			return false, err
+		}
+		l.apply(part)
+		l.next, r.Objects, r.Watched, agents = l.next+1, r.Objects[len(part.Objects):], false, agents[len(part.Agents):]
+	}
+	return true, nil
+}

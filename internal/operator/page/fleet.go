@@ -1,0 +1,95 @@
+package page
+
+import (
+	"context"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+)
+
+// fleetChoice is the start of the objects' names, and the label of the appliances to list. Either may be empty.
+type fleetChoice struct {
+	Prefix string
+	Only   fleet.State
+}
+
+func fleetChoiceOf(query url.Values) fleetChoice {
+	return fleetChoice{query.Get("under"), fleet.State(query.Get("only"))}
+}
+
+// fleetView is the last count of the appliances. Once it is made, nothing in it changes.
+type fleetView struct {
+	Chosen  fleetChoice
+	Problem string
+	Counts  map[fleet.State]int // This is nil until they have been counted.
+	Rows    rows[ledgerlock.Appliance]
+	At      time.Time
+}
+
+var labelClasses = map[fleet.State]string{
+	fleet.Current: "good", fleet.Behind: "busy", fleet.Failed: "bad", fleet.RolledBack: "bad", fleet.Held: "warn", fleet.Confirming: "busy",
+	fleet.Unreported: "idle", fleet.Unknown: "idle", fleet.Online: "good", fleet.Off: "warn", fleet.ContactUnknown: "idle", fleet.Cloned: "bad",
+}
+
+// count keeps only as many appliances as it could show, those with the most trouble first.
+func (c fleetChoice) count(ctx context.Context, cluster Cluster, last fleetView) (fleetView, bool) {
+	v := fleetView{Counts: map[fleet.State]int{}, At: time.Now()}
+	var byTrouble [4][]ledgerlock.Appliance
+	err := cluster.FleetStatus(ctx, ledgerlock.FleetQuery{Prefix: c.Prefix, Patience: callTimeout}, func(a ledgerlock.Appliance) {
+		labels := fleet.LabelsOf(a)
+		for _, label := range labels {
+			v.Counts[label]++
+		}
+		if v.Rows.Total++; c.Only != "" && !slices.Contains(labels, c.Only) {
+			return
+		}
+		v.Rows.Matched++
+		if kept := &byTrouble[rankOf(a)]; len(*kept) < maxRows {
+			*kept = append(*kept, a)
+		}
+	})
+	shown := slices.Concat(byTrouble[3], byTrouble[2], byTrouble[1], byTrouble[0])
+	v.Rows.Shown, v.Problem = shown[:min(len(shown), maxRows)], problemOf(err)
+	return v, err == nil && maps.Equal(v.Counts, last.Counts)
+}
+
+// rankOf puts an object without an agent last, since it may be no appliance's.
+func rankOf(a ledgerlock.Appliance) int {
+	switch {
+	case a.ReportObject == "":
+		return 0
+	case a.Cloned || a.State == fleet.Failed:
+		return 3
+	case a.State != fleet.Current || a.Presence != fleet.Online:
+		return 2
+	}
+	return 1
+}
+
+// labelCount is how many appliances have a label.
+type labelCount struct {
+	Label fleet.State
+	Name  string
+	Count int
+}
+
+// Labels leaves out those that no appliance has.
+func (v fleetView) Labels() (counts []labelCount) {
+	for _, label := range slices.Concat(fleet.StateLabels, fleet.ContactLabels) {
+		if n := v.Counts[label]; n > 0 {
+			counts = append(counts, labelCount{label, strings.ReplaceAll(string(label), "_", " "), n})
+		}
+	}
+	return counts
+}
+
+// Class returns the tone of a label.
+func (fleetView) Class(label fleet.State) string { return labelClasses[label] }
+
+// Ago says how long before the count a contact was.
+func (v fleetView) Ago(contact time.Time) string { return fleet.Ago(v.At.Sub(contact)) }

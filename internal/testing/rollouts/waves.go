@@ -1,0 +1,103 @@
+package rollouts
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+// Fate is what becomes of an appliance in a rollout.
+type Fate string
+
+// The fates. The late ones come soon after the appliance has reported the change as applied.
+const (
+	Applies       Fate = "applies"
+	IsOff         Fate = "is off"
+	IsHeld        Fate = "is held"
+	Fails         Fate = "fails"
+	RollsBack     Fate = "rolls back"
+	IsCutOff      Fate = "is cut off"
+	RollsBackLate Fate = "rolls back late"
+	IsCutOffLate  Fate = "is cut off late"
+)
+
+// reports are what a rollout may say of an appliance that it has reached. A run that stops during a watch sees no late silence.
+var reports = map[Fate][]ledgerlock.RolloutState{
+	Applies: {ledgerlock.RolloutApplied}, IsOff: {ledgerlock.RolloutOff}, IsHeld: {ledgerlock.RolloutHeld},
+	Fails: {ledgerlock.RolloutFailed}, RollsBack: {ledgerlock.RolloutFailed}, RollsBackLate: {ledgerlock.RolloutFailed},
+	IsCutOff: {ledgerlock.RolloutSilent}, IsCutOffLate: {ledgerlock.RolloutSilent, ledgerlock.RolloutApplied},
+}
+
+// Trial is a rollout in waves to appliances whose fates are known beforehand.
+type Trial struct {
+	Fates     []Fate // These are in the order of the objects.
+	Waves     []ledgerlock.RolloutWave
+	MaxFailed int
+	// Watched means that each wave is watched for longer than a late fate takes.
+	Watched bool
+}
+
+// NewTrial draws one at random.
+func NewTrial(random *rand.Rand) Trial {
+	first := 1 + random.IntN(3)
+	trial := Trial{
+		Waves:     []ledgerlock.RolloutWave{{Objects: first}, {Objects: first + 2 + random.IntN(2)}, {Percent: 100}},
+		MaxFailed: random.IntN(4), Watched: random.IntN(2) == 0,
+	}
+	mishaps := []Fate{IsOff, IsOff, IsOff, IsHeld, Fails, RollsBack, IsCutOff, IsCutOff}
+	if trial.Watched {
+		mishaps = append(mishaps, RollsBackLate, IsCutOffLate, IsCutOffLate)
+	}
+	for range 9 {
+		fate := Applies
+		if random.IntN(2) == 0 {
+			fate = mishaps[random.IntN(len(mishaps))]
+		}
+		trial.Fates = append(trial.Fates, fate)
+	}
+	return trial
+}
+
+// end returns the bounds of the first wave that must not pass, or else of the last wave.
+func (trial Trial) end() (from, to int, stops bool) {
+	harmed := 0
+	for _, wave := range trial.Waves {
+		from, to = to, wave.Size(len(trial.Fates))
+		for _, fate := range trial.Fates[from:to] {
+			if fate != Applies && fate != IsOff && fate != IsHeld {
+				harmed++
+			}
+		}
+		if harmed > trial.MaxFailed || !slices.Contains(trial.Fates[from:to], Applies) {
+			return from, to, true
+		}
+	}
+	return from, to, false
+}
+
+// Judge checks the states of the objects after a last run, which has stopped or not. Any runs before it may have been killed,
+// or have overlapped. The rollout may stop early only for an appliance of which the nodes could not say that it was off.
+func (trial Trial) Judge(t *testing.T, objects []ledgerlock.RolloutStatus, stopped, nodesForgot bool) {
+	t.Helper()
+	committed, doubted := 0, false
+	for i, o := range objects {
+		if o.State != ledgerlock.RolloutCommitted {
+			continue
+		}
+		committed++
+		switch fate := trial.Fates[i]; {
+		case fate == IsOff && nodesForgot && o.Silence == "maybe_off":
+			doubted = true
+		case !slices.Contains(reports[fate], o.Report) || o.RolledBack != (fate == RollsBack || fate == RollsBackLate):
+			t.Errorf("in %+v, the appliance that %s is shown as %+v", trial, fate, o)
+		}
+	}
+	from, to, stops := trial.end()
+	if committed > to || stops && !stopped {
+		t.Errorf("%+v has passed the wave that ends at %d: %d have committed", trial, to, committed)
+	} else if !doubted && (committed <= from || stopped != stops) {
+		t.Errorf("%+v has stopped for no reason, after %d objects", trial, committed)
+	}
+}
