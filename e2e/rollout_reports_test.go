@@ -56,7 +56,8 @@ func TestWavesStopForAFailureAndAnyMachineCarriesThemOn(t *testing.T) {
 			eventually(t, "the first has applied it", func() bool { return c.admin().run(ok, show...).said("1 applied, 1 failed") })
 			c.admin().run(ok, append(show, "--json")...).reports(map[string]any{"objects": 4, "committed": 2, "pending": 2, "applied": 1, "failed": 1, "silent": 0})
 
-			c.admin().run(ok, append(rollout, "--max-failed", "1")...).says("4 committed (2 earlier)", "wave 3 of 3: 3 applied, 1 failed, 0 silent")
+			c.admin().run(stopped, append(rollout, "--max-failed", "1")...).says("no appliance of wave 2 has applied")
+			c.admin().run(ok, append(rollout, "--max-failed", "1", "--waves", "1,3,100%")...).says("4 committed (2 earlier)", "wave 3 of 3: 3 applied, 1 failed, 0 silent")
 			back := c.admin().newID()
 			c.admin().run(ok, "rollouts", "revert", id, "--prefix", l.prefix, "--id", back).says("4 reverted")
 			eventually(t, "all have applied the revert", func() bool {

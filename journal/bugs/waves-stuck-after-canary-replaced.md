@@ -16,11 +16,12 @@ Only a report on the rollout's own version counted as a sign of life.
 
 ## Fix
 
-A [verified report on a later version](waves-pass-silent-canaries-after-hotfix.md) counts too, so the next wave begins.
+A [verified report on a later version](waves-pass-silent-canaries-after-hotfix.md) counted too, so the next wave began. But that passed a change which no appliance had run.
+Now [such a wave does not pass](../absent-appliances.md), and a run with larger waves adds appliances to it, so the rollout can still go on.
 
 ## Test
 
-`scenario.TestARolloutGoesOnOnceItsOnlyCanaryHasReportedOnAHotfix`
+`scenario.TestACanaryThatSkipsToAHotfixProvesNothing`
 
 ## Cost
 

@@ -25,7 +25,7 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 		"node_status": "n", "install_keys": "n", "control": "n", "probe": "n", "retain": "n", "release": "n",
 		"use_root": "a", "access": "a",
 		"show_proof": "srwanfv", "resume": "a", "node_evidence": "n",
-		"acknowledge": "srwaf", "acknowledgements": "n",
+		"acknowledge": "srwaf", "acknowledgements": "n", "contacts": "srwaf",
 		"change_map": "a", "split": "n", "restate": "n", "read_records": "anv",
 	}
 	calls := new(pb.Request).ProtoReflect().Descriptor().Oneofs().ByName("call").Fields()
