@@ -39,6 +39,8 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		allowed = who.Role == pki.Admin || who.Role == pki.Client
 	case *pb.Request_Acknowledge:
 		allowed = who.Role == pki.Admin || who.Role == pki.Client && len(request.GetAcknowledge().GetNames()) == 0
+	case *pb.Request_ReadControl:
+		allowed = who.Role == pki.Admin || who.Role == pki.Archiver
 	case *pb.Request_ClusterStatus:
 		allowed = who.Role == pki.Admin || who.Role == pki.Operator
 	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot, *pb.Request_Access, *pb.Request_Resume:

@@ -101,7 +101,10 @@ func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) b
 	}
 	for _, r := range missing {
 		if r.Position < next.Next {
-			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_MISSING, Object: r.Object, First: uint64(r.Missing.First), Last: uint64(r.Missing.Last)})
+			gap := &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_MISSING, Object: r.Object, First: uint64(r.Missing.First), Last: uint64(r.Missing.Last)}
+			if page.Gaps = append(page.Gaps, gap); call.Archive != nil {
+				gap.Link = &pb.MissingLink{Position: r.Position, Previous: r.Previous, Hash: r.MissingHash}
+			}
 		}
 	}
 	return last, err

@@ -35,6 +35,8 @@ func (h *handler) Handle(c *frontend.Call) {
 		h.admin.Serve(from, c)
 	case *pb.Request_Resume, *pb.Request_NodeEvidence, *pb.Request_ShowProof:
 		h.resume.Serve(from, c)
+	case *pb.Request_ReadControl:
+		h.shards.ServeControlPage(c)
 	case *pb.Request_Watch:
 		h.agents.NoteWatch(from, c.Request)
 		h.watch(from, c)

@@ -54,7 +54,7 @@ func (w *summarizer) inTurn(s *Set, c *frontend.Call, job func()) {
 // answerRecords answers a ReadRecords with a page, and a statement of its digest. One signature then covers every record and gap.
 func (g *Shard) answerRecords(c *frontend.Call, l *ledger.Ledger) {
 	call := c.Request.GetReadRecords()
-	switch page, err := l.Records(call, g.lostEverywhere); {
+	switch page, err := g.readPage(c, l); {
 	case !g.LeadsWith(l):
 		g.set.Router.Park(c)
 	case errors.Is(err, ledger.ErrForeignPosition):

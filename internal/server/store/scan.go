@@ -20,6 +20,7 @@ type Encoded struct {
 	Object, Author     string
 	Statement          []byte // This is its body, unless the kind is Missing.
 	Missing            MissingVersions
+	MissingHash        []byte // This is the hash of the last of those.
 }
 
 // eachEncoded visits the records of a row, from a position on. Their statements are parts of the row.
@@ -48,6 +49,7 @@ func (r *Encoded) split(body []byte) error {
 		var f Found
 		err := parseMissing(body, &f)
 		r.Kind, r.Object, r.Missing = Missing, f.Object, MissingVersions{f.Object, f.First, f.Head.Version}
+		r.MissingHash = f.Head.Hash[:]
 		return err
 	}
 	author, statement := splitRecord(body)

@@ -47,6 +47,8 @@ type Store struct {
 	active   *table
 	frozen   *table // A checkpoint is writing this table, unless it is nil.
 	spare    *table // This is an empty table to reuse, or nil.
+	// valuesSetBy is an entry after which no value has been set.
+	valuesSetBy uint64
 	collection
 }
 
@@ -84,7 +86,7 @@ func (s *Store) load() error {
 	s.objects, s.active, s.frozen, s.spare, s.live = newCache(), newTable(s.seed), nil, nil, nil
 	return s.db.use(func(p *pebble.DB) (err error) {
 		s.stored, err = readApplied(p)
-		s.active.after = s.stored.Index
+		s.active.after, s.valuesSetBy = s.stored.Index, s.stored.Index
 		if s.summary = readSummary(p); s.stored.Index == 0 {
 			s.summary = emptySummary
 		}

@@ -126,5 +126,5 @@ func (s *Store) Value(name string) ([]byte, error) {
 func (s *Store) SetValue(name string, data []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.active.values[name] = value{s.next.index(), data}
+	s.active.values[name], s.valuesSetBy = value{s.next.index(), data}, s.next.index()
 }

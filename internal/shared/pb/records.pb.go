@@ -275,6 +275,7 @@ type ReadRecords struct {
 	Prefix       []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`                                  // of the objects' names
 	VersionsOnly bool                   `protobuf:"varint,3,opt,name=versions_only,json=versionsOnly,proto3" json:"versions_only,omitempty"` // leaves out closures, refusals and states
 	Requests     bool                   `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`                             // each receipt comes with the request that it committed
+	Archive      *ValuesCursor          `protobuf:"bytes,600,opt,name=archive,proto3" json:"archive,omitempty"`                              // if present, the page comes with what an archive needs
 	Skip         bool                   `protobuf:"varint,5,opt,name=skip,proto3" json:"skip,omitempty"`                                     // the page has no records or gaps, and its position is the shard's end
 	// With this the call brings no page. It is answered once the shard has more than the position has passed,
 	// or else after about this long, at most a minute, with Reply.no_new_records.
@@ -342,6 +343,13 @@ func (x *ReadRecords) GetRequests() bool {
 	return false
 }
 
+func (x *ReadRecords) GetArchive() *ValuesCursor {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
 func (x *ReadRecords) GetSkip() bool {
 	if x != nil {
 		return x.Skip
@@ -373,6 +381,7 @@ type RecordPage struct {
 	CaughtUp      bool                  `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`            // the page ends after all that was decided before the call
 	Records       []*RecordPage_Record  `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
 	Gaps          []*RecordPage_Gap     `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Archive       *ArchiveSupplement    `protobuf:"bytes,600,opt,name=archive,proto3" json:"archive,omitempty"`
 	Versions      []*RecordPage_Version `protobuf:"bytes,15,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -446,6 +455,13 @@ func (x *RecordPage) GetRecords() []*RecordPage_Record {
 func (x *RecordPage) GetGaps() []*RecordPage_Gap {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *RecordPage) GetArchive() *ArchiveSupplement {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -741,6 +757,7 @@ type RecordPage_Gap struct {
 	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	Object        string                 `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
+	Link          *MissingLink           `protobuf:"bytes,600,opt,name=link,proto3" json:"link,omitempty"` // with MISSING, for an archive
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,31 +820,39 @@ func (x *RecordPage_Gap) GetObject() string {
 	return ""
 }
 
+func (x *RecordPage_Gap) GetLink() *MissingLink {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
 var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
 	"\rrecords.proto\x12\n" +
-	"ledgerlock\"\x97\x01\n" +
+	"ledgerlock\x1a\x0farchiving.proto\"\x97\x01\n" +
 	"\x0fRecordsPosition\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\rR\x05shard\x12\x1a\n" +
-	"\bbookmark\x18\x06 \x01(\fR\bbookmark\"\xb5\x02\n" +
+	"\bbookmark\x18\x06 \x01(\fR\bbookmark\"\xea\x02\n" +
 	"\vReadRecords\x12/\n" +
 	"\x04from\x18\x01 \x01(\v2\x1b.ledgerlock.RecordsPositionR\x04from\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12#\n" +
 	"\rversions_only\x18\x03 \x01(\bR\fversionsOnly\x12\x1a\n" +
-	"\brequests\x18\x04 \x01(\bR\brequests\x12\x12\n" +
+	"\brequests\x18\x04 \x01(\bR\brequests\x123\n" +
+	"\aarchive\x18\xd8\x04 \x01(\v2\x18.ledgerlock.ValuesCursorR\aarchive\x12\x12\n" +
 	"\x04skip\x18\x05 \x01(\bR\x04skip\x12\x18\n" +
 	"\await_ms\x18\x80\x05 \x01(\rR\x06waitMs\x12:\n" +
 	"\asummary\x18\x81\x05 \x01(\x0e2\x1f.ledgerlock.ReadRecords.SummaryR\asummary\"2\n" +
 	"\aSummary\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x0f\n" +
 	"\vWITHOUT_IDS\x10\x01\x12\f\n" +
-	"\bWITH_IDS\x10\x02\"\xb6\b\n" +
+	"\bWITH_IDS\x10\x02\"\x9e\t\n" +
 	"\n" +
 	"RecordPage\x12-\n" +
 	"\x05asked\x18\x01 \x01(\v2\x17.ledgerlock.ReadRecordsR\x05asked\x12/\n" +
@@ -836,7 +861,8 @@ const file_records_proto_rawDesc = "" +
 	"later_ends\x18\x03 \x03(\x06R\tlaterEnds\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x127\n" +
 	"\arecords\x18\x05 \x03(\v2\x1d.ledgerlock.RecordPage.RecordR\arecords\x12.\n" +
-	"\x04gaps\x18\x06 \x03(\v2\x1a.ledgerlock.RecordPage.GapR\x04gaps\x12:\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x1a.ledgerlock.RecordPage.GapR\x04gaps\x128\n" +
+	"\aarchive\x18\xd8\x04 \x01(\v2\x1d.ledgerlock.ArchiveSupplementR\aarchive\x12:\n" +
 	"\bversions\x18\x0f \x03(\v2\x1e.ledgerlock.RecordPage.VersionR\bversions\x1a\x87\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
@@ -861,12 +887,13 @@ const file_records_proto_rawDesc = "" +
 	"\x05index\x18\t \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\n" +
 	" \x01(\x03R\x06timeMs\x12\x0e\n" +
-	"\x02id\x18\v \x01(\fR\x02id\x1a\xd1\x01\n" +
+	"\x02id\x18\v \x01(\fR\x02id\x1a\xff\x01\n" +
 	"\x03Gap\x126\n" +
 	"\x05cause\x18\x01 \x01(\x0e2 .ledgerlock.RecordPage.Gap.CauseR\x05cause\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x16\n" +
-	"\x06object\x18\x04 \x01(\tR\x06object\"P\n" +
+	"\x06object\x18\x04 \x01(\tR\x06object\x12,\n" +
+	"\x04link\x18\xd8\x04 \x01(\v2\x17.ledgerlock.MissingLinkR\x04link\"P\n" +
 	"\x05Cause\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\r\n" +
 	"\tRETENTION\x10\x01\x12\b\n" +
@@ -906,23 +933,29 @@ var file_records_proto_goTypes = []any{
 	(*RecordPage_Record)(nil),       // 7: ledgerlock.RecordPage.Record
 	(*RecordPage_Version)(nil),      // 8: ledgerlock.RecordPage.Version
 	(*RecordPage_Gap)(nil),          // 9: ledgerlock.RecordPage.Gap
+	(*ValuesCursor)(nil),            // 10: ledgerlock.ValuesCursor
+	(*ArchiveSupplement)(nil),       // 11: ledgerlock.ArchiveSupplement
+	(*MissingLink)(nil),             // 12: ledgerlock.MissingLink
 }
 var file_records_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ReadRecords.from:type_name -> ledgerlock.RecordsPosition
-	0,  // 1: ledgerlock.ReadRecords.summary:type_name -> ledgerlock.ReadRecords.Summary
-	4,  // 2: ledgerlock.RecordPage.asked:type_name -> ledgerlock.ReadRecords
-	3,  // 3: ledgerlock.RecordPage.next:type_name -> ledgerlock.RecordsPosition
-	7,  // 4: ledgerlock.RecordPage.records:type_name -> ledgerlock.RecordPage.Record
-	9,  // 5: ledgerlock.RecordPage.gaps:type_name -> ledgerlock.RecordPage.Gap
-	8,  // 6: ledgerlock.RecordPage.versions:type_name -> ledgerlock.RecordPage.Version
-	3,  // 7: ledgerlock.RecordsCursor.positions:type_name -> ledgerlock.RecordsPosition
-	1,  // 8: ledgerlock.RecordPage.Record.contents:type_name -> ledgerlock.RecordPage.Record.Contents
-	2,  // 9: ledgerlock.RecordPage.Gap.cause:type_name -> ledgerlock.RecordPage.Gap.Cause
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 1: ledgerlock.ReadRecords.archive:type_name -> ledgerlock.ValuesCursor
+	0,  // 2: ledgerlock.ReadRecords.summary:type_name -> ledgerlock.ReadRecords.Summary
+	4,  // 3: ledgerlock.RecordPage.asked:type_name -> ledgerlock.ReadRecords
+	3,  // 4: ledgerlock.RecordPage.next:type_name -> ledgerlock.RecordsPosition
+	7,  // 5: ledgerlock.RecordPage.records:type_name -> ledgerlock.RecordPage.Record
+	9,  // 6: ledgerlock.RecordPage.gaps:type_name -> ledgerlock.RecordPage.Gap
+	11, // 7: ledgerlock.RecordPage.archive:type_name -> ledgerlock.ArchiveSupplement
+	8,  // 8: ledgerlock.RecordPage.versions:type_name -> ledgerlock.RecordPage.Version
+	3,  // 9: ledgerlock.RecordsCursor.positions:type_name -> ledgerlock.RecordsPosition
+	1,  // 10: ledgerlock.RecordPage.Record.contents:type_name -> ledgerlock.RecordPage.Record.Contents
+	2,  // 11: ledgerlock.RecordPage.Gap.cause:type_name -> ledgerlock.RecordPage.Gap.Cause
+	12, // 12: ledgerlock.RecordPage.Gap.link:type_name -> ledgerlock.MissingLink
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -930,6 +963,7 @@ func file_records_proto_init() {
 	if File_records_proto != nil {
 		return
 	}
+	file_archiving_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

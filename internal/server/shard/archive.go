@@ -1,0 +1,93 @@
+package shard
+
+import (
+	"crypto/sha256"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+// maxAccessChanges bounds those of one ControlPage, in bytes.
+const maxAccessChanges = 1 << 20
+
+// readPage is Ledger.Records, with the supplement that an archiver asks for.
+func (g *Shard) readPage(c *frontend.Call, l *ledger.Ledger) (*pb.RecordPage, error) {
+	call := c.Request.GetReadRecords()
+	page, err := l.Records(call, g.lostEverywhere)
+	if err != nil || page == nil || call.Archive == nil {
+		return page, err
+	}
+	if owned, err := l.Supplement(page); err != nil || !owned {
+		return nil, err
+	}
+	m := g.set.Map()
+	page.Archive.Epoch, _ = control.LatestLoss(m)
+	page.Archive.MapVersion, page.Archive.AskedMs = m.Version, g.set.arrivalMillis(c)
+	page.Archive.Cut = page.Archive.Cut && g.set.Time.KnowsTime()
+	return page, nil
+}
+
+// arrivalMillis is when a call reached this node, by the cluster's time.
+func (s *Set) arrivalMillis(c *frontend.Call) int64 {
+	return s.Clock.Now().Add(c.Arrived - s.Runtime.Elapsed()).UnixMilli()
+}
+
+// ServeControlPage takes over a ReadControl. Any node answers it, from its own copies of the map and the access log.
+// So an archive stays current while the control group is down, though it can't then say that it is whole.
+func (s *Set) ServeControlPage(c *frontend.Call) {
+	switch call := c.Request.GetReadControl(); {
+	case s.Map().LevelInUse() < register.Level:
+		c.Fail(pb.Reply_INVALID, "the cluster can have no archive until its upgrade is finished: run ledgerlock finish-upgrade")
+	case !s.Time.KnowsTime():
+		c.Unavailable(cluster.UnknownTime)
+	case len(call.Seal) > 0:
+		s.attestControlPage(c, &pb.ControlPage{Asked: call})
+	case !call.Confirm:
+		s.Goroutines.Go(func() { s.attestControlPage(c, s.controlPage(c, nil)) })
+	default:
+		probe := &pb.Request{Shard: control.Group, Call: &pb.Request_Probe{Probe: &pb.Probe{AsRead: true}}}
+		s.Router.AskWithin(s.Timeout(), probe, func(reply *pb.Reply) {
+			state := reply.Control.CloneVT()
+			s.Goroutines.Go(func() { s.attestControlPage(c, s.controlPage(c, state)) })
+		})
+	}
+}
+
+// controlPage makes the answer. The state is the control group's from after the call's arrival, or nil.
+func (s *Set) controlPage(c *frontend.Call, state *pb.ControlState) *pb.ControlPage {
+	if state.GetMap() != nil {
+		s.Router.Learn(state.Map)
+	}
+	call, m := c.Request.GetReadControl(), s.Map()
+	page := &pb.ControlPage{Asked: call, MapVersion: m.Version}
+	page.Epoch, _ = control.LatestLoss(m)
+	if last := m.Access.GetNumber(); call.AccessAfter < last {
+		changes := s.Access.After(call.AccessAfter, maxAccessChanges)
+		if page.AccessChanges = changes; uint64(len(changes)) < last-call.AccessAfter {
+			return page
+		}
+		page.AccessChanges = changes[:last-call.AccessAfter]
+	}
+	if call.MapVersion == nil || *call.MapVersion < m.Version {
+		page.Map = m
+	}
+	if k := state.GetKeyring(); k != nil && !m.Settings.Provisional {
+		page.Confirmation = &pb.ControlPage_Confirmation{
+			AskedMs: s.arrivalMillis(c), KeyGeneration: k.Active,
+			RootKey: &pb.ControlPage_RootKey{Id: control.Root(k), Revision: k.RootRevision, Settled: state.InstalledRevision >= k.RootRevision},
+		}
+	}
+	return page
+}
+
+func (s *Set) attestControlPage(c *frontend.Call, page *pb.ControlPage) {
+	encoded, _ := page.MarshalVT() // The message has no field that can fail to encode.
+	statement := proof.Statement{Kind: proof.Page, Digest: sha256.Sum256(encoded), Shard: control.Group, TimeMillis: s.Clock.Now().UnixMilli()}
+	c.Reply = &pb.Reply{RecordPage: encoded, Proofs: []*pb.Proof{{Statement: statement.Encode(s.Cluster)}}}
+	c.Attest()
+}
