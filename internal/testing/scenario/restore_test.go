@@ -62,7 +62,10 @@ func (c *cluster) writeFoldersWith(d *desk, b *pb.Backup, copied [][]byte, prove
 		anchor := c.newServer(pki.Identity{Role: pki.Anchor, Name: anchors[i]}, serveAnchor)
 		anchor.register(f.layout)
 		node := c.newServer(pki.Identity{Role: pki.Node, Name: info.Name}, c.nodeMain(f.layout, info))
-		node.Name, node.data = info.Address, d.seeded(1, 2)
+		node.Name = info.Address
+		for n, part := range b.Parts {
+			d.disk.CopyFileAs(backup.PartName(part.Shard.Id), node.disk, backup.SeedName(f.layout.Shards[n+1].Id))
+		}
 		d.Do(adminID, patience, func(p *machine.Process) { must.Do(accesslog.Seed(p.Dir(node.disk), log)) })
 		f.anchors, f.nodes = append(f.anchors, anchor), append(f.nodes, node)
 	}

@@ -189,6 +189,7 @@ func (s *sim) settle(c *caller) bool {
 		}
 	}
 	s.finishRecords(c)
+	s.finishArchive(c)
 	for inspector := s.compareStores(); inspector.Alive(); {
 		host.Sleep(context.Background(), c.process, s.election/10)
 	}

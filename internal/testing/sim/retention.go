@@ -61,9 +61,9 @@ func readRows(rows []*pb.Transfer_Row) storeRows {
 
 // agree reports whether two stores have the same records, up to the index of the one that is behind,
 // but for those that one of them had a right to drop. At one index their states must be the same too.
-func (s *sim) agree(aIndex uint64, aRows []*pb.Transfer_Row, bIndex uint64, bRows []*pb.Transfer_Row) bool {
+func (s *sim) agree(aIndex uint64, aRows []*pb.Transfer_Row, bIndex uint64, bRows []*pb.Transfer_Row, remadeHeads bool) bool {
 	a, b := readRows(aRows), readRows(bRows)
-	if s.storesDecay || s.rotting != nil && s.rotting.rotted { // Either may have remade its heads.
+	if remadeHeads || s.storesDecay || s.rotting != nil && s.rotting.rotted { // Either may have remade its heads.
 		a.forgetDropped()
 		b.forgetDropped()
 	}

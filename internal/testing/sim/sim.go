@@ -52,6 +52,7 @@ type sim struct {
 	revokedNames []string         // some of those that the officer was told are revoked
 	rationer     *machine.Process // nil if the seed has none
 	recordReader *recordReader    // nil if the seed has none
+	archiving    *archiving       // nil if the seed has no archive
 	readsAll     bool             // The final audit reads the contents of every version, and not only of a few.
 	reshaping
 	copies
@@ -74,6 +75,7 @@ func (s *sim) runSeed(seed uint64) Result {
 	s.startReshaper()
 	s.startRationing(seed)
 	s.startReadingRecords(seed)
+	s.startArchiving(seed)
 	s.RunFor(s.storm)
 	return s.finish()
 }

@@ -1,0 +1,214 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/operator/place"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Config says what a follower archives, and where.
+type Config struct {
+	Runtime host.Runtime
+	// Pool has an archiver's or an admin's credentials, and was made with Verifier.
+	Pool     *link.Pool
+	Verifier *proof.Verifier
+	Store    backup.Store
+	Logger   *slog.Logger
+	// Keep is how long a base stays once a later one is ready.
+	Keep time.Duration
+	// BaseEvery is the time from one base to the next. If it is 0, that follows the cluster's retentions.
+	BaseEvery time.Duration
+	// NewBase starts one at once.
+	NewBase bool
+}
+
+// Follower keeps an archive current. Any number may run, and any may be killed at any moment.
+type Follower struct {
+	Config
+	source
+	progress
+	// changed is notified whenever a writer has a new tip.
+	changed host.Signal
+	// damaged has the bases that can't be restored to their end. It belongs to Run.
+	damaged []baseID
+}
+
+// NewFollower does no I/O.
+func NewFollower(c Config) *Follower {
+	f := &Follower{Config: c, source: source{c.Store, c.Verifier}, changed: c.Runtime.NewSignal()}
+	f.currentAt = c.Runtime.Elapsed()
+	return f
+}
+
+// fatalError is one that no later try would get past.
+type fatalError struct{ error }
+
+func (e fatalError) Unwrap() error { return e.error }
+
+func isFatal(err error) bool {
+	return errors.As(err, new(fatalError)) || errors.Is(err, link.ErrDenied) || errors.Is(err, link.ErrInvalid) || errors.Is(err, place.ErrUnconditional)
+}
+
+// refusal makes the store's refusal of the credentials fatal, unless they have worked before.
+func (f *Follower) refusal(err error) error {
+	if errors.Is(err, fs.ErrPermission) && f.Status().Segments == 0 {
+		return fatalError{err}
+	}
+	return err
+}
+
+// Run follows until the context ends, and then returns nil. It outlasts any outage of the cluster or the store,
+// and fails only if one of them refuses it, or the archive is not this cluster's to write.
+func (f *Follower) Run(ctx context.Context) error {
+	for {
+		err := f.follow(ctx)
+		switch damage, damaged := errors.AsType[*DamagedError](err); {
+		case ctx.Err() != nil:
+			return nil
+		case isFatal(err):
+			return err
+		case damaged:
+			f.giveUp(damage)
+		case errors.Is(err, errLaterEpoch):
+			f.Logger.Info(err.Error())
+		default:
+			f.complain(ctx, err)
+		}
+		host.Sleep(ctx, f.Runtime, interval)
+	}
+}
+
+func (f *Follower) giveUp(damage *DamagedError) {
+	base, _, _ := parseName(damage.Segment)
+	f.damaged = append(f.damaged, base)
+	f.forget(base)
+	f.Logger.Error("a base is damaged", "base", base, "error", damage)
+}
+
+// follow finds where the archive stands, and goes on from base to base until something calls for another look.
+func (f *Follower) follow(ctx context.Context) error {
+	ready, next, err := f.survey(ctx)
+	if err != nil {
+		return f.refusal(err)
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	tasks := host.NewGroup(f.Runtime)
+	defer tasks.Wait()
+	defer stop(nil)
+	start := func(task func(context.Context) error) {
+		tasks.Go(func() {
+			if err := task(ctx); err != nil {
+				stop(err)
+			}
+		})
+	}
+	var current, building *writer
+	if ready != nil {
+		current = f.newWriter(ready, nil)
+		f.Logger.Info("going on with a base", "base", ready.base(), "whole_until", dateOf(wholeUntil(ready.state)))
+		start(current.run)
+	}
+	start(f.tend)
+	for ; ctx.Err() == nil; f.changed.Wait(ctx, host.Forever) {
+		if building != nil && building.tip.Load().ready() {
+			t := building.tip.Load()
+			f.Logger.Info("the base is ready", "base", t.base(), "bytes", t.BaseBytes, "whole_until", dateOf(wholeUntil(t.state)))
+			current, building, next = building, nil, emptyTip(baseID{t.Epoch, t.Base + 1})
+		}
+		if building == nil {
+			if building = f.nextWriter(current, next); building != nil {
+				start(building.run)
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// nextWriter returns the writer of the next base, or nil if that is not due. The current writer may be nil.
+func (f *Follower) nextWriter(current *writer, next *tip) *writer {
+	reason, h := "this epoch has none", (*handover)(nil)
+	if current != nil {
+		reason, h = f.outdated(current.tip.Load()), &handover{old: current}
+	}
+	if next.Number > 0 {
+		reason = cmp.Or(reason, "it has been begun")
+	}
+	if reason == "" {
+		return nil
+	}
+	f.NewBase = false
+	f.Logger.Info("making a base", "base", next.base(), "reason", reason)
+	return f.newWriter(next, h)
+}
+
+// survey returns the newest sound base of the cluster's epoch that is ready, if any, and the one to follow it, which may have been begun.
+func (f *Follower) survey(ctx context.Context) (ready, next *tip, _ error) {
+	epoch, _, err := f.askEpoch(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	bases, err := listBases(ctx, f.Store)
+	if err != nil {
+		return nil, nil, err
+	}
+	next = emptyTip(baseID{epoch, 1})
+	for _, id := range slices.Concat(bases, f.damaged) {
+		if id.epoch == epoch && id.number >= next.Base {
+			next = emptyTip(baseID{epoch, id.number + 1})
+		}
+	}
+	for i, id := range slices.Backward(bases) {
+		newest := i == len(bases)-1
+		if !newest && id.epoch != epoch {
+			break
+		}
+		t, err := f.lastTip(ctx, id)
+		switch damage, damaged := errors.AsType[*DamagedError](err); {
+		case slices.Contains(f.damaged, id):
+		case errors.Is(err, errForeign), errors.Is(err, errFormat):
+			return nil, nil, fatalError{fmt.Errorf("%s: %w. Follow into another place", f.Store, err)}
+		case id.epoch > epoch:
+			return nil, nil, f.errReplaced(ctx, id)
+		case damaged:
+			f.giveUp(damage)
+		case err != nil:
+			return nil, nil, err
+		case id.epoch < epoch:
+		case t.ready():
+			return t, next, nil
+		case newest:
+			next = t
+		}
+	}
+	return nil, next, nil
+}
+
+// askEpoch needs no control group. If the node is behind, the first page from one that is not makes the follower ask again.
+func (f *Follower) askEpoch(ctx context.Context) (epoch uint32, confirmed bool, _ error) {
+	p, err := f.askControl(ctx, &pb.ReadControl{MapVersion: new(uint64(math.MaxUint64)), AccessAfter: math.MaxUint64, Confirm: true})
+	return p.control.GetEpoch(), err == nil && p.control.Confirmation != nil, err
+}
+
+// errReplaced is fatal if the control group confirms that the archive has a later epoch than the cluster. A restore would take that one.
+func (f *Follower) errReplaced(ctx context.Context, later baseID) error {
+	err := fmt.Errorf("%s has %s, which is from a later epoch than this cluster's. If this is the cluster to keep, follow into another place", f.Store, later)
+	if epoch, confirmed, _ := f.askEpoch(ctx); confirmed && epoch < later.epoch {
+		return fatalError{err}
+	}
+	return err
+}
+
+func dateOf(millis int64) time.Time { return time.UnixMilli(millis).UTC() }

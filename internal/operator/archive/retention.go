@@ -1,0 +1,118 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+const (
+	// glanceEvery is how often a follower makes sure that its base is still there. It could go on adding to one that has been deleted.
+	glanceEvery = 10 * time.Second
+	// auditEvery is how often it lists the whole base.
+	auditEvery    = time.Hour
+	deletesAtOnce = 16
+)
+
+// tend looks after the archive beside the writers. It ends with the context, or if the newest base that is ready lacks a segment.
+func (f *Follower) tend(ctx context.Context) error {
+	var audited baseID
+	var nextAudit time.Duration
+	for host.Sleep(ctx, f.Runtime, glanceEvery) {
+		t := f.newestReady()
+		if t == nil {
+			continue
+		}
+		_, err := f.read(ctx, t.base(), 1, headerOnly)
+		if now := f.Runtime.Elapsed(); err == nil && (audited != t.base() || now >= nextAudit) {
+			if err = f.audit(ctx, t); err == nil {
+				audited, nextAudit = t.base(), now+min(auditEvery, max(f.Keep/4, refreshEvery))
+				f.complain(ctx, f.dropOld(ctx, t))
+			}
+		}
+		if isDamage(err) && f.newestReady().base() == t.base() {
+			return err
+		}
+		f.complain(ctx, err)
+	}
+	return nil
+}
+
+// audit checks that a base has all its segments, by their names alone.
+func (f *Follower) audit(ctx context.Context, t *tip) error {
+	count, err := f.countUnbroken(ctx, t.base())
+	if err == nil && count < t.Number {
+		return &DamagedError{Segment: t.base().segment(count + 1), cause: errMissing}
+	}
+	return err
+}
+
+// dropOld deletes the bases before the newest that has been ready for the retention. Only times that nodes have signed count.
+func (f *Follower) dropOld(ctx context.Context, current *tip) error {
+	bases, err := listBases(ctx, f.Store)
+	for i := slices.Index(bases, current.base()); i > 0 && err == nil; i-- {
+		var kept *tip
+		if kept, err = f.lastTip(ctx, bases[i]); isDamage(err) {
+			err = nil
+		} else if err == nil && kept.ready() && wholeUntil(current.state)-kept.ReadyMs >= f.Keep.Milliseconds() {
+			if err := f.checkRestorable(ctx, kept); err != nil {
+				return fmt.Errorf("the bases before %s stay, since that one fails its check: %w", kept.base(), err)
+			}
+			for _, old := range bases[:i] {
+				err = errors.Join(err, f.drop(ctx, old))
+			}
+			break
+		}
+	}
+	return err
+}
+
+// checkRestorable reads a base up to where it became ready. That much replaces all before it.
+func (f *Follower) checkRestorable(ctx context.Context, t *tip) error {
+	first, err := f.tipAt(ctx, t.base(), t.ReadyIn)
+	if err != nil {
+		return err
+	}
+	base, err := f.open(ctx, f.Runtime, first)
+	if err != nil {
+		return err
+	}
+	return base.Read(ctx, Sink{})
+}
+
+// drop deletes a base from its start, where a follower that has missed its end will look. It leaves another cluster's alone.
+func (f *Follower) drop(ctx context.Context, base baseID) error {
+	if _, err := f.lastTip(ctx, base); errors.Is(err, errForeign) || err != nil && !isDamage(err) {
+		return err
+	}
+	var names []string
+	flush := func() error {
+		deleters, errs := host.NewGroup(f.Runtime), make([]error, len(names))
+		for i, name := range names {
+			deleters.Go(func() { errs[i] = f.Store.Delete(ctx, name) })
+		}
+		deleters.Wait()
+		names = nil
+		return errors.Join(errs...)
+	}
+	for object, err := range f.Store.List(ctx, base.prefix(), "") {
+		if _, _, ok := parseName(object.Name); ok {
+			names = append(names, object.Name)
+		}
+		if err == nil && len(names) == deletesAtOnce {
+			err = flush()
+		}
+		if err != nil {
+			return fmt.Errorf("dropping %s: %w", base, err)
+		}
+	}
+	if err := flush(); err != nil {
+		return fmt.Errorf("dropping %s: %w", base, err)
+	}
+	f.Logger.Info("dropped an old base", "base", base)
+	return nil
+}

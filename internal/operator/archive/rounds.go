@@ -1,0 +1,292 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// A writer works in rounds, each of which makes at most one segment:
+//
+//  1. It asks its node for changes of the map and the access log, which involves no group.
+//  2. It reads the ranges that have news, side by side, until each has a cut or the segment is full.
+//     A call that is slow holds up no other: its page goes into a later segment.
+//  3. If there is anything to write, it has the control group confirm its map, and a node seal the header.
+//
+// A range that has a cut then waits for news at its leader, so an idle shard stays dormant. But only a page says, with a signature,
+// that a shard has decided nothing. So each segment also takes one from the few that have been quiet the longest, and all give one each minute.
+
+const (
+	// interval is the least time from one round to the next, unless the segment was full. A bucket charges for each object.
+	interval = time.Second
+	// segmentBytes is the size at which a segment takes no more pages. With the last page it still goes to a bucket in one request.
+	segmentBytes = 12 << 20
+	// A round has up to readsAtOnce calls under way. With the slow ones of earlier rounds there are at most maxReads, of up to 3 MiB each.
+	readsAtOnce, maxReads = 16, 48
+	refreshEvery          = time.Minute
+)
+
+// stint is a writer's work from one tip on, until it fails or another follower gets in first. One goroutine owns it.
+type stint struct {
+	*writer
+	ctx context.Context
+	// state follows the body's pages, which are yet to be written.
+	state *state
+	body  *pb.SegmentBody
+	size  int
+	// worthWriting is false while the pages only say again that nothing has happened.
+	worthWriting bool
+
+	tracks map[uint64]*track // These are keyed by their first hash.
+	due    []*track
+	// reads counts the calls for pages whose results have not been taken.
+	reads   int
+	calls   *host.Group
+	results *host.Mailbox[result]
+	unread  []result // These have left the mailbox.
+}
+
+// track is the work on one range.
+type track struct {
+	first uint64
+	// reading is set while it is due, or a page of it is on its way.
+	reading bool
+	// current is when the state last had all of the range, by the monotonic clock.
+	// That takes the silence of its leader for no news, and falls back to heard if the leader turns out to be gone.
+	current, heard time.Duration
+	// heldUntil is when the call that waits for news is overdue. It is 0 if there is none.
+	heldUntil time.Duration
+	failed    bool // Its last call has.
+}
+
+// result ends a call: for a page, or else for news.
+type result struct {
+	track *track
+	sent  time.Duration
+	held  bool
+	page  page
+	news  bool
+	err   error
+}
+
+func (s *stint) rangeOf(t *track) *pb.ArchiveState_Range {
+	return s.state.Ranges[rangeAt(s.state.ArchiveState, t.first)]
+}
+
+// trackRanges makes the tracks that some ranges lack, and has them read.
+func (s *stint) trackRanges(ranges []*pb.ArchiveState_Range, current time.Duration) {
+	for _, r := range ranges {
+		if first := r.Position.First; s.tracks[first] == nil {
+			s.tracks[first] = &track{first: first, current: current, heard: current}
+			s.makeDue(s.tracks[first])
+		}
+	}
+}
+
+func (s *stint) makeDue(t *track) {
+	if !t.reading {
+		t.reading, s.due = true, append(s.due, t)
+	}
+}
+
+func (s *stint) full() bool { return s.size >= segmentBytes }
+
+// round reports whether the next should follow at once.
+func (s *stint) round() (hurry bool, _ error) {
+	began := s.Runtime.Elapsed()
+	if err := s.readControl(s.state.Confirmation == nil); err != nil {
+		return false, err
+	}
+	// A base's first confirmation names the root key that it is under, so it must come before any wrapped key.
+	if s.state.Confirmation != nil {
+		if err := s.readRanges(began); err != nil {
+			return false, err
+		}
+	}
+	hurry, stage := s.full(), s.nextStage()
+	if s.worthWriting || hurry || stage != s.tip.Load().Stage {
+		if err := s.confirm(); err != nil {
+			return false, err
+		}
+		if err := s.write(s.ctx, s.state, s.body, stage, s.current(began)); err != nil {
+			return false, err
+		}
+		s.state, s.body, s.size, s.worthWriting = s.tip.Load().next(), new(pb.SegmentBody), 0, false
+	}
+	s.report(s.tip.Load(), s.current(began))
+	return hurry, nil
+}
+
+// current returns when the state last had all that the cluster had decided.
+func (s *stint) current(began time.Duration) time.Duration {
+	current := began
+	for _, t := range s.tracks {
+		if t.reading || t.failed || t.heldUntil < began {
+			current = min(current, t.current)
+		}
+	}
+	return current
+}
+
+func (s *stint) add(p page) error {
+	if err := s.state.add(p); err != nil {
+		return err
+	}
+	addPage(s.body, p.signed)
+	s.size += p.signed.SizeVT()
+	return nil
+}
+
+// readControl takes pages until the state has the node's map, or the segment is full and may end.
+func (s *stint) readControl(confirm bool) error {
+	for {
+		p, err := s.askControl(s.ctx, s.state.controlCall(confirm))
+		if err != nil {
+			return err
+		}
+		news := len(p.control.AccessChanges) > 0 || p.control.Map != nil
+		if err = s.state.checkEpoch(p.control.Epoch); err == nil && (news || p.control.Confirmation != nil) {
+			err = s.add(p)
+		}
+		if s.worthWriting = s.worthWriting || news; err != nil || !news || p.control.Map != nil || s.full() && s.state.mayEnd() {
+			return err
+		}
+	}
+}
+
+// confirm gives the state the map that its records go with.
+func (s *stint) confirm() error {
+	for end := s.Runtime.Elapsed() + callLimit; s.Runtime.Elapsed() < end; host.Sleep(s.ctx, s.Runtime, interval/20) {
+		if err := s.readControl(true); err != nil || s.state.mayEnd() {
+			return err
+		}
+	}
+	return errors.New("the node in use lacks the newest map")
+}
+
+// readRanges is a round's second step.
+func (s *stint) readRanges(began time.Duration) error {
+	if _, err := s.takeResults(began); err != nil {
+		return err
+	}
+	s.chooseRanges(began)
+	end := s.Runtime.Elapsed() + interval
+	for own := 0; !s.full(); {
+		for ; len(s.due) > 0 && own < readsAtOnce && s.reads < maxReads; own++ {
+			s.read(s.due[0])
+			s.due = s.due[1:]
+		}
+		left := end - s.Runtime.Elapsed()
+		if own == 0 || left <= 0 || !s.results.Wait(s.ctx, left) {
+			break
+		}
+		taken, err := s.takeResults(began)
+		if own -= taken; err != nil {
+			return err
+		}
+	}
+	return context.Cause(s.ctx)
+}
+
+// chooseRanges makes due those that wait for no news, and those of the others that should sign a later time.
+func (s *stint) chooseRanges(began time.Duration) {
+	var quiet []*pb.ArchiveState_Range
+	for _, r := range s.state.Ranges {
+		switch t := s.tracks[r.Position.First]; {
+		case t.reading:
+		case t.heldUntil == 0 || s.handover.lacks(r) && !t.failed:
+			s.makeDue(t)
+		case !t.failed && t.heldUntil > began:
+			t.current, quiet = began, append(quiet, r)
+		default:
+			t.current = t.heard
+		}
+	}
+	slices.SortStableFunc(quiet, func(a, b *pb.ArchiveState_Range) int { return cmp.Compare(a.Cut.GetAskedMs(), b.Cut.GetAskedMs()) })
+	switch {
+	case began >= s.refreshed+refreshEvery:
+		s.refreshed = began
+	case len(s.due) > 0 || s.worthWriting:
+		quiet = quiet[:min(len(quiet), readsAtOnce)]
+	default:
+		return
+	}
+	for _, r := range quiet {
+		s.makeDue(s.tracks[r.Position.First])
+	}
+}
+
+func (s *stint) read(t *track) {
+	r, call := result{track: t, sent: s.Runtime.Elapsed()}, recordsCall(s.rangeOf(t))
+	s.reads++
+	s.calls.Go(func() {
+		r.page, r.err = s.askRecords(s.ctx, call)
+		s.results.Put(r)
+	})
+}
+
+// hold has a range wait for news, unless it does already. A call that waits at an earlier position only returns sooner.
+func (s *stint) hold(t *track) {
+	if t.heldUntil != 0 {
+		return
+	}
+	r, from := result{track: t, sent: s.Runtime.Elapsed(), held: true}, s.rangeOf(t).Position
+	t.heldUntil = r.sent + holdFor + holdSlack
+	s.calls.Go(func() {
+		r.news, r.err = s.awaitRecords(s.ctx, from)
+		s.results.Put(r)
+	})
+}
+
+// takeResults takes those that have come, as far as the segment has room. It counts the reads among them that were sent since a time.
+func (s *stint) takeResults(since time.Duration) (count int, _ error) {
+	for s.unread = append(s.unread, s.results.Take()...); len(s.unread) > 0 && !s.full(); s.unread = slices.Delete(s.unread, 0, 1) {
+		r := s.unread[0]
+		if r.held {
+			r.track.heldUntil = 0
+		} else if s.reads, r.track.reading = s.reads-1, false; r.sent >= since {
+			count++
+		}
+		if r.err == nil && !r.held {
+			r.err = s.takePage(r)
+		}
+		switch t := r.track; {
+		case errors.Is(r.err, errLaterEpoch) || isFatal(r.err):
+			return count, r.err
+		case r.err != nil:
+			t.failed, t.current = true, t.heard
+			s.complain(s.ctx, fmt.Errorf("the shard with the hash %016x: %w", t.first, r.err))
+		case r.held && !r.news && !t.reading && !t.failed && s.rangeOf(t).Position.Next == cutEnd(s.rangeOf(t)):
+			t.heard = t.current
+			s.hold(t)
+		}
+	}
+	return count, nil
+}
+
+func (s *stint) takePage(r result) error {
+	t, p := r.track, r.page.records
+	old := s.rangeOf(t)
+	if err := s.add(r.page); err != nil {
+		return err
+	}
+	s.countMissed(p, old.Cut != nil)
+	s.trackRanges(rangesIn(s.state.ArchiveState, old.Position), t.current)
+	news := len(p.Records)+len(p.Gaps)+len(p.Archive.Values) > 0 || !p.CaughtUp
+	switch t.failed = false; {
+	case p.Archive.Cut:
+		news = news || old.Position.Next != cutEnd(old) || p.Archive.AskedMs-old.Cut.GetAskedMs() >= refreshEvery.Milliseconds()/2
+		t.current, t.heard = r.sent, r.sent
+		s.hold(t)
+	case news:
+		s.makeDue(t)
+	}
+	s.worthWriting = s.worthWriting || news
+	return nil
+}

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// tip is a base as of one segment. It never changes.
+type tip struct {
+	segment // This has no pages.
+	state   *pb.ArchiveState
+}
+
+// emptyTip comes before a base's first segment.
+func emptyTip(base baseID) *tip {
+	all := &pb.ArchiveState_Range{Position: &pb.RecordsPosition{Last: math.MaxUint64}, Values: new(pb.ValuesCursor)}
+	return &tip{segment{SegmentHeader: &pb.SegmentHeader{Epoch: base.epoch, Base: base.number}}, &pb.ArchiveState{Ranges: []*pb.ArchiveState_Range{all}}}
+}
+
+func (t *tip) ready() bool  { return t.Stage != pb.SegmentHeader_BUILDING }
+func (t *tip) closed() bool { return t.Stage == pb.SegmentHeader_CLOSED }
+
+// next returns the state that takes the pages of the next segment.
+func (t *tip) next() *state {
+	return &state{ArchiveState: t.state.CloneVT(), epoch: t.Epoch, segment: t.Number + 1}
+}
+
+var errUnlinked = errors.New("it does not follow the segment before it")
+
+// extend returns the tip after the next segment. If that was read without its body, its signed state is taken as it is.
+func (t *tip) extend(s *segment) (*tip, error) {
+	if !bytes.Equal(s.Previous, t.hash) || t.closed() {
+		return nil, s.damaged(errUnlinked)
+	}
+	after := &tip{segment{SegmentHeader: s.SegmentHeader, hash: s.hash}, s.State}
+	if !s.hasBody {
+		return after, nil
+	}
+	state := t.next()
+	for _, p := range s.pages {
+		if err := state.add(p); err != nil {
+			return nil, s.damaged(err)
+		}
+	}
+	if !state.mayEnd() {
+		return nil, s.damaged(errMapBehind)
+	}
+	if after.state = state.ArchiveState; s.State != nil && !s.State.EqualVT(after.state) {
+		return nil, s.damaged(errors.New("its header is not that of its pages"))
+	}
+	return after, nil
+}
+
+// advance reads as much of the next segment as it needs.
+func (s source) advance(ctx context.Context, t *tip) (*tip, error) {
+	next, err := s.read(ctx, t.base(), t.Number+1, untilState)
+	if err != nil {
+		return nil, err
+	}
+	return t.extend(next)
+}
+
+// tipAt starts from the last segment that has the state.
+func (s source) tipAt(ctx context.Context, base baseID, number uint64) (*tip, error) {
+	from, err := s.read(ctx, base, number, headerOnly)
+	if err == nil && from.State == nil {
+		from, err = s.read(ctx, base, from.StateIn, headerOnly)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(from.State.GetRanges()) == 0 {
+		return nil, from.damaged(errUnlinked)
+	}
+	t := &tip{*from, from.State}
+	for err == nil && t.Number < number {
+		t, err = s.advance(ctx, t)
+	}
+	return t, err
+}
+
+func (s source) lastTip(ctx context.Context, base baseID) (*tip, error) {
+	last, err := lastSegment(ctx, s.store, base)
+	if err != nil {
+		return nil, err
+	}
+	return s.tipAt(ctx, base, max(last, 1))
+}

@@ -1,0 +1,224 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// The store is a follower's only memory, and its condition on creating an object is the only lock.
+// Of two followers that write the same segment, one is refused. That one drops its pages, and stands by for as long as the other goes on.
+
+const (
+	// A follower that stands by takes over after this long without a new segment.
+	takeOverAfter = 5 * interval / 2
+	// A header has the state if the bodies since the last that had it are stateShare times as large, or are stateEvery in number.
+	stateShare, stateEvery = 8, 32
+	maxRetryPause          = 2 * time.Second
+	// A call to the store has storeLimit, and the time for its bytes at slowStore in a second. A write that runs out of that gets more.
+	storeLimit, maxStoreLimit = 10 * time.Second, 10 * time.Minute
+	slowStore                 = 1 << 20
+)
+
+var errOvertaken = errors.New("another follower has written the segment")
+
+// writer adds segments to one base.
+type writer struct {
+	*Follower
+	tip atomic.Pointer[tip] // This is the last segment that is known to be in the store.
+	// successor is set once the base is to be closed.
+	successor atomic.Pointer[writer]
+	wake      host.Signal
+	handover  *handover
+	// These belong to the writer's goroutine.
+	refreshed  time.Duration // This is when all ranges were last read.
+	sinceState int           // These many bytes have been written since a header had the state.
+}
+
+func (f *Follower) newWriter(t *tip, h *handover) *writer {
+	w := &writer{Follower: f, wake: f.Runtime.NewSignal(), handover: h}
+	w.adopt(t)
+	return w
+}
+
+// adopt takes a tip that was read from the store.
+func (w *writer) adopt(t *tip) {
+	w.tip.Store(t)
+	w.report(t, w.Runtime.Elapsed()-max(w.Pool.Clock().Sub(time.UnixMilli(t.CurrentMs)), 0))
+}
+
+// closeFor has the writer end its base, and then wake another. Any goroutine may call it.
+func (w *writer) closeFor(successor *writer) {
+	w.successor.Store(successor)
+	w.wake.Notify()
+}
+
+func (w *writer) closing() bool { return w.successor.Load() != nil }
+
+// run returns nil once the base is closed. Any error needs another look at the whole archive.
+func (w *writer) run(ctx context.Context) error {
+	for patience := time.Duration(0); ; {
+		err := w.standBy(ctx, patience)
+		if err == nil && w.tip.Load().closed() {
+			return nil
+		} else if err == nil {
+			err = w.work(ctx)
+		}
+		switch patience = 0; {
+		case errors.Is(err, errOvertaken):
+			patience = takeOverAfter
+		case ctx.Err() != nil, isFatal(err), isDamage(err), errors.Is(err, errLaterEpoch):
+			return err
+		case err != nil:
+			w.complain(ctx, err)
+			host.Sleep(ctx, w.Runtime, interval)
+		}
+	}
+}
+
+// standBy follows what others write, until they have written nothing for some time.
+func (w *writer) standBy(ctx context.Context, patience time.Duration) error {
+	if patience > 0 {
+		w.standingBy.Add(1)
+		defer w.standingBy.Add(-1)
+	}
+	for last := w.Runtime.Elapsed(); !w.tip.Load().closed(); {
+		bounded, cancel := w.within(ctx, storeLimit)
+		next, err := w.advance(bounded, w.tip.Load())
+		cancel()
+		left := last + patience - w.Runtime.Elapsed()
+		switch {
+		case err == nil:
+			w.adopt(next)
+			last = w.Runtime.Elapsed()
+		case !errors.Is(err, errMissing):
+			return err
+		case left <= 0 || w.closing() || ctx.Err() != nil:
+			return context.Cause(ctx)
+		default:
+			w.wake.Wait(ctx, min(left, interval/2))
+		}
+	}
+	return nil
+}
+
+// work is one stint. It returns nil once it has closed the base.
+func (w *writer) work(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	s := &stint{
+		writer: w, ctx: ctx, state: w.tip.Load().next(), body: new(pb.SegmentBody),
+		tracks: map[uint64]*track{}, calls: host.NewGroup(w.Runtime), results: host.NewMailbox[result](w.Runtime),
+	}
+	defer s.calls.Wait()
+	defer cancel()
+	w.refreshed = w.Runtime.Elapsed()
+	s.trackRanges(s.state.Ranges, w.Runtime.Elapsed()-w.Status().Lag)
+	for !w.closing() {
+		next := w.Runtime.Elapsed() + interval
+		if hurry, err := s.round(); err != nil {
+			return err
+		} else if !hurry {
+			w.wake.Wait(ctx, max(next-w.Runtime.Elapsed(), 0))
+		}
+	}
+	defer w.successor.Load().wake.Notify()
+	return w.write(ctx, w.tip.Load().next(), new(pb.SegmentBody), pb.SegmentHeader_CLOSED, w.Runtime.Elapsed()-w.Status().Lag)
+}
+
+// write makes the next segment, whose body leads to a state. It holds only that segment for as long as the store is away.
+func (w *writer) write(ctx context.Context, after *state, body *pb.SegmentBody, stage pb.SegmentHeader_Stage, current time.Duration) error {
+	data := encode(body)
+	header := w.nextHeader(after.ArchiveState, data, stage)
+	header.CurrentMs = w.Pool.Clock().Add(current - w.Runtime.Elapsed()).UnixMilli()
+	encoded := encode(header)
+	hash := sha256.Sum256(encoded)
+	seal, err := w.askControl(ctx, &pb.ReadControl{Seal: hash[:]})
+	if err != nil {
+		return err
+	}
+	written := &tip{segment{SegmentHeader: header, hash: hash[:]}, after.ArchiveState}
+	if err := w.create(ctx, written, encodeHead(&pb.SealedHeader{Header: encoded, Seal: seal.signed}), data); err != nil {
+		return err
+	}
+	w.tip.Store(written)
+	return nil
+}
+
+func (w *writer) nextHeader(after *pb.ArchiveState, body []byte, stage pb.SegmentHeader_Stage) *pb.SegmentHeader {
+	last, ca, hash := w.tip.Load(), w.Verifier.CA().Current(), sha256.Sum256(body)
+	h := &pb.SegmentHeader{
+		Cluster: ca.Cluster[:], Rehearsal: ca.Rehearsal(), Ca: last.Ca, Epoch: last.Epoch, Base: last.Base, Number: last.Number + 1,
+		Previous: last.hash, BodySha256: hash[:], BodyBytes: int64(len(body)), BaseBytes: last.BaseBytes + int64(len(body)),
+		Stage: stage, ReadyIn: last.ReadyIn, ReadyMs: last.ReadyMs, StateIn: last.StateIn,
+	}
+	if h.Number == 1 {
+		h.Ca = ca.Key()
+	}
+	if !last.ready() && stage == pb.SegmentHeader_READY {
+		h.ReadyIn, h.ReadyMs = h.Number, wholeUntil(after)
+	}
+	if w.sinceState += len(body); h.Number == 1 || h.Number >= h.StateIn+stateEvery || w.sinceState >= stateShare*after.SizeVT() {
+		h.State, h.StateIn, w.sinceState = after, h.Number, 0
+	}
+	return h
+}
+
+// create tries until the segment exists. After a lost reply it may find its own.
+func (w *writer) create(ctx context.Context, t *tip, head, body []byte) error {
+	limit := storeLimit + time.Duration(len(body))*time.Second/slowStore
+	for pause := interval / 10; ; pause = min(2*pause, maxRetryPause) {
+		began := w.Runtime.Elapsed()
+		err := w.refusal(w.tryToCreate(ctx, limit, t, head, body))
+		if err == nil {
+			w.countSegment(len(head) + len(body))
+		}
+		if err == nil || ctx.Err() != nil || errors.Is(err, errOvertaken) || isDamage(err) || isFatal(err) {
+			return err
+		}
+		if w.Runtime.Elapsed()-began >= limit {
+			limit = min(2*limit, maxStoreLimit)
+		}
+		w.complain(ctx, fmt.Errorf("writing %s: %w", t.name(), err))
+		host.Sleep(ctx, w.Runtime, host.Jitter(pause))
+	}
+}
+
+func (w *writer) tryToCreate(ctx context.Context, limit time.Duration, t *tip, head, body []byte) error {
+	ctx, cancel := w.within(ctx, limit)
+	defer cancel()
+	err := w.Store.Create(ctx, t.name(), func(to io.Writer) error {
+		_, err := to.Write(head)
+		if err == nil {
+			_, err = to.Write(body)
+		}
+		return err
+	})
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	found, err := w.read(ctx, t.base(), t.Number, headerOnly)
+	if err == nil && !bytes.Equal(found.hash, t.hash) {
+		return errOvertaken
+	}
+	return err
+}
+
+// within bounds a call to the store, whose connection may have died silently.
+func (w *writer) within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	w.Runtime.Go(func() {
+		if host.Sleep(ctx, w.Runtime, limit) {
+			cancel(fmt.Errorf("%s has not answered in %s", w.Store, limit.Round(time.Second)))
+		}
+	})
+	return ctx, func() { cancel(nil) }
+}

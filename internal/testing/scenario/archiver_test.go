@@ -1,0 +1,134 @@
+package scenario
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+var followerID = pki.Identity{Role: pki.Archiver, Name: "archiver"}
+
+// shortLag is more than a follower needs to archive a commit.
+const shortLag = 2 * time.Second
+
+// vault is an archive, and the way there.
+type vault struct {
+	cluster *cluster
+	store   backup.Store
+	objects.Conditions
+}
+
+func (c *cluster) newVault() *vault { return &vault{cluster: c, store: objects.Memory()} }
+
+// archiver is a process that follows.
+type archiver struct {
+	*archive.Follower
+	*machine.Process
+	log strings.Builder
+	err error // It has ended with this.
+}
+
+func (v *vault) follow(config archive.Config) *archiver {
+	a, c := new(archiver), v.cluster
+	a.Process = c.NewMachine("archiver").Start(followerID, func(p *machine.Process) {
+		config.Runtime, config.Verifier, config.Store = p, proof.NewVerifier(c.issuer.CA), objects.Unreliable(p, v.store, &v.Conditions)
+		config.Pool, config.Logger = link.New(p, p, []string{"a", "b", "c"}, config.Verifier), slog.New(slog.NewTextHandler(&a.log, nil))
+		defer config.Pool.Close()
+		a.Follower = archive.NewFollower(config)
+		a.err = a.Run(p.Context())
+	})
+	c.RunFor(shortLag)
+	return a
+}
+
+var keepAll = archive.Config{Keep: 1000 * time.Hour}
+
+func (v *vault) names() (names []string) {
+	for object := range v.store.List(context.Background(), "", "") {
+		names = append(names, object.Name)
+	}
+	return names
+}
+
+func (v *vault) bases() string {
+	names := v.names()
+	for i := range names {
+		names[i] = strings.NewReplacer("epoch-000000000", "", "base-00000", "").Replace(path.Dir(path.Dir(names[i])))
+	}
+	return strings.Join(slices.Compact(names), " ")
+}
+
+func (v *vault) object(name string) []byte {
+	return must.Get(io.ReadAll(must.Get(v.store.Open(context.Background(), name))))
+}
+
+// replace deletes the object if data is nil.
+func (v *vault) replace(name string, data []byte) {
+	if must.Do(v.store.Delete(context.Background(), name)); data != nil {
+		must.Do(backup.Put(context.Background(), v.store, name, data))
+	}
+}
+
+// unpacked is all that a base holds.
+type unpacked struct {
+	*archive.Base
+	rows   [][]*pb.Transfer_Row
+	access [][]byte
+}
+
+// readAt reads the archive up to a segment, or to its end if that is empty.
+func (v *vault) readAt(name string) (u unpacked, err error) {
+	v.cluster.NewMachine("desk").Do(adminID, patience, func(p *machine.Process) {
+		if name == "" {
+			u.Base, err = archive.Open(p.Context(), p, v.store, v.cluster.issuer.CA)
+		} else {
+			u.Base, err = archive.OpenAt(p.Context(), p, v.store, v.cluster.issuer.CA, name)
+		}
+		if err != nil {
+			return
+		}
+		u.rows = make([][]*pb.Transfer_Row, len(u.Backup.Parts))
+		err = u.Read(p.Context(), archive.Sink{
+			Rows:   func(i int, rows []*pb.Transfer_Row) error { u.rows[i] = append(u.rows[i], rows...); return nil },
+			Access: func(changes [][]byte) error { u.access = append(u.access, changes...); return nil },
+		})
+	})
+	return u, err
+}
+
+func (v *vault) read() unpacked { return must.Get(v.readAt("")) }
+
+func (u unpacked) wholeUntil() time.Duration {
+	return time.UnixMilli(u.Backup.TakenMs).Sub(machine.Epoch)
+}
+
+// restoreFrom replaces every machine.
+func (c *cluster) restoreFrom(u unpacked) {
+	d := c.newDesk()
+	d.Do(adminID, patience, func(p *machine.Process) {
+		for i, part := range u.Backup.Parts {
+			header := part.CloneVT()
+			header.Shard, header.Source = part.LogOf(), nil
+			must.Get(backup.SavePart(backup.InDir(p.Dir(d.disk)), backup.PartName(part.Shard.Id), header, func(frame *pb.Transfer) error {
+				frame.Rows, frame.End = u.rows[i], true
+				return nil
+			}))
+		}
+	})
+	c.switchTo(c.writeFoldersWith(d, u.Backup, u.access, func(access *rescue.Access) { access.Proven = true }))
+}
