@@ -172,7 +172,7 @@ func TestMetricsCountEachDecisionOnce(t *testing.T) {
 	}
 	rules := string(must(os.ReadFile("../packaging/alerts.yml")))
 	for _, used := range names(`ledgerlock_(\w+?)(_bucket|_count)?\b`, rules) {
-		if !slices.Contains(served, used) {
+		if !slices.Contains(served, used) && !strings.HasPrefix(used, "archive_") { // The archiver's test checks those.
 			t.Errorf("an alert rule uses %s, which no machine serves", used)
 		}
 	}

@@ -173,6 +173,16 @@ groups:
         annotations:
           summary: "{{ $labels.machine }} uses {{ $value | humanizePercentage }} of the open files that it has for connections, and will soon turn clients away."
 
+      # A disaster would take more than it should.
+      - alert: LedgerlockArchiveLagging
+        expr: |
+          ledgerlock_archive_lag_seconds > 30
+          or time() - (ledgerlock_archive_whole_until_timestamp_seconds > 0) > 300
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.machine }} is {{ $value | humanizeDuration }} behind."
+
       # Service is slow.
       - alert: LedgerlockSlowCommits
         expr: |

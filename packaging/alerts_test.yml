@@ -229,3 +229,18 @@ tests:
         eval_time: 125m
         exp_samples:
           - {value: 1, labels: '{alertname="LedgerlockMoveSlow", machine="node-1", shard="5"}'}
+
+  - name: one archiver keeps up, one has lost its bucket, and one gets nothing signed
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_archive_lag_seconds{machine="sound"}', values: 1x8 40 1}
+      - {series: 'ledgerlock_archive_whole_until_timestamp_seconds{machine="sound"}', values: 0+55x10}
+      - {series: 'ledgerlock_archive_lag_seconds{machine="cut-off"}', values: 1x5 60+60x5}
+      - {series: 'ledgerlock_archive_lag_seconds{machine="unsigned"}', values: 1x10}
+      - {series: 'ledgerlock_archive_whole_until_timestamp_seconds{machine="unsigned"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {value: 1, labels: '{alertname="LedgerlockArchiveLagging", machine="cut-off"}'}
+          - {value: 1, labels: '{alertname="LedgerlockArchiveLagging", machine="unsigned"}'}

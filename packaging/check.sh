@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks what operators install: the alert rules, the archives, the Dockerfile's sources and the systemd unit.
+# Checks what operators install: the alert rules, the archives, the Dockerfile's sources and the systemd units.
 set -euo pipefail
 cd "$(dirname "$0")"
 work=$(mktemp -d)
@@ -19,5 +19,7 @@ sed -n 's/^!//p' ../.dockerignore | while read -r pattern; do compgen -G "../$pa
 CGO_ENABLED=0 go -C "$work/context" build -trimpath -o /dev/null ./cmd/ledgerlock
 
 # systemd-analyze looks for the program, and only warns of a misspelt setting.
-sed "s|/usr/local/bin|$work|" ledgerlock@.service >"$work/ledgerlock@.service"
-systemd-analyze verify --recursive-errors=no "$work/ledgerlock@.service"
+for unit in *.service; do
+	sed "s|/usr/local/bin|$work|" "$unit" >"$work/$unit"
+	systemd-analyze verify --recursive-errors=no "$work/$unit"
+done

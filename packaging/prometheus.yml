@@ -1,4 +1,4 @@
-# An example. List every node and every anchor, at the address that its LEDGERLOCK_METRICS names.
+# An example. List every node, anchor and archiver, at the address that its LEDGERLOCK_METRICS names.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

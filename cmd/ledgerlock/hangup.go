@@ -13,7 +13,7 @@ import (
 )
 
 // services outlast SIGHUP, which log rotation and reloads send to every daemon.
-var services = []string{"serve", "agent", "gateway", "page"}
+var services = []string{"serve", "agent", "gateway", "page", "follow"}
 
 // catchHangups keeps SIGHUP from killing a command halfway. Any command but a service has lost its terminal, and ends as on SIGTERM.
 func catchHangups(cmd *cobra.Command) {
