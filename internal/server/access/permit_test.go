@@ -26,7 +26,7 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 		"use_root": "a", "access": "a",
 		"show_proof": "srwanfv", "resume": "a", "node_evidence": "n",
 		"acknowledge": "srwaf", "acknowledgements": "n", "contacts": "srwaf",
-		"change_map": "a", "split": "n", "restate": "n", "read_records": "anv",
+		"change_map": "a", "split": "n", "restate": "n", "read_records": "anv", "read_control": "av",
 	}
 	calls := new(pb.Request).ProtoReflect().Descriptor().Oneofs().ByName("call").Fields()
 	for i := range calls.Len() {

@@ -86,7 +86,8 @@ func (s *Store) load() error {
 	s.objects, s.active, s.frozen, s.spare, s.live = newCache(), newTable(s.seed), nil, nil, nil
 	return s.db.use(func(p *pebble.DB) (err error) {
 		s.stored, err = readApplied(p)
-		s.active.after, s.valuesSetBy = s.stored.Index, s.stored.Index
+		s.active.after = s.stored.Index
+		s.valuesSetBy = s.stored.Index
 		if s.summary = readSummary(p); s.stored.Index == 0 {
 			s.summary = emptySummary
 		}

@@ -572,6 +572,7 @@ type Request struct {
 	//	*Request_Resume
 	//	*Request_Access
 	//	*Request_ReadRecords
+	//	*Request_ReadControl
 	//	*Request_NodeStatus
 	//	*Request_NodeEvidence
 	//	*Request_InstallKeys
@@ -983,6 +984,15 @@ func (x *Request) GetReadRecords() *ReadRecords {
 	return nil
 }
 
+func (x *Request) GetReadControl() *ReadControl {
+	if x != nil {
+		if x, ok := x.Call.(*Request_ReadControl); ok {
+			return x.ReadControl
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetNodeStatus() *NodeStatusCall {
 	if x != nil {
 		if x, ok := x.Call.(*Request_NodeStatus); ok {
@@ -1166,6 +1176,10 @@ type Request_ReadRecords struct {
 	ReadRecords *ReadRecords `protobuf:"bytes,501,opt,name=read_records,json=readRecords,proto3,oneof"`
 }
 
+type Request_ReadControl struct {
+	ReadControl *ReadControl `protobuf:"bytes,600,opt,name=read_control,json=readControl,proto3,oneof"`
+}
+
 type Request_NodeStatus struct {
 	// For nodes:
 	NodeStatus *NodeStatusCall `protobuf:"bytes,30,opt,name=node_status,json=nodeStatus,proto3,oneof"`
@@ -1250,6 +1264,8 @@ func (*Request_Resume) isRequest_Call() {}
 func (*Request_Access) isRequest_Call() {}
 
 func (*Request_ReadRecords) isRequest_Call() {}
+
+func (*Request_ReadControl) isRequest_Call() {}
 
 func (*Request_NodeStatus) isRequest_Call() {}
 
@@ -1972,7 +1988,7 @@ type Reply struct {
 	Acknowledged         *Acknowledged  `protobuf:"bytes,371,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	WantsAcknowledgement bool           `protobuf:"varint,372,opt,name=wants_acknowledgement,json=wantsAcknowledgement,proto3" json:"wants_acknowledgement,omitempty"` // with the loss that answers evidence: the caller's name has to acknowledge its epoch too
 	Listing              *Listing       `protobuf:"bytes,14,opt,name=listing,proto3" json:"listing,omitempty"`
-	RecordPage           []byte         `protobuf:"bytes,500,opt,name=record_page,json=recordPage,proto3" json:"record_page,omitempty"`              // an encoded RecordPage
+	RecordPage           []byte         `protobuf:"bytes,500,opt,name=record_page,json=recordPage,proto3" json:"record_page,omitempty"`              // an encoded RecordPage or ControlPage
 	NoNewRecords         bool           `protobuf:"varint,640,opt,name=no_new_records,json=noNewRecords,proto3" json:"no_new_records,omitempty"`     // answers a ReadRecords that has waited in vain
 	LevelInUse           uint32         `protobuf:"varint,400,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`           // answers a Ping
 	TakesDeletions       bool           `protobuf:"varint,170,opt,name=takes_deletions,json=takesDeletions,proto3" json:"takes_deletions,omitempty"` // answers a Prepare for a deletion
@@ -2701,7 +2717,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x8a\x05\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x8a\x05\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2742,7 +2758,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc1\x12\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x80\x13\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2798,6 +2814,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06resume\x18\xcb\x02 \x01(\v2\x12.ledgerlock.ResumeH\x00R\x06resume\x121\n" +
 	"\x06access\x18\xde\x02 \x01(\v2\x16.ledgerlock.AccessCallH\x00R\x06access\x12=\n" +
 	"\fread_records\x18\xf5\x03 \x01(\v2\x17.ledgerlock.ReadRecordsH\x00R\vreadRecords\x12=\n" +
+	"\fread_control\x18\xd8\x04 \x01(\v2\x17.ledgerlock.ReadControlH\x00R\vreadControl\x12=\n" +
 	"\vnode_status\x18\x1e \x01(\v2\x1a.ledgerlock.NodeStatusCallH\x00R\n" +
 	"nodeStatus\x12@\n" +
 	"\rnode_evidence\x18\xcc\x02 \x01(\v2\x18.ledgerlock.EvidenceCallH\x00R\fnodeEvidence\x128\n" +
@@ -3021,25 +3038,26 @@ var file_client_proto_goTypes = []any{
 	(*Resume)(nil),            // 33: ledgerlock.Resume
 	(*AccessCall)(nil),        // 34: ledgerlock.AccessCall
 	(*ReadRecords)(nil),       // 35: ledgerlock.ReadRecords
-	(*NodeStatusCall)(nil),    // 36: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),      // 37: ledgerlock.EvidenceCall
-	(*Keyring)(nil),           // 38: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 39: ledgerlock.ControlCall
-	(*Retention)(nil),         // 40: ledgerlock.Retention
-	(*Release)(nil),           // 41: ledgerlock.Release
-	(*Restate)(nil),           // 42: ledgerlock.Restate
-	(*Acknowledgements)(nil),  // 43: ledgerlock.Acknowledgements
-	(*Versions)(nil),          // 44: ledgerlock.Versions
-	(*Acknowledged)(nil),      // 45: ledgerlock.Acknowledged
-	(*Listing)(nil),           // 46: ledgerlock.Listing
-	(*Followed)(nil),          // 47: ledgerlock.Followed
-	(*Contacts)(nil),          // 48: ledgerlock.Contacts
-	(*ClusterStatus)(nil),     // 49: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 50: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),        // 51: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),      // 52: ledgerlock.NodeEvidence
-	(*ControlState)(nil),      // 53: ledgerlock.ControlState
-	(*AccessReply)(nil),       // 54: ledgerlock.AccessReply
+	(*ReadControl)(nil),       // 36: ledgerlock.ReadControl
+	(*NodeStatusCall)(nil),    // 37: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),      // 38: ledgerlock.EvidenceCall
+	(*Keyring)(nil),           // 39: ledgerlock.Keyring
+	(*ControlCall)(nil),       // 40: ledgerlock.ControlCall
+	(*Retention)(nil),         // 41: ledgerlock.Retention
+	(*Release)(nil),           // 42: ledgerlock.Release
+	(*Restate)(nil),           // 43: ledgerlock.Restate
+	(*Acknowledgements)(nil),  // 44: ledgerlock.Acknowledgements
+	(*Versions)(nil),          // 45: ledgerlock.Versions
+	(*Acknowledged)(nil),      // 46: ledgerlock.Acknowledged
+	(*Listing)(nil),           // 47: ledgerlock.Listing
+	(*Followed)(nil),          // 48: ledgerlock.Followed
+	(*Contacts)(nil),          // 49: ledgerlock.Contacts
+	(*ClusterStatus)(nil),     // 50: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),        // 51: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),        // 52: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),      // 53: ledgerlock.NodeEvidence
+	(*ControlState)(nil),      // 54: ledgerlock.ControlState
+	(*AccessReply)(nil),       // 55: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -3068,48 +3086,49 @@ var file_client_proto_depIdxs = []int32{
 	33, // 23: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
 	34, // 24: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
 	35, // 25: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
-	36, // 26: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	37, // 27: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	38, // 28: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	39, // 29: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	8,  // 30: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	9,  // 31: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	40, // 32: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	41, // 33: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	42, // 34: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	43, // 35: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	4,  // 36: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 37: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 38: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 39: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 40: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 41: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	4,  // 42: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	1,  // 43: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 44: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 45: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 46: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 47: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 48: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 49: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	44, // 50: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	45, // 51: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	46, // 52: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	47, // 53: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	48, // 54: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	49, // 55: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	50, // 56: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	51, // 57: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	52, // 58: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	53, // 59: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	54, // 60: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 61: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 62: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	36, // 26: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
+	37, // 27: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	38, // 28: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	39, // 29: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	40, // 30: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 31: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 32: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	41, // 33: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	42, // 34: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	43, // 35: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	44, // 36: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	4,  // 37: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 38: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 39: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 40: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 41: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 42: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	4,  // 43: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	1,  // 44: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 45: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 46: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 47: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 48: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 49: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 50: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	45, // 51: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	46, // 52: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	47, // 53: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	48, // 54: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	49, // 55: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	50, // 56: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	51, // 57: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	52, // 58: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	53, // 59: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	54, // 60: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	55, // 61: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 62: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 63: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3118,6 +3137,7 @@ func file_client_proto_init() {
 		return
 	}
 	file_access_proto_init()
+	file_archiving_proto_init()
 	file_cluster_proto_init()
 	file_contacts_proto_init()
 	file_storage_proto_init()
@@ -3149,6 +3169,7 @@ func file_client_proto_init() {
 		(*Request_Resume)(nil),
 		(*Request_Access)(nil),
 		(*Request_ReadRecords)(nil),
+		(*Request_ReadControl)(nil),
 		(*Request_NodeStatus)(nil),
 		(*Request_NodeEvidence)(nil),
 		(*Request_InstallKeys)(nil),
