@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -324,14 +325,12 @@ func (c *copier) readLogs(ctx context.Context, shard uint32, copies []offer, aft
 }
 
 // reached returns the last entry that a replica has had or promised, if that is beyond a part and may have been committed. Otherwise it returns 0.
-func reached(part *pb.Part, copies []offer, ends []*pb.Promise) (last uint64) {
+func reached(part *pb.Part, copies []offer, ends []*pb.Promise) uint64 {
+	if part.Halted {
+		return 0
+	}
 	for _, o := range copies {
 		ends = append(ends, o.Unkept)
 	}
-	for _, end := range ends {
-		if end.GetLastIndex() > part.Log.LastIndex && end.LastTerm >= part.Log.LastTerm && !part.Halted {
-			last = max(last, end.LastIndex)
-		}
-	}
-	return last
+	return replica.Reached(store.Point{Index: part.Log.LastIndex, Term: part.Log.LastTerm}, ends)
 }

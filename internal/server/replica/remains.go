@@ -2,87 +2,51 @@ package replica
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // No one disk tells a salvage where the committed log ends. A disk learns that an entry is committed only with a later
-// write, and damage may cut its log short. So the salvage gathers the entries that any replica has left, and the ends
-// of the logs that each has had, and counts as committed:
+// write, and damage may cut its log short. So the salvage gathers the entries that any replica has left, and the end
+// of the log that each has synced in each term, and counts as committed:
 //
 //   - what one of those logs holds up to its own commit index, and
-//   - what a majority of the voters held in a way that no later leader could have undone.
+//   - what a majority of the voters held before a leader without it could have been elected.
 //
 // Any other entry may be a deposed leader's, whose IDs the group has closed since, and must never be applied.
-
-// ServeRemains answers an admin's request for pieces.
-func (r *Replica) ServeRemains(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest) error {
-	if r.former != nil && r.former.Failure != nil {
-		return r.former.Failure
-	}
-	progress, stop := r.watch(ctx, conn)
-	defer stop()
-	joined := r.Status().Joined
-	return r.servePieces(conn, request, func(frame *pb.Transfer) error {
-		if progress(sourceTimeout); frame.Offer != nil {
-			frame.Remains = &pb.Remains{Replica: r.id, Joined: joined || r.Status().Joined, Voters: r.votersAt(frame.Offer)}
-			for _, fragment := range r.fragments() {
-				frame.Remains.Logs = append(frame.Remains.Logs, fragment.Promise)
-			}
-		}
-		conn.Send(frame)
-		return conn.Drain(ctx, 2*transferFrame)
-	})
-}
-
-// votersAt returns the voters as of an offer's commit index, or nil if they can't be read.
-func (r *Replica) votersAt(log *pb.Offer) []uint64 {
-	members, err := r.membersInStore()
-	if err != nil {
-		return nil
-	}
-	voters := cmp.Or(members, r.founders()).Voters
-	_, entries, _ := r.tail.after(store.Point{Index: log.StoreIndex, Term: log.StoreTerm})
-	for _, e := range entries {
-		if e.GetIndex() <= log.Commit && e.GetType() != raftpb.EntryNormal {
-			voters = votersAfter(e)
-		}
-	}
-	return voters
-}
-
-// votersAfter returns the voters that a change of the members leaves, or nil if it is malformed.
-func votersAfter(e *raftpb.Entry) []uint64 {
-	change, members := new(raftpb.ConfChange), new(pb.Members)
-	if proto.Unmarshal(e.Data, change) != nil || members.UnmarshalVT(change.Context) != nil {
-		return nil
-	}
-	return members.Voters
-}
+//
+// Any disk may be an old snapshot. So only what a disk shows counts for an entry, and never what it does not show.
+// See journal/bugs/salvage-omits-commit-before-a-vote.md.
 
 // Remains is what a group's replicas have left after an entry that is known to be committed.
 type Remains struct {
-	after  uint64
-	pieces pieces
-	logs   []pastLog
-	voters [][]uint64 // Any of these may have decided what was committed after that entry.
+	after   uint64
+	pieces  pieces
+	logs    []pastLog
+	changes []*pb.Transfer_Entry // These are the pieces that change the members, oldest first.
 }
 
 // pastLog is a log that a replica once had.
 type pastLog struct {
 	*pb.Promise
-	durable bool // It was read from a disk.
-	latest  bool // It is the last that its replica is known to have had.
-	entries map[uint64]*pb.Transfer_Entry
+	durable   bool           // It was synced to a disk.
+	replaced  bool           // Later writes may have replaced its last entries, which are then among no pieces.
+	voterSets []*pb.VoterSet // Only a log that a replica has offered has these.
+	knownEntries
 }
+
+// knownEntries are the pieces that are known to be in a log.
+type knownEntries struct {
+	entries map[uint64]*pb.Transfer_Entry // These are keyed by index.
+	terms   map[uint64]bool
+}
+
+func (k knownEntries) holds(e *pb.Transfer_Entry) bool { return k.entries[e.Index] == e }
 
 // NewRemains starts after a committed entry.
 func NewRemains(after uint64) *Remains { return &Remains{after: after, pieces: pieces{}} }
@@ -94,13 +58,17 @@ func (rs *Remains) Add(frame *pb.Transfer) {
 	if log == nil {
 		return
 	}
+	sets := left.GetVoterSets()
+	if len(sets) == 0 && len(left.GetVoters()) > 0 && log.Commit >= rs.after { // The node runs the previous release.
+		sets = []*pb.VoterSet{{Voters: left.Voters}}
+	}
 	end := &pb.Promise{Replica: left.GetReplica(), Term: log.Term, Commit: log.Commit, LastIndex: log.LastIndex, LastTerm: log.LastTerm}
-	rs.logs = append(rs.logs, pastLog{Promise: end, durable: left != nil && !left.Joined, latest: true})
+	rs.logs = append(rs.logs, pastLog{Promise: end, durable: left != nil && !left.Joined, voterSets: sets})
 	for _, p := range left.GetLogs() {
 		rs.logs = append(rs.logs, pastLog{Promise: p, durable: true})
 	}
-	if log.Commit >= rs.after && len(left.GetVoters()) > 0 {
-		rs.voters = append(rs.voters, left.Voters)
+	for _, p := range left.GetEnds() {
+		rs.logs = append(rs.logs, pastLog{Promise: p, durable: true, replaced: true})
 	}
 }
 
@@ -112,15 +80,22 @@ func (rs *Remains) Ends() (ends []*pb.Promise) {
 	return ends
 }
 
+// Reached returns the last index of some logs that is beyond a committed entry, and may have been committed too. It returns 0 if there is none.
+func Reached(committed store.Point, ends []*pb.Promise) (last uint64) {
+	for _, end := range ends {
+		if end.GetLastIndex() > committed.Index && end.LastTerm >= committed.Term {
+			last = max(last, end.LastIndex)
+		}
+	}
+	return last
+}
+
 // Committed returns the unbroken run of committed entries that follows. A replica has recorded as much for those up to an index.
 func (rs *Remains) Committed() (entries []*pb.Transfer_Entry, recorded uint64) {
-	newestFirst := slices.SortedFunc(maps.Values(rs.pieces), func(a, b *pb.Transfer_Entry) int {
-		return cmp.Or(cmp.Compare(b.Index, a.Index), cmp.Compare(b.Term, a.Term))
-	})
+	newestFirst := rs.placePieces()
 	committed := map[uint64]*pb.Transfer_Entry{}
-	for i, log := range rs.logs {
-		rs.logs[i].entries = logEndingAt(log.LastIndex, log.LastTerm, newestFirst)
-		for index, e := range rs.logs[i].entries {
+	for _, log := range rs.logs {
+		for index, e := range log.entries {
 			if index <= log.Commit {
 				committed[index] = e
 			}
@@ -130,17 +105,8 @@ func (rs *Remains) Committed() (entries []*pb.Transfer_Entry, recorded uint64) {
 	for committed[recorded+1] != nil {
 		recorded++
 	}
-	voters := slices.Clone(rs.voters)
-	for _, e := range newestFirst {
-		if e := fromTransfer(e); e.GetType() != raftpb.EntryNormal {
-			voters = append(voters, votersAfter(e))
-		}
-	}
-	last := slices.IndexFunc(newestFirst, func(e *pb.Transfer_Entry) bool {
-		return len(rs.voters) > 0 && !slices.ContainsFunc(voters, func(set []uint64) bool { return !rs.settles(set, e) })
-	})
-	if last >= 0 {
-		maps.Copy(committed, logEndingAt(newestFirst[last].Index, newestFirst[last].Term, newestFirst))
+	if last := slices.IndexFunc(newestFirst, func(e *pb.Transfer_Entry) bool { return e.Index > recorded && rs.settles(e) }); last >= 0 {
+		maps.Copy(committed, logEndingAt(store.Point{Index: newestFirst[last].Index, Term: newestFirst[last].Term}, newestFirst).entries)
 	}
 	for e := committed[rs.after+1]; e != nil; e = committed[e.Index+1] {
 		entries = append(entries, toTransfer(fromTransfer(e)))
@@ -148,42 +114,99 @@ func (rs *Remains) Committed() (entries []*pb.Transfer_Entry, recorded uint64) {
 	return entries, recorded
 }
 
-// logEndingAt returns the pieces that are known to be in a log, by their index. It gets past an entry that is missing,
+// placePieces finds the pieces of each log, and those that change the members. It returns them all, newest first.
+func (rs *Remains) placePieces() []*pb.Transfer_Entry {
+	newestFirst := slices.SortedFunc(maps.Values(rs.pieces), func(a, b *pb.Transfer_Entry) int {
+		return cmp.Or(cmp.Compare(b.Index, a.Index), cmp.Compare(b.Term, a.Term))
+	})
+	byEnd := map[store.Point]knownEntries{}
+	for i, log := range rs.logs {
+		end := store.Point{Index: log.LastIndex, Term: log.LastTerm}
+		if _, found := byEnd[end]; !found {
+			byEnd[end] = logEndingAt(end, newestFirst)
+		}
+		rs.logs[i].knownEntries = byEnd[end]
+	}
+	rs.changes = slices.DeleteFunc(slices.Clone(newestFirst), func(e *pb.Transfer_Entry) bool { return e.Type == int32(raftpb.EntryNormal) })
+	slices.Reverse(rs.changes)
+	return newestFirst
+}
+
+// logEndingAt returns the pieces that are known to be in a log. It gets past an entry that is missing,
 // since an earlier one of the same term was made by the same leader.
-func logEndingAt(index, term uint64, newestFirst []*pb.Transfer_Entry) map[uint64]*pb.Transfer_Entry {
-	log := map[uint64]*pb.Transfer_Entry{}
+func logEndingAt(at store.Point, newestFirst []*pb.Transfer_Entry) knownEntries {
+	log := knownEntries{map[uint64]*pb.Transfer_Entry{}, map[uint64]bool{}}
 	for _, e := range newestFirst {
-		if e.Index <= index && e.Term == term {
-			log[e.Index] = e
-			index, term = e.Index-1, cmp.Or(e.PreviousTerm, term)
+		if e.Index <= at.Index && e.Term == at.Term {
+			log.entries[e.Index], log.terms[e.Term] = e, true
+			at = store.Point{Index: e.Index - 1, Term: cmp.Or(e.PreviousTerm, at.Term)}
 		}
 	}
 	return log
 }
 
-// settles reports whether some voters have committed an entry. That is Raft's rule, if a majority held it in the term
-// in which it was made. One that has moved on to a later term may have got it only then, after voting for a leader
-// without it. So it counts only if every voter shows that no such leader has left an entry.
-func (rs *Remains) settles(voters []uint64, e *pb.Transfer_Entry) bool {
-	holds := func(log pastLog) bool { return log.entries[e.Index] == e }
-	if slices.ContainsFunc(rs.logs, func(log pastLog) bool { return log.LastTerm > e.Term && !holds(log) }) {
-		return false
+// settles reports whether every leader after an entry's own must hold it, so that no other can be decided in its place.
+// A majority has to have held it in its own term, which is Raft's rule, or in one of the next terms, if the leader of each
+// of those is known to have held it too. That majority votes for no candidate without it from then on.
+func (rs *Remains) settles(e *pb.Transfer_Entry) bool {
+	if rs.anyLog(func(log pastLog) bool { return log.LastTerm > e.Term && !log.holds(e) && !log.replaced }) {
+		return false // Even a majority's writes may have been in vain, if one was never anchored.
 	}
-	count := func(fits func(pastLog) bool) (n int) {
-		for _, voter := range voters {
-			if slices.ContainsFunc(rs.logs, func(log pastLog) bool { return log.Replica == voter && log.durable && fits(log) }) {
-				n++
-			}
-		}
-		return n
+	term := e.Term
+	for rs.anyLog(func(log pastLog) bool { return log.holds(e) && log.terms[term+1] }) {
+		term++
 	}
-	if count(func(log pastLog) bool { return holds(log) && log.Term == e.Term }) > len(voters)/2 {
-		return true
-	}
-	var newestTerm uint64
-	for _, log := range rs.logs {
-		newestTerm = max(newestTerm, log.Term)
-	}
-	return count(holds) > len(voters)/2 &&
-		count(func(log pastLog) bool { return holds(log) || log.latest && log.Term == newestTerm }) == len(voters)
+	heldInTime := func(log pastLog) bool { return log.holds(e) && log.Term <= term && !rs.gaveUp(log, e) }
+	return rs.anyLog(func(offered pastLog) bool {
+		return slices.ContainsFunc(rs.deciders(offered, e), func(set *pb.VoterSet) bool { return rs.majority(set, heldInTime) })
+	})
 }
+
+// gaveUp reports whether a replica lacked an entry at some time after it had a log. A repair may drop a write that was never anchored.
+func (rs *Remains) gaveUp(held pastLog, e *pb.Transfer_Entry) bool {
+	return rs.anyLog(func(log pastLog) bool {
+		endsBefore := cmp.Or(cmp.Compare(log.LastTerm, e.Term), cmp.Compare(log.LastIndex, e.Index)) < 0
+		return endsBefore && log.Replica == held.Replica && log.Stamp.Compare(held.Stamp) > 0
+	})
+}
+
+// deciders returns the sets of voters of which any one can commit an entry, as far as an offered log tells. A change of the
+// members takes effect once it is committed, and only one is under way at a time. So those are the voters before the last change
+// that precedes the entry, and those after it, if that change was committed by the end of the entry's term.
+func (rs *Remains) deciders(offered pastLog, e *pb.Transfer_Entry) []*pb.VoterSet {
+	agreed := max(offered.Commit, rs.after) // The offered log has to be the committed one up to this index.
+	if len(offered.voterSets) == 0 || agreed >= e.Index || offered.Commit < agreed && !offered.holds(e) {
+		return nil
+	}
+	sets := votersThrough(offered.voterSets, agreed)
+	for _, change := range rs.changes {
+		if agreed < change.Index && change.Index < e.Index && rs.anyLog(func(log pastLog) bool { return log.holds(e) && log.holds(change) }) {
+			sets = appendChanges(sets, fromTransfer(change))
+		}
+	}
+	if len(sets) == 1 {
+		return sets
+	}
+	before, after := sets[len(sets)-2], sets[len(sets)-1]
+	recorded := func(log pastLog) bool { return log.Term <= e.Term && log.Commit >= after.Index }
+	acknowledged := func(log pastLog) bool {
+		return log.Term == e.Term && log.LastTerm == e.Term && log.LastIndex >= after.Index
+	}
+	if rs.anyLog(recorded) || rs.majority(before, acknowledged) {
+		return []*pb.VoterSet{before, after}
+	}
+	return []*pb.VoterSet{before}
+}
+
+// majority reports whether most of some voters have each synced a log that fits.
+func (rs *Remains) majority(set *pb.VoterSet, fits func(pastLog) bool) bool {
+	count := 0
+	for _, voter := range set.Voters {
+		if rs.anyLog(func(log pastLog) bool { return log.Replica == voter && log.durable && fits(log) }) {
+			count++
+		}
+	}
+	return count > len(set.Voters)/2
+}
+
+func (rs *Remains) anyLog(fits func(pastLog) bool) bool { return slices.ContainsFunc(rs.logs, fits) }

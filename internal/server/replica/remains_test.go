@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -17,6 +16,7 @@ type leftLog struct {
 	term   uint64
 	terms  []uint64
 	joined bool
+	ends   []*pb.Promise
 }
 
 func remainsOf(logs ...leftLog) *Remains {
@@ -24,7 +24,7 @@ func remainsOf(logs ...leftLog) *Remains {
 	for i, log := range logs {
 		frame := &pb.Transfer{
 			Offer:   &pb.Offer{Term: log.term, Commit: 1, LastIndex: 1, LastTerm: 1},
-			Remains: &pb.Remains{Replica: uint64(i + 1), Voters: []uint64{1, 2, 3}, Joined: log.joined},
+			Remains: &pb.Remains{Replica: uint64(i + 1), Voters: []uint64{1, 2, 3}, Joined: log.joined, Ends: log.ends},
 		}
 		for _, term := range log.terms {
 			frame.Offer.LastIndex++
@@ -55,11 +55,13 @@ func TestASalvageCountsOnlyWhatNoLeaderCouldHaveUndone(t *testing.T) {
 		"two disks are a majority":                   {[]leftLog{log(2, 2), log(2, 2)}, "[2]"},
 		"one disk is not":                            {[]leftLog{log(2, 2)}, "[]"},
 		"a later term's entry commits those before":  {[]leftLog{log(3, 2, 3), log(3, 2, 3)}, "[2 3]"},
-		"a replica that runs may not have synced it": {[]leftLog{log(2, 2), {2, []uint64{2}, true}, log(2)}, "[]"},
+		"a replica that runs may not have synced it": {[]leftLog{log(2, 2), {2, []uint64{2}, true, nil}, log(2)}, "[]"},
 		"a later leader has another entry":           {[]leftLog{log(2, 2), log(2, 2), log(3, 3)}, "[]"},
 		"one got it in a later term":                 {[]leftLog{log(2, 2), log(4, 2)}, "[]"},
 		"the third disk is from before that term":    {[]leftLog{log(2, 2), log(4, 2), log(2)}, "[]"},
-		"the third disk shows that nobody led since": {[]leftLog{log(2, 2), log(3, 2), log(3)}, "[2]"},
+		"a repair may have copied it after the vote": {[]leftLog{log(2, 2), log(3, 2), log(3)}, "[]"},
+		"one got it from the next term's leader":     {[]leftLog{log(2, 2), log(3, 2, 3)}, "[2]"},
+		"a term in between may have had a leader":    {[]leftLog{log(2, 2), log(4, 2, 4)}, "[]"},
 	} {
 		if got := committedTerms(remainsOf(c.logs...)); got != c.want {
 			t.Errorf("%s: the committed entries have the terms %s, want %s", name, got, c.want)
@@ -67,23 +69,52 @@ func TestASalvageCountsOnlyWhatNoLeaderCouldHaveUndone(t *testing.T) {
 	}
 }
 
-func TestASalvageNeedsAMajorityOfTheVotersThatAChangeLeaves(t *testing.T) {
-	rs := remainsOf(leftLog{term: 2, terms: []uint64{2, 2}}, leftLog{term: 2, terms: []uint64{2, 2}})
-	members := must.Get((&pb.Members{Voters: []uint64{1, 2, 3, 4}}).MarshalVT())
+// withChanges turns the first entries into changes of the members, which leave these voters.
+func withChanges(rs *Remains, voters ...[]uint64) *Remains {
 	for _, e := range rs.pieces {
-		if e.Index == 2 {
+		if i := int(e.Index - 2); i < len(voters) {
+			members := must.Get((&pb.Members{Voters: voters[i]}).MarshalVT())
 			e.Type, e.Data = int32(raftpb.EntryConfChange), must.Get(proto.Marshal(&raftpb.ConfChange{Context: members}))
 		}
 	}
-	must.Equal(t, committedTerms(rs), "[]")
+	return rs
+}
+
+func TestASalvageNeedsAMajorityOfTheVotersThatAChangeLeaves(t *testing.T) {
+	all, first, none := leftLog{term: 2, terms: []uint64{2, 2, 2}}, leftLog{term: 2, terms: []uint64{2}}, leftLog{term: 2}
+	two := leftLog{term: 2, terms: []uint64{2, 2}}
+	for name, c := range map[string]struct {
+		logs []leftLog
+		want string
+	}{
+		"the founders decide nothing after a second change": {[]leftLog{all, none, all}, "[2 2]"},
+		"the new voters have yet to take over":              {[]leftLog{all, first, first, all}, "[2]"},
+		"the new voters have taken over":                    {[]leftLog{all, none, two, all}, "[2 2 2]"},
+	} {
+		if got := committedTerms(withChanges(remainsOf(c.logs...), []uint64{1, 2, 3, 4}, []uint64{1, 2, 4})); got != c.want {
+			t.Errorf("%s: the committed entries have the terms %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+// A leader commits both at once, before the change takes effect.
+func TestASalvageKeepsWhatWasCommittedTogetherWithAChange(t *testing.T) {
+	both := leftLog{term: 2, terms: []uint64{2, 2}}
+	must.Equal(t, committedTerms(withChanges(remainsOf(both, both), []uint64{1, 2, 3, 4})), "[2 2]")
+}
+
+func syncedEnd(counter, term, lastIndex, lastTerm uint64) *pb.Promise {
+	return &pb.Promise{Replica: 2, Term: term, Commit: 1, LastIndex: lastIndex, LastTerm: lastTerm, Stamp: &pb.Stamp{Incarnation: 1, Counter: counter}}
 }
 
 // The first two replicas held the entry in term 2, so it was acknowledged. The second then voted in term 3.
 func TestASalvageKeepsAnEntryWhoseHolderHasSinceVoted(t *testing.T) {
-	var broken error
-	rs := remainsOf(leftLog{term: 2, terms: []uint64{2}}, leftLog{term: 3, terms: []uint64{2}}, leftLog{term: 2})
-	if got := committedTerms(rs); got != "[2]" {
-		broken = fmt.Errorf("the committed entries have the terms %s, want [2]", got)
-	}
-	known.Issue(t, "salvage-omits-commit-before-a-vote", broken)
+	voter := leftLog{term: 3, terms: []uint64{2}, ends: []*pb.Promise{syncedEnd(1, 2, 2, 2)}}
+	must.Equal(t, committedTerms(remainsOf(leftLog{term: 2, terms: []uint64{2}}, voter, leftLog{term: 2})), "[2]")
+}
+
+// The second replica synced the entry, but never anchored it. A repair then left it without the entry, and free to vote.
+func TestASalvageDoesNotCountAWriteThatARepairHasDropped(t *testing.T) {
+	repaired := leftLog{term: 3, ends: []*pb.Promise{syncedEnd(1, 2, 2, 2), syncedEnd(2, 2, 1, 1)}}
+	must.Equal(t, committedTerms(remainsOf(leftLog{term: 2, terms: []uint64{2}}, repaired)), "[]")
 }

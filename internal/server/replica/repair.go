@@ -27,12 +27,16 @@ func keeps(log *pb.Offer, p *pb.Promise) bool {
 
 // adopt replaces the replica's log with one that keeps its promise, and that follows its store.
 func (r *Replica) adopt(log *pb.Offer, entries []*raftpb.Entry) {
-	p := r.promise
+	r.tail.reset(adoptedState(log, r.promise), r.store.Load().Stored(), entries)
+}
+
+// adoptedState is the state of a replica that has made a promise, once it has adopted a log.
+func adoptedState(log *pb.Offer, p *pb.Promise) hardState {
 	state := hardState{p.Term, p.Vote, min(max(p.Commit, log.Commit), log.LastIndex)}
 	if log.Term > p.Term {
 		state.term, state.vote = log.Term, 0
 	}
-	r.tail.reset(state, r.store.Load().Stored(), entries)
+	return state
 }
 
 // behindError is how a follower leaves its group when the leader no longer has the entries that it

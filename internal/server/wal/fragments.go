@@ -23,13 +23,15 @@ func (f *fragmentFinder) add(r *Record) {
 	if last := len(list) - 1; f.open[shard] && (len(list[last].Entries) == 0 || kept(list[last], r) > 0) {
 		before := list[last]
 		list[last] = replay(before, r)
-		list[last].PreviousTerm = before.PreviousTerm
+		list[last].PreviousTerm, list[last].Ends = before.PreviousTerm, before.Ends.With(r.Promise)
 		if len(before.Entries) == 0 && len(r.Entries) > 0 && r.Kind == Append && r.Entries[0].GetIndex() == before.Promise.LastIndex+1 {
 			list[last].PreviousTerm = before.Promise.LastTerm
 		}
 		return
 	}
-	f.fragments[shard], f.open[shard] = append(list, replay(nil, r)), true
+	fragment := replay(nil, r)
+	fragment.Ends = Ends{r.Promise}
+	f.fragments[shard], f.open[shard] = append(list, fragment), true
 }
 
 // withLinks repeats a shard's last promise before entries that start a new term. If the batch before is ever damaged,

@@ -38,6 +38,8 @@ type Log struct {
 	keptAfter map[uint32]uint64
 	// fragments are what Open found of each shard's log, until its replica has joined.
 	fragments map[uint32][]*Record
+	// ends outlast the fragments, so that a replica that has joined can still be salvaged.
+	ends map[uint32]Ends
 	// current has the shards that had not been dropped, as far as Open could tell. It is never changed.
 	current map[uint32]bool
 	overlooked
@@ -56,7 +58,7 @@ type segment struct {
 func newLog(dir host.Dir, segmentSize int) *Log {
 	return &Log{
 		dir: dir, segmentSize: segmentSize, promises: map[uint32]*pb.Promise{}, stored: map[uint32]uint64{}, holds: map[uint32]*Hold{},
-		keptAfter: map[uint32]uint64{}, overlooked: overlooked{searched: map[uint32]bool{}},
+		keptAfter: map[uint32]uint64{}, ends: map[uint32]Ends{}, overlooked: overlooked{searched: map[uint32]bool{}},
 	}
 }
 
@@ -100,6 +102,7 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 	s.used += len(data)
 	for _, r := range records {
 		l.note(s, r)
+		l.ends[r.Promise.Shard] = l.ends[r.Promise.Shard].With(r.Promise)
 		for _, e := range r.Entries {
 			s.payload += len(e.Data)
 		}
@@ -175,6 +178,7 @@ func (l *Log) Stored(shard uint32, index uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.stored[shard] = index
+	l.ends[shard] = l.ends[shard].after(index)
 }
 
 // Collect removes the segments that nobody needs.
@@ -217,6 +221,7 @@ func (l *Log) Drop(shard uint32) {
 	delete(l.promises, shard)
 	delete(l.stored, shard)
 	delete(l.holds, shard)
+	delete(l.ends, shard)
 	delete(l.fragments, shard)
 	l.searched[shard] = true
 	for _, s := range l.segments {

@@ -42,6 +42,7 @@ func Open(dir host.Dir, segmentSize int) (*Log, map[uint32]*Record, error) {
 			first = false
 			for _, r := range b.records {
 				l.current[r.Promise.Shard] = true
+				l.ends[r.Promise.Shard] = l.ends[r.Promise.Shard].With(r.Promise)
 				if found.add(r); damaged {
 					s.noteEntries(r)
 				} else {

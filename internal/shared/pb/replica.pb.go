@@ -854,7 +854,9 @@ type Remains struct {
 	Logs          []*Promise             `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`             // the end of each unbroken run of its disk's log
 	Voters        []uint64               `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"` // as of the offer's commit index
 	Replica       uint64                 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
-	Joined        bool                   `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"` // it takes part in its group, so the end of the offered log may not be durable yet
+	Joined        bool                   `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"`                         // it takes part in its group, so the end of the offered log may not be durable yet
+	VoterSets     []*VoterSet            `protobuf:"bytes,560,rep,name=voter_sets,json=voterSets,proto3" json:"voter_sets,omitempty"` // as of the offer's store, and then after each change in its log
+	Ends          []*Promise             `protobuf:"bytes,561,rep,name=ends,proto3" json:"ends,omitempty"`                            // where its synced log has ended in each term, even if those entries were replaced since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +919,73 @@ func (x *Remains) GetJoined() bool {
 	return false
 }
 
+func (x *Remains) GetVoterSets() []*VoterSet {
+	if x != nil {
+		return x.VoterSets
+	}
+	return nil
+}
+
+func (x *Remains) GetEnds() []*Promise {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+// VoterSet is the voters that a change of a group's members leaves.
+type VoterSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // of the change; 0 if it is in the store
+	Voters        []uint64               `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterSet) Reset() {
+	*x = VoterSet{}
+	mi := &file_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterSet) ProtoMessage() {}
+
+func (x *VoterSet) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
+func (*VoterSet) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *VoterSet) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *VoterSet) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 type Transfer_Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -927,7 +996,7 @@ type Transfer_Row struct {
 
 func (x *Transfer_Row) Reset() {
 	*x = Transfer_Row{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1008,7 @@ func (x *Transfer_Row) String() string {
 func (*Transfer_Row) ProtoMessage() {}
 
 func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1051,7 @@ type Transfer_Entry struct {
 
 func (x *Transfer_Entry) Reset() {
 	*x = Transfer_Entry{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1063,7 @@ func (x *Transfer_Entry) String() string {
 func (*Transfer_Entry) ProtoMessage() {}
 
 func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,12 +1211,18 @@ const file_replica_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06OUTRUN\x10\x01\x12\v\n" +
-	"\aAWAITED\x10\x02\"|\n" +
+	"\aAWAITED\x10\x02\"\xdc\x01\n" +
 	"\aRemains\x12'\n" +
 	"\x04logs\x18\x01 \x03(\v2\x13.ledgerlock.PromiseR\x04logs\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\x04R\areplica\x12\x16\n" +
-	"\x06joined\x18\x04 \x01(\bR\x06joinedB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x06joined\x18\x04 \x01(\bR\x06joined\x124\n" +
+	"\n" +
+	"voter_sets\x18\xb0\x04 \x03(\v2\x14.ledgerlock.VoterSetR\tvoterSets\x12(\n" +
+	"\x04ends\x18\xb1\x04 \x03(\v2\x13.ledgerlock.PromiseR\x04ends\"8\n" +
+	"\bVoterSet\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06voters\x18\x02 \x03(\x04R\x06votersB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
@@ -1162,7 +1237,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_replica_proto_goTypes = []any{
 	(Transfer_Urgency)(0),   // 0: ledgerlock.Transfer.Urgency
 	(*ShardState)(nil),      // 1: ledgerlock.ShardState
@@ -1173,43 +1248,46 @@ var file_replica_proto_goTypes = []any{
 	(*Offer)(nil),           // 6: ledgerlock.Offer
 	(*Transfer)(nil),        // 7: ledgerlock.Transfer
 	(*Remains)(nil),         // 8: ledgerlock.Remains
-	(*Transfer_Row)(nil),    // 9: ledgerlock.Transfer.Row
-	(*Transfer_Entry)(nil),  // 10: ledgerlock.Transfer.Entry
-	(*Keyring)(nil),         // 11: ledgerlock.Keyring
-	(*KeptKeys)(nil),        // 12: ledgerlock.KeptKeys
-	(*Retention)(nil),       // 13: ledgerlock.Retention
-	(*Rewrap)(nil),          // 14: ledgerlock.Rewrap
-	(*Value)(nil),           // 15: ledgerlock.Value
-	(*Promise)(nil),         // 16: ledgerlock.Promise
-	(*ShardInfo)(nil),       // 17: ledgerlock.ShardInfo
-	(*Progress)(nil),        // 18: ledgerlock.Progress
-	(*Kept)(nil),            // 19: ledgerlock.Kept
+	(*VoterSet)(nil),        // 9: ledgerlock.VoterSet
+	(*Transfer_Row)(nil),    // 10: ledgerlock.Transfer.Row
+	(*Transfer_Entry)(nil),  // 11: ledgerlock.Transfer.Entry
+	(*Keyring)(nil),         // 12: ledgerlock.Keyring
+	(*KeptKeys)(nil),        // 13: ledgerlock.KeptKeys
+	(*Retention)(nil),       // 14: ledgerlock.Retention
+	(*Rewrap)(nil),          // 15: ledgerlock.Rewrap
+	(*Value)(nil),           // 16: ledgerlock.Value
+	(*Promise)(nil),         // 17: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 18: ledgerlock.ShardInfo
+	(*Progress)(nil),        // 19: ledgerlock.Progress
+	(*Kept)(nil),            // 20: ledgerlock.Kept
 }
 var file_replica_proto_depIdxs = []int32{
-	11, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
-	12, // 1: ledgerlock.ShardState.kept:type_name -> ledgerlock.KeptKeys
-	13, // 2: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
-	14, // 3: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
+	12, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
+	13, // 1: ledgerlock.ShardState.kept:type_name -> ledgerlock.KeptKeys
+	14, // 2: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
+	15, // 3: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
 	2,  // 4: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
-	15, // 5: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
-	16, // 6: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	17, // 7: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	18, // 8: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
-	16, // 9: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
-	19, // 10: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
+	16, // 5: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	17, // 6: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	18, // 7: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	19, // 8: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
+	17, // 9: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
+	20, // 10: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
 	6,  // 11: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	9,  // 12: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	10, // 13: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	18, // 14: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	10, // 15: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
+	10, // 12: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	11, // 13: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	19, // 14: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	11, // 15: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
 	0,  // 16: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
 	8,  // 17: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
-	16, // 18: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 18: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
+	9,  // 19: ledgerlock.Remains.voter_sets:type_name -> ledgerlock.VoterSet
+	17, // 20: ledgerlock.Remains.ends:type_name -> ledgerlock.Promise
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1228,7 +1306,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// This file has the facts that a replica records and offers, from which a salvage tells what was committed (remains.go).
+
+// withoutEarlierAcks drops, from the responses to a write, the acknowledgements to leaders of terms before the write's own.
+// The disk will not show that the replica held those entries in the leader's term, so no commit may depend on them.
+func withoutEarlierAcks(responses []*raftpb.Message, term uint64) []*raftpb.Message {
+	return slices.DeleteFunc(responses, func(r *raftpb.Message) bool { return r.GetType() == raftpb.MsgAppResp && r.GetTerm() < term })
+}
+
+// ServeRemains answers an admin's request for pieces.
+func (r *Replica) ServeRemains(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest) error {
+	if r.former != nil && r.former.Failure != nil {
+		return r.former.Failure
+	}
+	progress, stop := r.watch(ctx, conn)
+	defer stop()
+	joined := r.Status().Joined
+	return r.servePieces(conn, request, func(frame *pb.Transfer) error {
+		if progress(sourceTimeout); frame.Offer != nil {
+			frame.Remains = &pb.Remains{Replica: r.id, Joined: joined || r.Status().Joined, VoterSets: r.voterSets(frame.Offer)}
+			for _, fragment := range r.fragments() {
+				frame.Remains.Logs, frame.Remains.Ends = append(frame.Remains.Logs, fragment.Promise), append(frame.Remains.Ends, fragment.Ends...)
+			}
+			if r.former == nil {
+				frame.Remains.Ends = append(frame.Remains.Ends, r.Log.wal.Ends(r.shard)...)
+			}
+			if sets := votersThrough(frame.Remains.VoterSets, frame.Offer.Commit); len(sets) > 0 {
+				frame.Remains.Voters = sets[len(sets)-1].Voters
+			}
+		}
+		conn.Send(frame)
+		return conn.Drain(ctx, 2*transferFrame)
+	})
+}
+
+// voterSets returns the voters as of an offer's store, and after each change in its log. It returns nil if the former can't be read.
+func (r *Replica) voterSets(log *pb.Offer) []*pb.VoterSet {
+	members, err := r.membersInStore()
+	if err != nil {
+		return nil
+	}
+	_, entries, _ := r.tail.after(store.Point{Index: log.StoreIndex, Term: log.StoreTerm})
+	return appendChanges([]*pb.VoterSet{{Voters: cmp.Or(members, r.founders()).Voters}}, entries...)
+}
+
+// appendChanges appends the voters that each change of the members among some entries leaves. A malformed one leaves none.
+func appendChanges(sets []*pb.VoterSet, entries ...*raftpb.Entry) []*pb.VoterSet {
+	for _, e := range entries {
+		if e.GetType() == raftpb.EntryNormal {
+			continue
+		}
+		change, members := new(raftpb.ConfChange), new(pb.Members)
+		if proto.Unmarshal(e.Data, change) != nil || members.UnmarshalVT(change.Context) != nil {
+			members.Voters = nil
+		}
+		sets = append(sets, &pb.VoterSet{Index: e.GetIndex(), Voters: members.Voters})
+	}
+	return sets
+}
+
+// votersThrough returns a copy of the sets that were made at or before an index.
+func votersThrough(sets []*pb.VoterSet, index uint64) []*pb.VoterSet {
+	return slices.DeleteFunc(slices.Clone(sets), func(set *pb.VoterSet) bool { return set.Index > index })
+}
