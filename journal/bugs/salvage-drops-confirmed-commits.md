@@ -17,7 +17,7 @@ The salvage cut at one replica's recorded commit index. A disk records that only
 ## Fix
 
 The salvage now gathers the end of every replica's log (`internal/server/replica/remains.go`). An entry also counts as committed if a majority of the voters held it on disk in the term in which it was made, which is Raft's own rule.
-A holder that has moved on to a later term counts only if every voter's disk shows that no later leader left another entry. A log with a later term that lacks the entry always rules it out.
+The rule for a holder that has moved on to a later term was wrong, and has been [replaced](salvage-omits-commit-before-a-vote.md). A log with a later term that lacks the entry always rules it out.
 Entries that too few disks vouch for are left out, and named in a `NOT READ` line.
 
 We did not choose to write the commit index sooner. That narrows the window, and still loses the last commits under load.

@@ -2,13 +2,17 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // leftLog is a replica's log after the committed entry 1, of term 1: its own term, and then that of each entry.
@@ -117,4 +121,23 @@ func TestASalvageKeepsAnEntryWhoseHolderHasSinceVoted(t *testing.T) {
 func TestASalvageDoesNotCountAWriteThatARepairHasDropped(t *testing.T) {
 	repaired := leftLog{term: 3, ends: []*pb.Promise{syncedEnd(1, 2, 2, 2), syncedEnd(2, 2, 1, 1)}}
 	must.Equal(t, committedTerms(remainsOf(leftLog{term: 2, terms: []uint64{2}}, repaired)), "[]")
+}
+
+// Nothing shows any more which entry that of term 3 followed, since the leader of term 4 has replaced it.
+func TestASalvageKeepsAnEntryWhoseSuccessorWasReplaced(t *testing.T) {
+	voter := leftLog{term: 4, terms: []uint64{2, 4}, ends: []*pb.Promise{syncedEnd(1, 2, 2, 2), syncedEnd(2, 3, 3, 3)}}
+	must.Equal(t, committedTerms(remainsOf(leftLog{term: 2, terms: []uint64{2}}, voter)), "[2]")
+}
+
+func TestAWriteOfALaterTermAcknowledgesNothingToTheEarlierLeader(t *testing.T) {
+	machine.NewWorld(t, 1).NewMachine("node").Do(pki.Identity{}, time.Minute, func(p *machine.Process) {
+		m := &member{Replica: &Replica{promise: new(pb.Promise)}}
+		m.Runtime, m.Log = p, NewLog(p, nil, nil)
+		vote := &raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), Term: new(uint64(3))}
+		m.persist(&raftpb.Message{
+			Term: vote.Term, Entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(2))}},
+			Responses: []*raftpb.Message{{Type: raftpb.MsgAppResp.Enum(), Term: new(uint64(2))}, vote},
+		})
+		must.Equal(t, slices.Equal(m.writes[0].responses, []*raftpb.Message{vote}), true)
+	})
 }
