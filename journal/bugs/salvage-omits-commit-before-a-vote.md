@@ -34,6 +34,6 @@ A holder does not count if a later write of its own lacks the entry, since a rep
 The [limit of writes that were never anchored](salvage-drops-confirmed-commits.md) stands.
 
 **Test.** `replica.TestSalvagesOfRandomGroupsKeepWhatWasDecidedAndNothingElse` runs real Raft groups of 3 to 5 voters, and salvages any subset of their disks, each from any earlier moment. No applied entry may differ from one that is ever decided, every entry must be kept whose acknowledgements' disks are there, and every other omission must be reported.
-The old rule fails its first seed. The model has no checkpoints, damage or unanchored writes. `scenario.TestASalvageKeepsTheLastCommitBeforeAnElection` and `TestASalvageCountsWhatARunningReplicaHasSynced` run whole nodes, and `replica/remains_test.go` has each case.
+The old rule fails its first seed. Our first version failed seed 22292, since it looked for the commit of a change only in the entry's own term. `-first` and `-seeds` choose other groups. The model has no checkpoints, damage or unanchored writes. `scenario.TestASalvageKeepsTheLastCommitBeforeAnElection` and `TestASalvageCountsWhatARunningReplicaHasSynced` run whole nodes, and `replica/remains_test.go` has each case.
 
 **Cost.** A node keeps about two promises in memory for each shard and term since the last checkpoint. It writes nothing more.

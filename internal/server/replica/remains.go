@@ -188,14 +188,20 @@ func (rs *Remains) deciders(offered pastLog, e *pb.Transfer_Entry) []*pb.VoterSe
 		return sets
 	}
 	before, after := sets[len(sets)-2], sets[len(sets)-1]
-	recorded := func(log pastLog) bool { return log.Term <= e.Term && log.Commit >= after.Index }
-	acknowledged := func(log pastLog) bool {
-		return log.Term == e.Term && log.LastTerm == e.Term && log.LastIndex >= after.Index
-	}
-	if rs.anyLog(recorded) || rs.majority(before, acknowledged) {
+	if rs.changedBy(e.Term, before, after) {
 		return []*pb.VoterSet{before, after}
 	}
 	return []*pb.VoterSet{before}
+}
+
+// changedBy reports whether a change of the voters is known to have been committed in a term, or in an earlier one.
+func (rs *Remains) changedBy(term uint64, before, after *pb.VoterSet) bool {
+	for t := after.Term; t <= term; t++ {
+		if rs.majority(before, func(log pastLog) bool { return log.Term == t && log.LastTerm == t && log.LastIndex >= after.Index }) {
+			return true
+		}
+	}
+	return rs.anyLog(func(log pastLog) bool { return log.Term <= term && log.Commit >= after.Index })
 }
 
 // majority reports whether most of some voters have each synced a log that fits.

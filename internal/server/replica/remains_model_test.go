@@ -10,7 +10,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-var modelSeeds = flag.Uint64("salvage-seeds", 300, "how many random Raft groups are salvaged")
+var (
+	modelSeeds     = flag.Uint64("seeds", 300, "how many random Raft groups are salvaged")
+	firstModelSeed = flag.Uint64("first", 0, "the seed of the first of those groups")
+)
 
 // modelSalvage is what a salvage of some of a group's disks has made of them.
 type modelSalvage struct {
@@ -83,7 +86,7 @@ func (d modelDisk) descendsFrom(earlier modelDisk) bool {
 func TestSalvagesOfRandomGroupsKeepWhatWasDecidedAndNothingElse(t *testing.T) {
 	t.Parallel()
 	var total, inferred, reported int
-	for seed := range *modelSeeds {
+	for seed := *firstModelSeed; seed < *firstModelSeed+*modelSeeds; seed++ {
 		g := newModelGroup(seed)
 		var salvages []modelSalvage
 		for range 200 {

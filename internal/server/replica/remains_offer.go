@@ -67,7 +67,7 @@ func appendChanges(sets []*pb.VoterSet, entries ...*raftpb.Entry) []*pb.VoterSet
 		if proto.Unmarshal(e.Data, change) != nil || members.UnmarshalVT(change.Context) != nil {
 			members.Voters = nil
 		}
-		sets = append(sets, &pb.VoterSet{Index: e.GetIndex(), Voters: members.Voters})
+		sets = append(sets, &pb.VoterSet{Index: e.GetIndex(), Term: e.GetTerm(), Voters: members.Voters})
 	}
 	return sets
 }

@@ -86,7 +86,8 @@ func withChanges(rs *Remains, voters ...[]uint64) *Remains {
 
 func TestASalvageNeedsAMajorityOfTheVotersThatAChangeLeaves(t *testing.T) {
 	all, first, none := leftLog{term: 2, terms: []uint64{2, 2, 2}}, leftLog{term: 2, terms: []uint64{2}}, leftLog{term: 2}
-	two := leftLog{term: 2, terms: []uint64{2, 2}}
+	two, later := leftLog{term: 2, terms: []uint64{2, 2}}, leftLog{term: 3, terms: []uint64{2, 2, 3}}
+	voter := leftLog{term: 3, terms: later.terms, ends: []*pb.Promise{syncedEnd(1, 2, 3, 2)}}
 	for name, c := range map[string]struct {
 		logs []leftLog
 		want string
@@ -94,6 +95,7 @@ func TestASalvageNeedsAMajorityOfTheVotersThatAChangeLeaves(t *testing.T) {
 		"the founders decide nothing after a second change": {[]leftLog{all, none, all}, "[2 2]"},
 		"the new voters have yet to take over":              {[]leftLog{all, first, first, all}, "[2]"},
 		"the new voters have taken over":                    {[]leftLog{all, none, two, all}, "[2 2 2]"},
+		"they took over in an earlier term":                 {[]leftLog{two, voter, two, later}, "[2 2 3]"},
 	} {
 		if got := committedTerms(withChanges(remainsOf(c.logs...), []uint64{1, 2, 3, 4}, []uint64{1, 2, 4})); got != c.want {
 			t.Errorf("%s: the committed entries have the terms %s, want %s", name, got, c.want)

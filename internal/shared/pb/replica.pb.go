@@ -937,7 +937,8 @@ func (x *Remains) GetEnds() []*Promise {
 type VoterSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // of the change; 0 if it is in the store
-	Voters        []uint64               `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`   // of the change
+	Voters        []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +976,13 @@ func (*VoterSet) Descriptor() ([]byte, []int) {
 func (x *VoterSet) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *VoterSet) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1219,10 +1227,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x06joined\x18\x04 \x01(\bR\x06joined\x124\n" +
 	"\n" +
 	"voter_sets\x18\xb0\x04 \x03(\v2\x14.ledgerlock.VoterSetR\tvoterSets\x12(\n" +
-	"\x04ends\x18\xb1\x04 \x03(\v2\x13.ledgerlock.PromiseR\x04ends\"8\n" +
+	"\x04ends\x18\xb1\x04 \x03(\v2\x13.ledgerlock.PromiseR\x04ends\"L\n" +
 	"\bVoterSet\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06voters\x18\x02 \x03(\x04R\x06votersB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\x04R\x06votersB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
