@@ -183,7 +183,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
-- [salvage-omits-commit-before-a-vote](bugs/salvage-omits-commit-before-a-vote.md): A salvage can leave out the last commits before an election.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
@@ -453,6 +452,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [running-client-keeps-old-rights](bugs/running-client-keeps-old-rights.md): A running client kept its old rights.
 - [safety-copy-deleted](bugs/safety-copy-deleted.md): A node's start deleted an operator's copy of a store.
 - [salvage-after-move-dials-old-addresses](bugs/salvage-after-move-dials-old-addresses.md): A salvage could not read disks that had moved to new hosts.
+- [salvage-applies-entry-copied-after-a-vote](bugs/salvage-applies-entry-copied-after-a-vote.md): A salvage could apply a deposed leader's entry.
 - [salvage-borrows-childs-records](bugs/salvage-borrows-childs-records.md): A salvage could not borrow records from a store from before a split.
 - [salvage-borrows-thinned-records](bugs/salvage-borrows-thinned-records.md): A salvage could commit an ID that was closed.
 - [salvage-drops-confirmed-commits](bugs/salvage-drops-confirmed-commits.md): A salvage dropped each shard's last confirmed commit.
@@ -470,6 +470,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-misses-contents-in-logs](bugs/salvage-misses-contents-in-logs.md): A salvage gave up contents that two replicas had in their logs.
 - [salvage-misses-contents-in-parent](bugs/salvage-misses-contents-in-parent.md): A salvage did not take a child's damaged contents from its parent's store.
 - [salvage-misses-contents-in-parents-log](bugs/salvage-misses-contents-in-parents-log.md): A salvage did not take a child's damaged contents from its parent's logs.
+- [salvage-omits-commit-before-a-vote](bugs/salvage-omits-commit-before-a-vote.md): A salvage can leave out the last commits before an election.
 - [salvage-omits-serving-child](bugs/salvage-omits-serving-child.md): A salvage in the middle of a split left out a child that had served.
 - [salvage-prefers-old-store-to-remade-heads](bugs/salvage-prefers-old-store-to-remade-heads.md): A salvage took an old store, though it could have remade a newer one's heads.
 - [salvage-restores-given-up-root-key](bugs/salvage-restores-given-up-root-key.md): A restore from a salvage went back to a root key that had been given up.

@@ -87,7 +87,7 @@ func withChanges(rs *Remains, voters ...[]uint64) *Remains {
 func TestASalvageNeedsAMajorityOfTheVotersThatAChangeLeaves(t *testing.T) {
 	all, first, none := leftLog{term: 2, terms: []uint64{2, 2, 2}}, leftLog{term: 2, terms: []uint64{2}}, leftLog{term: 2}
 	two, later := leftLog{term: 2, terms: []uint64{2, 2}}, leftLog{term: 3, terms: []uint64{2, 2, 3}}
-	voter := leftLog{term: 3, terms: later.terms, ends: []*pb.Promise{syncedEnd(1, 2, 3, 2)}}
+	voter := leftLog{term: 3, terms: later.terms, ends: []*pb.Promise{syncedEnd(1, 2, 3, 2), syncedEnd(2, 3, 4, 3)}}
 	for name, c := range map[string]struct {
 		logs []leftLog
 		want string
