@@ -69,6 +69,12 @@ So the machines explain the median, and much of the tail. But **the new build's 
 A node that lost half of its time had called itself slow. We guess that its clients now take longer to leave it, since handshakes are paced and it sends signs of life. That is not traced.
 The noise also hid whether the rotations have left the tail.
 
+## The full size, with the new commit path
+
+The question at the top is still open for 1,000 machines, and for the new commit path at any size over 28. This run is of `e186edea`, with the same servers, load and timetable.
+It should also say whether the rotations have left the tail, and whether the worse tail of the rehearsal is real.
+**The farm again refused more than 500 machines,** so it has 500.
+
 ## The report
 
 [thousand-machines.csv](thousand-machines.csv) has each machine's stolen and idle time, from second 20 to 100. The steps have their planned times.
