@@ -71,7 +71,7 @@ func (c cluster) giveRootKey(nodes ...string) string {
 	key := seal.NewRootKey()
 	for _, name := range nodes {
 		path := filepath.Join(c.Path(name), folder.RootKeysFile)
-		check(c.t, os.WriteFile(path, append(read(path), "\n"+key.Line()+"\n"...), 0o600))
+		check(c.t, os.WriteFile(path, append(read(path), must(folder.MarshalRootKeys(seal.RootKeys{key}))...), 0o600))
 	}
 	eventually(c.t, "the nodes have the key", func() bool {
 		status := must(c.client().Admin().RootKeys(patient(c.t)))

@@ -64,7 +64,7 @@ func main() {
 		"--confirm", "after-"+time.UnixMilli(b.TakenMs).UTC().Format("20060102T150405Z"))
 	roots := seal.RootKeys{seal.NewRootKey(), seal.NewRootKey(), seal.NewRootKey()}
 	for _, path := range must.Get(filepath.Glob(filepath.Join(restored, "node-*", "root-keys"))) {
-		must.Do(os.WriteFile(path, fmt.Appendf(nil, "%s\n%s\n%s\n%s\n", old, roots[0].Line(), roots[1].Line(), roots[2].Line()), 0o600))
+		must.Do(os.WriteFile(path, slices.Concat(old, must.Get(folder.MarshalRootKeys(roots))), 0o600))
 	}
 	c = must.Get(local.Launch(restored, *binary))
 	defer c.Close()

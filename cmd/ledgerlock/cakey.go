@@ -6,10 +6,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/shared/keycommand"
 )
 
 func caCommand() *cobra.Command {
-	return parentCommand("ca", "Look after the CA's key, or replace the CA", caSplitCommand(), caRotateCommand(), caStatusCommand(), caRetireCommand())
+	return parentCommand("ca", "Look after the CA's key, or replace the CA", caSplitCommand(), caEncryptCommand(), caRotateCommand(), caStatusCommand(), caRetireCommand())
+}
+
+func caEncryptCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "encrypt", Short: "Encrypt ca.key in place, with the command in $" + keycommand.EncryptVariable}
+	return rotationCommand(cmd, func(r *rotation) error {
+		if err := r.EncryptCAKey(); err != nil {
+			return err
+		}
+		return r.print(cmd, map[string]string{"encrypted": r.Admin.CAKeyPath()}, describeEncrypted(r.Admin.CAKeyPath()))
+	})
 }
 
 func caSplitCommand() *cobra.Command {

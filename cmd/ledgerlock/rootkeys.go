@@ -12,11 +12,13 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/keycommand"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 func rootKeysCommand() *cobra.Command {
-	cmd := parentCommand("root", "Change the root key, which wraps all other keys", rootNewCommand(), rootUseCommand(), rootStatusCommand())
+	cmd := parentCommand("root", "Change the root key, which wraps all other keys", rootNewCommand(), rootUseCommand(), rootStatusCommand(), rootEncryptCommand())
 	cmd.Long = `Change the root key, while the cluster serves:
 
   1. ledgerlock keys root new > new.key
@@ -39,11 +41,34 @@ func rootNewCommand() *cobra.Command {
 			}
 		}
 		key := seal.NewRootKey()
+		data, err := folder.MarshalRootKeys(seal.RootKeys{key})
+		if err != nil {
+			return err
+		}
+		line := strings.TrimSpace(string(data))
 		note(cmd, "the new root key's ID is %s", key.ID())
 		// The line end before it keeps it apart from a last line that has none.
-		return output.print(cmd, map[string]string{"id": key.ID(), "line": key.Line()}, "\n"+key.Line())
+		return output.print(cmd, map[string]string{"id": key.ID(), "line": line}, "\n"+line)
 	}
 	return cmd
+}
+
+func rootEncryptCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "encrypt FILE", Short: "Encrypt a file of root keys in place, with the command in $" + keycommand.EncryptVariable, Args: arguments("FILE"),
+	}
+	output := addJSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := deploy.EncryptRootKeys(args[0]); err != nil {
+			return err
+		}
+		return output.print(cmd, map[string]string{"encrypted": args[0]}, describeEncrypted(args[0]))
+	}
+	return cmd
+}
+
+func describeEncrypted(path string) string {
+	return fmt.Sprintf("%s is encrypted. Whatever reads it needs %s.", quote(path), keycommand.DecryptVariable)
 }
 
 func rootUseCommand() *cobra.Command {

@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/keycommand"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -48,8 +50,23 @@ func (p *Profile) CAKeyPath() string {
 	return filepath.Join(filepath.Dir(p.Path), CAKeyFile)
 }
 
+// MarshalCAKey returns the contents of CAKeyFile. The key is encrypted if the admin has named commands for that.
+func MarshalCAKey(key ed25519.PrivateKey) ([]byte, error) {
+	text, err := keycommand.Encrypt(strings.TrimSpace(string(KeyPEM(key))))
+	return []byte(text + "\n"), err
+}
+
+// UnmarshalCAKey reads what MarshalCAKey wrote.
+func UnmarshalCAKey(data []byte) (ed25519.PrivateKey, error) {
+	text, err := keycommand.Decrypt(string(Text(data)))
+	if err != nil {
+		return nil, err
+	}
+	return ParseKey([]byte(text))
+}
+
 func parseCAKey(text []byte, ca *pki.CA) (ed25519.PrivateKey, error) {
-	key, err := ParseKey(text)
+	key, err := UnmarshalCAKey(text)
 	if err == nil && !key.Public().(ed25519.PublicKey).Equal(ca.Certificate.PublicKey) {
 		return nil, errors.New("it does not belong to the CA's certificate")
 	}

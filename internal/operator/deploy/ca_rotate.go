@@ -246,8 +246,8 @@ func readCertificate(path string) (*x509.Certificate, error) {
 // checkOwnFiles refuses to replace a key or a certificate that may be another cluster's.
 func (r *CARotation) checkOwnFiles() error {
 	ca := r.Admin.Credentials.CA
-	if key, err := profile.ParseFile(r.Admin.CAKeyPath(), profile.ParseKey); !errors.Is(err, fs.ErrNotExist) && (err != nil || !ca.Key().Equal(key.Public())) {
-		return fmt.Errorf("%s is not this CA's key, and is not replaced: move it away first", r.Admin.CAKeyPath())
+	if key, err := profile.ParseFile(r.Admin.CAKeyPath(), profile.UnmarshalCAKey); !errors.Is(err, fs.ErrNotExist) && (err != nil || !ca.Key().Equal(key.Public())) {
+		return errors.Join(err, fmt.Errorf("%s is not this CA's key, or can't be read, and is not replaced: move it away first", r.Admin.CAKeyPath()))
 	}
 	if found, err := profile.ParseFile(r.CAPath(), profile.ParseCA); !errors.Is(err, fs.ErrNotExist) && (err != nil || !found.SameCluster(ca)) {
 		return fmt.Errorf("%s is not this cluster's CA, and is not replaced: move it away first", r.CAPath())
@@ -263,7 +263,7 @@ func (r *CARotation) replace(issuer *pki.Issuer) (err error) {
 	if admin.Credentials, err = issuer.Issue(pki.Identity{Role: pki.Admin, Name: old.Credentials.Identity.Name}, time.Now()); err != nil {
 		return err
 	}
-	if err := writeFile(old.CAKeyPath()+pendingSuffix, profile.KeyPEM(issuer.Key)); err != nil {
+	if err := writeCAKey(old.CAKeyPath()+pendingSuffix, issuer.Key); err != nil {
 		return err
 	}
 	if err := writeFile(old.Path+FormerSuffix, old.Marshal()); err != nil {
@@ -279,13 +279,13 @@ func (r *CARotation) replace(issuer *pki.Issuer) (err error) {
 // finishKey puts a pending key in its place, if it is that of the profile's CA.
 func (r *CARotation) finishKey() error {
 	path := r.Admin.CAKeyPath()
-	key, err := profile.ParseFile(path+pendingSuffix, profile.ParseKey)
+	key, err := profile.ParseFile(path+pendingSuffix, profile.UnmarshalCAKey)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !r.Admin.Credentials.CA.Key().Equal(key.Public()) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if err := writeFile(path, profile.KeyPEM(key)); err != nil {
+	if err := writeCAKey(path, key); err != nil {
 		return err
 	}
 	return os.Remove(path + pendingSuffix)

@@ -128,7 +128,11 @@ func (c newCluster) write(dir string, t *topology.Topology) (*profile.Profile, e
 	if err := os.Chmod(filepath.Join(dir, profile.CAFile), 0o644); err != nil {
 		return nil, err
 	}
-	if err := host.WriteFile(top, profile.CAKeyFile, profile.KeyPEM(c.issuer.Key)); err != nil {
+	key, err := profile.MarshalCAKey(c.issuer.Key)
+	if err != nil {
+		return nil, err
+	}
+	if err := host.WriteFile(top, profile.CAKeyFile, key); err != nil {
 		return nil, err
 	}
 	admin := &profile.Profile{Addresses: t.Addresses}

@@ -296,6 +296,9 @@ func (r *Restore) Write(ctx context.Context, t *topology.Topology) error {
 	if r.RootKeyDoubt != nil {
 		return r.RootKeyDoubt
 	}
+	if err := r.encryptKeys(); err != nil { // This must not fail once the old cluster has been ended.
+		return err
+	}
 	t.Tag(r.tag)
 	adminPath, noted := filepath.Join(r.dir, profile.AdminFile), false
 	_, err := create(r.dir, t, func(scratch string) (c newCluster, err error) {

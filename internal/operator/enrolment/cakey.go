@@ -24,9 +24,13 @@ func SplitCAKey(admin *profile.Profile) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	switch found, err := profile.ParseFile(path, profile.ParseKey); {
+	switch found, err := profile.ParseFile(path, profile.UnmarshalCAKey); {
 	case errors.Is(err, fs.ErrNotExist):
-		if err := (&newFile{path: path, data: profile.KeyPEM(admin.CAKey)}).write(); err != nil {
+		data, err := profile.MarshalCAKey(admin.CAKey)
+		if err != nil {
+			return "", err
+		}
+		if err := (&newFile{path: path, data: data}).write(); err != nil {
 			return "", err
 		}
 	case err != nil || !found.Equal(admin.CAKey):

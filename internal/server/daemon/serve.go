@@ -41,7 +41,10 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 		return err
 	}
 	defer lock.Close()
-	roots := f.Follow(ctx, path, log)
+	roots, err := f.Follow(ctx, path, log)
+	if err != nil {
+		return err
+	}
 	watched := monitor.New(f.Credentials, filepath.Join(path, folder.DataDir))
 	defer context.AfterFunc(ctx, watched.Stopping)()
 	if metrics != "" {

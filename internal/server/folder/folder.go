@@ -2,15 +2,12 @@ package folder
 
 import (
 	"crypto/ed25519"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -79,10 +76,12 @@ func (f *Folder) Write(path string) error {
 	if f.Credentials.Identity.Role == pki.Node {
 		files[SignerPrefix+CertificateFile] = profile.CertificatePEM(f.Signer.Certificate)
 		files[SignerPrefix+keyFile] = profile.KeyPEM(f.Signer.Key)
-		for _, key := range f.RootKeys {
-			files[RootKeysFile] = fmt.Appendf(files[RootKeysFile], "%s\n", key.Line())
-		}
 		if files[MapFile], err = asJSON.Marshal(f.Map); err != nil {
+			return err
+		}
+	}
+	if f.RootKeys != nil {
+		if files[RootKeysFile], err = MarshalRootKeys(f.RootKeys); err != nil {
 			return err
 		}
 	}
@@ -111,14 +110,14 @@ func WriteSet(path, anchor string, set *pb.AnchorSet) error {
 	return nil
 }
 
-// Read reads the folder at a path.
+// Read reads the folder at a path, except for its root keys, which only Follow needs to decrypt.
 func Read(path string) (f *Folder, err error) {
 	if f, err = parseFile(path, ConfigFile, parseConfig); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not the folder of a node or an anchor: it has no %s", path, ConfigFile)
 	} else if err != nil {
 		return nil, err
 	}
-	switch err = f.readSecrets(path); {
+	switch err = f.readCertificates(path); {
 	case err != nil:
 	case f.Credentials.Identity.Role == pki.Anchor:
 		f.Set, err = readSet(path, f.Credentials.Identity.Name)
@@ -161,8 +160,8 @@ func readMap(path string) (*pb.ClusterMap, error) {
 	return m, nil
 }
 
-// readSecrets reads the files that may be replaced while the machine runs.
-func (f *Folder) readSecrets(path string) error {
+// readCertificates reads the CA and the credentials, which may be replaced while the machine runs.
+func (f *Folder) readCertificates(path string) error {
 	ca, err := parseFile(path, profile.CAFile, profile.ParseCA)
 	if err != nil {
 		return err
@@ -170,10 +169,7 @@ func (f *Folder) readSecrets(path string) error {
 	if f.Credentials, err = readCredentials(path, "", ca, pki.Node, pki.Anchor); err != nil || f.Credentials.Identity.Role == pki.Anchor {
 		return err
 	}
-	if f.Signer, err = readCredentials(path, SignerPrefix, ca, pki.Signer); err != nil {
-		return err
-	}
-	f.RootKeys, err = profile.ParseSecret(filepath.Join(path, RootKeysFile), ParseRootKeys)
+	f.Signer, err = readCredentials(path, SignerPrefix, ca, pki.Signer)
 	return err
 }
 
@@ -220,23 +216,6 @@ func parseCredentials(text []byte, ca *pki.CA, key ed25519.PrivateKey) (*pki.Cre
 		return nil, err
 	}
 	return pki.NewCredentials(ca, der, key)
-}
-
-var comment = regexp.MustCompile(`#.*`)
-
-// ParseRootKeys reads one key a line, in hexadecimal. A # starts a comment.
-func ParseRootKeys(data []byte) (keys seal.RootKeys, err error) {
-	for i, field := range strings.Fields(comment.ReplaceAllString(string(profile.Text(data)), "")) {
-		key, err := hex.DecodeString(field)
-		if err != nil || len(key) != seal.KeySize {
-			return nil, fmt.Errorf("key %d is not %d hexadecimal digits", i+1, 2*seal.KeySize)
-		}
-		keys = append(keys, seal.RootKey(key))
-	}
-	if len(keys) == 0 {
-		return nil, errors.New("it holds no key")
-	}
-	return keys, nil
 }
 
 // List returns the names of the nodes and of the anchors whose folders are in dir.

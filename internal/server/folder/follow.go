@@ -17,7 +17,10 @@ const rereadEvery = time.Second
 
 // Follow keeps a running machine's CA, certificates and root keys equal to those in its folder, until ctx ends.
 // Files that can't be used change nothing, so a copy that is half done does no harm.
-func (f *Folder) Follow(ctx context.Context, path string, log *slog.Logger) seal.Roots {
+func (f *Folder) Follow(ctx context.Context, path string, log *slog.Logger) (seal.Roots, error) {
+	if err := f.readRootKeys(path); err != nil {
+		return nil, err
+	}
 	var latest atomic.Pointer[Folder]
 	latest.Store(f)
 	f.Credentials.Renewed = func() *pki.Credentials { return latest.Load().Credentials }
@@ -27,7 +30,10 @@ func (f *Folder) Follow(ctx context.Context, path string, log *slog.Logger) seal
 	go func() {
 		for trouble := ""; host.Sleep(ctx, host.Real, rereadEvery); {
 			now := new(Folder)
-			err := now.readSecrets(path)
+			err := now.readCertificates(path)
+			if err == nil {
+				err = now.readRootKeys(path)
+			}
 			if err == nil && !now.Credentials.SameHolder(f.Credentials) {
 				err = fmt.Errorf("%s belongs to %s of cluster %s", CertificateFile, now.Credentials.Identity, now.Credentials.CA.Cluster)
 			}
@@ -44,7 +50,7 @@ func (f *Folder) Follow(ctx context.Context, path string, log *slog.Logger) seal
 			}
 		}
 	}()
-	return latestRoots{&latest}
+	return latestRoots{&latest}, nil
 }
 
 func (f *Folder) sameSecrets(other *Folder) bool {

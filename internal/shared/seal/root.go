@@ -31,9 +31,6 @@ func (r RootKey) ID() string {
 	return hex.EncodeToString(sum[:rootIDSize/2])
 }
 
-// Line is the key as its file holds it.
-func (r RootKey) Line() string { return fmt.Sprintf("%x # %s", r[:], r.ID()) }
-
 // RootOf returns the ID of the root key that a key is wrapped under.
 func RootOf(wrapped []byte) string { return string(wrapped[:min(len(wrapped), rootIDSize)]) }
 

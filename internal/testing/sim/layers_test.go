@@ -17,7 +17,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 // layers are the packages that run in the simulator, from the bottom. Each may import only those of
 // lower rows, and only its own side's or the shared ones. So the library pulls in no server code.
 var (
-	shared = under("shared", [][]string{{"compression", "host", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}})
+	shared = under("shared", [][]string{{"compression", "host", "keycommand", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}})
 	server = under("server", [][]string{
 		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
 		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"access"}, {"adminapi", "contact", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
@@ -41,7 +41,7 @@ func under(group string, rows [][]string) [][]string {
 // boundary is the files that stand between the simulated code and the real machine.
 var boundary = []string{
 	"shared/host/real.go", "shared/transport/tls.go", "shared/transport/corked.go", "shared/transport/expiry.go",
-	"shared/transport/admission.go", "shared/transport/handshake.go",
+	"shared/transport/admission.go", "shared/transport/handshake.go", "shared/keycommand/keycommand.go",
 	"shared/transport/balancer.go", "shared/transport/limiter.go", "shared/transport/listener.go", "shared/transport/proxy.go", "shared/transport/sockets.go",
 }
 
