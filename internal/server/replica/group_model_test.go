@@ -239,7 +239,7 @@ func (g *modelGroup) changeVoters(n *modelNode) {
 		kind, voters = raftpb.ConfChangeRemoveNode, slices.DeleteFunc(voters, func(voter uint64) bool { return voter == id })
 	}
 	if len(voters) >= 3 && id != n.id {
-		_ = n.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id, Context: must.Get((&pb.Members{Voters: voters}).MarshalVT())})
+		_ = n.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id, Context: must.Get((&pb.Members{Voters: voters, FormerVoters: n.voters}).MarshalVT())})
 	}
 }
 

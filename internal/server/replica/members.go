@@ -26,6 +26,10 @@ type membership struct {
 
 const membersName = "members"
 
+// formerVotersLevel is the feature level from which a change records the voters before it.
+// A leader of the previous release would copy that record, unread, into the next change.
+const formerVotersLevel = 2
+
 // membersInStore returns nil if the group has never changed them. Another shard's came with a copy of its store.
 func (r *Replica) membersInStore() (*pb.Members, error) {
 	data, err := r.store.Load().Value(membersName)
@@ -139,6 +143,9 @@ func (m *member) canDoWithout(voter uint64) bool {
 // proposeChange proposes one step, together with the members after it.
 func (m *member) proposeChange(kind raftpb.ConfChangeType, replica, version uint64) {
 	next := m.members.CloneVT()
+	if next.FormerVoters = nil; m.Map().LevelInUse() >= formerVotersLevel {
+		next.FormerVoters = m.members.Voters
+	}
 	if next.Version, next.Reached = version, kind == raftpb.ConfChangeUpdateNode; !next.Reached {
 		is := func(id uint64) bool { return id == replica }
 		next.Voters, next.Learners = slices.DeleteFunc(next.Voters, is), slices.DeleteFunc(next.Learners, is)

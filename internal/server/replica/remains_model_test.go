@@ -6,8 +6,12 @@ import (
 	"slices"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 var (
@@ -44,7 +48,7 @@ func (g *modelGroup) salvage() modelSalvage {
 		if d, survives := s.disks[n.id]; survives {
 			offer, entries := (&tail{state: d.state, base: modelStart, entries: d.entries}).offer(modelStart, new(pb.TransferRequest))
 			rs.Add(&pb.Transfer{Offer: offer, Pieces: appendRun(nil, s.last.Index, modelStart.Term, entries), Remains: &pb.Remains{
-				Replica: n.id, Joined: g.IntN(2) == 0, Ends: d.ends, VoterSets: appendChanges([]*pb.VoterSet{{Voters: g.founders}}, entries...),
+				Replica: n.id, Joined: g.IntN(2) == 0, Ends: d.ends, VoterSets: g.voterSets(d),
 			}})
 		}
 	}
@@ -53,6 +57,22 @@ func (g *modelGroup) salvage() modelSalvage {
 	}
 	s.reached = Reached(s.last, rs.Ends())
 	return s
+}
+
+// voterSets returns those that a disk offers if a checkpoint has moved some or all of its committed changes into its store.
+func (g *modelGroup) voterSets(d modelDisk) []*pb.VoterSet {
+	members, stored := &pb.Members{Voters: g.founders}, int(max(d.state.commit, modelStart.Index)-modelStart.Index)
+	if g.IntN(4) == 0 {
+		stored = g.IntN(stored + 1)
+	}
+	for _, e := range d.entries[:stored] {
+		if change := new(raftpb.ConfChange); e.GetType() != raftpb.EntryNormal {
+			members = new(pb.Members)
+			must.Do(proto.Unmarshal(e.Data, change))
+			must.Do(members.UnmarshalVT(change.Context))
+		}
+	}
+	return appendChanges(storedVoterSets(members), d.entries[stored:]...)
 }
 
 // check compares a salvage with all that the group has decided, before it or since.

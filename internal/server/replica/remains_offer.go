@@ -54,7 +54,15 @@ func (r *Replica) voterSets(log *pb.Offer) []*pb.VoterSet {
 		return nil
 	}
 	_, entries, _ := r.tail.after(store.Point{Index: log.StoreIndex, Term: log.StoreTerm})
-	return appendChanges([]*pb.VoterSet{{Voters: cmp.Or(members, r.founders()).Voters}}, entries...)
+	return appendChanges(storedVoterSets(cmp.Or(members, r.founders())), entries...)
+}
+
+// storedVoterSets returns the voters before and after the last change in a store. Either may have committed the entries that follow.
+func storedVoterSets(members *pb.Members) []*pb.VoterSet {
+	if len(members.FormerVoters) == 0 {
+		return []*pb.VoterSet{{Voters: members.Voters}}
+	}
+	return []*pb.VoterSet{{Voters: members.FormerVoters}, {Voters: members.Voters}}
 }
 
 // appendChanges appends the voters that each change of the members among some entries leaves. A malformed one leaves none.

@@ -109,6 +109,16 @@ func TestASalvageKeepsWhatWasCommittedTogetherWithAChange(t *testing.T) {
 	must.Equal(t, committedTerms(withChanges(remainsOf(both, both), []uint64{1, 2, 3, 4})), "[2 2]")
 }
 
+// Two of the three former voters held the entry before their leader had applied the change. Both stores have the change now.
+func TestASalvageKeepsWhatTheVotersBeforeAStoredChangeCommitted(t *testing.T) {
+	holder := leftLog{term: 2, terms: []uint64{2}}
+	rs := remainsOf(holder, holder)
+	for i := range rs.logs {
+		rs.logs[i].voterSets = storedVoterSets(&pb.Members{FormerVoters: []uint64{1, 2, 3}, Voters: []uint64{1, 2, 3, 4}})
+	}
+	must.Equal(t, committedTerms(rs), "[2]")
+}
+
 func syncedEnd(counter, term, lastIndex, lastTerm uint64) *pb.Promise {
 	return &pb.Promise{Replica: 2, Term: term, Commit: 1, LastIndex: lastIndex, LastTerm: lastTerm, Stamp: &pb.Stamp{Incarnation: 1, Counter: counter}}
 }

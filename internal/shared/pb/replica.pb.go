@@ -290,7 +290,8 @@ type Members struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of the ShardInfo that the last change followed
 	Voters        []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners      []uint64               `protobuf:"varint,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
-	Reached       bool                   `protobuf:"varint,5,opt,name=reached,proto3" json:"reached,omitempty"` // they are what that version asks for, and were before this entry
+	Reached       bool                   `protobuf:"varint,5,opt,name=reached,proto3" json:"reached,omitempty"`                                      // they are what that version asks for, and were before this entry
+	FormerVoters  []uint64               `protobuf:"varint,6,rep,packed,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"` // before this change, from feature level 2
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +359,13 @@ func (x *Members) GetReached() bool {
 		return x.Reached
 	}
 	return false
+}
+
+func (x *Members) GetFormerVoters() []uint64 {
+	if x != nil {
+		return x.FormerVoters
+	}
+	return nil
 }
 
 // Bequest is what a parent's store keeps about a split, for good.
@@ -1147,13 +1155,14 @@ const file_replica_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06forked\x18\x04 \x01(\bR\x06forked\"\x87\x01\n" +
+	"\x06forked\x18\x04 \x01(\bR\x06forked\"\xac\x01\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\x04R\blearners\x12\x18\n" +
-	"\areached\x18\x05 \x01(\bR\areached\"\x8a\x01\n" +
+	"\areached\x18\x05 \x01(\bR\areached\x12#\n" +
+	"\rformer_voters\x18\x06 \x03(\x04R\fformerVoters\"\x8a\x01\n" +
 	"\aBequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
