@@ -129,6 +129,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [daemons-and-their-surroundings](daemons-and-their-surroundings.md): Daemons with slow readers, odd files and containers.
 - [warnings-and-defaults](warnings-and-defaults.md): Replacing the manual's warnings with safe defaults.
 - [operators-manual](operators-manual.md): Organising the operator's manual by task.
+- [earlier-releases](earlier-releases.md): Every change of the second and third releases.
 
 ## Identity and secrets
 
@@ -138,6 +139,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [replacing-the-ca](replacing-the-ca.md): Replacing a leaked CA while appliances are served.
 - [halt-detail](halt-detail.md): What a halted shard tells whom.
 - [access-log](access-log.md): The register as one chain of numbered changes, for a million names.
+- [keys-from-a-command](keys-from-a-command.md): Keeping the root keys and the CA's key off every disk.
 
 ## Fleets
 
@@ -470,7 +472,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-misses-contents-in-logs](bugs/salvage-misses-contents-in-logs.md): A salvage gave up contents that two replicas had in their logs.
 - [salvage-misses-contents-in-parent](bugs/salvage-misses-contents-in-parent.md): A salvage did not take a child's damaged contents from its parent's store.
 - [salvage-misses-contents-in-parents-log](bugs/salvage-misses-contents-in-parents-log.md): A salvage did not take a child's damaged contents from its parent's logs.
-- [salvage-omits-commit-before-a-vote](bugs/salvage-omits-commit-before-a-vote.md): A salvage can leave out the last commits before an election.
+- [salvage-omits-commit-before-a-vote](bugs/salvage-omits-commit-before-a-vote.md): A salvage could leave out the last commits before an election.
 - [salvage-omits-serving-child](bugs/salvage-omits-serving-child.md): A salvage in the middle of a split left out a child that had served.
 - [salvage-prefers-old-store-to-remade-heads](bugs/salvage-prefers-old-store-to-remade-heads.md): A salvage took an old store, though it could have remade a newer one's heads.
 - [salvage-restores-given-up-root-key](bugs/salvage-restores-given-up-root-key.md): A restore from a salvage went back to a root key that had been given up.

@@ -8,7 +8,7 @@ import "testing"
 func Issue(t testing.TB, name string, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Fatalf("the known issue %s no longer shows: assert the promise here, and take the issue out of the README", name)
+		t.Fatalf("the known issue %s no longer shows: assert the promise here, and take the issue out of docs/known-issues.md", name)
 	}
 	t.Skipf("expected failure, the known issue %s: %v", name, broken)
 }

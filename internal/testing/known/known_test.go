@@ -27,7 +27,7 @@ func sorted(names []string) string {
 	return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), "\n")
 }
 
-func TestEachOpenBugHasATestAndALineInTheReadme(t *testing.T) {
+func TestEachOpenBugHasATestAndALineAmongTheKnownIssues(t *testing.T) {
 	var all, open, marked []string
 	for _, entry := range must.Get(os.ReadDir(filepath.Join(root, "journal/bugs"))) {
 		name := strings.TrimSuffix(entry.Name(), ".md")
@@ -44,8 +44,7 @@ func TestEachOpenBugHasATestAndALineInTheReadme(t *testing.T) {
 		}
 		return err
 	}))
-	_, issues, _ := strings.Cut(text("README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues := text("docs/known-issues.md")
 	must.Equal(t, sorted(marked), sorted(open))
 	must.Equal(t, sorted(matches(`journal/bugs/([\w-]+)\.md`, issues)), sorted(open))
 	must.Equal(t, sorted(matches(`\(bugs/([\w-]+)\.md\)`, text("journal/README.md"))), sorted(all))
