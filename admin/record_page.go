@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -66,27 +65,22 @@ type Record struct {
 }
 
 // GapCause is why records may be absent.
-type GapCause string
+type GapCause = records.GapCause
 
 // The causes of a gap.
 const (
 	// Dropped means that the history retention may have dropped records of the entries First to Last. Those that it keeps are in the page.
-	Dropped GapCause = "dropped"
+	Dropped = records.Dropped
 	// Hole means that a salvage could not read some records of the entries First to Last.
-	Hole GapCause = "hole"
+	Hole = records.Hole
 	// Missing means that a hole has taken the receipts of the Object's versions First to Last.
-	Missing GapCause = "missing"
+	Missing = records.Missing
 	// Loss means that an accepted loss or a restore took whatever an earlier epoch had decided from the entry First on.
-	Loss GapCause = "loss"
+	Loss = records.Loss
 	// Rewind means that what the caller has read of the page's range from the entry First on may have gone with such a loss.
 	// Forget those records. Reading starts again at that entry, so any that have come through are yielded again.
-	Rewind GapCause = "rewind"
+	Rewind = records.Rewind
 )
-
-var gapCauses = map[pb.RecordPage_Gap_Cause]GapCause{
-	pb.RecordPage_Gap_RETENTION: Dropped, pb.RecordPage_Gap_HOLE: Hole, pb.RecordPage_Gap_MISSING: Missing,
-	pb.RecordPage_Gap_LOSS: Loss, pb.RecordPage_Gap_REWIND: Rewind,
-}
 
 // Gap stands for records that a page may lack.
 type Gap struct {
@@ -98,7 +92,7 @@ type Gap struct {
 func pageOf(sent records.Page) (RecordPage, error) {
 	page := RecordPage{FirstHash: sent.Next.First, LastHash: sent.Next.Last, Records: make([]Record, len(sent.Records))}
 	for _, gap := range sent.Gaps {
-		page.Gaps = append(page.Gaps, Gap{cmp.Or(gapCauses[gap.Cause], "unknown"), gap.First, gap.Last, strings.Clone(gap.Object)})
+		page.Gaps = append(page.Gaps, Gap{records.CauseOf(gap), gap.First, gap.Last, strings.Clone(gap.Object)})
 	}
 	for i, r := range sent.Records {
 		s, err := proof.ParseBody(r.Statement)

@@ -27,6 +27,7 @@ func keysRotateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			c.noteAccess()
 			return f.print(cmd, map[string]any{"key_generation": active, "retired_below": active},
 				fmt.Sprintf("Key generation %d is active. Every older one is retired on every shard.", active))
 		})

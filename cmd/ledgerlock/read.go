@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 )
 
 func getCommand() *cobra.Command {
@@ -58,10 +59,26 @@ func versionLine(v ledgerlock.Verdict) string {
 }
 
 func logCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "log OBJECT", Short: "Print an object's verified history, with its authors", Args: arguments("OBJECT")}
+	cmd := &cobra.Command{
+		Use:   "log {OBJECT | --admin [--follow]}",
+		Short: "Print an object's verified history with its authors, or what admins have done",
+	}
 	f := addClientFlags(cmd)
-	from := cmd.Flags().Uint64("from", 1, "start at this `version`, or at the oldest that a retention keeps")
+	from := cmd.Flags().Uint64("from", 1, "start at this `version`, or at the oldest that a retention keeps; with --admin, at this number")
+	ofAdmins := cmd.Flags().Bool("admin", false, "print who has enrolled, revoked, rotated, restored or changed what, and when")
+	follow := cmd.Flags().BoolP("follow", "f", false, "with --admin: go on to print each new event, until a signal")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *ofAdmins {
+			return arguments()(cmd, args)
+		} else if *follow {
+			return errors.New("--follow goes with --admin. To follow an object, use watch")
+		}
+		return arguments("OBJECT")(cmd, args)
+	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *ofAdmins {
+			return f.printAdminLog(cmd, admin.LogQuery{From: *from, Follow: *follow})
+		}
 		return f.withClient(cmd, func(c *invocation) error {
 			empty := *from <= 1
 			for v, err := range c.HistoryWithAuthors(c.ctx, args[0], ledgerlock.Version(*from)) {

@@ -15,18 +15,26 @@ import (
 
 func watchCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "watch OBJECT",
-		Short: "Print an object's head, and then each version as it commits",
+		Use:   "watch {OBJECT | --prefix P [--cursor FILE]}",
+		Short: "Print each version of an object, or under a prefix, as it commits",
 		Long: `Print the object's head, and then each later version as it commits: verified, in order and with no gaps.
+
+With --prefix, print every version under the prefix, with each object's in order. A line that starts with "gap:" says what
+a retention or a loss has taken. With --cursor it goes on where it stopped. The cursor is saved only after its lines
+have been written, so a crash may repeat lines, but never skips one.
 
 Once it has started it outlasts any outage, and reports that on standard error. With --timeout, it gives up
 after being out of touch for so long. A signal ends it with exit code 0.`,
-		Args: arguments("OBJECT"),
 	}
 	f := addFollowFlags(cmd)
 	from := cmd.Flags().Uint64("from", 0, "start at this `version`, from 1 (default: the head)")
 	count := cmd.Flags().Uint("count", 0, "stop after this `number` of versions (default: never)")
+	prefix := addPrefixWatchFlags(cmd)
+	cmd.Args = prefix.checkArguments
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("prefix") {
+			return prefix.run(cmd, f, *count)
+		}
 		if cmd.Flags().Changed("from") && *from == 0 {
 			return usageErrorf("versions count from 1")
 		}
@@ -79,7 +87,11 @@ func (f *followFlags) follow(cmd *cobra.Command, talk func(*invocation) error) e
 	if f.heartbeat < ledgerlock.MinHeartbeat {
 		return usageErrorf("--heartbeat is at least %s", ledgerlock.MinHeartbeat)
 	}
-	err := f.withClient(cmd, talk)
+	return unlessSignalled(cmd, f.withClient(cmd, talk))
+}
+
+// unlessSignalled returns an error, unless it only says that a signal has ended the command.
+func unlessSignalled(cmd *cobra.Command, err error) error {
 	if signal := context.Cause(cmd.Context()); signal != nil && errors.Is(err, signal) {
 		return nil
 	}
@@ -99,7 +111,7 @@ func (c *invocation) trouble(cause error) {
 	if cause == nil {
 		note(c.cmd, "in touch with the cluster again")
 	} else {
-		note(c.cmd, "cannot follow the object, and will keep trying: %v", cause)
+		note(c.cmd, "cannot follow the changes, and will keep trying: %v", cause)
 	}
 }
 

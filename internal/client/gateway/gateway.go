@@ -46,6 +46,8 @@ var routes = []route{
 	{http.MethodGet, "/v1/objects/{object}", []string{"version"}, (*gateway).get},
 	{http.MethodGet, "/v1/objects", []string{"prefix", "after", "limit"}, (*gateway).list},
 	{http.MethodGet, "/v1/history/{object}", []string{"from", "limit"}, (*gateway).history},
+	{http.MethodGet, "/v1/watch", []string{"prefix", "from", "wait", "cursor"}, (*gateway).watch},
+	{http.MethodPost, "/v1/watch", []string{"prefix", "from", "wait"}, (*gateway).watch},
 	{http.MethodGet, "/v1/lookup/{object}", []string{"id"}, (*gateway).lookup},
 	{http.MethodPost, "/v1/resolve/{object}", []string{"id", "creation"}, (*gateway).resolve},
 	{http.MethodPost, "/v1/acknowledge/{object}", nil, (*gateway).acknowledge},

@@ -95,6 +95,12 @@ func (p *Pool) Record(ctx context.Context, entries iter.Seq[register.Entry]) (st
 	return state, nil
 }
 
+// Report adds to the admin log something that the caller has done outside the control group. Equal acts are listed once.
+func (p *Pool) Report(ctx context.Context, act *pb.Act) error {
+	_, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: &pb.AccessChange{ReportedActs: []*pb.Act{act}}}})
+	return err
+}
+
 // ErrOtherLog means that the cluster's access log does not go on from a state.
 var ErrOtherLog = errors.New("the cluster's access log is another one")
 

@@ -223,7 +223,9 @@ func (p *Pool) review(ctx context.Context, w *Call, now time.Duration) (wait tim
 		}
 		return 0, true
 	}
-	wait = p.watch(c, now)
+	if wait = c.heardAt() + heldHeartbeat - now; wait <= 0 || w.request.Waits() == 0 || c.doubt != nil {
+		wait = p.watch(c, now)
+	}
 	w.due = now + wait
 	if !w.unsent && waited >= w.resendAfter && (w.resendAfter == 0 || c.doubt == nil && !p.replyMayBeArriving(w, now) && !p.mayBeOnItsWay(w, now) && !p.mayBeUnread(w, now)) {
 		p.send(c, w, now)

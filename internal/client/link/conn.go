@@ -233,7 +233,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if w.reply, c.pongs = reply, 0; reply.CiphertextKept && w.request != nil {
 		c.noteKept(w, now)
 	}
-	if w.request != nil { // The call is not a watch.
+	if !w.held() {
 		w.copies--
 		c.withdraw(w)
 		c.took, c.tookAt = now-w.sentAt, now

@@ -31,10 +31,13 @@ func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Dur
 	}
 }
 
+// held reports whether the node is meant to hold the call, so that the time it takes says nothing about the node.
+func (w *Call) held() bool { return w.request == nil || w.request.Waits() > 0 }
+
 // failWatches ends the calls that the node holds. Closing the connection withdraws them.
 func (c *conn) failWatches(err error) {
 	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
-		if w := c.pending[tag]; w.request == nil {
+		if w := c.pending[tag]; w.held() {
 			delete(c.pending, tag)
 			w.fail(err, false)
 		}

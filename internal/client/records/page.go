@@ -26,7 +26,12 @@ var ErrBadPage = errors.New("a page of records fails its check")
 
 // Fetch returns one page.
 func (s Source) Fetch(ctx context.Context, call *pb.ReadRecords) (Page, error) {
-	reply, err := s.Pool.Ask(ctx, &pb.Request{Call: &pb.Request_ReadRecords{ReadRecords: call}})
+	return s.fetch(ctx, call, func(time.Duration, error) error { return nil })
+}
+
+// fetch passes delayed on to Pool.AskPatiently.
+func (s Source) fetch(ctx context.Context, call *pb.ReadRecords, delayed func(time.Duration, error) error) (Page, error) {
+	reply, err := s.Pool.AskPatiently(ctx, &pb.Request{Call: &pb.Request_ReadRecords{ReadRecords: call}}, delayed)
 	if reply.GetStatus() == pb.Reply_DIVERGED {
 		return Page{}, fmt.Errorf("%w, or the cursor is from another restore of the cluster: %s", link.ErrRolledBack, link.Printable(reply.Detail))
 	} else if err != nil {
@@ -54,13 +59,24 @@ func verifyPage(verify func(*pb.Proof) (proof.Statement, error), call *pb.ReadRe
 // longestWait is how long a shard is asked to hold a call. One that is lost on its way is noticed after about that time.
 const longestWait = 20 * time.Second
 
-// Await returns once a call may bring more than an empty page. It costs an idle shard nothing.
+var errInDoubt = errors.New("the shard may not be holding the call")
+
+func endInDoubt(waited time.Duration, cause error) error {
+	if waited > longestWait+troubleAfter || !errors.Is(cause, link.ErrNoReplyYet) {
+		return errInDoubt
+	}
+	return nil
+}
+
+// Await returns once a call may bring more than an empty page, as it may after any fault. It costs an idle shard nothing.
 func (s Source) Await(ctx context.Context, call *pb.ReadRecords) error {
 	call = call.CloneVT()
 	call.WaitMs = uint32(longestWait.Milliseconds())
 	for {
-		reply, err := s.Pool.Ask(ctx, &pb.Request{Call: &pb.Request_ReadRecords{ReadRecords: call}})
-		if err != nil {
+		reply, err := s.Pool.AskPatiently(ctx, &pb.Request{Call: &pb.Request_ReadRecords{ReadRecords: call}}, endInDoubt)
+		if errors.Is(err, errInDoubt) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		if reply.RetryAfterMs > 0 { // The node holds too many such calls, so this caller has to poll.

@@ -4,6 +4,7 @@ package records
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -25,7 +26,14 @@ type Query struct {
 	Call *pb.ReadRecords
 	// Follow waits for new records, in place of ending when every range has caught up.
 	Follow bool
+	// OnTrouble, unless it is nil, is called between pages: with the cause when a page is overdue, and with nil once none is.
+	OnTrouble func(cause error)
+	// GiveUpAfter ends the reading once a page has taken so long. With 0 it never gives up.
+	GiveUpAfter time.Duration
 }
+
+// troubleAfter is when a page is overdue. It outlasts a failover.
+const troubleAfter = 5 * time.Second
 
 // maxPagesAhead bounds the pages that are being fetched, or that wait for the caller. Each has up to about 2 MiB.
 const maxPagesAhead = 16
@@ -39,7 +47,7 @@ func Read[T any](ctx context.Context, s Source, q Query, parse func(Page) (T, er
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	r := reading[T]{
-		Source: s, query: q.Call, parse: parse, due: slices.Clone(cursor.positions),
+		Source: s, query: q, parse: parse, due: slices.Clone(cursor.positions),
 		calls: host.NewGroup(s.Runtime), results: host.NewMailbox[*result[T]](s.Runtime),
 	}
 	defer r.calls.Wait()
@@ -52,6 +60,12 @@ func Read[T any](ctx context.Context, s Source, q Query, parse func(Page) (T, er
 			} else if got.woken != nil {
 				r.fetchDue(ctx, got.woken)
 				continue
+			} else if got.trouble != nil {
+				r.countOverdue(1, got.trouble)
+				r.fetchDue(ctx)
+				continue
+			} else if got.late {
+				r.countOverdue(-1, nil)
 			}
 			var due []*pb.RecordsPosition
 			if cursor, due = cursor.after(got.page.RecordPage); !got.page.CaughtUp {
@@ -87,19 +101,22 @@ func (s Source) End(ctx context.Context, call *pb.ReadRecords) (Cursor, error) {
 // reading is the state of one Read. Invariant: each range of the cursor is due, has one call under way, or has caught up for good.
 type reading[T any] struct {
 	Source
-	query    *pb.ReadRecords
-	parse    func(Page) (T, error)
-	calls    *host.Group
-	results  *host.Mailbox[*result[T]]
-	due      []*pb.RecordsPosition
-	fetching int
+	query   Query
+	parse   func(Page) (T, error)
+	calls   *host.Group
+	results *host.Mailbox[*result[T]]
+	due     []*pb.RecordsPosition
+	// So many pages are being fetched. Those that are overdue make way for others, so that a shard which is down holds up no other.
+	fetching, overdue int
 }
 
-// result is the end of a call. A page is passed on before it is parsed, so that the next call need not wait for that.
+// result is news of a call. A page is passed on before it is parsed, so that the next call need not wait for that.
 type result[T any] struct {
-	err   error
-	woken *pb.RecordsPosition // This range has waited, and may now have more.
-	page  Page
+	err     error
+	woken   *pb.RecordsPosition // This range has waited, and may now have more.
+	trouble error               // This is why a page has become overdue. Its call goes on.
+	page    Page
+	late    bool // The page was overdue.
 	// The rest is set once parsed has been notified.
 	parsed    host.Signal
 	value     T
@@ -107,22 +124,38 @@ type result[T any] struct {
 }
 
 func (r *reading[T]) callFrom(position *pb.RecordsPosition) *pb.ReadRecords {
-	call := r.query.CloneVT()
+	call := r.query.Call.CloneVT()
 	call.From = position
 	return call
 }
 
 // fetchDue adds some ranges to those that are due, and starts as many calls as it may.
 func (r *reading[T]) fetchDue(ctx context.Context, more ...*pb.RecordsPosition) {
-	for r.due = append(r.due, more...); len(r.due) > 0 && r.fetching < maxPagesAhead; r.due, r.fetching = r.due[1:], r.fetching+1 {
+	for r.due = append(r.due, more...); len(r.due) > 0 && r.fetching-r.overdue < maxPagesAhead; r.due, r.fetching = r.due[1:], r.fetching+1 {
 		call, got := r.callFrom(r.due[0]), &result[T]{parsed: r.Runtime.NewSignal()}
 		r.calls.Go(func() {
 			defer got.parsed.Notify()
-			got.page, got.err = r.Fetch(ctx, call)
+			got.page, got.err = r.fetch(ctx, call, func(waited time.Duration, cause error) error {
+				if limit := r.query.GiveUpAfter; limit > 0 && waited >= limit {
+					return link.Timeoutf("timed out after %s out of touch: %v", limit, cause)
+				}
+				if waited >= troubleAfter && !got.late {
+					got.late = true
+					r.results.Put(&result[T]{trouble: cause})
+				}
+				return nil
+			})
 			if r.results.Put(got); got.err == nil {
 				got.value, got.malformed = r.parse(got.page)
 			}
 		})
+	}
+}
+
+func (r *reading[T]) countOverdue(change int, cause error) {
+	before := r.overdue
+	if r.overdue += change; (before == 0 || r.overdue == 0) && r.query.OnTrouble != nil {
+		r.query.OnTrouble(cause)
 	}
 }
 

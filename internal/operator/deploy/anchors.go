@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -146,7 +147,9 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Mac
 		}
 		change.Anchors = []*pb.AnchorInfo{{Name: a.Name, Address: a.Address}}
 		planned := m.Version
-		if m, err = r.Change(ctx, change); err == nil || m.GetVersion() <= planned {
+		if m, err = r.Change(ctx, change); err == nil && m.LevelInUse() >= register.Level { // At the same address, the map does not show it.
+			return r.pool.Report(ctx, pb.NewAct("replaced_anchor", a.Name, "address", a.Address, "map_version", m.Version))
+		} else if err == nil || m.GetVersion() <= planned {
 			return err
 		}
 		// The map has changed meanwhile, perhaps by another admin's replacement.

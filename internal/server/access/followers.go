@@ -39,6 +39,10 @@ func (c *Client) admitFollower(call *frontend.Call) bool {
 	if request.GetReadRecords().GetSummary() == pb.ReadRecords_NONE || c.Who.Role == pki.Node {
 		return true
 	}
+	if err := c.all.Map().RequireLevel(2); err != nil {
+		call.Fail(pb.Reply_INVALID, "%v", err)
+		return false
+	}
 	if call.Following = true; c.countFollower(call, 1) {
 		return true
 	}

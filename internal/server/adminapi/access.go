@@ -19,6 +19,7 @@ func (a *API) serveAccess(c *frontend.Call, call *pb.AccessCall) {
 	switch call := call.Call.(type) {
 	case *pb.AccessCall_Record:
 		given := &pb.AccessChange{Enrolments: call.Record.GetEnrolments(), Revocations: call.Record.GetRevocations(), FormerClients: call.Record.GetFormerClients()}
+		given.ReportedActs = call.Record.GetReportedActs()
 		change.Record, _ = given.MarshalVT() // The message has no field that can fail to encode.
 	case *pb.AccessCall_Confirm:
 		change.Confirm = &call.Confirm

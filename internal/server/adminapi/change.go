@@ -16,7 +16,7 @@ import (
 func (a *API) change(c *frontend.Call, call *pb.ControlCall, done func(*pb.Reply)) {
 	call.Author = c.Request.Caller
 	a.cluster.Change(call, func(reply *pb.Reply) {
-		anchored := func() bool { return a.anchoredAccess() >= reply.Control.GetMap().GetAccess().GetNumber() }
+		anchored := func() bool { return a.anchoredAccess() >= reply.Control.GetMap().GetAccess().Anchored().GetNumber() }
 		if !control.Changes(call) || anchored() {
 			done(reply)
 			return

@@ -20,7 +20,9 @@ func (a *API) rotateKeys(c *frontend.Call, rotate *pb.RotateKeys) {
 	}
 	a.cluster.AskControl(new(pb.ControlCall), func(reply *pb.Reply) {
 		if keyring := reply.Control.GetKeyring(); keyring != nil && keyring.Active == rotate.GetFrom() {
-			a.cluster.AskControl(control.Rotation(keyring, a.roots, rotate.GetEmergency()), finish)
+			call := control.Rotation(keyring, a.roots, rotate.GetEmergency())
+			call.Author = c.Request.Caller
+			a.cluster.AskControl(call, finish)
 		} else {
 			finish(reply)
 		}

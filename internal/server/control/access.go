@@ -42,7 +42,7 @@ func (d draft) dropRegister(written []*pb.Value) error {
 }
 
 // logAccess completes a call, which found a map and a root key as they were before. It returns the new rows.
-func logAccess(state *pb.ControlState, call *pb.ControlCall, before *pb.ClusterMap, root string, timeMillis int64) (rows []Row, refusal error) {
+func logAccess(state *pb.ControlState, call *pb.ControlCall, before *pb.ClusterMap, root string, acts []*pb.Act, timeMillis int64) (rows []Row, refusal error) {
 	m := state.Map
 	if before == nil {
 		state.AccessInherited = m.GetAccess().GetNumber()
@@ -60,7 +60,7 @@ func logAccess(state *pb.ControlState, call *pb.ControlCall, before *pb.ClusterM
 	if describeSettings(change, call, before, m); root != "" && Root(state.Keyring) != root {
 		change.RootKey = Root(state.Keyring)
 	}
-	if change.SizeVT() > 0 {
+	if change.Acts = acts; change.SizeVT() > 0 {
 		changes = append(changes, change)
 	}
 	if len(changes) == 0 {
@@ -88,6 +88,7 @@ func requestedChange(call *pb.ControlCall, access *pb.AccessState) (*pb.AccessCh
 		return new(pb.AccessChange), errors.New("the entries for the register are malformed")
 	}
 	change := &pb.AccessChange{Enrolments: given.Enrolments, Revocations: given.Revocations, Connected: given.Connected, FormerClients: given.FormerClients}
+	change.ReportedActs = given.ReportedActs
 	if call.Confirm != nil && access.GetUnconfirmed() {
 		if *call.Confirm != access.Number {
 			return change, fmt.Errorf("the last change of access has the number %d, not %d", access.Number, *call.Confirm)

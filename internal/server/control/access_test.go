@@ -24,7 +24,7 @@ func newGroup(t *testing.T, values []*pb.Value) *group {
 	nodes := nodesInThreeZones(3)
 	g := &group{store: openStore(t)}
 	g.apply(&pb.ControlCall{FirstMap: &pb.ClusterMap{Nodes: nodes, Shards: control.Place(nodes, 1, 3), Settings: control.DefaultSettings(), Values: values}})
-	g.apply(control.Rotation(nil, roots, false))
+	g.ControlState = must.Get(control.Apply(g.store, control.Rotation(nil, roots, false), 1234))
 	return g
 }
 
@@ -77,7 +77,7 @@ func TestRaisingTheLevelMovesTheRegisterIntoRows(t *testing.T) {
 
 	changes, table := g.log(t)
 	must.Equal(t, g.Map.Version == version+1 && !slices.ContainsFunc(g.Map.Values, register.Owns) && len(g.Map.Quotas()) == 1, true)
-	must.Equal(t, g.Map.Access.LastRevocation, g.Map.Access.Number)
+	must.Equal(t, g.Map.Access.LastRevocation, g.Map.Access.Anchored().Number)
 	must.Equal(t, table.Len() == 10_002 && table.Ends(&wide) && table.Lookup("stolen-09999").Revoked == 7, true)
 	must.Equal(t, table.Lookup("first-release").Unsure && !table.Lookup("stolen-00000").Unsure, true)
 	must.Equal(t, changes[0].RootKey == roots[0].ID() && len(changes[1].Quotas) == 1, true)
@@ -94,8 +94,7 @@ func TestEachChangeOfAccessIsNumberedAndHasItsAuthor(t *testing.T) {
 	for _, call := range []*pb.ControlCall{
 		revoking("a"),
 		{Change: &pb.MapChange{Values: g.Map.SetQuota("a", pb.Quota{Live: 1}).Values}},
-		{Change: &pb.MapChange{Values: g.Map.SetQuota("a", pb.Quota{Live: 1}).Values}}, // This and the next change no access.
-		{Change: &pb.MapChange{Split: 1}},
+		{Change: &pb.MapChange{Values: g.Map.SetQuota("a", pb.Quota{Live: 1}).Values}}, // This changes nothing.
 		{Change: &pb.MapChange{Settings: settings}},
 		{Change: &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: "x", Address: "x"}}}},
 	} {
@@ -107,7 +106,7 @@ func TestEachChangeOfAccessIsNumberedAndHasItsAuthor(t *testing.T) {
 	changes, _ := g.log(t)
 	must.Equal(t, len(changes), 5)
 	must.Equal(t, len(changes[0].Revocations) == 1 && len(changes[1].Quotas) == 1 && changes[2].Retentions.GetHistoryMs() == 5, true)
-	must.Equal(t, len(changes[3].Machines.GetAnchors()) == 1 && changes[4].RootKey == both[1].ID() && g.Map.Version == 6, true)
+	must.Equal(t, len(changes[3].Machines.GetAnchors()) == 1 && changes[4].RootKey == both[1].ID() && g.Map.Version == 5, true)
 	for _, change := range changes {
 		must.Equal(t, change.Author == "alice" && change.TimeMs == 1234, true)
 	}

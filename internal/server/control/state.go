@@ -58,7 +58,7 @@ func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (ro
 		noteRootKey(old, state.Map, Root(state.Keyring))
 	}
 	revise(state, call, keyring, before.GetVersion())
-	rows, refusedAccess := logAccess(state, call, before, root, timeMillis)
+	rows, refusedAccess := logAccess(state, call, before, root, actsOf(call, before, keyring, state), timeMillis)
 	return rows, cmp.Or(refusal, refusedAccess)
 }
 

@@ -1,6 +1,11 @@
 package pb
 
-import "encoding/binary"
+import (
+	"cmp"
+	"encoding/binary"
+	fmt "fmt"
+	"slices"
+)
 
 // ShortHash is as much of a state's hash as anchors keep. It tells the logs of two clusters with a common past apart.
 func (s *AccessState) ShortHash() uint64 {
@@ -9,9 +14,28 @@ func (s *AccessState) ShortHash() uint64 {
 	return binary.BigEndian.Uint64(short[:])
 }
 
+// Anchored names the last change that a restore must have to prove its access current. Acts change no access.
+func (s *AccessState) Anchored() *AccessState { return cmp.Or(s.GetBeforeActs(), s) }
+
+// OnlyActs reports whether a change has acts, and does nothing else.
+func (c *AccessChange) OnlyActs() bool {
+	bare := AccessChange{Number: c.Number, Previous: c.Previous, TimeMs: c.TimeMs, Author: c.Author, Acts: c.Acts, ReportedActs: c.ReportedActs}
+	return len(c.Acts)+len(c.ReportedActs) > 0 && c.SizeVT() == bare.SizeVT()
+}
+
+// NewAct takes an act's details as pairs of a name and a value.
+func NewAct(kind string, subject any, details ...any) *Act {
+	act := &Act{Kind: kind, Subject: fmt.Sprint(subject)}
+	for pair := range slices.Chunk(details, 2) {
+		act.Details = append(act.Details, &Value{Name: fmt.Sprint(pair[0]), Data: fmt.Append(nil, pair[1])})
+	}
+	return act
+}
+
 // Roster returns what a map gives a node's record: its version, the end of its access log, its sets of anchors, and the first promises of the node's replicas.
 func (m *ClusterMap) Roster(node uint32) *Record {
-	return &Record{MapVersion: m.Version, AccessNumber: m.Access.GetNumber(), AccessHash: m.Access.ShortHash(), SetsHash: m.SetsHash(), Promises: m.FirstPromises(node)}
+	access := m.Access.Anchored()
+	return &Record{MapVersion: m.Version, AccessNumber: access.GetNumber(), AccessHash: access.ShortHash(), SetsHash: m.SetsHash(), Promises: m.FirstPromises(node)}
 }
 
 // With returns a record of the same map, with another version and other promises.

@@ -94,6 +94,8 @@ type AccessChange struct {
 	RootKey        string                      `protobuf:"bytes,11,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"` // the ID of the one that is now in use
 	Machines       *ClusterMap                 `protobuf:"bytes,12,opt,name=machines,proto3" json:"machines,omitempty"`              // all the nodes and anchors, and nothing else
 	FormerClients  *AccessChange_FormerClients `protobuf:"bytes,13,opt,name=former_clients,json=formerClients,proto3" json:"former_clients,omitempty"`
+	Acts           []*Act                      `protobuf:"bytes,640,rep,name=acts,proto3" json:"acts,omitempty"`                                        // what the entry did that no other field says
+	ReportedActs   []*Act                      `protobuf:"bytes,641,rep,name=reported_acts,json=reportedActs,proto3" json:"reported_acts,omitempty"`    // what the author says it did outside the control group
 	Token          *Token                      `protobuf:"bytes,660,opt,name=token,proto3" json:"token,omitempty"`                                      // a new one
 	RevokedTokens  []string                    `protobuf:"bytes,661,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"` // IDs
 	Certified      []*Certified                `protobuf:"bytes,662,rep,name=certified,proto3" json:"certified,omitempty"`
@@ -225,6 +227,20 @@ func (x *AccessChange) GetFormerClients() *AccessChange_FormerClients {
 	return nil
 }
 
+func (x *AccessChange) GetActs() []*Act {
+	if x != nil {
+		return x.Acts
+	}
+	return nil
+}
+
+func (x *AccessChange) GetReportedActs() []*Act {
+	if x != nil {
+		return x.ReportedActs
+	}
+	return nil
+}
+
 func (x *AccessChange) GetToken() *Token {
 	if x != nil {
 		return x.Token
@@ -267,6 +283,67 @@ func (x *AccessChange) GetGrace() *Grace {
 	return nil
 }
 
+// Act is something done to the cluster, for the admin log alone. See internal/shared/adminlog.
+type Act struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"` // such as split_shard
+	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Details       []*Value               `protobuf:"bytes,3,rep,name=details,proto3" json:"details,omitempty"` // their data is text
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Act) Reset() {
+	*x = Act{}
+	mi := &file_access_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Act) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Act) ProtoMessage() {}
+
+func (x *Act) ProtoReflect() protoreflect.Message {
+	mi := &file_access_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Act.ProtoReflect.Descriptor instead.
+func (*Act) Descriptor() ([]byte, []int) {
+	return file_access_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Act) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Act) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Act) GetDetails() []*Value {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 // AccessCall is an admin's call. It needs feature level 2.
 type AccessCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -291,7 +368,7 @@ type AccessCall struct {
 
 func (x *AccessCall) Reset() {
 	*x = AccessCall{}
-	mi := &file_access_proto_msgTypes[1]
+	mi := &file_access_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +380,7 @@ func (x *AccessCall) String() string {
 func (*AccessCall) ProtoMessage() {}
 
 func (x *AccessCall) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[1]
+	mi := &file_access_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +393,7 @@ func (x *AccessCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessCall.ProtoReflect.Descriptor instead.
 func (*AccessCall) Descriptor() ([]byte, []int) {
-	return file_access_proto_rawDescGZIP(), []int{1}
+	return file_access_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AccessCall) GetCall() isAccessCall_Call {
@@ -455,7 +532,7 @@ type AccessCall_CutBy struct {
 }
 
 type AccessCall_Record struct {
-	Record *AccessChange `protobuf:"bytes,5,opt,name=record,proto3,oneof"` // Only its enrolments, revocations and former clients count.
+	Record *AccessChange `protobuf:"bytes,5,opt,name=record,proto3,oneof"` // Only its enrolments, revocations, former clients and reported acts count.
 }
 
 type AccessCall_Confirm struct {
@@ -526,7 +603,7 @@ type AccessReply struct {
 
 func (x *AccessReply) Reset() {
 	*x = AccessReply{}
-	mi := &file_access_proto_msgTypes[2]
+	mi := &file_access_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +615,7 @@ func (x *AccessReply) String() string {
 func (*AccessReply) ProtoMessage() {}
 
 func (x *AccessReply) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[2]
+	mi := &file_access_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +628,7 @@ func (x *AccessReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessReply.ProtoReflect.Descriptor instead.
 func (*AccessReply) Descriptor() ([]byte, []int) {
-	return file_access_proto_rawDescGZIP(), []int{2}
+	return file_access_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AccessReply) GetState() *AccessState {
@@ -621,7 +698,7 @@ type AccessChange_Revocation struct {
 
 func (x *AccessChange_Revocation) Reset() {
 	*x = AccessChange_Revocation{}
-	mi := &file_access_proto_msgTypes[3]
+	mi := &file_access_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +710,7 @@ func (x *AccessChange_Revocation) String() string {
 func (*AccessChange_Revocation) ProtoMessage() {}
 
 func (x *AccessChange_Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[3]
+	mi := &file_access_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +757,7 @@ type AccessChange_Retentions struct {
 
 func (x *AccessChange_Retentions) Reset() {
 	*x = AccessChange_Retentions{}
-	mi := &file_access_proto_msgTypes[4]
+	mi := &file_access_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +769,7 @@ func (x *AccessChange_Retentions) String() string {
 func (*AccessChange_Retentions) ProtoMessage() {}
 
 func (x *AccessChange_Retentions) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[4]
+	mi := &file_access_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +812,7 @@ type AccessChange_FormerClients struct {
 
 func (x *AccessChange_FormerClients) Reset() {
 	*x = AccessChange_FormerClients{}
-	mi := &file_access_proto_msgTypes[5]
+	mi := &file_access_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +824,7 @@ func (x *AccessChange_FormerClients) String() string {
 func (*AccessChange_FormerClients) ProtoMessage() {}
 
 func (x *AccessChange_FormerClients) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[5]
+	mi := &file_access_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +877,7 @@ type AccessCall_Names struct {
 
 func (x *AccessCall_Names) Reset() {
 	*x = AccessCall_Names{}
-	mi := &file_access_proto_msgTypes[6]
+	mi := &file_access_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +889,7 @@ func (x *AccessCall_Names) String() string {
 func (*AccessCall_Names) ProtoMessage() {}
 
 func (x *AccessCall_Names) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[6]
+	mi := &file_access_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +902,7 @@ func (x *AccessCall_Names) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessCall_Names.ProtoReflect.Descriptor instead.
 func (*AccessCall_Names) Descriptor() ([]byte, []int) {
-	return file_access_proto_rawDescGZIP(), []int{1, 0}
+	return file_access_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *AccessCall_Names) GetNames() []string {
@@ -846,7 +923,7 @@ type AccessCall_Page struct {
 
 func (x *AccessCall_Page) Reset() {
 	*x = AccessCall_Page{}
-	mi := &file_access_proto_msgTypes[7]
+	mi := &file_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +935,7 @@ func (x *AccessCall_Page) String() string {
 func (*AccessCall_Page) ProtoMessage() {}
 
 func (x *AccessCall_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[7]
+	mi := &file_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +948,7 @@ func (x *AccessCall_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessCall_Page.ProtoReflect.Descriptor instead.
 func (*AccessCall_Page) Descriptor() ([]byte, []int) {
-	return file_access_proto_rawDescGZIP(), []int{1, 1}
+	return file_access_proto_rawDescGZIP(), []int{2, 1}
 }
 
 func (x *AccessCall_Page) GetPrefix() string {
@@ -905,7 +982,7 @@ type AccessCall_Changes struct {
 
 func (x *AccessCall_Changes) Reset() {
 	*x = AccessCall_Changes{}
-	mi := &file_access_proto_msgTypes[8]
+	mi := &file_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +994,7 @@ func (x *AccessCall_Changes) String() string {
 func (*AccessCall_Changes) ProtoMessage() {}
 
 func (x *AccessCall_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_access_proto_msgTypes[8]
+	mi := &file_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1007,7 @@ func (x *AccessCall_Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessCall_Changes.ProtoReflect.Descriptor instead.
 func (*AccessCall_Changes) Descriptor() ([]byte, []int) {
-	return file_access_proto_rawDescGZIP(), []int{1, 2}
+	return file_access_proto_rawDescGZIP(), []int{2, 2}
 }
 
 func (x *AccessCall_Changes) GetAfter() uint64 {
@@ -953,7 +1030,8 @@ const file_access_proto_rawDesc = "" +
 	"\n" +
 	"\faccess.proto\x12\n" +
 	"ledgerlock\x1a\rcluster.proto\x1a\n" +
-	"join.proto\x1a\x0eregister.proto\"\xa6\t\n" +
+	"join.proto\x1a\x0eregister.proto\"\x83\n" +
+	"\n" +
 	"\fAccessChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x17\n" +
@@ -972,7 +1050,9 @@ const file_access_proto_rawDesc = "" +
 	"retentions\x12\x19\n" +
 	"\broot_key\x18\v \x01(\tR\arootKey\x122\n" +
 	"\bmachines\x18\f \x01(\v2\x16.ledgerlock.ClusterMapR\bmachines\x12M\n" +
-	"\x0eformer_clients\x18\r \x01(\v2&.ledgerlock.AccessChange.FormerClientsR\rformerClients\x12(\n" +
+	"\x0eformer_clients\x18\r \x01(\v2&.ledgerlock.AccessChange.FormerClientsR\rformerClients\x12$\n" +
+	"\x04acts\x18\x80\x05 \x03(\v2\x0f.ledgerlock.ActR\x04acts\x125\n" +
+	"\rreported_acts\x18\x81\x05 \x03(\v2\x0f.ledgerlock.ActR\freportedActs\x12(\n" +
 	"\x05token\x18\x94\x05 \x01(\v2\x11.ledgerlock.TokenR\x05token\x12&\n" +
 	"\x0erevoked_tokens\x18\x95\x05 \x03(\tR\rrevokedTokens\x124\n" +
 	"\tcertified\x18\x96\x05 \x03(\v2\x15.ledgerlock.CertifiedR\tcertified\x12\x17\n" +
@@ -1000,7 +1080,11 @@ const file_access_proto_rawDesc = "" +
 	"\aUPGRADE\x10\x01\x12\v\n" +
 	"\aRESTORE\x10\x02\x12\x14\n" +
 	"\x10UNPROVEN_RESTORE\x10\x03\x12\x10\n" +
-	"\fCONFIRMATION\x10\x04\"\xeb\x05\n" +
+	"\fCONFIRMATION\x10\x04\"`\n" +
+	"\x03Act\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12+\n" +
+	"\adetails\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\adetails\"\xeb\x05\n" +
 	"\n" +
 	"AccessCall\x127\n" +
 	"\alook_up\x18\x01 \x01(\v2\x1c.ledgerlock.AccessCall.NamesH\x00R\x06lookUp\x121\n" +
@@ -1049,54 +1133,58 @@ func file_access_proto_rawDescGZIP() []byte {
 }
 
 var file_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_access_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_access_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_access_proto_goTypes = []any{
 	(AccessChange_Event)(0),            // 0: ledgerlock.AccessChange.Event
 	(*AccessChange)(nil),               // 1: ledgerlock.AccessChange
-	(*AccessCall)(nil),                 // 2: ledgerlock.AccessCall
-	(*AccessReply)(nil),                // 3: ledgerlock.AccessReply
-	(*AccessChange_Revocation)(nil),    // 4: ledgerlock.AccessChange.Revocation
-	(*AccessChange_Retentions)(nil),    // 5: ledgerlock.AccessChange.Retentions
-	(*AccessChange_FormerClients)(nil), // 6: ledgerlock.AccessChange.FormerClients
-	(*AccessCall_Names)(nil),           // 7: ledgerlock.AccessCall.Names
-	(*AccessCall_Page)(nil),            // 8: ledgerlock.AccessCall.Page
-	(*AccessCall_Changes)(nil),         // 9: ledgerlock.AccessCall.Changes
-	(*Enrolment)(nil),                  // 10: ledgerlock.Enrolment
-	(*Value)(nil),                      // 11: ledgerlock.Value
-	(*ClusterMap)(nil),                 // 12: ledgerlock.ClusterMap
-	(*Token)(nil),                      // 13: ledgerlock.Token
-	(*Certified)(nil),                  // 14: ledgerlock.Certified
-	(*Grace)(nil),                      // 15: ledgerlock.Grace
-	(*AccessState)(nil),                // 16: ledgerlock.AccessState
-	(*TokenState)(nil),                 // 17: ledgerlock.TokenState
-	(*IssuerState)(nil),                // 18: ledgerlock.IssuerState
+	(*Act)(nil),                        // 2: ledgerlock.Act
+	(*AccessCall)(nil),                 // 3: ledgerlock.AccessCall
+	(*AccessReply)(nil),                // 4: ledgerlock.AccessReply
+	(*AccessChange_Revocation)(nil),    // 5: ledgerlock.AccessChange.Revocation
+	(*AccessChange_Retentions)(nil),    // 6: ledgerlock.AccessChange.Retentions
+	(*AccessChange_FormerClients)(nil), // 7: ledgerlock.AccessChange.FormerClients
+	(*AccessCall_Names)(nil),           // 8: ledgerlock.AccessCall.Names
+	(*AccessCall_Page)(nil),            // 9: ledgerlock.AccessCall.Page
+	(*AccessCall_Changes)(nil),         // 10: ledgerlock.AccessCall.Changes
+	(*Enrolment)(nil),                  // 11: ledgerlock.Enrolment
+	(*Value)(nil),                      // 12: ledgerlock.Value
+	(*ClusterMap)(nil),                 // 13: ledgerlock.ClusterMap
+	(*Token)(nil),                      // 14: ledgerlock.Token
+	(*Certified)(nil),                  // 15: ledgerlock.Certified
+	(*Grace)(nil),                      // 16: ledgerlock.Grace
+	(*AccessState)(nil),                // 17: ledgerlock.AccessState
+	(*TokenState)(nil),                 // 18: ledgerlock.TokenState
+	(*IssuerState)(nil),                // 19: ledgerlock.IssuerState
 }
 var file_access_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.AccessChange.event:type_name -> ledgerlock.AccessChange.Event
-	10, // 1: ledgerlock.AccessChange.enrolments:type_name -> ledgerlock.Enrolment
-	4,  // 2: ledgerlock.AccessChange.revocations:type_name -> ledgerlock.AccessChange.Revocation
-	11, // 3: ledgerlock.AccessChange.quotas:type_name -> ledgerlock.Value
-	5,  // 4: ledgerlock.AccessChange.retentions:type_name -> ledgerlock.AccessChange.Retentions
-	12, // 5: ledgerlock.AccessChange.machines:type_name -> ledgerlock.ClusterMap
-	6,  // 6: ledgerlock.AccessChange.former_clients:type_name -> ledgerlock.AccessChange.FormerClients
-	13, // 7: ledgerlock.AccessChange.token:type_name -> ledgerlock.Token
-	14, // 8: ledgerlock.AccessChange.certified:type_name -> ledgerlock.Certified
-	15, // 9: ledgerlock.AccessChange.grace:type_name -> ledgerlock.Grace
-	7,  // 10: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
-	8,  // 11: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
-	9,  // 12: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
-	1,  // 13: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
-	13, // 14: ledgerlock.AccessCall.create_token:type_name -> ledgerlock.Token
-	15, // 15: ledgerlock.AccessCall.grace:type_name -> ledgerlock.Grace
-	16, // 16: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
-	1,  // 17: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
-	17, // 18: ledgerlock.AccessReply.tokens:type_name -> ledgerlock.TokenState
-	18, // 19: ledgerlock.AccessReply.issuer:type_name -> ledgerlock.IssuerState
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 1: ledgerlock.AccessChange.enrolments:type_name -> ledgerlock.Enrolment
+	5,  // 2: ledgerlock.AccessChange.revocations:type_name -> ledgerlock.AccessChange.Revocation
+	12, // 3: ledgerlock.AccessChange.quotas:type_name -> ledgerlock.Value
+	6,  // 4: ledgerlock.AccessChange.retentions:type_name -> ledgerlock.AccessChange.Retentions
+	13, // 5: ledgerlock.AccessChange.machines:type_name -> ledgerlock.ClusterMap
+	7,  // 6: ledgerlock.AccessChange.former_clients:type_name -> ledgerlock.AccessChange.FormerClients
+	2,  // 7: ledgerlock.AccessChange.acts:type_name -> ledgerlock.Act
+	2,  // 8: ledgerlock.AccessChange.reported_acts:type_name -> ledgerlock.Act
+	14, // 9: ledgerlock.AccessChange.token:type_name -> ledgerlock.Token
+	15, // 10: ledgerlock.AccessChange.certified:type_name -> ledgerlock.Certified
+	16, // 11: ledgerlock.AccessChange.grace:type_name -> ledgerlock.Grace
+	12, // 12: ledgerlock.Act.details:type_name -> ledgerlock.Value
+	8,  // 13: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
+	9,  // 14: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
+	10, // 15: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
+	1,  // 16: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
+	14, // 17: ledgerlock.AccessCall.create_token:type_name -> ledgerlock.Token
+	16, // 18: ledgerlock.AccessCall.grace:type_name -> ledgerlock.Grace
+	17, // 19: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
+	1,  // 20: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
+	18, // 21: ledgerlock.AccessReply.tokens:type_name -> ledgerlock.TokenState
+	19, // 22: ledgerlock.AccessReply.issuer:type_name -> ledgerlock.IssuerState
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_access_proto_init() }
@@ -1107,7 +1195,7 @@ func file_access_proto_init() {
 	file_cluster_proto_init()
 	file_join_proto_init()
 	file_register_proto_init()
-	file_access_proto_msgTypes[1].OneofWrappers = []any{
+	file_access_proto_msgTypes[2].OneofWrappers = []any{
 		(*AccessCall_LookUp)(nil),
 		(*AccessCall_Page_)(nil),
 		(*AccessCall_Changes_)(nil),
@@ -1127,7 +1215,7 @@ func file_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_access_proto_rawDesc), len(file_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

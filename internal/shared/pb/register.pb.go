@@ -30,6 +30,7 @@ type AccessState struct {
 	Hash           []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`                                            // the SHA-256 of that change
 	LastRevocation uint64                 `protobuf:"varint,3,opt,name=last_revocation,json=lastRevocation,proto3" json:"last_revocation,omitempty"` // the number of the last change that revoked a name
 	Unconfirmed    bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                             // The cluster was restored, and serves only its first admin until that has confirmed its access.
+	BeforeActs     *AccessState           `protobuf:"bytes,640,opt,name=before_acts,json=beforeActs,proto3" json:"before_acts,omitempty"`            // If the last changes have only acts, this has the number and the hash of the one before them.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -90,6 +91,13 @@ func (x *AccessState) GetUnconfirmed() bool {
 		return x.Unconfirmed
 	}
 	return false
+}
+
+func (x *AccessState) GetBeforeActs() *AccessState {
+	if x != nil {
+		return x.BeforeActs
+	}
+	return nil
 }
 
 // RegisterPage is one part of the register below feature level 2. It is stored with gzip, as a value of the cluster's map.
@@ -296,12 +304,14 @@ var File_register_proto protoreflect.FileDescriptor
 const file_register_proto_rawDesc = "" +
 	"\n" +
 	"\x0eregister.proto\x12\n" +
-	"ledgerlock\"\x84\x01\n" +
+	"ledgerlock\"\xbf\x01\n" +
 	"\vAccessState\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12'\n" +
 	"\x0flast_revocation\x18\x03 \x01(\x04R\x0elastRevocation\x12 \n" +
-	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"E\n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x129\n" +
+	"\vbefore_acts\x18\x80\x05 \x01(\v2\x17.ledgerlock.AccessStateR\n" +
+	"beforeActs\"E\n" +
 	"\fRegisterPage\x125\n" +
 	"\n" +
 	"enrolments\x18\x01 \x03(\v2\x15.ledgerlock.EnrolmentR\n" +
@@ -339,15 +349,16 @@ var file_register_proto_goTypes = []any{
 	(*Enrolment_Prefix)(nil), // 3: ledgerlock.Enrolment.Prefix
 }
 var file_register_proto_depIdxs = []int32{
-	2, // 0: ledgerlock.RegisterPage.enrolments:type_name -> ledgerlock.Enrolment
-	3, // 1: ledgerlock.Enrolment.read:type_name -> ledgerlock.Enrolment.Prefix
-	3, // 2: ledgerlock.Enrolment.write:type_name -> ledgerlock.Enrolment.Prefix
-	3, // 3: ledgerlock.Enrolment.follow:type_name -> ledgerlock.Enrolment.Prefix
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 0: ledgerlock.AccessState.before_acts:type_name -> ledgerlock.AccessState
+	2, // 1: ledgerlock.RegisterPage.enrolments:type_name -> ledgerlock.Enrolment
+	3, // 2: ledgerlock.Enrolment.read:type_name -> ledgerlock.Enrolment.Prefix
+	3, // 3: ledgerlock.Enrolment.write:type_name -> ledgerlock.Enrolment.Prefix
+	3, // 4: ledgerlock.Enrolment.follow:type_name -> ledgerlock.Enrolment.Prefix
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_register_proto_init() }

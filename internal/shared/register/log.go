@@ -41,6 +41,9 @@ func after(state *pb.AccessState, change *pb.AccessChange, encoded []byte) *pb.A
 	if len(change.Revocations) > 0 || change.Event == pb.AccessChange_UPGRADE { // The map's entries end some certificates too.
 		next.LastRevocation = change.Number
 	}
+	if change.OnlyActs() {
+		next.BeforeActs = &pb.AccessState{Number: state.Anchored().GetNumber(), Hash: state.Anchored().GetHash()}
+	}
 	next.Unconfirmed = change.Event == pb.AccessChange_UNPROVEN_RESTORE || state.GetUnconfirmed() && change.Event != pb.AccessChange_CONFIRMATION
 	return next
 }

@@ -2,6 +2,7 @@ package register
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"fmt"
 	"hash/crc32"
@@ -84,6 +85,11 @@ func identity(terms *pb.Enrolment, name string) pki.Identity {
 		Role: pki.Role(terms.Role), Name: name, Read: prefixes(terms.Read, name), Write: prefixes(terms.Write, name), Follow: prefixes(terms.Follow, name),
 		Enrolled: terms.Enrolled, Expires: unixTime(terms.Expires),
 	}
+}
+
+// IdentityIn returns what an enrolment, which may be nil, says of one of its names.
+func IdentityIn(terms *pb.Enrolment, name string) pki.Identity {
+	return identity(cmp.Or(terms, new(pb.Enrolment)), name)
 }
 
 func patterns(prefixes []string, name string) (all []*pb.Enrolment_Prefix) {

@@ -62,6 +62,9 @@ func (s *sim) checkAccessLog(c *caller) (ok bool) {
 				err = fmt.Errorf("%.30s is not revoked", h.Name)
 			}
 		}
+		if err == nil && !s.beingUpgraded {
+			err = checkAdminLog(ctx, c, names)
+		}
 		if ok = err == nil; !ok {
 			s.failf("the register after the faults: %w", err)
 		}

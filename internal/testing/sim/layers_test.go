@@ -17,7 +17,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 // layers are the packages that run in the simulator, from the bottom. Each may import only those of
 // lower rows, and only its own side's or the shared ones. So the library pulls in no server code.
 var (
-	shared = under("shared", [][]string{{"compression", "host", "keycommand", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}})
+	shared = under("shared", [][]string{{"compression", "host", "keycommand", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}, {"adminlog"}})
 	server = under("server", [][]string{
 		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
 		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"access"}, {"adminapi", "contact", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},

@@ -17,6 +17,8 @@ type recordReader struct {
 	receipts map[string][]admin.Record
 	// dropped has, for each object, the last entry that a gap has blamed on the retention.
 	dropped map[string]uint64
+	// follower runs beside it, unless the cluster is being upgraded.
+	follower *prefixFollower
 }
 
 // startReadingRecords does so in one seed of three.
@@ -25,7 +27,7 @@ func (s *sim) startReadingRecords(seed uint64) {
 		return
 	}
 	r := &recordReader{receipts: map[string][]admin.Record{}, dropped: map[string]uint64{}}
-	s.recordReader = r
+	s.recordReader, r.follower = r, s.startPrefixFollower()
 	r.process = s.startAsAdmin("record-reader", func(c *caller) {
 		for host.Sleep(c.process.Context(), c.process, s.elections(0.1, pick(s, 1.0, 15))) && !s.calm {
 			r.query.Requests = s.Chance(0.3)
@@ -91,6 +93,7 @@ func (s *sim) finishRecords(c *caller) {
 	if r == nil {
 		return
 	}
+	s.finishPrefixFollower(c, r.follower)
 	for r.process.Alive() {
 		host.Sleep(c.process.Context(), c.process, s.election)
 	}

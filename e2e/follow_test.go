@@ -1,0 +1,110 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock"
+	checker "github.com/ledgerlock/ledgerlock/internal/testing/check"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+func (c cluster) follower(prefix string) shell {
+	profile := filepath.Join(c.t.TempDir(), "profile")
+	c.admin().run(ok, "enroll", "follower", "--follow", prefix, "--out", profile)
+	return newShell(c.t, profile)
+}
+
+func TestAPrefixWatchMissesNothingAcrossCrashesAndASplit(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 2})
+	follower, cursor, l := c.follower("load/"), filepath.Join(t.TempDir(), "cursor"), c.startLoad()
+	c.admin().put("other", "unseen")
+	args := []string{"watch", "--prefix", "load/", "--cursor", cursor, "--json"}
+	feed, mayRepeat := checker.Feed{Prefix: "load/"}, map[string]bool{}
+	take := func(watch *command, crashed bool) {
+		for line := range strings.Lines(watch.stdout.String()) {
+			if !mayRepeat[line] && strings.HasSuffix(line, "\n") {
+				var v ledgerlock.Change
+				check(t, json.Unmarshal([]byte(line), &v))
+				check(t, feed.Take(ledgerlock.Batch{Changes: []ledgerlock.Change{v}}))
+			}
+			mayRepeat[line] = crashed
+		}
+	}
+	watch := follower.spawn(args...).willSay("load/7")
+	follower.run(failed, args...).says("in_use")
+	c.admin().run(ok, "shard", "split", "1")
+	l.progress()
+	check(t, watch.Signal(syscall.SIGKILL))
+	watch.code()
+	take(watch, true)
+
+	watch = follower.spawn(args...).willSay("load/7")
+	check(t, c.Kill("node-1"))
+	l.progress()
+	check(t, c.Restart("node-1"))
+	take(watch.terminate(), false)
+	l.stop()
+	take(follower.run(ok, append(args, "--once")...), false)
+	for i := range l.writers {
+		object := l.writers[i].object
+		check(t, feed.Compare(object, c.client().HistoryWithAuthors(patient(t), object, 1)))
+	}
+	if watch.said(`"id"`) {
+		t.Error("a follower was given IDs")
+	}
+	follower.run(failed, "get", "load/0").says("denied")
+	watch = follower.spawn(args...)
+	c.admin().run(ok, "revoke", "follower")
+	watch.exits(failed).says("revoked")
+}
+
+func TestAPrefixWatchKeepsItsCursorUnlessItsLinesAreWritten(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, cursor := c.admin(), filepath.Join(t.TempDir(), "cursor")
+	args := []string{"watch", "--prefix", "a/", "--cursor", cursor, "--once", "--from-now"}
+	admin.put("a/old", "1")
+	admin.run(ok, args...)
+	admin.put("a/new\x1b", "1")
+	saved := string(read(cursor))
+
+	admin.run(failed, "watch", "--prefix", "b/", "--cursor", cursor).says(`is for the prefix "a/"`)
+	start(t, local.Options{Nodes: 1}).admin().run(failed, args...).says("is from cluster")
+	admin.run(failed, "watch", "--prefix", "a/", "--cursor", file(t, []byte(saved[:len(saved)/2]))).says("damaged")
+	if string(read(cursor)) != saved {
+		t.Fatal("a run that was refused has changed the cursor")
+	}
+	unwritable := must(os.Open(os.DevNull))
+	defer unwritable.Close()
+	mute := exec.CommandContext(patient(t), must(local.Binary()), append(args, "--profile", c.Path("admin.toml"), "--state", t.TempDir())...)
+	if mute.Stdout = unwritable; mute.Run() == nil {
+		t.Error("the watch succeeded, though it could write nothing")
+	}
+	if out := admin.run(ok, args...).says(`version 1  $'a/new\033'`); out.said("a/old") || admin.run(ok, args...).said("version") {
+		t.Error("a version came twice, or from before the cursor")
+	}
+}
+
+func TestGatewayWatchesAPrefix(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1, Shards: 2})
+	g := c.follower("a/").gateway(socketPath(t))
+	var last struct{ Cursor string }
+	c.admin().put("a/1", "one")
+	check(t, json.Unmarshal([]byte(g.curl("/v1/watch?prefix=a/").is(200, `"object":"a/1"`, `"more":false`).body), &last))
+	g.curl("/v1/watch?prefix=a/&wait=1&cursor="+last.Cursor).is(200, `"versions":[]`)
+	commit := c.admin().with("two").spawn("commit", "a/2", "-", "--id", c.admin().newID())
+	if a := g.curl("/v1/watch?prefix=a/&wait=25", "--data-binary", last.Cursor).is(200, `"object":"a/2"`); strings.Contains(a.body, `"a/1"`) {
+		t.Error(a.body)
+	}
+	commit.exits(ok)
+	g.curl("/v1/watch?prefix=a/2&cursor="+last.Cursor).is(400, "is for the prefix")
+	g.curl("/v1/watch").is(403, "may not follow")
+}
