@@ -56,6 +56,7 @@ If the command is interrupted, run it again.`,
 			if err != nil {
 				return fmt.Errorf("%w\nTo go on, run the command again", err)
 			}
+			c.noteAccess()
 			return f.print(cmd, map[string]uint32{"lost": plan.Shard, "shard": next.Id, "epoch": next.Loss.Epoch},
 				fmt.Sprintf("Shard %d serves in place of shard %d, in epoch %d.", next.Id, plan.Shard, next.Loss.Epoch))
 		})

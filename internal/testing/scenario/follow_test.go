@@ -19,7 +19,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-var followerID = pki.Identity{Role: pki.Client, Name: "follower", Follow: []string{object}}
+var subscriberID = pki.Identity{Role: pki.Client, Name: "follower", Follow: []string{object}}
 
 // subscriber follows a prefix, with no other right.
 type subscriber struct {
@@ -47,7 +47,7 @@ func (s *subscriber) follow(ctx context.Context, k *client, once bool) error {
 
 // catchUp returns the number of new versions.
 func (s *subscriber) catchUp() (int, error) {
-	k, before := s.newClientOn(followerID, s.NewDisk("state")), s.Count
+	k, before := s.newClientOn(subscriberID, s.NewDisk("state")), s.Count
 	defer k.process.Kill()
 	return begin(k, func(ctx context.Context) (int, error) {
 		err := s.follow(ctx, k, true)
@@ -56,12 +56,12 @@ func (s *subscriber) catchUp() (int, error) {
 }
 
 func (s *subscriber) stay() {
-	k := s.newClientOn(followerID, s.NewDisk("state"))
+	k := s.newClientOn(subscriberID, s.NewDisk("state"))
 	k.process.Go(func() { _ = s.follow(k.process.Context(), k, false) }) // It would then lack versions.
 }
 
 func (s *subscriber) skipToNow() {
-	k := s.newClientOn(followerID, s.NewDisk("state"))
+	k := s.newClientOn(subscriberID, s.NewDisk("state"))
 	s.cursor = get(k, func(ctx context.Context) (ledgerlock.Cursor, error) { return k.CursorFromNow(ctx, s.Prefix) })
 }
 
@@ -205,7 +205,7 @@ func TestFollowingNeedsAFinishedUpgrade(t *testing.T) {
 // Its 600 waiting calls are more than one name may have.
 func TestFollowersBeyondTheLimitStillGetEveryVersion(t *testing.T) {
 	c := newCluster(t, withShards(4))
-	k, all := c.newClientOn(followerID, c.NewDisk("state")), make([]*subscriber, 150)
+	k, all := c.newClientOn(subscriberID, c.NewDisk("state")), make([]*subscriber, 150)
 	for i := range all {
 		all[i] = c.newSubscriber()
 		k.process.Go(func() { _ = all[i].follow(k.process.Context(), k, false) }) // It would then lack versions.
