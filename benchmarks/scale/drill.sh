@@ -1,15 +1,17 @@
 #!/usr/bin/env bash
 # Usage: drill.sh prepare DIR HOSTS APPLIANCES RATE [SETTING...]
+#        drill.sh outage  DIR ZONE
 #        drill.sh play    DIR START LINE WORK RESULTS [flags]
 #        drill.sh report  DIR START [flags] DIGEST...
 #        drill.sh stolen  DIR START FROM TO CPU...
 #
 # Runs a fleet and its faults on many machines. docs/scale.md has the steps.
 #
-# HOSTS has a line for each machine: "node HOST:PORT", "anchor HOST:PORT", "admin" or "fleet".
+# HOSTS has a line for each machine: "node HOST:PORT", "anchor HOST:PORT", "admin" or "fleet". A zone may follow an address.
 # It needs anchors in sets of $SET, or of three, one admin, and 7 nodes or more for the whole timetable.
 # DIR holds ledgerlock and ledgerlock-faults.
 # "prepare" adds a new cluster and the timetable, DIR/steps, which may be edited. Copy DIR to every machine.
+# "outage" replaces the timetable: everything stops, and the whole fleet returns while ZONE is still down.
 # "play" is the part of the machine on line LINE of HOSTS, with the timetable beginning at START, in RFC 3339.
 # It keeps its data in WORK and its digest and processor times in RESULTS. The flags go to "ledgerlock-faults drill".
 # "stolen" says how much time each machine's host took from it, between two seconds of the timetable.
@@ -48,6 +50,22 @@ timetable() {
 		  "660s:slow-network:\($unpowered[:1] | names)", "705s:slow-ends:\($unpowered[:1] | names)",
 		  "750s:destroy:\($destroyed | names)", "870s:replace:\($destroyed | names)",
 		  "1020s:end"' "$1"
+}
+
+outage() {
+	(($# == 1)) || usage
+	awk -v zone="$1" '
+		$1 == "node" || $1 == "anchor" {
+			name = $1 "-" ++seen[$1]
+			if ($3 == zone) lost = lost "," name; else if ($1 == "node") left = left "," name
+		}
+		END {
+			if (!lost) { print "no machine is in the zone " zone > "/dev/stderr"; exit 2 }
+			printf "10s:measure\n20s:power-off\n35s:stop:%s%s\n38s:start:%s\n", substr(lost, 2), left, substr(left, 2)
+			printf "55s:rotate\n60s:rotate\n70s:power-on\n150s:start:%s\n270s:end\n", substr(lost, 2)
+		}' "$dir/hosts" >"$dir/steps.new"
+	mv "$dir/steps.new" "$dir/steps"
+	cat "$dir/steps"
 }
 
 prepare() {
@@ -121,7 +139,7 @@ play() {
 (($# >= 3)) || usage
 dir=$2
 case $1 in
-prepare | play | stolen) "$1" "${@:3}" ;;
+prepare | outage | play | stolen) "$1" "${@:3}" ;;
 report) drill "$3" report "${@:4}" ;;
 *) usage ;;
 esac

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // Effort is what appliances have spent on reaching the cluster.
@@ -17,6 +18,16 @@ type Effort struct {
 
 func (e *Effort) add(other Effort) {
 	*e = Effort{e.Connections + other.Connections, e.Handshakes + other.Handshakes, e.CPU + other.CPU}
+}
+
+func (e Effort) since(earlier Effort) Effort {
+	return Effort{e.Connections - earlier.Connections, e.Handshakes - earlier.Handshakes, e.CPU - earlier.CPU}
+}
+
+// effortSoFar is that of this process.
+func effortSoFar() Effort {
+	cpu, _ := host.Usage()
+	return Effort{dialCounts.connections.Load(), dialCounts.handshakes.Load(), cpu}
 }
 
 // dialCounts are a process's totals for an Effort.

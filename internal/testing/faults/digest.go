@@ -22,6 +22,8 @@ type digest struct {
 	Failure        string
 	Part           *check.Part
 	Tally          Tally
+	Comeback       comeback
+	Sightings      sightings
 
 	// The spans, by their ends, in columns so that they compress.
 	Gaps     []int64 // since the end of the one before, in endUnit
@@ -37,8 +39,8 @@ const audited = "versions that the audit read"
 
 const endUnit, waitUnit = int64(time.Millisecond), int64(100 * time.Microsecond)
 
-// digest checks a record, and writes its digest. It returns the failure that it was given, and what the check found.
-func (d *Drill) digest(config FleetConfig, path string, tally Tally, failure error) error {
+// digest checks a record, adds it to a digest, and writes that. It returns the failure that it was given, and what the check found.
+func (d *Drill) digest(config FleetConfig, path string, g *digest, failure error) error {
 	records := []string{config.Record}
 	var history check.History
 	read := 0
@@ -49,7 +51,7 @@ func (d *Drill) digest(config FleetConfig, path string, tally Tally, failure err
 	}); err != nil {
 		return errors.Join(failure, err)
 	}
-	g := &digest{Start: d.Start.UnixNano(), First: config.First, Clients: config.Clients, Tally: tally, Part: history.Part(d.strictness())}
+	g.Start, g.First, g.Clients, g.Part = d.Start.UnixNano(), config.First, config.Clients, history.Part(d.strictness())
 	if read > 0 {
 		g.Tally[audited] = read
 	}
@@ -59,6 +61,9 @@ func (d *Drill) digest(config FleetConfig, path string, tally Tally, failure err
 	t, err := readTimeline(records)
 	if err != nil {
 		return errors.Join(failure, err)
+	}
+	if !slices.ContainsFunc(d.Steps, func(s Step) bool { return acts[s.Act].forgets }) {
+		t.findings = nil // No figure needs them, and they are most of a large fleet's digest.
 	}
 	g.pack(t)
 	return errors.Join(failure, g.Part.Err(), g.write(path))

@@ -58,6 +58,8 @@ const (
 	actRestoreShard         = "restore-shard"
 	actReboot, actResume    = "reboot", "resume"
 	actReplace              = "replace"
+	actPowerOff, actPowerOn = "power-off", "power-on"
+	actStop, actStart       = "stop", "start"
 	actEnd                  = "end"
 )
 
@@ -90,6 +92,10 @@ var acts = map[string]act{
 	"return":        {about: "they are killed, and get back the disks that the restore took out", onMachines: true, disk: (*machine).putBack, needs: actRestoreShard},
 	actReboot:       {about: "most anchors of every set lose their memory: all shards must refuse until the next step", onMachines: true, disk: (*machine).reboot},
 	actResume:       {about: "the admin gives the word, and waits until the cluster is healthy", needs: actReboot},
+	actStop:         {about: "the machines are killed and stay down, and anchors lose their memory", onMachines: true, disk: (*machine).stop},
+	actStart:        {about: "they start again", onMachines: true, disk: func(m *machine, _ context.Context) error { return m.start() }, needs: actStop},
+	actPowerOff:     {about: "every appliance stops, one in five of them in doubt", victims: oneIn(5, 0), storm: powerOffInDoubt},
+	actPowerOn:      {about: "they all start at once; the status must answer, and the nodes keep to their memory budgets", needs: actPowerOff},
 
 	"partition":      {about: "you cut off the machines of the first fifth of the appliances", victims: firstFifth},
 	actPartitionEnds: {about: "you end that", victims: firstFifth, needs: "partition"},
@@ -130,6 +136,12 @@ func inDoubt(do func(*appliance) error) func(*fleet, group) {
 	}
 }
 
+func powerOffInDoubt(f *fleet, doubting group) {
+	f.hit(doubting, (*appliance).cutOff)
+	sleep(f.ctx, doubtTime)
+	f.hit(everyone, (*appliance).powerOff)
+}
+
 // ParseSteps reads a timetable such as "30s:save:node-1,anchor-2 1m:rotate 2m:end".
 func ParseSteps(text string) (steps []Step, _ error) {
 	for _, word := range strings.Fields(text) {
@@ -142,7 +154,19 @@ func ParseSteps(text string) (steps []Step, _ error) {
 	if i := slices.IndexFunc(steps, func(s Step) bool { return s.Act == actEnd }); i < 0 || i != len(steps)-1 {
 		return nil, fmt.Errorf("the last step, and no other, must be %q", actEnd)
 	}
+	if off, on := count(steps, actPowerOff), count(steps, actPowerOn); off != on || on > 1 {
+		return nil, fmt.Errorf("%q and %q must come once each, or not at all", actPowerOff, actPowerOn)
+	}
 	return steps, nil
+}
+
+func count(steps []Step, act string) (n int) {
+	for _, s := range steps {
+		if s.Act == act {
+			n++
+		}
+	}
+	return n
 }
 
 func parseStep(word string, earlier []Step) (s Step, err error) {
@@ -190,9 +214,7 @@ func (s Step) String() string {
 func (d *Drill) time(s Step) int64 { return d.Start.Add(s.At).UnixNano() }
 
 // retains reports whether history is dropped, and so whether the appliances replay old changes.
-func (d *Drill) retains() bool {
-	return slices.ContainsFunc(d.Steps, func(s Step) bool { return s.Act == actRetain })
-}
+func (d *Drill) retains() bool { return count(d.Steps, actRetain) > 0 }
 
 // follow does each step at its time. It skips those that were due before it began.
 func (d *Drill) follow(ctx context.Context, do func(Step) error) error {

@@ -56,7 +56,7 @@ func (d *Drill) Admin(ctx context.Context, profilePath, recordPath, digestPath s
 	})
 	stop()
 	watcher.Wait()
-	return d.digest(FleetConfig{Record: recordPath}, digestPath, nil, errors.Join(err, failures, record.Close()))
+	return d.digest(FleetConfig{Record: recordPath}, digestPath, &digest{Sightings: a.sightings}, errors.Join(err, failures, record.Close()))
 }
 
 type drillAdmin struct {
@@ -64,6 +64,8 @@ type drillAdmin struct {
 	profile *profile.Profile
 	admin   *admin.Client
 	client  *check.Client
+	// sightings belong to watch while it runs.
+	sightings sightings
 
 	mu   sync.Mutex
 	out  io.Writer
@@ -167,7 +169,7 @@ func (a *drillAdmin) costs() string {
 func (a *drillAdmin) watch(ctx context.Context) {
 	const examples = 3
 	for said, pause := -1, statusEvery; sleep(ctx, pause); {
-		status, err := a.client.Status(ctx)
+		status, err := a.look(ctx)
 		if err != nil {
 			continue
 		}
@@ -178,6 +180,19 @@ func (a *drillAdmin) watch(ctx context.Context) {
 			a.say("%d problems  %s", said, strings.Join(problems[:min(said, examples)], "; "))
 		}
 	}
+}
+
+// look asks for the status. Where a whole fleet returns, it does so as the command does: on a new connection.
+func (a *drillAdmin) look(ctx context.Context) (*admin.Status, error) {
+	if count(a.Steps, actPowerOn) == 0 {
+		return a.client.Status(ctx)
+	}
+	began := now()
+	status, err := askForStatus(ctx, a.profile)
+	if ctx.Err() == nil {
+		a.sightings = append(a.sightings, sight(began, status))
+	}
+	return status, err
 }
 
 func (a *drillAdmin) note(status *admin.Status) {

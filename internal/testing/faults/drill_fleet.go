@@ -29,6 +29,7 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	if err != nil {
 		return err
 	}
+	g := new(digest)
 	if ready := time.Since(d.Start); ready > d.Steps[0].At {
 		err = fmt.Errorf("the appliances had their sessions only %v after the start, which is past the first step", ready.Round(time.Millisecond))
 	} else {
@@ -36,6 +37,8 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 		err = d.follow(ctx, func(s Step) error {
 			if a := acts[s.Act]; a.storm != nil {
 				a.storm(f, a.victims(d))
+			} else if s.Act == actPowerOn {
+				g.Comeback = f.powerOn(d.time(s))
 			} else if s.Act == actRetain {
 				f.Record(retainedFrom(d.Start.Add(s.At), s.History))
 			}
@@ -46,7 +49,8 @@ func (d *Drill) Fleet(ctx context.Context, part, parts int, config FleetConfig, 
 	f.Record(check.Event{Op: check.Calm, Start: d.Start.UnixNano(), End: d.time(firstFault)})
 	f.Record(check.Event{Op: check.Calm, Start: d.time(d.Steps[len(d.Steps)-1]), End: check.Forever})
 	tally, finishing := f.finish(err == nil)
-	return d.digest(config, digestPath, tally, errors.Join(err, finishing))
+	g.Tally = tally
+	return d.digest(config, digestPath, g, errors.Join(err, finishing))
 }
 
 // narrowProfile gives a part its turn of the nodes' addresses, as a site has those of the nodes near it.

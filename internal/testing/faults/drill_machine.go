@@ -24,6 +24,7 @@ type machine struct {
 	binary, folder string
 	log            io.Writer
 	process        *local.Process
+	stopped        bool // stopped is set while a step keeps the machine down.
 }
 
 // Serve runs the node or anchor that a folder is named after until ctx ends, and does the steps that name it.
@@ -53,13 +54,13 @@ func (m *machine) start() error {
 	cmd.Stderr = m.log
 	process, err := local.Spawn(cmd)
 	if err == nil {
-		m.process = process
+		m.process, m.stopped = process, false
 	}
 	return err
 }
 
 func (m *machine) crashed() error {
-	if m.process.Running() {
+	if m.stopped || m.process.Running() {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("%s has stopped by itself", filepath.Base(m.folder)), m.process.Wait())
@@ -83,16 +84,24 @@ func (m *machine) reboot(ctx context.Context) error {
 	return m.offline(ctx, func() error { return nil })
 }
 
-func (m *machine) offline(ctx context.Context, edit func() error) error {
-	back := time.Now().Add(downTime)
+func (m *machine) stop(context.Context) error {
+	m.stopped = true
 	if err := m.process.Kill(); err != nil {
 		return err
 	}
 	f, err := folder.Read(m.folder)
-	if err == nil { // A host whose disk is put back has rebooted.
-		err = folder.EndMemory(folder.MemoryBase(), f.Credentials.CA, f.Credentials.Identity.Name)
+	if err != nil {
+		return err
 	}
-	if err := errors.Join(err, edit()); err != nil {
+	return folder.EndMemory(folder.MemoryBase(), f.Credentials.CA, f.Credentials.Identity.Name)
+}
+
+func (m *machine) offline(ctx context.Context, edit func() error) error {
+	back := time.Now().Add(downTime)
+	if err := m.stop(ctx); err != nil { // A host whose disk is put back has rebooted.
+		return err
+	}
+	if err := edit(); err != nil {
 		return err
 	}
 	sleep(ctx, time.Until(back))

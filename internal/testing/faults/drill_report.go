@@ -18,6 +18,8 @@ func (d *Drill) Report(paths []string, every time.Duration, out io.Writer) error
 	var digests []*digest
 	var parts []*check.Part
 	var failures []error
+	var back comeback
+	var seen sightings
 	t, tally := newTimeline(), Tally{}
 	for _, path := range paths {
 		g, err := readDigest(path)
@@ -32,13 +34,15 @@ func (d *Drill) Report(paths []string, every time.Duration, out io.Writer) error
 		}
 		digests, parts = append(digests, g), append(parts, g.Part)
 		g.unpack(t)
+		back.Waits, seen = append(back.Waits, g.Comeback.Waits...), append(seen, g.Sightings...)
+		back.Effort.add(g.Comeback.Effort)
 		for name, n := range g.Tally {
 			tally[name] += n
 		}
 	}
 	slices.SortFunc(t.spans, func(a, b span) int { return cmp.Compare(a.end, b.end) })
 	for i, s := range d.Steps[:len(d.Steps)-1] {
-		failures = append(failures, d.describe(t, s, d.time(d.Steps[i+1]), out))
+		failures = append(failures, d.describe(t, back, seen, s, d.time(d.Steps[i+1]), out))
 	}
 	for at := time.Duration(0); every > 0 && at < d.Steps[len(d.Steps)-1].At; at += every {
 		from, to := d.time(Step{At: at}), d.time(Step{At: at + every})
@@ -77,7 +81,7 @@ func (d *Drill) whole(digests []*digest) error {
 const reactionTime = 3 * time.Second
 
 // describe prints the figures from a step until a time.
-func (d *Drill) describe(t *timeline, s Step, until int64, out io.Writer) error {
+func (d *Drill) describe(t *timeline, back comeback, seen sightings, s Step, until int64, out io.Writer) error {
 	from, a := d.time(s), acts[s.Act]
 	line := func(label, figures string) { fmt.Fprintf(out, "    %-28s %s\n", label+":", figures) }
 	fmt.Fprintln(out, s)
@@ -95,6 +99,15 @@ func (d *Drill) describe(t *timeline, s Step, until int64, out io.Writer) error 
 			return fmt.Errorf("%v: %d verdicts came while the anchors had to wait for the word", s, len(answered))
 		}
 		line("everyone", "no verdict, "+t.doubts(until, everyone)+" after the next step")
+	case s.Act == actPowerOn:
+		line("new commits", window.offeredSince(from).latency(from, until, everyone))
+		if err := d.describeReturn(back, seen, from, line); err != nil {
+			return fmt.Errorf("%v: %w", s, err)
+		}
+	case s.Act == actStart && len(window.spans) > 0 && len(seen) > 0:
+		line("connections of a node", seen.during(from, until).spread(from))
+		line("everyone", window.latency(from, until, everyone))
+		line("their slowest second", window.slowestSecond(from, until, everyone))
 	case a.slows:
 		reacted := min(from+int64(reactionTime), until)
 		line(fmt.Sprint("the first ", reactionTime), window.latency(from, reacted, everyone))

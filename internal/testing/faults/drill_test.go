@@ -103,6 +103,24 @@ func TestDrillResumesRebootedAnchors(t *testing.T) {
 	}
 }
 
+func TestDrillOfAFleetsReturn(t *testing.T) {
+	t.Parallel()
+	playDrill(t, "15s:power-off 16s:stop:node-1,node-2,node-3,anchor-1 17s:start:node-2,node-3 20s:power-on 22s:start:node-1,anchor-1 25s:end",
+		"100.00% of 20 within", "connections of a node")
+}
+
+func TestAReturnFailsWithoutStatusOrOverTheMemoryBudget(t *testing.T) {
+	d, back := &Drill{Appliances: 1}, comeback{Waits: []int64{1000}}
+	for want, s := range map[string]sighting{
+		"no answer":     {Failed: true},
+		"memory budget": {Nodes: map[string]nodeSighting{"node-1": {Memory: 2 << 30}}},
+	} {
+		if err := d.describeReturn(back, sightings{s}, 0, func(_, _ string) {}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
 func TestDrillWithRetention(t *testing.T) {
 	t.Parallel()
 	_, digests := playDrill(t, "15s:retain:2s 22s:cut 22.5s:heal 25s:end", "replays that got their receipt")
@@ -125,6 +143,7 @@ func TestBadStepsAreRefused(t *testing.T) {
 		"1s:save 2s:end":                "names no machine",
 		"1s:cut:node-1 2s:end":          "not about machines",
 		"1s:retain 2s:end":              "no retention",
+		"1s:power-off 2s:end":           "once each",
 		"1s:heal 2s:end":                `earlier "cut"`,
 		"1s:save:a 2s:restore:b 3s:end": `earlier "save"`,
 	} {

@@ -72,10 +72,11 @@ func (r *run) latency(label string, from, to int64, g group) {
 
 // latencyOfNew leaves out the IDs that were offered earlier.
 func (r *run) latencyOfNew(label string, from, to int64) {
-	r.figure(label, func(t *timeline) string {
-		later := timeline{spans: slices.DeleteFunc(slices.Clone(t.spans), func(s span) bool { return s.start < from })}
-		return later.latency(from, to, everyone)
-	})
+	r.figure(label, func(t *timeline) string { return t.offeredSince(from).latency(from, to, everyone) })
+}
+
+func (t *timeline) offeredSince(from int64) *timeline {
+	return &timeline{spans: slices.DeleteFunc(slices.Clone(t.spans), func(s span) bool { return s.start < from })}
 }
 
 // note is a figure that needs no record.

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
@@ -56,8 +55,7 @@ func ServeFleet(ctx context.Context, in io.Reader, out io.Writer) error {
 	}
 	f, err := startFleet(ctx, config)
 	for o := (order{}); ; {
-		cpu, _ := host.Usage()
-		r := report{Effort: Effort{dialCounts.connections.Load(), dialCounts.handshakes.Load(), cpu}}
+		r := report{Effort: effortSoFar()}
 		if err == nil && o.Do == powerOn {
 			r.Returns = f.returns
 		}

@@ -93,10 +93,13 @@ func (a *appliance) powerOn() error {
 	for err != nil && ctx.Err() == nil {
 		a.call(func(ctx context.Context) { _, err = a.client().Head(ctx, a.object) })
 	}
+	if err != nil {
+		return err
+	}
 	a.fleet.mu.Lock()
 	defer a.fleet.mu.Unlock()
 	a.fleet.returns = append(a.fleet.returns, now())
-	return err
+	return nil
 }
 
 // awaitStatus fails the run unless the cluster comes to do something within the bound. It returns the status that showed it, or nil.
@@ -120,7 +123,8 @@ func (r *run) keepAskingForStatus() (stop func()) {
 	asking.Go(func() {
 		for more := true; more; more = sleep(ctx, 250*time.Millisecond) {
 			began := now()
-			r.must(r.askForStatus())
+			_, err := askForStatus(r.ctx, r.cluster.AdminProfile())
+			r.must(err)
 			waits = append(waits, now()-began)
 		}
 	})
@@ -131,28 +135,30 @@ func (r *run) keepAskingForStatus() (stop func()) {
 	}
 }
 
-func (r *run) askForStatus() error {
-	ctx, cancel := context.WithTimeout(r.ctx, usualTimeout)
+// askForStatus does so on a new connection.
+func askForStatus(ctx context.Context, p *ledgerlock.Profile) (*admin.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, usualTimeout)
 	defer cancel()
-	client, err := ledgerlock.New(r.cluster.AdminProfile())
+	client, err := ledgerlock.New(p)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer client.Close()
-	if _, err := client.Admin().Status(ctx); err != nil {
-		return fmt.Errorf("status got no answer: %w", err)
+	status, err := client.Admin().Status(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("status got no answer: %w", err)
 	}
-	return nil
+	return status, nil
 }
 
-// A node's memory budget is what docs/scale.md tells operators to allow.
-const memoryOfNode, memoryOfConnection = 1 << 30, 30 << 10
+// memoryBudget is what docs/scale.md tells operators to allow for a node.
+func memoryBudget(connections int) uint64 { return 1<<30 + 30<<10*uint64(connections) }
 
 // checkMemory fails the run if a node is over its budget.
 func (r *run) checkMemory() {
 	var largest admin.NodeStatus
 	for _, n := range r.nodeStatus() {
-		if n.MemoryBytes > memoryOfNode+memoryOfConnection*uint64(n.Connections) {
+		if n.MemoryBytes > memoryBudget(n.Connections) {
 			r.fail(fmt.Errorf("%s holds %d MiB with %d connections", n.Name, n.MemoryBytes>>20, n.Connections))
 		}
 		if n.MemoryBytes > largest.MemoryBytes {
@@ -162,16 +168,20 @@ func (r *run) checkMemory() {
 	r.note("the largest node", "%d MiB, with %d connections", largest.MemoryBytes>>20, largest.Connections)
 }
 
-// awaitSpread waits until the emptiest node has nearly three quarters as many connections as the fullest.
-func (r *run) awaitSpread(since int64) {
+// spreadOut reports whether the emptiest node has nearly three quarters as many connections as the fullest.
+func spreadOut(fewest, most int) bool {
 	const negligible = 200
+	return fewest+negligible >= most*3/4
+}
+
+func (r *run) awaitSpread(since int64) {
 	var fewest, most int
 	r.awaitStatus("spread its connections out", func(s *admin.Status) bool {
 		fewest, most = math.MaxInt, 0
 		for _, n := range s.Nodes {
 			fewest, most = min(fewest, n.Connections), max(most, n.Connections)
 		}
-		return fewest+negligible >= most*3/4
+		return spreadOut(fewest, most)
 	})
 	r.note("connections of a node", "%d to %d, %v after the site returned", fewest, most, time.Duration(now()-since).Round(time.Millisecond))
 }
