@@ -15,11 +15,16 @@ import (
 type agentReport struct {
 	Object, Status, ID, Step, Error string
 	Version                         int
+	RolledBack                      bool `json:"rolled_back"`
+	BackTo                          int  `json:"back_to"`
 	Earlier                         []agentReport
 }
 
 func (r agentReport) String() string {
 	text := strings.TrimSpace(fmt.Sprint(r.Version, " ", r.Status, " ", r.Step))
+	if r.RolledBack {
+		text += fmt.Sprint(" back to ", r.BackTo)
+	}
 	for _, earlier := range r.Earlier {
 		text += ", " + earlier.String()
 	}

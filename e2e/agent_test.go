@@ -254,6 +254,8 @@ func TestAgentRefusesWhatCanNeverWork(t *testing.T) {
 	s := newShell(t, profile)
 	s.run(usage, "agent", "site/1/config").says("file")
 	s.run(usage, "agent", "site/1/config", "--file", path, "--heartbeat", "1ms").says("at least 1s")
+	s.run(usage, "agent", "site/1/config", "--file", path, "--confirm-within", "0s").says("at least 1s")
+	s.run(usage, "agent", "site/1/config", "--file", path, "--confirm-within", "1m", "--timeout", "1m").says("can't go with")
 	s.run(failed, "agent", "site/2/config", "--file", path).says("may not read")
 	s.run(failed, "agent", "site/1/config", "--file", t.TempDir()).says("not a regular file")
 	s.run(failed, "agent", "site/1/config", "--file", path+"/missing/file").says("no such file")

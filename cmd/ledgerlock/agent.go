@@ -15,12 +15,12 @@ import (
 
 func agentCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "agent OBJECT --file PATH [--check CMD] [--exec CMD] [--report OBJECT]",
+		Use:   "agent OBJECT --file PATH [--check CMD] [--exec CMD] [--confirm-within D] [--report OBJECT]",
 		Short: "Keep a file equal to an object's verified head",
 		Long: `Keep PATH equal to the object's verified head, and run --exec after each change.
 
-The file is replaced atomically and durably, keeps its mode, owner and ACL, and never gets an older version.
-While the cluster is out of reach, it keeps the last one.
+The file is replaced atomically and durably, and keeps its mode, owner and ACL.
+While the cluster is out of reach, it keeps the last version.
 
 Both commands run in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set.
 
@@ -29,6 +29,10 @@ standard input, and in a file that both "$LEDGERLOCK_FILE" and "$1" name.
 
 --exec runs again for the same version only if it failed, if the agent was killed before it had recorded the
 success, or if the file or the state directory was restored, edited or lost.
+
+If --exec fails three times on a new version, the agent puts the last good one back, runs --exec on that, and rejects
+the new one. With --confirm-within it does the same unless a new connection reaches the cluster that soon after --exec.
+The file gets no other older version. "ledgerlock local" holds the file, or has a rejected version tried again.
 
 --report commits, as JSON, whether each version was applied, or why not. Give each appliance an object of its own,
 with any name that its profile may write. rollouts show and rollout --waves find it by themselves, and rollouts
@@ -44,10 +48,16 @@ pass it by.`,
 	cmd.Flags().StringVar(&config.Report, "report", "", "commit what was applied, or why not, to this `object`")
 	cmd.Flags().StringVar(&config.Hook, "exec", "", "a shell `command` to run after each change")
 	cmd.Flags().DurationVar(&config.HookTimeout, "exec-timeout", 5*time.Minute, "kill either command after so long, and count it as failed")
+	cmd.Flags().DurationVar(&config.ConfirmWithin, "confirm-within", 0, "go back unless a new connection reaches the cluster so soon after a change")
 	cobra.CheckErr(cmd.MarkFlagRequired("file"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if config.File == "" || config.HookTimeout <= 0 {
 			return usageErrorf("--file needs a path, and --exec-timeout must be positive")
+		}
+		if cmd.Flags().Changed("confirm-within") && config.ConfirmWithin < time.Second {
+			return usageErrorf("--confirm-within is at least 1s")
+		} else if config.ConfirmWithin > 0 && f.patience(cmd) > 0 {
+			return usageErrorf("--confirm-within can't go with --timeout, since the agent must outlast an outage to go back")
 		}
 		if err := refuseEmpty(cmd, "check", "report"); err != nil {
 			return err

@@ -106,7 +106,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	group("Identity:", enrollCommand(), requestCommand(), renewCommand(), revokeCommand(), clientsCommand(), revocationsCommand())
 	group("Growing and shrinking:", nodeCommand(), shardCommand(), anchorCommand(), zoneCommand(), moveCommand())
 	group("Objects:", idCommand(), commitCommand(), deleteCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())
-	group("Following objects:", listCommand(), watchCommand(), agentCommand())
+	group("Following objects:", listCommand(), watchCommand(), agentCommand(), localCommand())
 	group("Many objects:", rolloutCommand(), rolloutsCommand(), fleetCommand(), auditCommand())
 	group("For programs in other languages:", gatewayCommand())
 	root.AddCommand(benchCommand(), versionCommand())

@@ -1,22 +1,21 @@
 // Package agent keeps a file equal to an object's verified head, and runs a hook after each change.
 //
-// A new version must first pass the check, if there is one (check.go). Until it has, the agent goes on keeping the last.
-// A change then takes four steps, and the agent may be killed between any two:
+// A new version must first pass the check, if there is one (admit.go). Until it has, the agent goes on keeping the last.
+// A change then takes four steps, and the agent may lose power between any two (install.go):
 //
 //  1. The record, in the state directory, names the new version as not done (record.go).
 //  2. The file is replaced (file.go).
 //  3. The hook runs (hook.go).
 //  4. The record says done.
 //
-// So the file is never newer than the record, and no version older than the record's is ever written. The hook's
-// last run is always after the file's last change, and is repeated only if step 4 was not reached.
+// So the file is given only what the record names. The hook's last run is always after the file's last change, and is
+// repeated only if step 4 was not reached. A new version is on trial until it has succeeded (states.go). If it fails,
+// the agent goes back to the last good one, by the same four steps (trial.go). No other older version is ever written.
 // What became of each version is committed to the report, if there is one (reporter.go).
 package agent
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -40,6 +39,8 @@ type Config struct {
 	Check, Hook string        // These are shell commands. An empty one is not run.
 	HookTimeout time.Duration // This limits the check too.
 	HookOutput  io.Writer     // A write to this must not wait, or the hook waits too.
+	// ConfirmWithin is how soon after the hook a new connection must reach the cluster, for a new version to stay. It is 0 for no such test.
+	ConfirmWithin time.Duration
 	// Report is the object to commit each version's outcome to. It is empty for none.
 	Report string
 	// Uncompressed seals the reports as they are.
@@ -62,7 +63,7 @@ type Version struct {
 	File   string `json:"file"`
 	ledgerlock.Head
 	Previous ledgerlock.Hash `json:"previous"`
-	ID       ledgerlock.ID   `json:"id"`
+	ID       ledgerlock.ID   `json:"id,omitzero"`
 	Epoch    uint32          `json:"epoch"` // This was the shard's epoch when the version was committed.
 }
 
@@ -74,46 +75,51 @@ const (
 	idleLooks = 3
 )
 
+// agent belongs to the goroutine of Run.
 type agent struct {
 	Config
-	cluster  string
 	target   target
 	claim    claim
 	records  *records
-	follower *follower
+	source   source
 	reporter *reporter
 
-	atStart   ledgerlock.Hash // This is the SHA-256 of the file as the agent found it.
-	explained bool            // The file was empty, as one is that was made for its mode, or the record accounted for it.
+	checkRunner, hookRunner commands
 
-	candidate *offer // This is a newer version that has yet to pass the check.
-	checks    retry  // This paces the checks of the candidate.
-	writes    retry  // This paces the writes of the record's version.
-	steps     retry  // This paces the steps that follow its write.
-	reported  bool   // The reporter knows that the record's version is done.
+	head        *offer // This is the newest version. It is nil if that is unknown, withdrawn or a deletion.
+	checked     *offer // This has passed the check.
+	recalledFor *offer // While this is the head, it is no use to fetch the record's version again.
+	kept
+	unwritten *offer // This is the record's version, from when it is admitted until the file has it.
+	before    kept   // This takes its place if that one is withdrawn.
+	trial
 
-	checkRunner, hookRunner runner
-	rewritten               bool // The file has been written since the hook last began.
-	rerun                   bool // The hook's last run succeeded, but the file was put back during it.
-	hookEdits               bool // The hook's last run left the file changed, so putting that right is no reason to hurry the next.
+	requests   retry // This paces the taking of a request for another try.
+	admissions retry // This paces the head's checks, and the rest of its admission.
+	recalls    retry // This paces the fetches of the record's version.
+	writes     retry // This paces its writes.
+	steps      retry // This paces the steps that follow its write.
 
-	keeping
-	unwritten *offer  // This is the record's version, from when it passes the check until the file has it.
-	before    keeping // This is what the agent goes back to if that one is withdrawn.
+	held      bool // A technician held the file when the agent last looked.
+	rewritten bool // The file has been written since the hook last began.
+	rerun     bool // The hook's last run succeeded, but the file was put back during it.
+	hookEdits bool // The hook's last run left the file changed, so putting that right is no reason to hurry the next.
 }
 
-// keeping is the version that the agent keeps the file at.
-type keeping struct {
-	record   record // Its Version is 0 if there is no record.
-	contents []byte // These are that version's contents, or nil until they are known.
-	placed   bool   // The file has held those contents during this process.
+// kept is the version that the agent keeps the file at.
+type kept struct {
+	record   record
+	contents []byte // These are the contents of the record's version, or nil until they are known to be right for the file.
+	good     []byte // These are the contents of record.copied, or nil.
+	placed   bool   // The file has held the contents during this process.
+	hooked   bool   // The hook has run on them during this process.
 }
 
 // Run runs an agent until ctx ends, lets a hook that is running finish, and returns the cause.
 // It ends sooner only for a mistake at the start, or once its patience has run out.
 // It reaps every child of the process.
 func Run(ctx context.Context, c Config) (err error) {
-	a := &agent{Config: c, cluster: c.Profile.Credentials.CA.Cluster.String()}
+	a := &agent{Config: c, checkRunner: new(runner), hookRunner: new(runner)}
 	if err := errors.Join(checkSystem(), c.checkReport()); err != nil {
 		return err
 	}
@@ -129,7 +135,8 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer a.claim.release()
-	if err := a.resume(); err != nil {
+	unexplained, err := a.resume(c.Profile.Credentials.CA.Cluster.String())
+	if err != nil {
 		return err
 	}
 	if err := a.target.checkReplaceable(); err != nil {
@@ -141,8 +148,9 @@ func Run(ctx context.Context, c Config) (err error) {
 		Config: a.Config, proofs: a.records.proofs(),
 		had: a.record.Version, base: a.contents, lacksContents: a.contents == nil, newest: make(chan offer, 1),
 	}
-	if f.recorded = f.had.Epoch; !a.explained {
-		f.unexplained = a.atStart
+	f.recorded, f.unexplained = f.had.Epoch, unexplained
+	if a.record.wentBack() {
+		f.reached, f.left = true, a.record.Left.Head
 	}
 	if err := f.newClient(); err != nil {
 		return err
@@ -154,7 +162,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer following.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	a.follower = f
+	a.source = f
 	a.reporter = &reporter{Config: a.Config, follower: f, wake: make(chan struct{}, 1)}
 	f.reporter = a.reporter
 	following.Go(func() { end(f.run(ctx)) })
@@ -163,35 +171,48 @@ func Run(ctx context.Context, c Config) (err error) {
 	childEnded := make(chan os.Signal, 1)
 	notifyOfChildren(childEnded)
 	defer signal.Stop(childEnded)
-	var recalled chan ledgerlock.Value // This is set once the record's version is needed, because the head fails its check.
+	a.loop(ctx, f.newest, childEnded)
+	return context.Cause(ctx)
+}
+
+func (a *agent) loop(ctx context.Context, newest <-chan offer, childEnded <-chan os.Signal) {
 	for looks := 0; ctx.Err() == nil; looks++ {
 		if looks == idleLooks && a.Idle != nil {
 			a.Idle()
 		}
-		a.attempt(&a.checks, a.admit)
-		if last := a.record.Version; a.checks.pause > 0 && a.contents == nil && last.Version > 0 && recalled == nil {
-			recalled = make(chan ledgerlock.Value, 1)
-			following.Go(func() { f.recall(ctx, last, a.atStart, recalled) })
+		was, pause := a.record.State, lookEvery
+		if a.advance(ctx); a.record.State != was {
+			pause, looks = 0, 0
 		}
-		if len(recalled) > 0 {
-			if value := <-recalled; a.contents == nil && value.Head() == a.record.Head {
-				a.contents = value.Contents
-			}
-		}
-		if ctx.Err() == nil {
-			a.lookAfterFile()
-			a.attempt(&a.steps, a.finish)
-		}
-		switch value, found := awaitValue(ctx, f.newest, childEnded, lookEvery); {
+		switch o, found := awaitValue(ctx, newest, childEnded, pause); {
 		case !found:
-		case value.Verdict.Receipt.Deleted:
-			a.candidate = nil
-			a.Note("%q was deleted, in version %d: %s stays as it is until a new version is committed", a.Object, value.Head().Version, a.File)
+		case o.deleted:
+			a.head = nil
+			a.Note("%q was deleted, in version %d: %s stays as it is until a new version is committed", a.Object, o.Version.Version, a.File)
 		default:
-			a.candidate, a.checks, looks = &value, retry{}, 0
+			a.head, a.admissions, looks = &o, retry{}, 0
 		}
 	}
-	return context.Cause(ctx)
+}
+
+// advance takes each step that is due.
+func (a *agent) advance(ctx context.Context) {
+	for _, step := range []func(){
+		func() { a.attempt(&a.requests, a.takeRetry) },
+		func() { a.attempt(&a.admissions, func() error { return a.admit(ctx) }) },
+		func() { a.attempt(&a.recalls, func() error { return a.recallKept(ctx) }) },
+		func() { a.giveUpOnHook(ctx) },
+		a.lookAfterFile,
+		func() { a.attempt(&a.steps, a.finish) },
+		func() { a.giveUpOnHook(ctx) },
+		func() { a.awaitLink(ctx) },
+	} {
+		if ctx.Err() != nil || a.isHeld() {
+			break
+		}
+		step()
+	}
+	a.announce()
 }
 
 // retry paces the attempts at something that fails. The zero value is due at once.
@@ -204,17 +225,24 @@ func (a *agent) attempt(r *retry, do func() error) {
 	if time.Now().Before(r.due) {
 		return
 	}
-	if err := do(); err != nil {
+	switch err := do(); {
+	case errors.Is(err, errInterrupted):
+	case err != nil:
 		r.pause = min(max(2*r.pause, lookEvery), maxPause)
 		r.due = time.Now().Add(r.pause)
 		a.Note("%v; trying again in %s", err, r.pause)
-	} else {
+	default:
 		*r = retry{}
 	}
 }
 
 // awaitValue waits for a new version until the time-out, and reaps children meanwhile.
 func awaitValue(ctx context.Context, newest <-chan offer, childEnded <-chan os.Signal, timeout time.Duration) (_ offer, found bool) {
+	select { // A version that is waiting comes before a time-out of 0.
+	case value := <-newest:
+		return value, true
+	default:
+	}
 	for timedOut := time.After(timeout); ; {
 		select {
 		case value := <-newest:
@@ -229,75 +257,13 @@ func awaitValue(ctx context.Context, newest <-chan offer, childEnded <-chan os.S
 	}
 }
 
-// resume takes up where the last agent stopped. It needs no cluster.
-func (a *agent) resume() error {
-	found := bytes.NewBuffer([]byte{})
-	sum, err := a.target.read(found)
-	if err != nil {
-		return err
+// sleep waits for d, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
 	}
-	a.atStart = sum
-	r, err := a.records.load()
-	a.explained = found.Len() == 0 || sum == r.Contents || !r.Done && sum == r.Replaces
-	switch {
-	case errors.Is(err, errDamaged):
-		a.Note("%v; starting afresh", err)
-	case err != nil:
-		return err
-	case r.Cluster != a.cluster || r.Object != a.Object: // The file is new to this object.
-	case sum == r.Contents:
-		a.record, a.contents, a.placed = r, found.Bytes(), r.Done
-	default:
-		if a.record = r; r.Done || sum != r.Replaces {
-			a.Note("%s does not hold version %d, as this agent's record says: one of them was restored from a snapshot, or the file was edited",
-				a.File, r.Version.Version)
-		}
-		a.record.Done = false
-	}
-	return nil
-}
-
-// admit makes the candidate the version to keep, if it passes the check. The record's own version has passed before.
-func (a *agent) admit() error {
-	if a.dropWithdrawn(); a.candidate == nil {
-		return nil
-	}
-	candidate := a.candidate
-	value, v := candidate.Value, a.versionOf(candidate.Value)
-	if v.Head == a.record.Head && a.contents != nil {
-		a.candidate = nil
-		return nil
-	}
-	if v.Head != a.record.Head {
-		if err := a.runCheck(value); err != nil {
-			return a.failed(v, "check", fmt.Errorf("the check failed for version %d, which was not installed: %w", v.Version, err))
-		}
-	}
-	if a.unwritten == nil {
-		a.before = a.keeping
-	}
-	a.unwritten, a.writes, a.steps, a.rerun = candidate, retry{}, retry{}, false
-	a.candidate, a.contents, a.placed, a.reported = nil, value.Contents, false, false
-	a.record = record{Version: v, Cluster: a.cluster, Contents: sha256.Sum256(value.Contents)}
-	return nil
-}
-
-// dropWithdrawn gives up each version that the cluster may have lost, unless the file already has it.
-func (a *agent) dropWithdrawn() {
-	if a.follower.hasWithdrawn(a.candidate) {
-		a.candidate = nil
-	}
-	if a.follower.hasWithdrawn(a.unwritten) {
-		a.keeping, a.before, a.unwritten, a.writes, a.steps = a.before, keeping{}, nil, retry{}, retry{}
-		a.target.seen = nil // A write that failed may have come as far as the file.
-	}
-}
-
-// failed reports the failure of a step, and returns it.
-func (a *agent) failed(v Version, step string, err error) error {
-	a.reported = a.reported && v.Head != a.record.Head
-	a.reporter.tell(v, step, err)
-	return err
+	return ctx.Err() == nil
 }
 
 func (c *Config) versionOf(value ledgerlock.Value) Version {
@@ -305,91 +271,12 @@ func (c *Config) versionOf(value ledgerlock.Value) Version {
 	return Version{c.Object, c.File, r.Head(), r.Previous, value.Verdict.ID, r.Epoch}
 }
 
-// lookAfterFile takes the first two steps, if they are needed. It is also called while a check or a hook runs.
-func (a *agent) lookAfterFile() {
-	if a.dropWithdrawn(); a.contents != nil {
-		a.attempt(&a.writes, a.write)
+// name is for messages.
+func (v Version) name() string {
+	if v.Version == 0 {
+		return "the file's former contents"
 	}
-}
-
-func (a *agent) write() error {
-	r := &a.record
-	if a.target.followLinks() {
-		a.Note("%s now leads to %s", a.target.named, a.target.path)
-	}
-	a.File, r.File = a.target.path, a.target.path
-	err := a.claim.hold(a.File)
-	if err == nil { // The file is read each time, since an edit in place may keep its size and its time.
-		err = a.place()
-	}
-	if err != nil {
-		return a.failed(r.Version, "write", fmt.Errorf("cannot write version %d to %s: %w", r.Version.Version, a.File, err))
-	}
-	a.hookEdits = false
-	a.target.noteAccess()
-	return nil
-}
-
-// finish takes the last two steps, if they are needed and the file is in place.
-func (a *agent) finish() error {
-	if a.contents == nil || !a.placed || a.writes.pause > 0 {
-		return nil
-	}
-	r := &a.record
-	if !r.Done {
-		given := a.target.seen
-		a.rewritten = false
-		err := a.runHook(r.Version)
-		// The very file that the hook was given may be there again, if it was only moved aside.
-		if a.rerun = err == nil && a.rewritten && !unchanged(a.target.path, given); err != nil {
-			a.hookEdits = a.target.touched()
-			return a.failed(r.Version, "hook", fmt.Errorf("the hook failed for version %d: %w", r.Version.Version, err))
-		} else if a.rerun || !a.placed {
-			return nil
-		}
-		a.step("hooked")
-		r.Done = true
-	}
-	if !a.reported {
-		a.reported = true
-		a.reporter.tell(r.Version, "", nil)
-	}
-	if a.records.touched() {
-		a.Note("the agent's record in %s was restored from a snapshot, or removed: writing it again", a.StateDir)
-	}
-	if err := a.records.save(*r); err != nil {
-		return fmt.Errorf("cannot record that version %d is done: %w", r.Version.Version, err)
-	}
-	a.step(fmt.Sprint("done ", r.Version.Version))
-	return nil
-}
-
-// place makes the file hold the record's version, durably.
-func (a *agent) place() error {
-	r := &a.record
-	found, err := a.target.read(io.Discard)
-	if err != nil {
-		return err
-	}
-	if a.placed {
-		if found == r.Contents {
-			return nil
-		}
-		a.Note("%s no longer holds version %d: it was restored from a snapshot, or edited", a.File, r.Version.Version)
-	}
-	a.placed, r.Done, r.Replaces = false, false, found
-	if err := a.records.save(*r); err != nil {
-		return err
-	}
-	a.step("recorded")
-	if err := a.target.replace(a.contents, a.step); err != nil {
-		return err
-	}
-	if a.placed, a.rewritten, a.unwritten, a.before = true, true, nil, (keeping{}); !a.hookEdits {
-		a.steps.due = time.Time{}
-	}
-	a.Installed(r.Version)
-	return nil
+	return fmt.Sprint("version ", v.Version)
 }
 
 func (a *agent) step(name string) {

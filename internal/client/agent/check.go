@@ -5,13 +5,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // runCheck gives the check a copy of the new contents. The copy has the file's own name, since some programs go by its
 // ending. It lies in the state directory, where no program that reads the file's directory can take it for a configuration.
-func (a *agent) runCheck(value ledgerlock.Value) error {
+func (a *agent) runCheck(v Version, contents []byte) error {
 	if a.Check == "" {
 		return nil
 	}
@@ -19,10 +18,9 @@ func (a *agent) runCheck(value ledgerlock.Value) error {
 	if err != nil {
 		return err
 	}
-	v := a.versionOf(value)
 	v.File = filepath.Join(dir, filepath.Base(a.target.named))
 	defer func() { _ = os.RemoveAll(dir) }() // The next check starts by removing it too.
-	if err := os.WriteFile(v.File, value.Contents, 0o600); err != nil {
+	if err := os.WriteFile(v.File, contents, 0o600); err != nil {
 		return err
 	}
 	input, err := os.Open(v.File)
@@ -32,7 +30,7 @@ func (a *agent) runCheck(value ledgerlock.Value) error {
 	defer input.Close()
 	cmd := shell(a.Check, "sh", v.File)
 	cmd.Stdin = input
-	return a.runCommand(&a.checkRunner, cmd, v, a.lookAfterFile)
+	return a.runCommand(a.checkRunner, cmd, v, a.lookAfterFile)
 }
 
 // emptyCheckFolder makes the folder for a check's copy. Root gives it to the state directory's user, who may have to remove it.

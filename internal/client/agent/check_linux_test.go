@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -21,11 +20,10 @@ func TestWhatRootsCheckLeavesStopsNoCheckOfTheUser(t *testing.T) {
 	a.records.close()
 	t.Chdir(home) // The user may not enter the directories above.
 	a.records = must.Get(openRecords("state", a.target))
-	value := ledgerlock.Value{Contents: []byte("two"), Verdict: ledgerlock.Verdict{Receipt: new(ledgerlock.Receipt)}}
 
 	t.Run("the folder is the user's", func(t *testing.T) {
 		a.Check = `test "$(stat -c %u "$(dirname "$1")")" = 4711`
-		must.Equal(t, a.runCheck(value), nil)
+		must.Equal(t, a.runCheck(Version{}, []byte("two")), nil)
 	})
 	t.Run("it holds a folder of root's", func(t *testing.T) {
 		must.Do(os.MkdirAll(filepath.Join(a.records.path, "check", "cache", "entry"), 0o700))
@@ -34,6 +32,6 @@ func TestWhatRootsCheckLeavesStopsNoCheckOfTheUser(t *testing.T) {
 		must.Do(syscall.Setfsuid(user))
 		defer func() { must.Do(syscall.Setfsuid(0)) }()
 		a.Check = `grep -qx two "$1"`
-		must.Equal(t, a.runCheck(value), nil)
+		must.Equal(t, a.runCheck(Version{}, []byte("two")), nil)
 	})
 }

@@ -30,12 +30,26 @@ func (c *claim) hold(path string) error {
 	if err != nil {
 		return err
 	}
-	sum := sha256.Sum256([]byte(filepath.Base(path)))
-	if c.path, c.dir = path, dir; isSharedByte(dir, int64(binary.BigEndian.Uint64(sum[:])>>2)) {
+	if c.path, c.dir = path, dir; isSharedByte(dir, byteOf(path)) {
 		c.release()
 		return anotherAgent(path)
 	}
 	return nil
+}
+
+func byteOf(path string) int64 {
+	sum := sha256.Sum256([]byte(filepath.Base(path)))
+	return int64(binary.BigEndian.Uint64(sum[:]) >> 2)
+}
+
+// isClaimed reports whether an agent is known to keep a file now.
+func isClaimed(path string) bool {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	return isLockedByte(dir, byteOf(path))
 }
 
 func (c *claim) release() {

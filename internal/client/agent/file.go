@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -18,12 +19,14 @@ import (
 type target struct {
 	named  string // This is the absolute path that the user gave, which may go through links.
 	path   string
+	disk   disk
 	seen   fs.FileInfo  // This is the file as it was last read or written. It is nil if the file has never existed.
 	access *host.Access // This is the file's last known access. It is nil if the file has never existed.
 }
 
 // findTarget follows symbolic links, so that they stay links. The file need not exist, but its directory must.
 func findTarget(path string) (t target, err error) {
+	t.disk = realDisk{}
 	if t.named, err = host.Abs(path); err == nil {
 		t.path, err = resolveLinks(t.named)
 	}
@@ -120,6 +123,13 @@ func (t *target) read(w io.Writer) (sum ledgerlock.Hash, err error) {
 	return ledgerlock.Hash(hash.Sum(nil)), err
 }
 
+// contents is read for a caller that keeps them. They are not nil, even if there is no file.
+func (t *target) contents() ([]byte, ledgerlock.Hash, error) {
+	found := bytes.NewBuffer([]byte{})
+	sum, err := t.read(found)
+	return found.Bytes(), sum, err
+}
+
 // touched reports whether the file shows signs of a change since it was last read or written.
 func (t *target) touched() bool { return !unchanged(t.path, t.seen) }
 
@@ -137,11 +147,16 @@ func unchanged(path string, seen fs.FileInfo) bool {
 	return err == nil && os.SameFile(now, seen) && now.Size() == seen.Size() && now.ModTime().Equal(seen.ModTime())
 }
 
+// remove removes the file durably.
+func (t *target) remove() error {
+	return t.disk.remove(host.DirAt(filepath.Dir(t.path)), filepath.Base(t.path))
+}
+
 // replace gives the file new contents, atomically and durably, with the access that it last had.
 func (t *target) replace(contents []byte, reached func(step string)) error {
 	dir, temporary := filepath.Dir(t.path), t.temporary()
 	var written fs.FileInfo
-	err := host.Replace(host.DirAt(dir), filepath.Base(t.path), temporary, func(f host.File) (err error) {
+	err := t.disk.replace(host.DirAt(dir), filepath.Base(t.path), temporary, func(f host.File) (err error) {
 		reached("created")
 		if _, err = f.WriteAt(contents, 0); err == nil && t.access != nil {
 			err = t.access.Apply(f)

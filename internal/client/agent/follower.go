@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -28,60 +27,21 @@ type follower struct {
 	withdrawals   atomic.Int64                         // This counts the times that the cluster may have lost what the agent was offered.
 	had           Version                              // This is the last version that the agent was given, or found in its record.
 	base          []byte                               // These are that version's contents, or nil. The next version comes as a difference from them.
+	left          ledgerlock.Head                      // The record at the start had gone back from this version.
 	lacksContents bool                                 // The agent may lack that version's contents.
-	state         *intent.Directory                    // This is that client's state.
-	reached       bool                                 // The cluster has answered this process.
+	state         atomic.Pointer[intent.Directory]     // This is that client's state.
+	reached       bool                                 // The cluster has answered this process, or an earlier one that then went back.
 	lostAt        time.Time                            // The follower has been unable to follow the object since then, unless this is zero.
 	trouble       error                                // This is the trouble that was last reported.
 	losses
 }
 
-// recall fetches the contents of the record's version, which is no longer the head. It gives up if they are gone, or if the file
-// holds a later version, as it does when the record is from a snapshot. inFile is the file's SHA-256, or zero if there is none.
-func (f *follower) recall(ctx context.Context, v Version, inFile ledgerlock.Hash, found chan<- ledgerlock.Value) {
-	value, err := f.fetch(ctx, v.Version)
-	if err != nil || value.Head() != v.Head {
-		if ctx.Err() == nil {
-			f.Note("the cluster no longer has version %d, so %s stays as it is until a new version passes the check", v.Version, f.File)
-		}
-		return
-	}
-	for version := v.Version + 1; inFile != (ledgerlock.Hash{}); version++ {
-		later, err := f.fetch(ctx, version)
-		switch {
-		case errors.Is(err, ledgerlock.ErrDeleted):
-		case errors.Is(err, ledgerlock.ErrNotFound):
-			found <- value
-			return
-		case ctx.Err() != nil:
-			return
-		case err != nil || sha256.Sum256(later.Contents) == inFile:
-			f.Note("%s may hold version %d, so it stays as it is until a new version passes the check", f.File, version)
-			return
-		}
-	}
-	found <- value
-}
-
-// fetch tries until it has a version, or the cluster has said that it has no such contents.
-func (f *follower) fetch(ctx context.Context, version ledgerlock.Version) (ledgerlock.Value, error) {
-	for pause := time.Second; ; pause = min(2*pause, f.Heartbeat) {
-		value, err := f.client.Load().GetVersion(ctx, f.Object, version)
-		if err == nil || errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped) || ctx.Err() != nil {
-			return value, err
-		}
-		host.Sleep(ctx, host.Real, host.Jitter(pause))
-	}
-}
-
 // offer is a version for the agent to install, unless it is withdrawn first.
 type offer struct {
-	ledgerlock.Value
+	Version
+	contents    []byte
+	deleted     bool
 	withdrawals int64 // This was the follower's count when it made the offer.
-}
-
-func (f *follower) hasWithdrawn(o *offer) bool {
-	return o != nil && o.withdrawals != f.withdrawals.Load()
 }
 
 // withdraw takes back every offer so far. The last is made again if it turns out to be the head still.
@@ -95,7 +55,7 @@ func (f *follower) newClient() error {
 	var marker setup.MarkerContents
 	client, err := ledgerlock.New(f.Profile, ledgerlock.WithStateDir(f.proofs), func(s *setup.Client) {
 		s.OnMarkers = func(m setup.MarkerContents) { marker = m }
-		s.OnState = func(d *intent.Directory) { f.state = d }
+		s.OnState = func(d *intent.Directory) { f.state.Store(d) }
 		s.Told = f.toldOf
 		s.Uncompressed = f.Uncompressed
 	})
@@ -110,7 +70,7 @@ func (f *follower) newClient() error {
 }
 
 // checkProofs refuses a state directory that the client can't use, such as another cluster's, or a later release's.
-func (f *follower) checkProofs(ctx context.Context) error { return f.state.Ready(ctx) }
+func (f *follower) checkProofs(ctx context.Context) error { return f.state.Load().Ready(ctx) }
 
 // run returns why the agent must end.
 func (f *follower) run(ctx context.Context) error {
@@ -125,7 +85,7 @@ func (f *follower) run(ctx context.Context) error {
 		if isRefusal(err) { // Only a new connection shows a profile that has been replaced.
 			err = errors.Join(err, f.newClient())
 		}
-		if errors.Is(err, ledgerlock.ErrLost) || errors.Is(err, ledgerlock.ErrRolledBack) {
+		if tellsOfLoss(err) {
 			f.withdraw()
 		}
 		if f.trouble == nil {
@@ -183,6 +143,7 @@ func (f *follower) follow(ctx context.Context) error {
 		return f.outlastLoss(ctx)
 	case head.Version == 0:
 		f.Note("%q has no version yet: %s stays as it is until then", f.Object, f.File)
+	case head == f.left:
 	case head != after && after.Version > 0:
 		f.Note("%s was last given version %d, and the head is %d: this disk was restored from a snapshot, or the agent was away",
 			f.File, after.Version, head.Version)
@@ -233,7 +194,7 @@ func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint3
 		case <-f.newest:
 		default:
 		}
-		f.newest <- offer{value, f.withdrawals.Load()}
+		f.newest <- offer{f.had, value.Contents, value.Verdict.Receipt.Deleted, f.withdrawals.Load()}
 	}
 	return nil
 }

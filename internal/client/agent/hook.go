@@ -1,16 +1,25 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 )
 
 // maxTail is how much of the end of a failed command's output goes into the report.
 const maxTail = 1 << 10
+
+// commands is a runner, or a test's stand-in for one.
+type commands interface {
+	run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, meanwhile func()) error
+}
 
 // runner runs the check or the hook, one run at a time.
 type runner struct {
@@ -25,7 +34,7 @@ func (a *agent) runHook(v Version) error {
 	if a.rerun { // The hook itself may be what changes the file, and each put-back would then call for another run.
 		meanwhile = func() {}
 	}
-	return a.runCommand(&a.hookRunner, shell(a.Hook), v, meanwhile)
+	return a.runCommand(a.hookRunner, shell(a.Hook), v, meanwhile)
 }
 
 // commandError is the failure of a check or a hook, with the end of its output.
@@ -34,8 +43,17 @@ type commandError struct {
 	output string
 }
 
+// describe is an error's text for the report.
+func describe(err error) string {
+	text := err.Error()
+	if failure, ok := errors.AsType[commandError](err); ok && failure.output != "" {
+		text += ": " + failure.output
+	}
+	return fleet.Clip(text)
+}
+
 // runCommand passes the version in the environment, so that the shell never parses an object's name.
-func (a *agent) runCommand(r *runner, cmd *exec.Cmd, v Version, meanwhile func()) error {
+func (a *agent) runCommand(r commands, cmd *exec.Cmd, v Version, meanwhile func()) error {
 	cmd.Env = append(os.Environ(),
 		"LEDGERLOCK_OBJECT="+v.Object, "LEDGERLOCK_FILE="+v.File, fmt.Sprint("LEDGERLOCK_VERSION=", v.Version), "LEDGERLOCK_ID="+v.ID.String())
 	var last tail

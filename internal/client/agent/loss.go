@@ -57,6 +57,6 @@ func (f *follower) holdsBack(value ledgerlock.Value) bool {
 	err := fmt.Errorf("%s may hold a version of %q that was lost, so it stays as it is until a new version is committed. "+
 		"To take version %d, empty the file and start the agent again", f.File, f.Object, value.Head().Version)
 	f.report(err)
-	f.reporter.tell(f.versionOf(value), "write", err)
+	f.reporter.tell(failure(f.versionOf(value), "write", describe(err)))
 	return true
 }

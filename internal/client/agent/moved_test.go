@@ -22,7 +22,7 @@ func TestAHookThatMovesItsFileAsideComesToAnEnd(t *testing.T) {
 		}
 		must.Equal(t, string(must.Get(os.ReadFile(a.File+".runs"))), runs)
 		must.Equal(t, string(must.Get(os.ReadFile(a.File))), "one")
-		must.Equal(t, a.record.Done && a.reported, true)
+		must.Equal(t, a.record.Done && a.record.State == keeping, true)
 	}
 }
 

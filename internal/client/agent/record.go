@@ -11,8 +11,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -23,19 +23,10 @@ const recordName = "record.json"
 
 var errDamaged = errors.New("the agent's record is damaged")
 
-// record is how far the agent has come with the newest version that it has seen.
-type record struct {
-	Format int `json:"format"`
-	Version
-	Cluster  string          `json:"cluster"`
-	Contents ledgerlock.Hash `json:"contents_sha256"`
-	Replaces ledgerlock.Hash `json:"replaces_sha256"` // This is the hash of what the file held before.
-	Done     bool            `json:"done"`            // The file holds the contents, and the hook has succeeded since.
-}
-
 // records is the folder, within a state directory, for one file's record. One agent at a time has it.
 type records struct {
 	path  string
+	disk  disk
 	lock  io.Closer
 	saved record
 	seen  fs.FileInfo // This is the record's file as it was when saved. It is nil until then.
@@ -59,7 +50,7 @@ func openRecords(stateDir string, t target) (*records, error) {
 }
 
 func lockRecords(path, file string) (*records, error) {
-	r := &records{path: path}
+	r := &records{path: path, disk: realDisk{}}
 	dir, err := host.OpenUsersDir(r.path)
 	if err == nil {
 		r.lock, err = dir.Lock()
@@ -70,7 +61,7 @@ func lockRecords(path, file string) (*records, error) {
 	return r, err
 }
 
-// takeOver moves another folder's record and proofs here, if they are the file's newest.
+// takeOver moves another folder's record, copy and proofs here, if they are the file's newest.
 // The file may have been named by another path before, and earlier releases named the folder after a link's target.
 func (r *records) takeOver(path, file string) error {
 	if found, _ := (&records{path: path}).load(); path == r.path || found.File != file { // What can't be read is another file's.
@@ -90,6 +81,9 @@ func (r *records) takeOver(path, file string) error {
 			return err
 		}
 	}
+	if err := os.Rename(other.copyFile(), r.copyFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return os.Rename(other.file(), r.file())
 }
 
@@ -108,13 +102,17 @@ func (r *records) load() (loaded record, err error) {
 	} else if err != nil {
 		return record{}, err
 	}
-	err = json.Unmarshal(data, &loaded)
+	if err = json.Unmarshal(data, &loaded); loaded.State == "" { // Earlier releases knew only these two states.
+		if loaded.State = trying; loaded.Done {
+			loaded.State = keeping
+		}
+	}
 	switch body, _, hasChecksum := bytes.Cut(data, []byte(checksumField)); {
 	case hasChecksum && !bytes.Equal(bytes.TrimSpace(data), withChecksum(body)):
 		return record{}, fmt.Errorf("%w: %s", errDamaged, r.file())
 	case loaded.Format > format:
 		return record{}, fmt.Errorf("%s has format %d, and this release reads format %d", r.file(), loaded.Format, format)
-	case err != nil || loaded.Version.Version == 0:
+	case err != nil || !loaded.isSound():
 		return record{}, fmt.Errorf("%w: %s", errDamaged, r.file())
 	}
 	return loaded, nil
@@ -137,20 +135,28 @@ func (r *records) touched() bool {
 	return true
 }
 
-// save returns once the record is durable. It writes nothing if it already is.
-func (r *records) save(next record) error {
-	if next.Format = format; next == r.saved && r.seen != nil {
+// save returns once the record is durable, with the good contents that it names. Those are nil if they are not known.
+// It writes nothing that is there already.
+func (r *records) save(next record, good []byte) error {
+	next.Format = format
+	if reflect.DeepEqual(next, r.saved) && r.seen != nil {
 		return nil
 	}
 	r.seen = nil
-	data, _ := json.Marshal(next)         // The record has no field that can fail to encode.
 	dir, err := host.OpenUsersDir(r.path) // The directory is opened afresh, since a restore may have replaced it.
+	if err == nil && next.copied() != nil && good != nil {
+		err = r.saveCopy(dir, *next.copied(), good)
+	}
 	if err == nil {
-		err = host.Replace(dir, recordName, recordName+".tmp", func(f host.File) error {
+		data, _ := json.Marshal(next) // The record has no field that can fail to encode.
+		err = r.disk.replace(dir, recordName, recordName+".tmp", func(f host.File) error {
 			host.LeaveToOwner(dir, f, ".")
 			_, err := f.WriteAt(append(withChecksum(data[:len(data)-1]), '\n'), 0)
 			return err
 		})
+	}
+	if err == nil && next.copied() == nil {
+		err = r.removeCopy(dir)
 	}
 	if err == nil {
 		r.saved = next

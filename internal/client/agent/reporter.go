@@ -49,21 +49,23 @@ func (c *Config) checkReport() error {
 	return nil
 }
 
-// tell passes a version's outcome on, and never waits. The step and the error are empty if the version has been applied.
-func (r *reporter) tell(v Version, step string, err error) {
-	if r.Report == "" {
-		return
-	}
-	o := fleet.Outcome{Status: fleet.Applied, Version: v.Version, ID: v.ID, Hash: v.Hash, Epoch: v.Epoch}
-	if err != nil {
-		text := err.Error()
-		if failure, ok := errors.AsType[commandError](err); ok && failure.output != "" {
-			text += ": " + failure.output
-		}
-		o.Status, o.Step, o.Error = fleet.Failed, step, fleet.Clip(text)
-	}
+func outcome(v Version, status fleet.State) fleet.Outcome {
+	return fleet.Outcome{Status: status, Version: v.Version, ID: v.ID, Hash: v.Hash, Epoch: v.Epoch}
+}
+
+func failure(v Version, step, why string) fleet.Outcome {
+	o := outcome(v, fleet.Failed)
+	o.Step, o.Error = step, why
+	return o
+}
+
+// tell passes a version's outcome on, unless it has done so already. It never waits.
+func (r *reporter) tell(o fleet.Outcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.Report == "" || o.Version == 0 || slices.Contains(r.told, o) {
+		return
+	}
 	add := func(all []fleet.Outcome) []fleet.Outcome {
 		all = append(slices.DeleteFunc(all, func(older fleet.Outcome) bool { return older.Hash == o.Hash }), o)
 		return all[max(len(all)-maxOwed, 0):]
@@ -72,6 +74,18 @@ func (r *reporter) tell(v Version, step string, err error) {
 	select {
 	case r.wake <- struct{}{}:
 	default:
+	}
+}
+
+// flush waits until the report has every outcome.
+func (r *reporter) flush(ctx context.Context) error {
+	for {
+		r.mu.Lock()
+		owed := len(r.owed)
+		r.mu.Unlock()
+		if owed == 0 || !sleep(ctx, 20*time.Millisecond) {
+			return ctx.Err()
+		}
 	}
 }
 

@@ -17,12 +17,12 @@ import (
 // No test of this file may run in parallel, since an agent reaps every child of the process.
 func offline(t *testing.T, hook string) *agent {
 	a := &agent{
-		Config:   Config{Hook: hook, HookTimeout: time.Minute, HookOutput: io.Discard, Installed: func(Version) {}, Note: t.Logf},
-		follower: new(follower), reporter: new(reporter),
+		Config: Config{Hook: hook, HookTimeout: time.Minute, HookOutput: io.Discard, Installed: func(Version) {}, Note: t.Logf},
+		source: new(follower), reporter: new(reporter), checkRunner: new(runner), hookRunner: new(runner),
 		target: must.Get(findTarget(filepath.Join(t.TempDir(), "config"))),
 	}
 	a.records, a.contents = must.Get(openRecords(t.TempDir(), a.target)), []byte("one")
-	a.record.Version.Version, a.record.Contents = 1, sha256.Sum256(a.contents)
+	a.record.Version.Version, a.record.Contents, a.record.State = 1, sha256.Sum256(a.contents), trying
 	t.Cleanup(func() { a.records.close(); a.claim.release() })
 	return a
 }
@@ -46,9 +46,9 @@ func TestAVersionThatIsWithdrawnWhileItsWriteFailsIsNeverWritten(t *testing.T) {
 	a := offline(t, "")
 	a.lookAfterFile()
 	must.Do(a.finish())
-	a.before, a.unwritten = a.keeping, new(offer)
-	a.keeping = keeping{record: record{Contents: sha256.Sum256([]byte("lost"))}, contents: []byte("lost")}
-	a.follower.withdraw()
+	a.before, a.unwritten = a.kept, new(offer)
+	a.kept = kept{record: record{entry: entry{Contents: sha256.Sum256([]byte("lost"))}}, contents: []byte("lost")}
+	a.source.(*follower).withdraw()
 	a.lookAfterFile()
 	must.Equal(t, string(must.Get(os.ReadFile(a.File))), "one")
 	must.Equal(t, a.record.Done, true)

@@ -1,0 +1,190 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+const failsOnBad = `! grep bad "$LEDGERLOCK_FILE"`
+
+// router returns an appliance whose hook applies its file to its uplink, and a way to start its agent.
+func (w walled) router() (a *appliance, start func(more string) *command) {
+	a = w.appliance("config")
+	a.profile = a.enroll("router", "--read", "config", "--write", "status").profile
+	settings := filepath.Join(a.disk, "uplink")
+	w.uplink(a.profile, settings, 0)
+	return a, func(more string) *command {
+		return a.agent(fmt.Sprintf(`cp "$LEDGERLOCK_FILE" '%s'; %s`, settings, more), "--confirm-within", "6s", "--report", "status")
+	}
+}
+
+func TestAgentGoesBackAfterThreeFailuresAndTriesAgainOnlyWhenTold(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	a.commit("one")
+	agent := a.agent(failsOnBad, "--report", "status")
+	a.reported("1 applied")
+	a.commit("bad")
+	if r := a.reported("2 failed hook back to 1, 1 applied"); !strings.HasSuffix(r.Error, "exit status 1: bad") {
+		t.Errorf("the report's error is %q", r.Error)
+	}
+	a.ran("1=one 2=bad 2=bad 2=bad 1=one")
+	check(t, agent.Kill())
+
+	check(t, os.WriteFile(a.file, []byte("edited"), 0o600))
+	a.agent("", "--report", "status")
+	a.ran("1=one 2=bad 2=bad 2=bad 1=one 1=one")
+	a.run(ok, "local", "retry", a.file)
+	a.reported("2 applied, 1 applied")
+	a.ran("1=one 2=bad 2=bad 2=bad 1=one 1=one 2=bad")
+}
+
+func TestAgentGoesBackFromAChangeThatCutsItOff(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"down", "closed"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			a, start := startWalled(t, local.Options{Nodes: 1}).router()
+			a.commit("up")
+			agent := start("")
+			a.reported("1 applied")
+			a.commit(change)
+			a.reported("2 confirming, 1 applied")
+			if a.ran("1=up 2=" + change); change == "down" {
+				a.record()
+				check(t, agent.Kill())
+				start("")
+			}
+			a.reported("2 failed confirm back to 1, 1 applied")
+			a.commit("up")
+			a.reported("3 applied, 2 failed confirm back to 1, 1 applied")
+			a.ran("1=up 2=" + change + " 1=up 3=up")
+		})
+	}
+}
+
+func TestAgentTriesAVersionAgainIfTheClusterWasAtFault(t *testing.T) {
+	long(t)
+	t.Parallel()
+	a, start := startWalled(t, local.Options{Nodes: 1}).router()
+	killed := filepath.Join(a.disk, "killed")
+	a.commit("one")
+	agent := start(fmt.Sprintf(`until [ "$LEDGERLOCK_VERSION" = 1 ] || [ -e '%s' ]; do sleep 0.1; done`, killed))
+	a.reported("1 applied")
+	a.commit("two")
+	a.ran("1=one 2=two")
+	check(t, a.cluster.Kill("node-1"))
+	check(t, os.WriteFile(killed, nil, 0o600))
+	agent.willSay("was not at fault")
+	check(t, a.cluster.Restart("node-1"))
+	a.reported("2 applied, 1 applied")
+	a.ran("1=one 2=two 1=one 2=two")
+}
+
+func TestAgentInstallsNothingWhileOnlyItsOldConnectionWorks(t *testing.T) {
+	t.Parallel()
+	a, start := startWalled(t, local.Options{Nodes: 1}).router()
+	a.commit("one")
+	agent := start("")
+	a.reported("1 applied")
+	check(t, os.WriteFile(filepath.Join(a.disk, "uplink"), []byte("closed"), 0o600))
+	a.commit("two")
+	eventually(t, "it has dealt with the version", func() bool { return agent.said("a new connection does not reach") || textOf(a.file) != "one" })
+	agent.says("version 2 was not installed")
+	check(t, os.Remove(filepath.Join(a.disk, "uplink")))
+	a.reported("2 applied, 1 applied")
+}
+
+func TestAgentGoesBackOnlyToAVersionThatHasComeThroughALoss(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		t.Run(fmt.Sprint("lost: ", lost), func(t *testing.T) {
+			t.Parallel()
+			a := start(t, local.Options{Shards: 1}).appliance("config")
+			a.commit("kept")
+			a.loseShardOf("other", func() {
+				if lost {
+					a.commit("lost")
+				}
+				agent := a.agent("")
+				a.record()
+				agent.terminate()
+			})
+			a.commit("skipped", "skipped", "bad")
+			if agent := a.agent(failsOnBad); !lost {
+				a.ran("1=kept 4=bad 4=bad 4=bad 1=kept")
+			} else {
+				a.ran("2=lost 4=bad 4=bad 4=bad 4=bad")
+				agent.says("may have lost version 2")
+			}
+		})
+	}
+}
+
+func TestAgentTakesDifferencesAfterGoingBack(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	rest := string(incompressible(100_000))
+	start := func() *command {
+		return a.spawn("agent", a.object, "--file", a.file, "--exec", `[ "$(head -c 3 "$LEDGERLOCK_FILE")" != bad ]`, "--report", "status")
+	}
+	a.commit("one" + rest)
+	agent := start()
+	a.reported("1 applied")
+	a.commit("bad" + rest)
+	a.reported("2 failed hook back to 1, 1 applied")
+	a.commit("bad again" + rest) // Its base is the rejected version, which the file does not hold.
+	a.reported("3 failed hook back to 1, 2 failed hook back to 1, 1 applied")
+	agent.terminate()
+	a.commit("four" + rest) // Its base is the file.
+	start()
+	eventually(t, "the file holds the head", func() bool { return textOf(a.file) == "four"+rest })
+}
+
+func TestAgentGoesBackToAVersionThatThePreviousReleaseApplied(t *testing.T) {
+	long(t)
+	t.Parallel()
+	previous, _ := buildPreviousRelease(t)
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	old := *a
+	old.shell = a.using(previous)
+	a.commit("one")
+	agent := old.agent(failsOnBad)
+	a.record()
+	agent.terminate()
+	a.commit("bad")
+	agent = a.agent(failsOnBad, "--report", "status")
+	a.reported("2 failed hook back to 1, 1 applied")
+	agent.terminate()
+
+	a.commit("three")
+	old.agent(failsOnBad).willSay("was last given version 1")
+	a.ran("1=one 2=bad 2=bad 2=bad 1=one 3=three")
+}
+
+func TestATechnicianHoldsTheFileAndReleasesIt(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	technician := newShell(t, "")
+	technician.run(failed, "local", "hold", a.file).says("no agent keeps that file")
+	a.commit("one")
+	agent := a.agent("", "--report", "status")
+	a.reported("1 applied")
+	technician.run(ok, "local", "hold", a.file)
+	check(t, os.WriteFile(a.file, []byte("mended"), 0o600))
+	a.reported("1 held")
+	agent.terminate()
+	a.commit("two")
+	a.agent("", "--report", "status")
+	a.reported("2 held, 1 held")
+	a.fileHolds("mended")
+	technician.run(ok, "local", "release", a.file).says("is released")
+	a.reported("2 applied, 1 held")
+	a.ran("1=one 2=two")
+	technician.run(ok, "local", "release", a.file).says("was not held")
+}

@@ -1,0 +1,133 @@
+package agent
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+)
+
+const (
+	// askTimeout bounds each short question that comes before a trial, and fetchTimeout each that may bring megabytes over a slow link.
+	askTimeout   = 30 * time.Second
+	fetchTimeout = 5 * time.Minute
+	// maxLater bounds the versions that are fetched to learn whether the file holds one of them.
+	maxLater = 16
+)
+
+// chooseGood returns what a trial is to go back to if it fails, or nil. That is never a version that the cluster has lost.
+func (a *agent) chooseGood(ctx context.Context, next entry) (*entry, []byte, error) {
+	good, contents, err := a.lastGood(ctx, next)
+	if err != nil || good == nil || good.Version.Version > 0 && (good.Epoch == next.Epoch || good.Hash == next.Previous) && !a.doubtsGood() {
+		return good, contents, err
+	}
+	var lost bool
+	if err := a.await(ctx, askTimeout, func(ctx context.Context) (err error) {
+		lost, err = mayBeLost(ctx, a.source, *good, next.Epoch)
+		return err
+	}); err != nil && !errors.Is(err, errCannotTell) {
+		return nil, nil, fmt.Errorf("cannot learn whether the cluster still has %s: %w", good.name(), err)
+	}
+	if lost {
+		a.noteLost(good)
+		return nil, nil, nil
+	}
+	return good, contents, nil
+}
+
+// lastGood returns the last version that has succeeded here, or else what the file holds.
+// If the link is tested, anything with which it works is better than nothing, even no file or a version whose hook fails.
+func (a *agent) lastGood(ctx context.Context, next entry) (*entry, []byte, error) {
+	r, anything := a.record, a.ConfirmWithin > 0
+	switch {
+	case r.Good != nil:
+		return r.Good, a.good, nil
+	case !anything && (a.Hook == "" || r.onTrial()):
+		return nil, nil, nil
+	case a.contents != nil && (r.Version.Version > 0 || !a.placed):
+		return &r.entry, a.contents, nil
+	}
+	found, sum, err := a.target.contents()
+	if err != nil {
+		return nil, nil, a.failed(next.Version, "write", err)
+	}
+	if r.Version.Version > 0 {
+		inFile := sum
+		if len(found) == 0 || sum == next.Contents {
+			inFile = ledgerlock.Hash{}
+		}
+		if contents, _, err := a.recall(ctx, inFile, next.Version.Version-1); err != nil || contents != nil {
+			return &r.entry, contents, err
+		}
+	}
+	// A trial with no good version may have begun on a file that holds a lost one.
+	if sum == next.Contents || len(found) > ledgerlock.MaxContents || len(found) == 0 && !anything || len(found) > 0 && r.onTrial() {
+		return nil, nil, nil
+	}
+	return &entry{Version{Object: a.Object, File: a.File, Epoch: r.Epoch}, sum}, found, nil
+}
+
+// recallKept gets the contents of the record's version, if the file lacks them while the head can't take their place.
+func (a *agent) recallKept(ctx context.Context) error {
+	head, r := a.head, &a.record
+	if a.contents != nil || r.Version.Version == 0 || head == nil || head == a.recalledFor || a.admissions.pause == 0 && !r.rejects(head.Version) {
+		return nil
+	}
+	_, inFile, err := a.target.contents()
+	if err != nil {
+		return err
+	}
+	contents, why, err := a.recall(ctx, inFile, head.Version.Version)
+	if err != nil {
+		return err
+	}
+	if a.contents, a.recalledFor = contents, head; contents == nil {
+		a.Note("%s stays as it is until a new version is installed, since %s", a.File, why)
+	}
+	return nil
+}
+
+// recall gets the contents of the record's version. It says why not if they are gone, or if the file may hold a later version, up to last,
+// as it does when the record is from a snapshot. inFile is the file's SHA-256, or zero if that does not matter.
+func (a *agent) recall(ctx context.Context, inFile ledgerlock.Hash, last ledgerlock.Version) (contents []byte, why string, _ error) {
+	v := a.record.Version
+	if a.record.wentBack() {
+		contents = a.good
+	}
+	if err := a.await(ctx, fetchTimeout, func(ctx context.Context) error {
+		for later := v.Version + 1; later <= last && !inFile.IsZero(); later++ {
+			if o, err := a.source.fetch(ctx, later); err != nil || later > v.Version+maxLater || !o.deleted && sha256.Sum256(o.contents) == inFile {
+				contents, why = nil, fmt.Sprintf("it may hold version %d", later)
+				return ctx.Err()
+			}
+		}
+		if contents == nil {
+			why = "the cluster no longer has " + v.name()
+			if o, err := a.source.fetch(ctx, v.Version); err == nil && o.Head == v.Head {
+				contents = o.contents
+			}
+		}
+		return ctx.Err()
+	}); err != nil {
+		return nil, "", fmt.Errorf("cannot fetch %s: %w", v.name(), err)
+	}
+	return contents, why, nil
+}
+
+// mayBeLost reports whether a loss may have taken the good version of a trial, whose own version is from an epoch.
+// That is also so with errCannotTell. What the agent found in the file may be any version, so any loss may have taken it.
+func mayBeLost(ctx context.Context, s source, good entry, epoch uint32) (bool, error) {
+	if good.Version.Version == 0 {
+		blank := good.Contents.IsZero() || good.Contents == sha256.Sum256(nil)
+		return !blank && (s.lastLoss() > good.Epoch || good.Epoch != 0 && good.Epoch != epoch), nil
+	}
+	has, err := s.has(ctx, good.Head)
+	return !has, err
+}
+
+func (a *agent) noteLost(good *entry) {
+	a.Note("the cluster may have lost %s, so there is nothing to go back to", good.name())
+}

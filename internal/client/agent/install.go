@@ -1,0 +1,137 @@
+package agent
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+)
+
+// lookAfterFile takes the first two steps, if they are needed. It is also called while a check or a hook runs, and during each wait.
+func (a *agent) lookAfterFile() {
+	if a.dropWithdrawn(); a.contents != nil && !a.isHeld() {
+		a.attempt(&a.writes, a.write)
+	}
+	if a.doubtsGood() {
+		a.attempt(&a.doubts, a.settleDoubt)
+	}
+}
+
+func (a *agent) write() error {
+	r := &a.record
+	if a.target.followLinks() {
+		a.Note("%s now leads to %s", a.target.named, a.target.path)
+	}
+	a.File, r.File = a.target.path, a.target.path
+	err := a.claim.hold(a.File)
+	if err == nil { // The file is read each time, since an edit in place may keep its size and its time.
+		err = a.place()
+	}
+	if err != nil {
+		return a.failed(r.Version, "write", fmt.Errorf("cannot write %s to %s: %w", r.name(), a.File, err))
+	}
+	a.hookEdits = false
+	a.target.noteAccess()
+	return nil
+}
+
+// place makes the file hold the record's version, durably.
+func (a *agent) place() error {
+	r := &a.record
+	found, err := a.target.read(io.Discard)
+	switch {
+	case err != nil:
+		return err
+	case a.placed && (found == r.Contents || r.Version.Version == 0): // A file that has no version is not the agent's to keep.
+		return nil
+	case a.isHeld(): // This follows the read, so an edit that follows a hold is never undone.
+		return nil
+	case a.placed:
+		a.Note("%s no longer holds %s: it was restored from a snapshot, or edited", a.File, r.name())
+	}
+	a.placed, r.Replaces = false, found
+	r.fileChanged()
+	if err := a.save(); err != nil {
+		return err
+	}
+	a.step("recorded")
+	if r.Contents.IsZero() {
+		err = a.target.remove()
+	} else {
+		err = a.target.replace(a.contents, a.step)
+	}
+	if err != nil {
+		return err
+	}
+	if a.placed, a.rewritten, a.unwritten, a.before = true, true, nil, (kept{}); !a.hookEdits {
+		a.steps.due = time.Time{}
+	}
+	if r.Version.Version > 0 {
+		a.Installed(r.Version)
+	}
+	return nil
+}
+
+// finish takes the last two steps, if they are needed and the file is in place.
+func (a *agent) finish() error {
+	if a.contents == nil || !a.placed || a.writes.pause > 0 {
+		return nil
+	}
+	r := &a.record
+	if !r.Done {
+		given := a.target.seen
+		a.rewritten = false
+		err := a.runCountedHook()
+		// The very file that the hook was given may be there again, if it was only moved aside.
+		if a.rerun = err == nil && a.rewritten && !unchanged(a.target.path, given); err != nil {
+			a.hookEdits = a.target.touched()
+			return a.failed(r.Version, "hook", err)
+		} else if a.rerun || !a.placed {
+			return nil
+		}
+		a.step("hooked")
+		r.hookSucceeded()
+	}
+	if err := a.save(); err != nil {
+		return fmt.Errorf("cannot record that %s is done: %w", r.name(), err)
+	}
+	a.step(fmt.Sprint("done ", r.Version.Version))
+	return nil
+}
+
+// save makes the record durable.
+func (a *agent) save() error {
+	if a.records.touched() {
+		a.Note("the agent's record in %s was restored from a snapshot, or removed: writing it again", a.StateDir)
+	}
+	if a.record.copied() == nil {
+		a.good = nil
+	}
+	return a.records.save(a.record, a.good)
+}
+
+// failed reports the failure of a step, and returns it.
+func (a *agent) failed(v Version, step string, err error) error {
+	a.reporter.tell(failure(v, step, describe(err)))
+	return err
+}
+
+// announce reports what the record says, so that a restart loses no outcome.
+func (a *agent) announce() {
+	r := &a.record
+	if a.held {
+		if a.reporter.tell(outcome(r.Version, fleet.Held)); a.head != nil && !r.rejects(a.head.Version) {
+			a.reporter.tell(outcome(a.head.Version, fleet.Held))
+		}
+		return
+	}
+	if r.Done && a.placed && a.writes.pause == 0 && !r.onTrial() {
+		a.reporter.tell(outcome(r.Version, fleet.Applied))
+	}
+	if r.State == rejected && (r.Done || a.hooked) {
+		o := failure(r.Left.Version, r.Left.Step, r.Left.Error)
+		o.RolledBack, o.BackTo = true, r.Version.Version
+		a.reporter.tell(o)
+	}
+}

@@ -1,0 +1,117 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// A technician speaks to the agent with empty files beside the kept file. So whoever may replace that file may hold it,
+// needs no profile, and need not know the state directory. A hold outlasts a restart, and a restore of the state directory.
+const (
+	holdSuffix  = ".ledgerlock-hold"
+	retrySuffix = ".ledgerlock-retry"
+)
+
+// Hold makes the agent leave a file alone until Release.
+func Hold(path string) error { return leaveMark(path, holdSuffix) }
+
+// Retry makes the agent try the version that it has rejected again, if there is one.
+func Retry(path string) error { return leaveMark(path, retrySuffix) }
+
+// Release ends a hold, and reports whether there was one.
+func Release(path string) (held bool, _ error) {
+	t, err := findTarget(path)
+	if err != nil {
+		return false, err
+	}
+	return t.isMarked(holdSuffix), t.unmark(holdSuffix)
+}
+
+func leaveMark(path, suffix string) error {
+	t, err := findTarget(path)
+	if err != nil {
+		return err
+	}
+	if info, err := os.Stat(t.path); err != nil && !isClaimed(t.path) {
+		return fmt.Errorf("no agent keeps that file: %w", err)
+	} else if err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", t.path)
+	}
+	for i, mark := range t.marks(suffix) {
+		dir := host.DirAt(filepath.Dir(mark))
+		f, err := dir.Create(filepath.Base(mark))
+		if err == nil {
+			err = errors.Join(f.Close(), dir.SyncDir())
+		}
+		if err != nil && i == 0 { // A link may lie in a directory that nobody can write.
+			return err
+		}
+	}
+	return nil
+}
+
+// marks returns the places of a mark: beside the file, and beside a link to it, since an editor may replace the link by a file.
+func (t *target) marks(suffix string) []string {
+	named, err := host.Resolve(t.named)
+	if err != nil || named == t.path {
+		return []string{t.path + suffix}
+	}
+	return []string{t.path + suffix, named + suffix}
+}
+
+func (t *target) isMarked(suffix string) bool { return slices.ContainsFunc(t.marks(suffix), exists) }
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+func (t *target) unmark(suffix string) (err error) {
+	for _, mark := range t.marks(suffix) {
+		if exists(mark) {
+			err = errors.Join(err, t.disk.remove(host.DirAt(filepath.Dir(mark)), filepath.Base(mark)))
+		}
+	}
+	return err
+}
+
+// isHeld looks for a hold, and says when one begins or ends.
+func (a *agent) isHeld() bool {
+	held := a.target.isMarked(holdSuffix)
+	if held && !a.held {
+		a.Note("%s is held, and stays as it is until \"ledgerlock local release\"", a.File)
+	} else if a.held && !held {
+		a.Note("%s is no longer held", a.File)
+		a.admissions, a.writes, a.steps = retry{}, retry{}, retry{}
+	}
+	a.held = held
+	return held
+}
+
+// takeRetry records a request for another try, and only then removes it.
+func (a *agent) takeRetry() error {
+	if !a.target.isMarked(retrySuffix) {
+		return nil
+	}
+	if r := a.record; r.Left == nil {
+		a.Note("no version has been rejected, so there is none to try again")
+	} else {
+		a.Note("%s may be tried again", r.Left.name())
+		r.pardon()
+		if err := a.records.save(r, a.good); err != nil {
+			return err
+		}
+	}
+	if err := a.target.unmark(retrySuffix); err != nil { // A request that stayed would call for tries without end.
+		return fmt.Errorf("cannot remove the request for another try: %w", err)
+	}
+	a.record.pardon()
+	a.nextTry, a.admissions = time.Time{}, retry{}
+	return nil
+}

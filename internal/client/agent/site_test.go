@@ -1,0 +1,340 @@
+//go:build unix
+
+package agent
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+const (
+	within = 4 * time.Second
+	noFile = "(no file)"
+)
+
+// site runs the agent's loop on real files, with a stand-in for the cluster and for the hook. It needs a synctest bubble.
+// The hook goes by words in the contents: "fails", "hangs", "reboots" the machine, "restarts" it once, or "cuts" the link.
+type site struct {
+	t             *testing.T
+	root          string
+	disk          volatileDisk
+	confirmWithin time.Duration
+	log           []string // This tells what happened, for a failure's message.
+
+	moments int
+	cuts    map[int]cut
+	onCut   func()
+	onHook  func()
+	wanted  func() bool
+
+	hooks  []string       // These are the contents that each run of the hook has found.
+	runs   map[string]int // This counts them by their version's variable.
+	report []byte
+	agent  *agent
+	newest chan offer
+
+	mu          sync.Mutex // This guards the cluster's fields below.
+	chain       []offer
+	epoch, told uint32
+	withdrawals int64
+	halted      bool
+	linkCut     bool
+	downUntil   time.Time
+	offered     bool    // The running agent has had an offer.
+	had         Version // This is that offer's version, or else the record's.
+}
+
+// cut is a way to stop an agent.
+type cut string
+
+const (
+	killed     cut = "a kill"
+	losesBytes cut = "a power cut that loses unsynced bytes"
+	losesEtc   cut = "a power cut that also loses names beside the file"
+	losesState cut = "a power cut that also loses names in the state directory"
+)
+
+func newSite(t *testing.T) *site {
+	s := &site{t: t, root: must.Get(filepath.EvalSymlinks(t.TempDir())), epoch: 1, runs: map[string]int{}, onCut: func() {}, onHook: func() {}}
+	s.disk = volatileDisk{map[string]*volatileDir{}, s.moment}
+	must.Do(os.Mkdir(s.root+"/etc", 0o700))
+	must.Do(os.MkdirAll(fmt.Sprintf("%s/state/agent/%.12x", s.root, sha256.Sum256([]byte(s.path()))), 0o700))
+	return s
+}
+
+func (s *site) path() string { return s.root + "/etc/config" }
+
+func (s *site) file() string {
+	data, err := os.ReadFile(s.path())
+	if err != nil {
+		return noFile
+	}
+	return string(data)
+}
+
+// byHand changes the disk durably, behind the agent's back.
+func (s *site) byHand(err error) {
+	must.Do(err)
+	clear(s.disk.dirs)
+}
+
+func (s *site) edit(contents string) { s.byHand(os.WriteFile(s.path(), []byte(contents), 0o600)) }
+
+// snapshot saves "etc" or "state".
+func (s *site) snapshot(folder string) (restore func()) {
+	saved, path := s.t.TempDir(), filepath.Join(s.root, folder)
+	must.Do(os.CopyFS(saved, os.DirFS(path)))
+	return func() { s.byHand(errors.Join(os.RemoveAll(path), os.CopyFS(path, os.DirFS(saved)))) }
+}
+
+func (s *site) note(format string, args ...any) { s.log = append(s.log, fmt.Sprintf(format, args...)) }
+
+func (s *site) expect(what string, got, want any) {
+	if s.t.Helper(); got != want {
+		s.t.Fatalf("%s: got %v, want %v, after:\n%s", what, got, want, strings.Join(s.log, "\n"))
+	}
+}
+
+func (s *site) moment(name string) {
+	if s.moments++; s.cuts[s.moments] != "" {
+		s.note("--- %s at moment %d: %s", s.cuts[s.moments], s.moments, name)
+		s.onCut()
+		panic(s.cuts[s.moments])
+	}
+}
+
+// run lets the agent run for so long without a break, and starts it again after each.
+func (s *site) run(d time.Duration) {
+	for boots := 0; !s.boot(d); boots++ {
+		s.expect("it reboots for ever", boots > 10, false)
+	}
+}
+
+// runUntilQuiet runs the agent until a second after its report is as wanted.
+func (s *site) runUntilQuiet(wanted func() bool) {
+	s.wanted = wanted
+	s.run(5 * time.Minute)
+	s.wanted = nil
+}
+
+func (s *site) boot(d time.Duration) (lasted bool) {
+	a := &agent{source: s, hookRunner: hookOf{s}, target: must.Get(findTarget(s.path())), Config: Config{
+		Object: "config", File: s.path(), Hook: "hook", HookTimeout: 2 * time.Second, ConfirmWithin: s.confirmWithin, Report: "status",
+		Installed: func(Version) {}, Note: s.note,
+		reached: func(step string) {
+			if !strings.HasPrefix(step, "done") { // That one comes every second.
+				s.moment(step)
+			}
+		},
+	}}
+	a.records, a.reporter = must.Get(openRecords(s.root+"/state", a.target)), &reporter{Config: a.Config}
+	a.records.disk, a.target.disk = &s.disk, &s.disk
+	s.agent, s.newest, s.offered, s.withdrawals, s.told = a, make(chan offer, 1), false, 0, 0
+	ctx, cancel := context.WithTimeout(context.Background(), d)
+	var following sync.WaitGroup
+	defer func() {
+		cancel()
+		following.Wait()
+		a.records.close()
+		a.claim.release()
+		switch how := recover().(type) {
+		case nil:
+		case cut:
+			if how != killed {
+				s.disk.losePower(func(path string) bool { return how != losesBytes && (how == losesEtc) == (path == s.root+"/etc") })
+			}
+			s.checkDisk()
+		default:
+			panic(how)
+		}
+	}()
+	must.Get(a.resume("cluster"))
+	s.had = a.record.Version
+	following.Go(func() {
+		for time.Sleep(time.Millisecond); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			if s.exchange(); s.wanted != nil && s.wanted() {
+				defer time.AfterFunc(time.Second, cancel).Stop()
+				<-ctx.Done()
+			}
+		}
+	})
+	a.loop(ctx, s.newest, nil)
+	return true
+}
+
+// checkDisk checks what must hold after a cut at any moment.
+func (s *site) checkDisk() {
+	r, err := s.agent.records.load()
+	s.expect("the record's error", err, nil)
+	if r.copied() != nil {
+		s.expect("the record's copy is there", s.agent.records.loadCopy(*r.copied(), nil) != nil, true)
+	}
+	if sum := must.Get(s.agent.target.read(io.Discard)); r.State != "" {
+		s.expect("the record accounts for the file", sum == r.Contents || !r.Done && sum == r.Replaces, true)
+	}
+}
+
+type hookOf struct{ *site }
+
+func (s hookOf) run(cmd *exec.Cmd, _ io.Writer, timeout time.Duration, meanwhile func()) error {
+	contents := s.file()
+	s.moment("start the hook")
+	s.note("the hook runs on %q, with %s", contents, cmd.Env[len(cmd.Env)-2])
+	s.runs[cmd.Env[len(cmd.Env)-2]]++
+	again := slices.Contains(s.hooks, contents)
+	s.hooks = append(s.hooks, contents)
+	s.locked(func() { s.linkCut = strings.Contains(contents, "cuts") })
+	s.onHook()
+	s.moment("end the hook")
+	switch {
+	case strings.Contains(contents, "reboots"), strings.Contains(contents, "restarts") && !again:
+		panic(losesState)
+	case strings.Contains(contents, "hangs"):
+		time.Sleep(timeout)
+		meanwhile()
+		return errors.New("it was killed")
+	case strings.Contains(contents, "fails"):
+		return errors.New("exit status 1")
+	}
+	return nil
+}
+
+func (s *site) locked(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+}
+
+func (s *site) commit(contents string) {
+	s.locked(func() {
+		v := Version{Object: "config", File: s.path(), Epoch: s.epoch, ID: must.Get(ledgerlock.ParseID("0199c82c-c000-7000-8000-000000000001"))}
+		if len(s.chain) > 0 {
+			v.Previous = s.chain[len(s.chain)-1].Hash
+		}
+		v.Head = ledgerlock.Head{Version: ledgerlock.Version(len(s.chain) + 1), Hash: ledgerlock.Hash{byte(s.epoch), byte(len(s.chain))}}
+		s.chain = append(s.chain, offer{Version: v, contents: []byte(contents), deleted: contents == noFile})
+	})
+}
+
+// apply commits each version, and lets the agent deal with it.
+func (s *site) apply(versions ...string) {
+	for _, contents := range versions {
+		s.commit(contents)
+		s.run(30 * time.Second)
+	}
+}
+
+// lose accepts the loss of all but the first versions.
+func (s *site) lose(kept int) {
+	s.locked(func() {
+		s.chain, s.epoch, s.told, s.halted, s.withdrawals = s.chain[:kept], s.epoch+1, s.epoch+1, false, s.withdrawals+1
+	})
+}
+
+func (s *site) outage(d time.Duration) { s.locked(func() { s.downUntil = time.Now().Add(d) }) }
+
+func (s *site) reachable() bool { return !s.linkCut && !time.Now().Before(s.downUntil) }
+
+// exchange does the work of the follower and the reporter.
+func (s *site) exchange() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.reachable() || s.halted || len(s.chain) == 0 {
+		return
+	}
+	if head := s.chain[len(s.chain)-1]; !s.offered && head.Head == s.had.Head || head.Epoch > s.had.Epoch || head.Version.Version > s.had.Version {
+		select {
+		case <-s.newest:
+		default:
+		}
+		head.withdrawals, s.had, s.offered = s.withdrawals, head.Version, true
+		s.newest <- head
+	}
+	r := s.agent.reporter
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, o := range r.owed {
+		if next := fleet.AddToReport(s.report, "config", o); next != nil {
+			s.report = next
+		}
+	}
+	r.owed = nil
+}
+
+// reported is the newest outcome in the report.
+func (s *site) reported() string {
+	o := append(fleet.ParseReport(s.report, "config"), fleet.Outcome{})[0]
+	text := strings.TrimSpace(fmt.Sprint(o.Version, " ", o.Status, " ", o.Step))
+	if o.RolledBack {
+		text += fmt.Sprint(", back to ", o.BackTo)
+	}
+	return text
+}
+
+// ask waits until the cluster can be reached.
+func (s *site) ask(ctx context.Context, answer func()) (err error) {
+	for reached := false; !reached; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(70 * time.Millisecond):
+		}
+		s.locked(func() {
+			if reached = s.reachable(); reached && s.halted {
+				err = ledgerlock.ErrRolledBack
+			} else if reached {
+				answer()
+			}
+		})
+	}
+	return err
+}
+
+func (s *site) withdrawn() (n int64) {
+	s.locked(func() { n = s.withdrawals })
+	return n
+}
+
+func (s *site) lastLoss() (epoch uint32) {
+	s.locked(func() { epoch = s.told })
+	return epoch
+}
+
+func (s *site) connect(ctx context.Context) (head ledgerlock.Head, err error) {
+	err = s.ask(ctx, func() { head = s.chain[len(s.chain)-1].Head })
+	return head, err
+}
+
+func (s *site) has(ctx context.Context, head ledgerlock.Head) (has bool, err error) {
+	err = s.ask(ctx, func() { has = slices.ContainsFunc(s.chain, func(o offer) bool { return o.Head == head }) })
+	return has, err
+}
+
+func (s *site) fetch(ctx context.Context, version ledgerlock.Version) (o offer, err error) {
+	err = s.ask(ctx, func() { o = s.chain[version-1] })
+	return o, err
+}
+
+// ends checks the file, the hook's runs since the last call, and the report.
+func (s *site) ends(file, hooks, report string) {
+	s.t.Helper()
+	s.expect("the file", s.file(), file)
+	s.expect("the hook's runs", strings.Join(s.hooks, ", "), hooks)
+	s.expect("the report", s.reported(), report)
+	s.hooks = nil
+}

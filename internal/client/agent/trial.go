@@ -1,0 +1,199 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// maxPostponement bounds the pause before a version is tried again, after the cluster was at fault.
+const maxPostponement = time.Hour
+
+// trial is what only this process knows of the latest trial.
+type trial struct {
+	hookFailure error     // This is the failure of the hook's latest run, or nil.
+	vouched     int64     // This was the count of withdrawals when the cluster last had the good version.
+	doubts      retry     // This paces the questions about that.
+	linked      bool      // The cluster was reached while the version's contents were unknown, so they or newer ones will come.
+	nextTry     time.Time // A postponed version waits until then, by the monotonic clock.
+}
+
+// runCountedHook runs the hook. In a trial the run is on record as failed until it has succeeded.
+func (a *agent) runCountedHook() error {
+	r := &a.record
+	before := r.Runs
+	if r.Good != nil {
+		r.Runs++
+		if err := a.save(); err != nil {
+			r.Runs = before
+			return fmt.Errorf("cannot record the hook's run for %s: %w", r.name(), err)
+		}
+	}
+	err := a.runHook(r.Version)
+	if a.hooked, a.hookFailure = true, nil; err != nil {
+		a.hookFailure = fmt.Errorf("the hook failed for %s: %w", r.name(), err)
+	} else {
+		r.Runs = before
+	}
+	return a.hookFailure
+}
+
+// giveUpOnHook goes back once the hook has had all its runs. It first asks the cluster, but needs no answer.
+func (a *agent) giveUpOnHook(ctx context.Context) {
+	r := &a.record
+	if r.Good == nil || r.Runs < maxTries {
+		return
+	}
+	limit, cause := contactTimeout, a.hookFailure
+	if cause == nil { // The machine may not stay up for long with this version.
+		limit, cause = lookEvery, fmt.Errorf("the hook did not succeed for %s in %d runs, and the agent or its machine stopped at the last", r.name(), maxTries)
+	}
+	if _ = a.askAboutGood(ctx, limit); ctx.Err() != nil {
+		return
+	}
+	if a.goBack("hook", cause) {
+		r.reject()
+	} else {
+		r.Runs-- // The hook gets another run, and then the cluster is asked again.
+	}
+}
+
+// awaitLink ends the states confirming and returning. It also waits if a trial has lost its file, and can't fetch it without the link.
+func (a *agent) awaitLink(ctx context.Context) {
+	r := &a.record
+	switch limit := cmp.Or(a.ConfirmWithin, r.Within); {
+	case r.State == returning && (r.Done || a.hooked || a.contents == nil):
+		a.judgeReturn(ctx, limit)
+	case r.State == confirming, r.State == trying && r.Within > 0 && r.Good != nil && a.contents == nil && !a.linked:
+		a.confirm(ctx, limit)
+	}
+}
+
+func (a *agent) confirm(ctx context.Context, limit time.Duration) {
+	r := &a.record
+	if r.Waits >= maxTries && a.goBack("confirm", fmt.Errorf("the cluster was not reached after %s, in %d waits that were cut short", r.name(), maxTries)) {
+		return
+	}
+	r.Waits++
+	a.saveOrNote()
+	err := a.reach(ctx, limit)
+	if a.lookAfterFile(); a.held { // The file must still be the one on trial.
+		r.Waits--
+		return
+	}
+	switch {
+	case errors.Is(err, errInterrupted):
+	case err != nil:
+		err = fmt.Errorf("no new connection reached the cluster within %s after %s: %w", limit, r.name(), err)
+		if !a.goBack("confirm", err) {
+			a.Note("%v; it stays, since there is nothing to go back to", err)
+		}
+	case r.State == confirming:
+		r.accept()
+		a.saveOrNote()
+	default:
+		a.linked = true
+		r.Waits--
+	}
+}
+
+// judgeReturn blames the version if the link works without it.
+func (a *agent) judgeReturn(ctx context.Context, limit time.Duration) {
+	r := &a.record
+	if !r.Done && a.hooked && a.steps.pause <= (maxTries-1)*lookEvery { // The good version's hook gets its three runs first.
+		return
+	}
+	switch err := a.reach(ctx, limit); {
+	case errors.Is(err, errInterrupted):
+	case err != nil && a.contents == nil && a.good != nil: // Whatever the file holds, the link does not work with it.
+		a.contents = a.good
+	case err == nil:
+		r.reject()
+		a.saveOrNote()
+		a.Note("the link works again, so %s is rejected", r.Left.name())
+	default:
+		pause := limit
+		for i := 1; i < r.Left.Times && pause < maxPostponement; i++ {
+			pause *= 2
+		}
+		pause = min(pause, maxPostponement)
+		r.State, a.nextTry = postponed, time.Now().Add(pause)
+		a.saveOrNote()
+		a.Note("going back did not restore the link, so %s was not at fault: it is tried again in %s, or once the cluster is back", r.Left.name(), pause)
+	}
+}
+
+// saveOrNote is for what a wait has shown. If that is lost, the next agent only waits again.
+func (a *agent) saveOrNote() {
+	if err := a.save(); err != nil {
+		a.Note("cannot write the agent's record: %v", err)
+	}
+}
+
+// reach opens new connections until the cluster answers on one.
+func (a *agent) reach(ctx context.Context, limit time.Duration) error {
+	return a.await(ctx, limit, func(ctx context.Context) error {
+		for pause := lookEvery; ; pause = min(2*pause, limit/4) {
+			_, err := a.source.connect(ctx)
+			if err == nil || tellsOfLoss(err) {
+				return nil
+			}
+			if !sleep(ctx, host.Jitter(pause)) {
+				return err
+			}
+		}
+	})
+}
+
+// goBack makes the good version the one to keep, and reports whether there is one.
+func (a *agent) goBack(step string, cause error) bool {
+	r := a.record
+	if r.Good == nil || a.good == nil || a.doubtsGood() {
+		return false
+	}
+	a.Note("%v; going back to %s", cause, r.Good.name())
+	r.goBack(step, describe(cause))
+	a.keep(kept{record: r, contents: a.good, good: a.good})
+	a.unwritten, a.before, a.hookEdits = nil, kept{}, false
+	return true
+}
+
+// doubtsGood reports whether the agent has heard of a loss since the cluster last had the trial's good version.
+func (a *agent) doubtsGood() bool { return a.record.Good != nil && a.vouched != a.source.withdrawn() }
+
+// settleDoubt asks at once, since the link may be gone by the time that the answer is needed.
+func (a *agent) settleDoubt() error { return a.askAboutGood(context.Background(), contactTimeout) }
+
+// askAboutGood forgets the trial's good version if the cluster has lost it, and fetches it if its copy is damaged.
+func (a *agent) askAboutGood(ctx context.Context, limit time.Duration) error {
+	r, withdrawals := &a.record, a.source.withdrawn()
+	asking, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	lost, err := mayBeLost(asking, a.source, *r.Good, r.Epoch)
+	switch {
+	case errors.Is(err, errCannotTell): // A retention alone is no loss.
+		lost = a.doubtsGood() || a.source.lastLoss() > r.Epoch
+	case err != nil:
+		if tellsOfLoss(err) {
+			a.vouched = -1
+		}
+		return fmt.Errorf("cannot learn whether the cluster still has %s: %w", r.Good.name(), err)
+	}
+	if a.vouched = withdrawals; lost {
+		a.noteLost(r.Good)
+		r.Good = nil
+		return a.save()
+	}
+	if a.good == nil && r.Good.Version.Version > 0 {
+		fetching, cancel := context.WithTimeout(ctx, fetchTimeout)
+		defer cancel()
+		if o, err := a.source.fetch(fetching, r.Good.Version.Version); err == nil && o.Head == r.Good.Head {
+			a.good = o.contents
+		}
+	}
+	return nil
+}

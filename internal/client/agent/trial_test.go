@@ -1,0 +1,253 @@
+//go:build unix
+
+package agent
+
+import (
+	"encoding/json"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func atSite(t *testing.T, confirmWithin time.Duration, script func(s *site)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		s.confirmWithin = confirmWithin
+		script(s)
+	})
+}
+
+// duringHook does something during the hook's next run.
+func (s *site) duringHook(do func()) { s.onHook = func() { s.onHook = func() {}; do() } }
+
+const fiveFailures = "fails, fails, fails, fails, fails"
+
+func TestAFirstVersionWithNoFileBeforeItIsTriedForEver(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.edit("")
+		s.apply("fails")
+		s.ends("fails", fiveFailures, "1 failed hook")
+		s.apply("fails")
+		s.ends("fails", "fails, "+fiveFailures, "2 failed hook")
+	})
+}
+
+func TestTheFactorysFileIsNotKeptAgainstEdits(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.edit("factory")
+		s.apply("fails")
+		s.hooks = nil
+		s.edit("edited")
+		s.run(time.Minute)
+		s.apply("fails")
+		s.ends("edited", "fails, fails, fails, edited", "2 failed hook, back to 0")
+	})
+}
+
+func TestADeletionChangesNothingAboutGoingBack(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("good", noFile)
+		s.duringHook(func() { s.commit(noFile) })
+		s.apply("fails")
+		s.ends("good", "good, fails, fails, fails, good", "3 failed hook, back to 1")
+		s.byHand(Retry(s.path())) // The rejected version is no longer the head.
+		s.run(time.Minute)
+		s.ends("good", "", "3 failed hook, back to 1")
+	})
+}
+
+func TestARejectedVersionIsTriedAgainOnlyOnRequest(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("good", "cuts")
+		s.run(time.Minute)
+		s.ends("good", "good, cuts, good", "2 failed confirm, back to 1")
+		s.byHand(Retry(s.path()))
+		s.run(time.Minute)
+		s.ends("good", "cuts, good", "2 failed confirm, back to 1")
+		s.apply("cuts")
+		s.ends("good", "cuts, good", "3 failed confirm, back to 1")
+
+		s.lose(2) // The version that was rejected first is the head again.
+		s.run(time.Minute)
+		s.ends("good", "", "3 failed confirm, back to 1")
+	})
+}
+
+func TestTheGoodVersionIsPutBackWhileTheHeadIsRejected(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("good", "fails")
+		s.hooks = nil
+		for _, offline := range []func(){func() { s.byHand(os.Remove(s.path())) }, func() { s.edit("fails") }} {
+			s.outage(time.Minute)
+			offline()
+			s.run(time.Minute)
+			s.ends("good", "good", "2 failed hook, back to 1")
+		}
+		s.edit("edited")
+		s.run(time.Minute)
+		s.ends("good", "good", "2 failed hook, back to 1")
+	})
+}
+
+func TestAnAgentNeverGoesBackToALostVersion(t *testing.T) {
+	for name, lose := range map[string]func(*site){
+		"before the trial": func(s *site) { s.lose(1); s.commit("skipped"); s.commit("cuts, fails") },
+		"during the trial": func(s *site) {
+			s.commit("fails")
+			s.duringHook(func() { s.lose(1); s.duringHook(func() { s.outage(time.Hour) }) })
+		},
+		"while no agent runs": func(s *site) { s.commit("fails"); s.run(2 * time.Second); s.lose(1) },
+		"and is not accepted": func(s *site) { s.commit("fails"); s.run(2 * time.Second); s.halted = true },
+	} {
+		t.Run("the loss comes "+name, func(t *testing.T) {
+			atSite(t, 0, func(s *site) {
+				s.apply("kept", "lost")
+				lose(s)
+				s.run(time.Minute)
+				s.run(time.Minute)
+				s.expect("it went back", !strings.Contains(s.file(), "fails"), false)
+			})
+		})
+	}
+	t.Run("a version that has come through is good", func(t *testing.T) {
+		atSite(t, within, func(s *site) {
+			s.apply("kept")
+			s.lose(1)
+			s.commit("skipped")
+			s.apply("cuts")
+			s.ends("kept", "kept, cuts, kept", "3 failed confirm, back to 1")
+			s.duringHook(func() { s.lose(1) })
+			s.apply("fails")
+			s.ends("kept", "fails, fails, fails, kept", "4 failed hook, back to 1")
+		})
+	})
+}
+
+func TestRestartsCannotPutOffGoingBack(t *testing.T) {
+	atSite(t, time.Hour, func(s *site) {
+		s.apply("good")
+		s.commit("cuts")
+		for range maxTries + 1 {
+			s.run(2 * time.Second)
+		}
+		s.ends("good", "good, cuts, good", "2 failed confirm, back to 1")
+	})
+}
+
+func TestAJumpOfTheClockDoesNotEndATrial(t *testing.T) {
+	atSite(t, time.Minute, func(s *site) {
+		s.apply("good")
+		s.duringHook(func() { s.outage(time.Hour) })
+		s.apply("new")
+		time.Sleep(20 * 365 * 24 * time.Hour)
+		s.outage(30 * time.Second)
+		s.confirmWithin = 0 // The trial goes on even without its flag.
+		s.run(2 * time.Minute)
+		s.ends("new", "good, new", "2 applied")
+	})
+}
+
+func TestALinkThatWorksWithAnotherFileConfirmsNothing(t *testing.T) {
+	mend := func(s *site) {
+		must.Do(os.WriteFile(s.path(), []byte("mended"), 0o600))
+		s.locked(func() { s.linkCut = false })
+	}
+	for _, stopped := range []bool{false, true} {
+		atSite(t, within, func(s *site) {
+			s.apply("good")
+			if s.commit("cuts"); stopped {
+				s.run(2 * time.Second)
+				mend(s)
+			} else {
+				time.AfterFunc(1500*time.Millisecond, func() { mend(s) })
+			}
+			s.run(time.Minute)
+			s.ends("good", "good, cuts, cuts, good", "2 failed confirm, back to 1")
+		})
+	}
+}
+
+func TestATrialThatHasLostItsFileAndItsLinkGoesBack(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("good")
+		s.commit("cuts")
+		s.run(2 * time.Second)
+		s.byHand(os.Remove(s.path()))
+		s.run(time.Minute)
+		s.ends("good", "good, cuts, good", "2 failed confirm, back to 1")
+	})
+}
+
+func TestAPostponedVersionGivesWayToANewerOne(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("good")
+		s.duringHook(func() { s.outage(3 * within); s.commit("newer") })
+		s.apply("new")
+		s.ends("newer", "good, new, good, newer", "3 applied")
+	})
+}
+
+func TestGoingBackAfterARestore(t *testing.T) {
+	for _, test := range []struct{ restored, file, report string }{
+		{"etc state", "one", "3 failed hook, back to 1"},
+		{"etc", "two", "3 failed hook, back to 2"},
+		{"state", "two", "3 failed hook, back to 0"},
+	} {
+		atSite(t, 0, func(s *site) {
+			s.apply("one")
+			restore := map[string]func(){"etc": s.snapshot("etc"), "state": s.snapshot("state")}
+			s.apply("two", "fails")
+			for folder := range strings.FieldsSeq(test.restored) {
+				restore[folder]()
+			}
+			s.run(time.Minute)
+			s.expect("the file", s.file(), test.file)
+			s.expect("the report", s.reported(), test.report)
+		})
+	}
+}
+
+func TestARecordOfThePreviousReleaseNamesAGoodVersionOnlyIfItIsDone(t *testing.T) {
+	for done, want := range map[bool]string{true: "first fails", false: "fails"} {
+		atSite(t, 0, func(s *site) {
+			s.apply("first fails")
+			var fields map[string]any
+			must.Do(json.Unmarshal(must.Get(os.ReadFile(s.agent.records.file())), &fields))
+			delete(fields, "state")
+			delete(fields, "crc32")
+			fields["done"] = done
+			s.byHand(os.WriteFile(s.agent.records.file(), must.Get(json.Marshal(fields)), 0o600))
+			s.apply("fails")
+			s.expect("the file", s.file(), want)
+		})
+	}
+}
+
+func TestADamagedCopyIsNeverInstalled(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("good")
+		s.commit("fails")
+		s.run(2 * time.Second)
+		s.byHand(os.WriteFile(s.agent.records.copyFile(), []byte("goad"), 0o600))
+		s.run(time.Minute)
+		s.ends("good", "good, fails, fails, fails, good", "2 failed hook, back to 1")
+	})
+}
+
+func TestAHeldFileIsLeftAloneEvenDuringATrial(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("good")
+		s.duringHook(func() { s.byHand(Hold(s.path())); s.edit("mended") })
+		s.apply("cuts")
+		s.linkCut = false
+		s.apply("newer")
+		s.ends("mended", "good, cuts", "3 held")
+		must.Equal(t, must.Get(Release(s.path())), true)
+		s.run(time.Minute)
+		s.ends("newer", "newer", "3 applied")
+	})
+}

@@ -1,0 +1,112 @@
+//go:build unix
+
+package agent
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// volatileDisk changes real directories, and keeps track of what a power cut would leave of them. It never really syncs.
+type volatileDisk struct {
+	dirs   map[string]*volatileDir
+	moment func(name string) // This is called before each operation, and after each sync.
+}
+
+type volatileDir struct {
+	host.Dir
+	moment         func(string)
+	names, durable map[string]*[]byte // These lead to each file's synced bytes.
+}
+
+type volatileFile struct {
+	host.File
+	moment func(string)
+	synced *[]byte
+}
+
+// track takes what a directory holds when it is first seen to be durable.
+func (d *volatileDisk) track(dir host.Dir) *volatileDir {
+	if d.dirs[dir.String()] == nil {
+		names := map[string]*[]byte{}
+		for _, name := range must.Get(dir.List()) {
+			names[name] = new(must.Get(host.ReadFile(dir, name)))
+		}
+		d.dirs[dir.String()] = &volatileDir{dir, d.moment, names, maps.Clone(names)}
+	}
+	return d.dirs[dir.String()]
+}
+
+func (d *volatileDisk) replace(dir host.Dir, name, temporary string, fill func(host.File) error) error {
+	var open host.File
+	defer func() {
+		if open != nil {
+			_ = open.Close() // A cut may have left it open.
+		}
+	}()
+	return realDisk{}.replace(d.track(dir), name, temporary, func(f host.File) error {
+		open = f.(volatileFile).File
+		d.moment("write " + temporary)
+		return fill(open)
+	})
+}
+
+func (d *volatileDisk) remove(dir host.Dir, name string) error {
+	return realDisk{}.remove(d.track(dir), name)
+}
+
+func (d *volatileDisk) sync(dir host.Dir) error { return realDisk{}.sync(d.track(dir)) }
+
+// losePower drops all bytes that were not synced. The directories that are chosen also lose such changes to their names.
+func (d *volatileDisk) losePower(losesNames func(path string) bool) {
+	for path, dir := range d.dirs {
+		for _, name := range must.Get(dir.List()) {
+			must.Do(dir.Dir.Remove(name))
+		}
+		if losesNames(path) {
+			dir.names = dir.durable
+		}
+		for name, synced := range dir.names {
+			must.Do(os.WriteFile(filepath.Join(path, name), *synced, 0o600))
+		}
+	}
+	clear(d.dirs)
+}
+
+func (d *volatileDir) Create(name string) (host.File, error) {
+	d.moment("create " + name)
+	f, err := d.Dir.Create(name)
+	d.names[name] = new([]byte)
+	return volatileFile{f, d.moment, d.names[name]}, err
+}
+
+func (d *volatileDir) Rename(from, to string) error {
+	d.moment("rename to " + to)
+	d.names[to] = d.names[from]
+	delete(d.names, from)
+	return d.Dir.Rename(from, to)
+}
+
+func (d *volatileDir) Remove(name string) error {
+	d.moment("remove " + name)
+	delete(d.names, name)
+	return d.Dir.Remove(name)
+}
+
+func (d *volatileDir) SyncDir() error {
+	d.moment("sync the directory")
+	d.durable = maps.Clone(d.names)
+	d.moment("synced the directory")
+	return nil
+}
+
+func (f volatileFile) Sync() error {
+	f.moment("sync")
+	*f.synced = make([]byte, must.Get(f.Size()))
+	_, err := f.ReadAt(*f.synced, 0)
+	return err
+}
