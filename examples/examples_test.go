@@ -16,7 +16,7 @@ import (
 func TestProgramsPrintWhatTheirCommentsSay(t *testing.T) {
 	cluster := ledgerlocktest.Start(t)
 	promised := regexp.MustCompile(`(?s)// Output, the first time:\n//\n(.*?)package main`)
-	for _, name := range []string{"first", "unknown", "restore", "pipeline"} {
+	for _, name := range []string{"first", "unknown", "restore", "pipeline", "signer"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			want := promised.FindSubmatch(must.Get(os.ReadFile(filepath.Join(name, "main.go"))))[1]

@@ -9,24 +9,42 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
+	"unicode"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/tpm"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // NewKey makes a client's key, of a type as the user names it. The empty type is Ed25519. KeyPEM can encode each of them.
 func NewKey(keyType string) (crypto.Signer, error) {
+	if device, ok := strings.CutPrefix(keyType, "tpm:"); ok && device != "" && !strings.ContainsFunc(device, unicode.IsControl) {
+		device, err := filepath.Abs(device)
+		if err != nil {
+			return nil, err
+		}
+		return tpm.NewKey(device)
+	}
 	switch keyType {
 	case "", "ed25519":
 		_, key, err := ed25519.GenerateKey(nil)
 		return key, err
 	case "p256":
 		return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	case "tpm":
+		return tpm.NewKey(tpm.DefaultDevice)
 	}
-	return nil, fmt.Errorf("%q is no type of key: use ed25519 or p256", keyType)
+	return nil, fmt.Errorf("%q is no type of key: use ed25519, p256, tpm or tpm:DEVICE", keyType)
 }
 
 // ParseClientKey reads the key of a client, an operator or an admin.
 func ParseClientKey(text []byte) (crypto.Signer, error) {
+	if block := firstBlock(text); block != nil && block.Type == tpm.BlockType {
+		return tpm.Parse(block)
+	} else if block != nil && strings.HasPrefix(block.Type, "EC P") {
+		return nil, errors.New("it is in the form of SEC 1: convert it to PKCS #8, with openssl pkey")
+	}
 	der, err := decodePEM(text, keyBlock)
 	if err != nil {
 		return nil, err

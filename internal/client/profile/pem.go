@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/tpm"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -28,8 +29,11 @@ func CertificatePEM(cert *x509.Certificate) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: cert.Raw})
 }
 
-// KeyPEM encodes a private key, as PKCS #8.
+// KeyPEM encodes a private key, as PKCS #8, or else the reference to one in a TPM.
 func KeyPEM(key crypto.Signer) []byte {
+	if kept, ok := key.(*tpm.Key); ok {
+		return pem.EncodeToMemory(kept.Block())
+	}
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		panic(err) // Only the key's type can be wrong.
@@ -40,8 +44,13 @@ func KeyPEM(key crypto.Signer) []byte {
 // indentation is what an editor or a template adds to a block inside another file.
 var indentation = regexp.MustCompile(`(?m)^[ \t]+`)
 
-func decodePEM(text []byte, kind string) ([]byte, error) {
+func firstBlock(text []byte) *pem.Block {
 	block, _ := pem.Decode(indentation.ReplaceAll(Text(text), nil))
+	return block
+}
+
+func decodePEM(text []byte, kind string) ([]byte, error) {
+	block := firstBlock(text)
 	if block == nil || block.Type != kind {
 		return nil, fmt.Errorf("it holds no intact PEM block of type %s", kind)
 	}

@@ -22,7 +22,7 @@ var (
 		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
 		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"access"}, {"adminapi", "contact", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
-	client = append(under("client", [][]string{{"intent", "link", "profile"}, {"fleet", "records", "setup"}}), []string{adminLibrary}, []string{library})
+	client = append(under("client", [][]string{{"tpm"}, {"intent", "link", "profile"}, {"fleet", "records", "setup"}}), []string{adminLibrary}, []string{library})
 )
 
 // The public packages, from internal/.
