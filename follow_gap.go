@@ -58,9 +58,9 @@ func (g Gap) String() string {
 	case GapMissing:
 		return fmt.Sprintf("versions %d to %d of %q were lost in a salvage", g.First, g.Last, g.Object)
 	case GapLoss:
-		return fmt.Sprintf("an accepted loss or a restore took any versions that shard %d had from entry %d on", g.Shard, g.First)
+		return fmt.Sprintf("an accepted loss or a restore took any versions of the objects now in shard %d from entry %d on", g.Shard, g.First)
 	case GapRewind:
-		return fmt.Sprintf("versions already shown of shard %d, from entry %d on, may have been lost, and those that remain are shown again", g.Shard, g.First)
+		return fmt.Sprintf("of the objects now in shard %d, versions already shown from entry %d on may have been lost. Those that remain are shown again", g.Shard, g.First)
 	}
 	return fmt.Sprintf("shard %d may lack versions, for a reason that only a later release can show", g.Shard)
 }

@@ -18,8 +18,8 @@ func (f *clientFlags) printAdminLog(cmd *cobra.Command, q admin.LogQuery) error 
 	out := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10)
 	cmd.SetOut(out)
 	err := f.withClient(cmd, func(c *invocation) error {
-		const worryAfter = 10 * time.Second
-		worry := time.AfterFunc(math.MaxInt64, func() { note(cmd, "cannot follow the log, and will keep trying") })
+		const worryAfter, never = 10 * time.Second, math.MaxInt64 / 2
+		worry := time.AfterFunc(never, func() { note(cmd, "cannot follow the log, and will keep trying") })
 		defer worry.Stop()
 		q.CaughtUp = func() {
 			c.timer.Stop()
@@ -28,9 +28,9 @@ func (f *clientFlags) printAdminLog(cmd *cobra.Command, q admin.LogQuery) error 
 			}
 			_ = out.Flush() // The next write fails too.
 			if !cmd.Flags().Changed("timeout") {
-				c.timeout = math.MaxInt64
+				c.timeout = never
 			}
-			c.timer.Reset(c.timeout)
+			c.timer.Reset(c.timeout + time.Second) // The log is silent for a second between polls.
 			worry.Reset(worryAfter)
 		}
 		for event, err := range c.Admin().Log(c.ctx, q) {

@@ -59,6 +59,8 @@ type gateway struct {
 	ctx     context.Context
 	timeout time.Duration
 	held    *semaphore.Weighted
+	// gathering counts the watches whose answers are being made.
+	gathering *semaphore.Weighted
 }
 
 // request is one that has found its route.
@@ -72,7 +74,7 @@ type request struct {
 
 // newHandler gives each call so long to end, and ends them all with ctx.
 func newHandler(ctx context.Context, client *ledgerlock.Client, timeout time.Duration) http.Handler {
-	return &gateway{client, ctx, timeout, semaphore.NewWeighted(maxHeldBytes)}
+	return &gateway{client, ctx, timeout, semaphore.NewWeighted(maxHeldBytes), semaphore.NewWeighted(maxGathering)}
 }
 
 // ServeHTTP lets a call go on if its caller leaves. A write then still gets its verdict, and leaves no intent behind.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -13,6 +14,8 @@ import (
 const (
 	// enoughChanges ends an answer. The batch that reaches it is sent whole.
 	enoughChanges = 10_000
+	// maxGathering bounds the memory of watches that are far behind, at about 10 MiB each.
+	maxGathering = 16
 	// maxCursor is more than the cursor of the largest cluster takes, in bytes.
 	maxCursor = 1 << 20
 	maxWait   = 3600 // seconds
@@ -72,6 +75,10 @@ func (g *gateway) cursorOf(r *request) (cursor ledgerlock.Cursor, err error) {
 
 // gather adds what has been committed so far. Once it has something, it does not wait long for a shard that is down.
 func (g *gateway) gather(ctx context.Context, query ledgerlock.FollowQuery, answer *watched) error {
+	if g.gathering.Acquire(ctx, 1) != nil {
+		return fmt.Errorf("the gateway is busy: %w", context.Cause(ctx))
+	}
+	defer g.gathering.Release(1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	query.After, query.Once, query.OnTrouble = answer.Cursor, true, func(error) {

@@ -50,11 +50,15 @@ func (g *Shard) awaitRecords(c *frontend.Call) {
 	})
 }
 
-// answerWaiters ends the calls that have no more reason to wait, and reports whether any is left.
+// answerWaiters ends the calls that have no more reason to wait, and reports whether it has found any call.
 func (g *Shard) answerWaiters() bool {
 	w, l, now := &g.waiters, g.ledger.Load(), g.set.Runtime.Elapsed()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if len(w.calls) == 0 {
+		w.served.Store(false)
+		return false
+	}
 	leads, isEnd := g.LeadsWith(l), l.EndOfRecords()
 	w.calls = slices.DeleteFunc(w.calls, func(c *frontend.Call) bool {
 		switch {
@@ -67,6 +71,5 @@ func (g *Shard) answerWaiters() bool {
 		}
 		return true
 	})
-	w.served.Store(len(w.calls) > 0)
-	return len(w.calls) > 0
+	return true
 }
