@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -27,9 +28,9 @@ type Client struct {
 	credentials *pki.Credentials
 	rights      atomic.Pointer[pki.Identity]
 
-	restore  string // This is the tag in the certificate of a restored cluster's admin.
 	verifier *proof.Verifier
 	pool     *link.Pool
+	renewer  *renewal.Renewer // This is nil unless the client renews its certificate.
 	state    *intent.Directory
 	intents  IntentStore
 	ids      idClock
@@ -47,18 +48,21 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	if p == nil || p.Credentials == nil || len(p.Addresses) == 0 {
 		return nil, errors.New("the profile needs credentials and at least one address")
 	}
-	s := setup.Client{Runtime: host.Real, Dial: transport.DialAsClient}
-	for _, opt := range opts {
-		opt(&s)
+	s, credentials := settings(opts), p.Credentials
+	renewing := prepareRenewal(p, s)
+	first := credentials
+	if renewing != nil {
+		credentials = renewing.Profile.Credentials
+		first = credentials.Current()
 	}
-	ca := p.Credentials.CA
+	ca := first.CA
 	verifier := clientsVerifier(ca, s.Isolated)
 	if s.Network == nil {
-		s.Network = transport.TLS{Credentials: leading(verifier, p.Credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated, Sessions: new(transport.Sessions)}
+		s.Network = transport.TLS{Credentials: leading(verifier, credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated, Sessions: new(transport.Sessions)}
 	}
-	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: p.Credentials.Identity, verifier: verifier, intents: s.Intents}
-	c.restore, c.deletesOnce = p.Credentials.Restore(), s.DeletesOnce
-	c.credentials, c.told = p.Credentials, s.Told
+	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: first.Identity, verifier: verifier, intents: s.Intents}
+	c.deletesOnce = s.DeletesOnce
+	c.credentials, c.told = credentials, s.Told
 	c.uncompressed, c.plainReads = s.Uncompressed, s.PlainReads
 	c.rights.Store(&c.identity)
 	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
@@ -66,11 +70,16 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 		s.Place = link.Here()
 	}
 	c.pool.RunsAt(s.Place)
+	if renewing != nil {
+		renewing.Pool = c.pool
+		c.renewer = renewal.New(*renewing)
+		c.pool.RenewWith(c.renewer)
+	}
 	if s.EagerMoves {
 		c.pool.MoveEagerly()
 	}
 	if c.state, c.sharesState = s.SharedState, s.SharedState != nil; !c.sharesState {
-		c.state = intent.New(c.rt, c.cluster, c.stateOpener(&s))
+		c.state = intent.New(c.rt, c.cluster, stateOpener(stateDirOf(credentials, s)))
 	}
 	if s.OnState != nil {
 		s.OnState(c.state)
@@ -93,30 +102,41 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	return c, nil
 }
 
-// stateOpener returns the way to the state directory, or nil if the client has none.
-func (c *Client) stateOpener(s *setup.Client) func() (host.Dir, error) {
-	switch dir, path := s.Dir, s.StateDir; {
-	case dir != nil:
-		return func() (host.Dir, error) { return dir, nil }
-	case path != "":
-		return func() (host.Dir, error) { return host.OpenUsersDir(c.verifier.CA().StateDir(path)) }
-	case s.Intents != nil:
+// stateDirOf returns the way to a client's state directory, or nil if it has none.
+func stateDirOf(own *pki.Credentials, s *setup.Client) renewal.StateDir {
+	dir, named := s.Dir, s.StateDir
+	if dir == nil && named == "" && s.Intents != nil {
 		return nil
 	}
-	return c.openDefaultState
+	return func(create bool) (_ host.Dir, err error) {
+		if dir != nil {
+			return dir, nil
+		}
+		path := own.CA.StateDir(named)
+		if named == "" {
+			if path, err = defaultStateDir(own); err != nil {
+				return nil, err
+			}
+		}
+		if !create {
+			return host.DirAt(path), nil
+		}
+		return host.OpenUsersDir(path)
+	}
 }
 
-func (c *Client) openDefaultState() (host.Dir, error) {
-	path, err := c.DefaultStateDir()
-	if err != nil {
-		return nil, err
+func stateOpener(state renewal.StateDir) func() (host.Dir, error) {
+	if state == nil {
+		return nil
 	}
-	return host.OpenUsersDir(path)
+	return func() (host.Dir, error) { return state(true) }
 }
 
 // DefaultStateDir is the state directory that the client uses if none is named.
 // A restored cluster's admins, and all clients of a rehearsal, have directories of their own.
-func (c *Client) DefaultStateDir() (string, error) {
+func (c *Client) DefaultStateDir() (string, error) { return defaultStateDir(c.credentials) }
+
+func defaultStateDir(own *pki.Credentials) (string, error) {
 	base := os.Getenv("XDG_STATE_HOME")
 	if base == "" {
 		home, err := os.UserHomeDir()
@@ -125,10 +145,10 @@ func (c *Client) DefaultStateDir() (string, error) {
 		}
 		base = filepath.Join(home, ".local", "state")
 	}
-	name := url.PathEscape(string(c.identity.Role) + "-" + c.identity.Name)
-	base = c.verifier.CA().StateDir(filepath.Join(base, "ledgerlock", c.cluster.String()))
-	if c.restore != "" {
-		base = filepath.Join(base, "restore-"+c.restore)
+	name := url.PathEscape(string(own.Identity.Role) + "-" + own.Identity.Name)
+	base = own.CA.StateDir(filepath.Join(base, "ledgerlock", own.CA.Cluster.String()))
+	if tag := own.Restore(); tag != "" {
+		base = filepath.Join(base, "restore-"+tag)
 	}
 	return filepath.Join(base, name), nil
 }
@@ -138,7 +158,11 @@ func (c *Client) Admin() *admin.Client { return admin.On(c.rt, c.cluster, c.pool
 
 // Close ends the connections and any calls under way, and writes what the state directory lacks.
 // An error says nothing about any verdict. It may mean that [Client.InDoubt] will list an intent that has been settled.
+// If a renewal of the certificate is due, Close waits up to five seconds for it.
 func (c *Client) Close() error {
+	if c.renewer != nil {
+		c.renewer.Close()
+	}
 	if c.pool.Close(); c.sharesState {
 		return nil
 	}

@@ -18,6 +18,10 @@ type Holder struct {
 	Write   []string  `json:"write,omitempty"`
 	Follow  []string  `json:"follow,omitempty"`
 	Expires time.Time `json:"expires_at,omitzero"` // Expires is when the holder's latest certificate expires.
+	// Renews is set, in place of Expires, if the holder renews by itself. The register does not record each renewal.
+	Renews bool `json:"renews,omitempty"`
+	// Token is the ID of the one with which the name has joined.
+	Token string `json:"token,omitempty"`
 	// Connected is set for a name without a Role, if a certificate with that name has connected.
 	Connected bool `json:"connected,omitempty"`
 	// Revoked means that the name has been revoked, and not readmitted since.
@@ -29,6 +33,9 @@ type Holder struct {
 
 func holderOf(e register.Entry) Holder {
 	h := Holder{Name: e.Name, Role: string(e.Role), Read: e.Read, Write: e.Write, Follow: e.Follow, Expires: e.Expires, Connected: e.Connected && e.Role == ""}
+	if h.Token, h.Renews = e.Token, e.Renews; e.Renews {
+		h.Expires = time.Time{}
+	}
 	if e.Revoked != 0 {
 		h.RevokedAt, h.MaybeRevoked = time.Unix(int64(e.Revoked), 0).UTC(), e.Role == "" && e.Unsure
 		h.Revoked = e.Revoked > e.Enrolled && !h.MaybeRevoked

@@ -53,26 +53,28 @@ func caRotateCommand() *cobra.Command {
 carry on, and the proofs that they have signed still verify. It takes those keys from your copies of the machines'
 certificates, in --dir or named by --keep, and refuses if one is missing.
 
-It also lists the clients' keys that enroll and renew have noted in ca.register, and those in --clients. It refuses if
-the register has any other client, which would be shut out until it has a new profile.
+It also lists the clients' keys that enroll and renew have noted in ca.register, and those in --clients, and those
+that have joined with a token which admin.toml has made, or --token names. It refuses if the register has any other client,
+which would be shut out until it has a new profile. Every token ends.
 
   1. ledgerlock keys ca rotate
   2. Copy the new ca.pem into every machine's folder. The command does that for those in --dir, and waits for all.
      The old CA then counts only for those clients. Enroll named admins and operators again.
-  3. Give each appliance a new profile, with renew or enroll.
+  3. Give each enrolled appliance a new profile, with renew or enroll. One that has joined gets its own.
   4. ledgerlock keys ca retire
 
 Until the old CA has been retired, running this again only repeats step 2, and lists any more --clients.`,
 	}
 	var o deploy.RotateOptions
 	cmd.Flags().StringArrayVar(&o.Clients, "clients", nil, "also list the clients whose profiles or certificates, of your own keeping, are at this `path`")
+	cmd.Flags().StringArrayVar(&o.Tokens, "token", nil, "also list the clients that have joined with the token of this `ID`, which the thief has not had")
 	cmd.Flags().BoolVar(&o.Force, "force", false, "go on though that shuts out clients of which you have no certificate")
 	cmd.Flags().StringArrayVar(&o.Keep, "keep", nil, "also list the certificates at this `path`: of a machine whose folder is not in --dir, or the signer of one that was removed")
 	cmd.Flags().StringArrayVar(&o.Drop, "drop", nil, "no longer list the signer with this `name`, which an earlier replacement has kept")
 	return rotationCommand(cmd, func(r *rotation) error {
 		made, err := r.Rotate(r.ctx, o)
 		if errors.Is(err, deploy.ErrUnlisted) {
-			return codeUnconfirmed.errorf("%w. Give your copies of their profiles with --clients. To shut them out, add --force", err)
+			return codeUnconfirmed.errorf("%w. Give your copies of their profiles with --clients, or the tokens that are yours with --token. To shut them out, add --force", err)
 		} else if err != nil {
 			return err
 		}
@@ -88,7 +90,7 @@ Until the old CA has been retired, running this again only repeats step 2, and l
 				return errors.New("no new CA was made, since some machine did not answer at first, and the last replacement seemed unfinished: run this again")
 			}
 			note(cmd, "the CA has been replaced already, and the former one has yet to be retired")
-			if err := r.ListMoreClients(r.ctx, o.Clients); err != nil {
+			if err := r.ListMoreClients(r.ctx, o); err != nil {
 				return err
 			}
 		}

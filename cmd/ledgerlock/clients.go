@@ -26,6 +26,8 @@ and the root key, and repeat what is missing. Then run this again, and give the 
 	}
 	f := addClientFlags(cmd)
 	confirm := cmd.Flags().Uint64("confirm", 0, "state that a restored cluster's access, as of this `NUMBER`, lacks no change")
+	token := cmd.Flags().String("token", "", "list only the names that have joined with the token of this `ID`")
+	cmd.MarkFlagsMutuallyExclusive("confirm", "token")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		confirming := cmd.Flags().Changed("confirm")
 		if confirming && len(args) > 0 {
@@ -42,8 +44,8 @@ and the root key, and repeat what is missing. Then run this again, and give the 
 			case confirming:
 				return c.confirmAccess(access, *confirm)
 			}
-			if err = c.listHolders(strings.Join(args, "")); err == nil && access.Unconfirmed {
-				note(cmd, "this cluster was restored, may lack changes of access, and serves only admin.toml. Check this list, `quota`, `retention` and `keys root status`, "+
+			if err = c.listHolders(strings.Join(args, ""), *token); err == nil && access.Unconfirmed {
+				note(cmd, "this cluster was restored, may lack changes of access, and serves only admin.toml. Check this list, `token list`, `issuer status`, `quota`, `retention` and `keys root status`, "+
 					"and repeat what is missing. If nothing is, run: ledgerlock clients --confirm %d", access.Number)
 			}
 			return errors.Join(err, unrecorded)
@@ -66,7 +68,7 @@ func (c *invocation) confirmAccess(access admin.Access, number uint64) error {
 }
 
 // listHolders prints the names as they come, a page at a time. Each page has the time-out.
-func (c *invocation) listHolders(prefix string) error {
+func (c *invocation) listHolders(prefix, token string) error {
 	const rowsAtOnce = 10_000 // The columns line up within so many.
 	var page []admin.Holder
 	first := true
@@ -78,6 +80,10 @@ func (c *invocation) listHolders(prefix string) error {
 		return err
 	}
 	for h, err := range c.Admin().Holders(c.ctx, prefix) {
+		if err == nil && token != "" && h.Token != token {
+			c.timer.Reset(c.timeout)
+			continue
+		}
 		if page = append(page, h); err == nil && len(page) == rowsAtOnce {
 			err = flush()
 		}
@@ -106,6 +112,9 @@ func formatHolders(holders []admin.Holder, asJSON, headings bool) []byte {
 			expires, rights = date(h.Expires), pki.Identity{Role: pki.Role(h.Role), Read: h.Read, Write: h.Write, Follow: h.Follow}.Rights()
 		} else if h.Connected {
 			rights = "unknown, and it has connected"
+		}
+		if h.Renews {
+			expires = "renews"
 		}
 		if h.Revoked {
 			revoked = date(h.RevokedAt)

@@ -46,6 +46,8 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 	cmd.Flags().StringVar(&e.KeyFile, "key-file", defaultKeyFile, "with --request: the key's `path` on the client's machine, from beside its profile")
 	cmd.Flags().BoolVar(&e.Readmit, "readmit", false, "let a revoked name back in; its old certificates stay revoked, and a request must be for a new key")
 	cmd.Flags().StringVar((*string)(&e.Role), "role", string(pki.Client), "the holder's `role`: client, admin, operator or archiver")
+	cmd.Flags().BoolVar(&e.NoRenewal, "no-renewal", false, "the client can't renew by itself, so its access ends with --valid-for")
+	cmd.Flags().BoolVar(&e.Joined, "joined", false, "the name has joined by a token, and that appliance is to get these rights when it next renews")
 	addOpenPrefixFlag(cmd, &e.OpenPrefix)
 	offline := cmd.Flags().Bool("offline", false, "don't ask the cluster which names have been revoked; those stay shut out")
 	out := cmd.Flags().String("out", "", "the profile's file, or with --list the profiles' directory: a `path`")

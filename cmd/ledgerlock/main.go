@@ -103,7 +103,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	group("Running a cluster:", demoCommand(), initCommand(), serveCommand(), upCommand(), resumeCommand())
 	group("Administration:", statusCommand(), pageCommand(), keysCommand(), finishUpgradeCommand())
 	group("Storage and disasters:", retentionCommand(), quotaCommand(), backupCommand(), acceptLossCommand(), restoreCommand(), acknowledgeCommand())
-	group("Identity:", enrollCommand(), requestCommand(), renewCommand(), revokeCommand(), clientsCommand(), revocationsCommand())
+	group("Identity:", tokenCommand(), joinCommand(), issuerCommand(), enrollCommand(), requestCommand(), renewCommand(), revokeCommand(), clientsCommand(), revocationsCommand())
 	group("Growing and shrinking:", nodeCommand(), shardCommand(), anchorCommand(), zoneCommand(), moveCommand())
 	group("Objects:", idCommand(), commitCommand(), deleteCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())
 	group("Following objects:", listCommand(), watchCommand(), agentCommand(), localCommand())

@@ -58,6 +58,7 @@ func (f *follower) newClient() error {
 		s.OnState = func(d *intent.Directory) { f.state.Store(d) }
 		s.Told = f.toldOf
 		s.Uncompressed = f.Uncompressed
+		s.OnRenewal = f.noteRenewal
 	})
 	if err != nil {
 		return err

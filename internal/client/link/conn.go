@@ -24,7 +24,8 @@ type conn struct {
 	node    string // This is the node's name.
 	wire    *transport.Conn
 	stream  heardStream
-	leader  *leader // This is nil for a main connection.
+	leader  *leader          // This is nil for a main connection.
+	shown   *pki.Credentials // The client had these when it dialed. They are nil if nothing renews them.
 
 	pending   map[uint64]*Call // These are keyed by tag. The map is nil once the connection is dropped.
 	unsent    []uint64         // These are the tags of calls that wait for room on the wire. Some may have ended.
@@ -34,6 +35,7 @@ type conn struct {
 	upload    upload
 	retries   retries
 	greeted   bool          // The node's Hello has arrived.
+	renews    bool          // That Hello has said that the cluster renews certificates.
 	direct    bool          // The node was dialed by its own address, so no load balancer or NAT stands between.
 	fastest   time.Duration // This is the shortest round trip seen.
 	standing  standing      // This says whether the connection leads to the node that answers most requests.
@@ -76,13 +78,14 @@ func (c *conn) heardAt() time.Duration { return time.Duration(c.stream.at.Load()
 
 // dial connects, and sends the Hello. The caller holds no lock.
 func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, hello *pb.Hello) (*conn, error) {
-	start := p.rt.Elapsed()
+	shown, start := p.shown(), p.rt.Elapsed()
 	stream, err := p.network.Dial(ctx, address, pki.Node, timeout)
 	if err != nil {
 		return nil, err
 	}
 	now := p.rt.Elapsed()
 	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}
+	c.shown = shown
 	c.stream.at.Store(int64(now))
 	transport.OnBytes(stream, func() {
 		c.stream.at.Store(int64(p.rt.Elapsed()))
@@ -125,6 +128,9 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 	if err == nil {
 		p.greet(c, hello)
 		p.learn(hello.Nodes)
+		p.reviewCertificate(c, hello.Renew)
+	} else {
+		err = p.renewAfter(c, err)
 	}
 	c.wire.OnPart(func() { c.arrival.notePart(c.heardAt()) })
 	for err == nil {
@@ -139,6 +145,9 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 		}
 		if reply.Nodes != nil {
 			p.learn(reply.Nodes)
+		}
+		if reply.Renew {
+			p.reviewCertificate(c, true)
 		}
 		if reply.WantsProofs {
 			p.showProofs(c)
@@ -167,7 +176,7 @@ func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c.greeted, c.direct, c.level = true, hello.Address == c.address, hello.Level
-	c.upload.reported = hello.ReportsProgress
+	c.upload.reported, c.renews = hello.ReportsProgress, hello.Renews
 	p.setClock(hello.TimeMs, p.rt.Elapsed())
 	p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))
 	if c == p.main {

@@ -66,6 +66,9 @@ func (p *Pool) testIdle() {
 		if !p.staysWith(c, outOfTouch/2) {
 			continue
 		}
+		if c.greeted {
+			p.unlocked(func() { p.reviewCertificate(c, false) })
+		}
 		silent := func() bool { return p.rt.Elapsed()-c.heardAt() >= outOfTouch/2 }
 		if p.redials = 0; silent() && p.staysWith(c, host.Jitter(outOfTouch)-outOfTouch/2) && silent() {
 			p.ping()

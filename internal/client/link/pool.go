@@ -31,7 +31,8 @@ type Pool struct {
 	homes    HomeMemory // This may be nil.
 	place    *pb.Place  // This may be nil.
 	homeKey  string
-	proofs   Proofs // This may be nil.
+	proofs   Proofs  // This may be nil.
+	renewer  Renewer // This may be nil.
 
 	mu       sync.Mutex // This guards all fields below, and every conn and call.
 	closed   bool

@@ -34,6 +34,8 @@ type Profile struct {
 	KeyFile string
 	// Path is the file that the profile was loaded from, with links followed. It is empty if that was no plain file.
 	Path string
+
+	renewal *Renewal // This is nil unless a client's profile was read.
 }
 
 type file struct {
@@ -57,7 +59,7 @@ func LoadWithKey(path string, key crypto.Signer) (*Profile, error) {
 		return nil, err
 	}
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return p, nil // A pipe can't be read twice.
+		return p.ShareRenewal(), nil // A pipe can't be read twice.
 	}
 	if path, err = host.Abs(path); err != nil {
 		return nil, err
@@ -74,7 +76,7 @@ func LoadWithKey(path string, key crypto.Signer) (*Profile, error) {
 		}
 		return nil
 	}
-	return p, nil
+	return p.ShareRenewal(), nil
 }
 
 // Inspect is Load for an admin, who does not have the key that a profile may point to.
@@ -114,7 +116,10 @@ func (p *Profile) makePrivate(path string) error {
 func Parse(data []byte) (*Profile, error) { return ParseWithKey(data, nil) }
 
 // ParseWithKey is Parse with a key of the caller's in place of the profile's, unless it is nil.
-func ParseWithKey(data []byte, key crypto.Signer) (*Profile, error) { return parse(data, ".", key) }
+func ParseWithKey(data []byte, key crypto.Signer) (*Profile, error) {
+	p, err := parse(data, ".", key)
+	return p.ShareRenewal(), err
+}
 
 // parse looks for a key_file from keyDir, or not at all if that is empty.
 func parse(data []byte, keyDir string, key crypto.Signer) (*Profile, error) {
@@ -141,11 +146,8 @@ func (f *file) check(keyDir string, key crypto.Signer) (p *Profile, field string
 	if len(f.Addresses) == 0 {
 		return nil, "addresses", errors.New("name at least one node, as host:port")
 	}
-	for _, address := range f.Addresses {
-		_, port, err := net.SplitHostPort(address)
-		if n, _ := strconv.ParseUint(port, 10, 32); err != nil || n == 0 || n > 65535 {
-			return nil, "addresses", fmt.Errorf("%q is not host:port", address)
-		}
+	if err := CheckAddresses(f.Addresses); err != nil {
+		return nil, "addresses", err
 	}
 	ca, err := ParseCA([]byte(f.CA))
 	if err != nil {
@@ -164,13 +166,24 @@ func (f *file) check(keyDir string, key crypto.Signer) (p *Profile, field string
 	if err != nil {
 		return nil, "certificate", err
 	}
-	if f.CAKey == "" {
+	if p.Credentials = withRenewal(p.Credentials, []byte(f.Certificate)); f.CAKey == "" {
 		return p, "", nil
 	}
 	if p.CAKey, err = parseCAKey([]byte(f.CAKey), ca); err != nil {
 		return nil, "ca_key", err
 	}
 	return p, "", nil
+}
+
+// CheckAddresses refuses any that a profile can't have.
+func CheckAddresses(addresses []string) error {
+	for _, address := range addresses {
+		_, port, err := net.SplitHostPort(address)
+		if n, _ := strconv.ParseUint(port, 10, 32); err != nil || n == 0 || n > 65535 {
+			return fmt.Errorf("%q is not host:port", address)
+		}
+	}
+	return nil
 }
 
 func (f *file) privateKey(dir string) (key crypto.Signer, field string, err error) {
@@ -204,7 +217,7 @@ func (p *Profile) Marshal() []byte {
 	c := p.Credentials
 	f := file{
 		Format: Format, Addresses: p.Addresses, CA: string(CertificatePEM(c.CA.Certificate)),
-		Certificate: string(CertificatePEM(c.Certificate)), KeyFile: p.KeyFile,
+		Certificate: string(certificatesPEM(c)), KeyFile: p.KeyFile,
 	}
 	if p.KeyFile == "" {
 		f.Key = string(KeyPEM(c.Key))

@@ -4,6 +4,8 @@ package setup
 
 import (
 	"context"
+	"crypto"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -18,6 +20,10 @@ type Client struct {
 	// Network replaces mutual TLS over Dial.
 	Network transport.Network
 	Dial    transport.DialFunc
+	// Applicant goes with Network. It returns the network on which a key asks for a certificate. Without it, such a client does not renew.
+	Applicant func(crypto.Signer) transport.Network
+	// OnRenewal is told of each try to renew.
+	OnRenewal func(expires time.Time, err error)
 	// Dir replaces the directory at StateDir.
 	Dir      host.Dir
 	StateDir string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -15,50 +16,75 @@ import (
 )
 
 // The old CA goes on counting only for the clients that the new one lists. Their keys come from the admin's own notes and files,
-// and never from the cluster, to which the thief could write.
+// and never from the cluster, to which the thief could write. Those that have joined are the exception (ca_joined.go).
 
 // ErrUnlisted means that a rotation would shut out clients of which the admin has no certificate.
 var ErrUnlisted = errors.New("the admin has no copy of their certificates")
 
-// ownClients returns the clients' certificates that the admin has noted, and those at some paths.
-func (r *CARotation) ownClients(ctx context.Context, paths []string) ([]enrolment.Issued, error) {
+// ownClients returns the clients that the admin has noted or names, and the tokens. It refuses to shut others out, unless it is forced to.
+func (r *CARotation) ownClients(ctx context.Context, pool *link.Pool, o RotateOptions) (own []enrolment.Issued, tokens []string, _ error) {
 	ca := r.Admin.Credentials.CA
 	registrar, err := enrolment.OpenRegistrar(r.Admin, func(string, ...any) {})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	noted, err := registrar.Issued()
+	noted, tokens, err := registrar.Issued()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	given, err := enrolment.IssuedIn(ctx, paths, ca, func(c *pki.Credentials) bool { return ca.Issued(c.Certificate) })
-	return append(noted, given...), err
+	given, err := enrolment.IssuedIn(ctx, o.Clients, ca, func(c *pki.Credentials) bool { return ca.Issued(c.Certificate) })
+	if err != nil {
+		return nil, nil, err
+	}
+	online, err := readOnlineClients(ctx, pool, ca.Key(), tokens, o.Tokens)
+	if err != nil {
+		return nil, nil, err
+	}
+	if own = slices.Concat(noted, given, online.joined); !o.Force {
+		err = checkListed(ctx, pool, own, online.newest)
+	}
+	return own, append(tokens, o.Tokens...), err
+}
+
+// noteTokens keeps the admin's word for some tokens under its present CA, for the next rotation.
+func (r *CARotation) noteTokens(ctx context.Context, tokens []string) error {
+	registrar, err := enrolment.OpenRegistrar(r.Admin, func(string, ...any) {})
+	if err == nil {
+		registrar.NoteTokens(ctx, tokens...)
+	}
+	return err
 }
 
 // checkListed refuses to shut out the clients that the register has, unless they are revoked or have expired.
 // A copy of a certificate that has been revoked, or has fewer rights, is not the one that its client uses.
-func checkListed(ctx context.Context, pool *link.Pool, own []enrolment.Issued) error {
+// Unlisted has the keys that the online issuer has last recorded, and loses those that are listed.
+func checkListed(ctx context.Context, pool *link.Pool, own []enrolment.Issued, unlisted map[string]pki.ClientKey) error {
 	listed := make(map[string][]*pki.Identity, len(own))
 	for _, issued := range own {
 		listed[issued.Name] = append(listed[issued.Name], issued.Terms)
+		if unlisted[issued.Name] == issued.Key {
+			delete(unlisted, issued.Name)
+		}
 	}
 	count, example, now := 0, "", time.Now()
 	for e, err := range pool.Entries(ctx, "", false) {
 		if err != nil {
 			return err
 		}
-		served := e.Role == pki.Client && e.Revoked <= e.Enrolled && e.Expires.After(now) || e.Role == "" && e.Connected && (e.Revoked == 0 || e.Unsure)
+		served := e.Role == pki.Client && e.Revoked <= e.Enrolled && (e.Renews || e.Expires.After(now)) || e.Role == "" && e.Connected && (e.Revoked == 0 || e.Unsure)
 		current := func(id *pki.Identity) bool {
 			return id == nil || e.Role == "" || id.Enrolled >= e.Revoked && id.Covers(e.Identity)
 		}
-		if served && !slices.ContainsFunc(listed[e.Name], current) {
+		if _, other := unlisted[e.Name]; served && (other && e.Renews || !slices.ContainsFunc(listed[e.Name], current)) {
 			if count++; count == 1 {
-				example = e.Name
+				if example = strconv.Quote(e.Name); e.Token != "" {
+					example += ", which has joined with token " + e.Token
+				}
 			}
 		}
 	}
 	if count > 0 {
-		return fmt.Errorf("nothing has changed, since this would shut out %d of the register's clients, such as %q: %w", count, example, ErrUnlisted)
+		return fmt.Errorf("nothing has changed, since this would shut out %d of the register's clients, such as %s: %w", count, example, ErrUnlisted)
 	}
 	return nil
 }
@@ -77,17 +103,21 @@ func listClients(ctx context.Context, pool *link.Pool, issuer *pki.Issuer, clien
 	return nil
 }
 
-// ListMoreClients adds the former CA's clients at some paths to the list, after the rotation.
-func (r *CARotation) ListMoreClients(ctx context.Context, paths []string) error {
+// ListMoreClients adds the former CA's clients that some options name to the list, after the rotation.
+func (r *CARotation) ListMoreClients(ctx context.Context, o RotateOptions) error {
 	issuer, err := r.Admin.Issuer()
 	if err != nil {
 		return err
 	}
-	clients, err := enrolment.IssuedIn(ctx, paths, issuer.CA, func(c *pki.Credentials) bool { return issuer.CA.FormerIssued(c.Certificate) })
-	if err != nil || len(clients) == 0 {
+	clients, err := enrolment.IssuedIn(ctx, o.Clients, issuer.CA, func(c *pki.Credentials) bool { return issuer.CA.FormerIssued(c.Certificate) })
+	if err != nil || len(clients)+len(o.Tokens) == 0 {
 		return err
 	}
 	pool := connect(r.Admin)
 	defer pool.Close()
-	return listClients(ctx, pool, issuer, clients)
+	online, err := readOnlineClients(ctx, pool, issuer.CA.Former, nil, o.Tokens)
+	if err != nil {
+		return err
+	}
+	return errors.Join(listClients(ctx, pool, issuer, append(clients, online.joined...)), r.noteTokens(ctx, o.Tokens))
 }

@@ -84,6 +84,8 @@ type RotateOptions struct {
 	// Clients names more certificates of clients to list. Force shuts out any other client that the admin has not noted.
 	Clients []string
 	Force   bool
+	// Tokens are the IDs of more tokens whose clients are to be listed.
+	Tokens []string
 }
 
 // Rotate makes the new CA, unless an earlier rotation has yet to be finished, and reports whether it did.
@@ -121,10 +123,7 @@ func (r *CARotation) Rotate(ctx context.Context, o RotateOptions) (made bool, er
 	if err := m.RequireLevel(register.Level); err != nil {
 		return false, err
 	}
-	clients, err := r.ownClients(ctx, o.Clients)
-	if err == nil && !o.Force {
-		err = checkListed(ctx, pool, clients)
-	}
+	clients, tokens, err := r.ownClients(ctx, pool, o)
 	if err != nil {
 		return false, err
 	}
@@ -135,7 +134,10 @@ func (r *CARotation) Rotate(ctx context.Context, o RotateOptions) (made bool, er
 	if err != nil {
 		return false, err
 	}
-	return true, r.replace(issuer)
+	if err := r.replace(issuer); err != nil {
+		return true, err
+	}
+	return true, r.noteTokens(ctx, tokens)
 }
 
 // dropped adds to the signers that the admin has named those of the nodes that have gone since the last rotation, whose keys may have leaked.

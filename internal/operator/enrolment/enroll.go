@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 )
 
 // NamePlace stands for a client's name in a prefix or a path.
-const NamePlace = "{name}"
+const NamePlace = register.NamePlace
 
 // Enroll makes the profile of a client that may read and write the objects under these prefixes.
 // The empty prefix covers every object. It touches neither the disk nor the cluster.
@@ -44,6 +45,10 @@ type Enrolment struct {
 	Registrar *Registrar
 	// Readmit lets revoked names back in, and vouches that their requests are for new keys.
 	Readmit bool
+	// Joined vouches that the appliances which have joined under these names are to get the same rights.
+	Joined bool
+	// NoRenewal keeps the clients from renewing by themselves.
+	NoRenewal bool
 	// OpenPrefix allows a prefix such as fleet/a1, which covers fleet/a10 too.
 	OpenPrefix bool
 	// Request is the path of the client's certificate request, and KeyFile that of its key, on its own machine.
@@ -96,7 +101,7 @@ func (e *Enrolment) profile(name, path string) (*profile.Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	id.NewAfter = e.newAfter(name, path)
+	id.NewAfter, id.NoRenewal = e.newAfter(name, path), e.NoRenewal
 	p := &profile.Profile{Addresses: e.Admin.Addresses}
 	if e.Request == "" {
 		p.Credentials, err = issuer.Issue(id, time.Now())

@@ -22,6 +22,9 @@ import (
 
 // If the CA's key is stolen, nothing in the cluster can tell the owner's certificates from the thief's. So the first admin notes the key
 // of each client that it enrolls or renews, in a file for that CA which only grows. A line has a pki.ClientKey in hex, and the client's name.
+// For each token that it makes, a line has tokenMark and the token's ID.
+
+const tokenMark = "token"
 
 // Issued is a client's certificate, as far as a replacement of the CA needs it. The zero value stands for none.
 type Issued struct {
@@ -50,10 +53,27 @@ func (r *Registrar) noteIssued(ctx context.Context, all ...Issued) {
 			fmt.Fprintf(&lines, "\n%x %s", issued.Key, issued.Name) // A line that was cut short then spoils no other.
 		}
 	}
-	if lines.Len() == 0 {
-		return
+	if err := r.appendIssued(ctx, &lines); err != nil {
+		r.note("keep these profiles, since their keys can't be noted in %s, and keys ca rotate would need them: %v", profile.RegisterDir, err)
 	}
-	err := r.withCopy(ctx, func(dir host.Dir) error {
+}
+
+// NoteTokens is noteIssued for the IDs of tokens.
+func (r *Registrar) NoteTokens(ctx context.Context, ids ...string) {
+	var lines bytes.Buffer
+	for _, id := range ids {
+		fmt.Fprintf(&lines, "\n%s %s", tokenMark, id)
+	}
+	if err := r.appendIssued(ctx, &lines); err != nil {
+		r.note("a token can't be noted in %s, so keys ca rotate would need it with --token: %v", profile.RegisterDir, err)
+	}
+}
+
+func (r *Registrar) appendIssued(ctx context.Context, lines *bytes.Buffer) error {
+	if lines.Len() == 0 {
+		return nil
+	}
+	return r.withCopy(ctx, func(dir host.Dir) error {
 		f, err := dir.Open(r.issuedName())
 		if errors.Is(err, fs.ErrNotExist) {
 			return host.WriteUsersFile(dir, r.issuedName(), r.issuedName()+".tmp", lines.Bytes())
@@ -66,18 +86,15 @@ func (r *Registrar) noteIssued(ctx context.Context, all ...Issued) {
 		}
 		return errors.Join(err, f.Sync(), f.Close())
 	})
-	if err != nil {
-		r.note("keep these profiles, since their keys can't be noted in %s, and keys ca rotate would need them: %v", profile.RegisterDir, err)
-	}
 }
 
-// Issued returns the clients' certificates that the admin has noted under its present CA.
-func (r *Registrar) Issued() (all []Issued, _ error) {
+// Issued returns the clients' certificates and the tokens that the admin has noted under its present CA.
+func (r *Registrar) Issued() (all []Issued, tokens []string, _ error) {
 	f, err := folder.ReadOnly(filepath.Dir(r.copyPath())).Open(r.issuedName())
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer f.Close()
 	lines := bufio.NewScanner(io.NewSectionReader(f, 0, math.MaxInt64))
@@ -86,9 +103,11 @@ func (r *Registrar) Issued() (all []Issued, _ error) {
 		text, name, _ := strings.Cut(lines.Text(), " ")
 		if key, err := hex.DecodeString(text); err == nil && len(key) == len(pki.ClientKey{}) { // The rotation counts any client that damage has cost.
 			all = append(all, Issued{Name: name, Key: pki.ClientKey(key)})
+		} else if text == tokenMark && name != "" {
+			tokens = append(tokens, name)
 		}
 	}
-	return all, lines.Err()
+	return all, tokens, lines.Err()
 }
 
 // IssuedIn returns the clients' certificates at some paths, as for Certificates, that a check accepts. It passes over any other holder's.

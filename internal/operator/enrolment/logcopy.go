@@ -56,6 +56,9 @@ func (r *Registrar) lookUpInCopy(names []string) error {
 		*names = slices.DeleteFunc(*names, func(name string) bool { return !wanted[name] })
 	}
 	return r.readLogCopy(func(change *pb.AccessChange, _ []byte, _ *pb.AccessState) {
+		for _, c := range change.Certified {
+			change.Enrolments = append(change.Enrolments, c.Terms)
+		}
 		for _, terms := range change.Enrolments {
 			keep(&terms.Names)
 		}
@@ -63,7 +66,7 @@ func (r *Registrar) lookUpInCopy(names []string) error {
 			keep(&revocation.Names)
 		}
 		keep(&change.Connected)
-		change.FormerClients = nil
+		change.FormerClients, change.Certified = nil, nil
 		r.inLog.Apply(change)
 	})
 }

@@ -70,6 +70,10 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 	if err := e.checkNotEnded(p, old); err != nil {
 		return err
 	}
+	if entry := e.Registrar.entry(id.Name); entry.Token != "" && !e.revoked(entry.Identity) && (!e.Joined || !e.online() || id.Role != pki.Client) {
+		return fmt.Errorf("%q has joined with token %s, and whoever did that would get these rights too. If that is meant, add --joined, "+
+			"which needs a running cluster and a client's role. Otherwise revoke the name first, and then enroll it with --readmit", id.Name, entry.Token)
+	}
 	number, stands := e.revocation(id.Name)
 	if old != nil {
 		stands = e.revoked(old.Credentials.Identity)

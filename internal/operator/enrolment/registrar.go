@@ -129,6 +129,9 @@ func (r *Registrar) record(ctx context.Context, certificates []pki.Identity) err
 		entries := make([]register.Entry, len(certificates))
 		for i, id := range certificates {
 			entries[i].Identity = id
+			if known := r.entry(id.Name); known.Enrolled == id.Enrolled { // Enrolment.Joined has vouched for any token.
+				entries[i].Token = known.Token
+			}
 		}
 		if err := r.send(ctx, entries); err != nil {
 			return err

@@ -84,6 +84,9 @@ func GatherAccess(from Source, b *pb.Backup, copied [][]byte, unlogged *register
 		table.Apply(change)
 		a.others = append(a.others, change)
 	}
+	if ended := table.EndedIn(outside); ended.SizeVT() > 0 {
+		a.others = append(a.others, ended)
+	}
 	for range table.Revocations("", "") {
 		a.Revoked++
 	}

@@ -229,10 +229,13 @@ func (s *Clients) CloseIf(condition func(*Client) bool) {
 // Served is the number of connections that carry requests.
 func (s *Clients) Served() int { return int(s.served.Load()) }
 
-// DescribeExpiry names the connected client whose certificate ends first.
+// DescribeExpiry names the connected client whose certificate ends first, of those that may need an admin.
 func (s *Clients) DescribeExpiry(status *pb.NodeIdentity) {
 	for _, owner := range s.Conns.Owners() {
 		who := &owner.(*Client).Who
+		if s.renewsInTime(who) {
+			continue
+		}
 		if at := who.Expires.UnixMilli(); who.Role != pki.Node && at > 0 && (status.ClientExpiresMs == 0 || at < status.ClientExpiresMs) {
 			status.ClientExpiresMs, status.Client = at, who.Name
 		}

@@ -51,6 +51,10 @@ func passOf(v *accesslog.View) pass { return pass{v.Checked(), v.State.GetNumber
 
 // Denial is the answer for a client that has been revoked.
 func (c *Client) Denial() *pb.Reply {
+	if online := c.Who.Online; online != nil && !c.all.Access.View().Table.ListsIssuer(online.Issuer) {
+		c.conn.Close() // The next handshake is refused, and the client then renews if it may.
+		return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: fmt.Sprintf("the issuer of the certificate of %s has been retired", c.Who)}
+	}
 	if c.all.Access.View().Lookup(c.Who.Name).Revoked <= c.Who.Enrolled {
 		return &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf("%s has been enrolled again with other rights, which ends this profile", c.Who)}
 	}

@@ -48,6 +48,13 @@ func (c *Copy) startOf(count int) int64 {
 	return c.ends[count-1]
 }
 
+// Size is that of the node's file.
+func (c *Copy) Size() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.startOf(len(c.ends))
+}
+
 // save returns the number of the last change that it has tried to save. Only Run calls it.
 func (c *Copy) save() (through uint64, err error) {
 	c.mu.Lock()

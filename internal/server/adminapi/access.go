@@ -23,7 +23,15 @@ func (a *API) serveAccess(c *frontend.Call, call *pb.AccessCall) {
 		change.Record, _ = given.MarshalVT() // The message has no field that can fail to encode.
 	case *pb.AccessCall_Confirm:
 		change.Confirm = &call.Confirm
+	case *pb.AccessCall_CreateToken, *pb.AccessCall_RevokeToken, *pb.AccessCall_ReplaceIssuer, *pb.AccessCall_RetireIssuersBefore, *pb.AccessCall_Grace:
+		a.changeAccess(c, change, func() { a.changeIssuer(c, c.Request.GetAccess()) })
+		return
 	}
+	a.changeAccess(c, change, func() { c.Answer(&pb.Reply{Access: a.read(call)}) })
+}
+
+// changeAccess makes a change, which may be empty, and goes on once this node's copy of the log has it. It answers any failure itself.
+func (a *API) changeAccess(c *frontend.Call, change *pb.ControlCall, then func()) {
 	a.change(c, change, func(reply *pb.Reply) {
 		m := reply.Control.GetMap()
 		switch {
@@ -33,8 +41,8 @@ func (a *API) serveAccess(c *frontend.Call, call *pb.AccessCall) {
 			c.Fail(pb.Reply_INVALID, "the cluster has no access log until its upgrade is finished")
 		default:
 			a.Runtime.Go(func() {
-				if a.await(func() bool { return a.Access.Number() >= m.Access.GetNumber() }) {
-					c.Answer(&pb.Reply{Access: a.read(call)})
+				if a.Await(func() bool { return a.Access.Number() >= m.Access.GetNumber() }) {
+					then()
 				} else {
 					c.Fail(pb.Reply_UNAVAILABLE, "this node has yet to get the last changes of the access log")
 				}
@@ -46,7 +54,7 @@ func (a *API) serveAccess(c *frontend.Call, call *pb.AccessCall) {
 // read answers a call from what this node has.
 func (a *API) read(call *pb.AccessCall) *pb.AccessReply {
 	v := a.Access.View()
-	reply := &pb.AccessReply{State: v.State}
+	reply := &pb.AccessReply{State: v.State, Issuer: v.Table.Issuer(), Ca: a.own.Current().CA.Key()}
 	switch call := call.Call.(type) {
 	case *pb.AccessCall_LookUp:
 		fill(reply, func(yield func(register.Entry) bool) {
@@ -64,6 +72,12 @@ func (a *API) read(call *pb.AccessCall) *pb.AccessReply {
 		fill(reply, entries(call.Page.GetPrefix(), call.Page.GetAfter()))
 	case *pb.AccessCall_Changes_:
 		reply.Changes = a.Access.After(call.Changes.GetAfter(), maxChanges)
+	case *pb.AccessCall_TokensAfter:
+		reply.Tokens = listTokens(v.Table, call.TokensAfter)
+	case *pb.AccessCall_RevokeToken:
+		if token := v.Table.Token(call.RevokeToken); token != nil {
+			reply.Tokens = []*pb.TokenState{token}
+		}
 	case *pb.AccessCall_CutBy:
 		reply.Prefix = v.Table.CutBy(call.CutBy)
 	}

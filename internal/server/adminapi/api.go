@@ -1,5 +1,5 @@
 // Package adminapi answers the calls of admins and operators: the cluster's status, and changes of its keys (keys.go)
-// and of its map (map.go), and calls on the access log (access.go). Callers who can be revoked are first checked against the
+// and of its map (map.go), and calls on the access log (access.go, issuer.go). Callers who can be revoked are first checked against the
 // latest revocations (recheck.go), and a change is answered only once it is anchored (change.go).
 //
 // It has no state of its own, so any goroutine may use it.
@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
@@ -27,14 +28,15 @@ type Cluster interface {
 type API struct {
 	*nodeenv.Env
 	cluster Cluster
+	own     *pki.Credentials
 	roots   seal.Roots
 	// anchoredAccess returns the number of the last change of the access log that the node's anchors know of.
 	anchoredAccess func() uint64
 }
 
-// New returns the API of a node with these root keys.
-func New(env *nodeenv.Env, cluster Cluster, roots seal.Roots, anchoredAccess func() uint64) *API {
-	return &API{Env: env, cluster: cluster, roots: roots, anchoredAccess: anchoredAccess}
+// New returns the API of a node with these credentials and root keys.
+func New(env *nodeenv.Env, cluster Cluster, own *pki.Credentials, roots seal.Roots, anchoredAccess func() uint64) *API {
+	return &API{Env: env, cluster: cluster, own: own, roots: roots, anchoredAccess: anchoredAccess}
 }
 
 // Serve takes over a ClusterStatus, RotateKeys, UseRoot, ChangeMap or Access call that has been admitted. It never waits.

@@ -39,7 +39,7 @@ func (f *fakeCluster) StatusOf(uint32, time.Duration) *pb.NodeStatus { return f.
 
 func serve(r *envtest.Rig, f *fakeCluster, request *pb.Request) *pb.Reply {
 	var replies envtest.Replies
-	New(r.Env, f, seal.RootKeys{{1}}, func() uint64 { return 0 }).Serve(&access.Client{Who: pki.Identity{Role: pki.Admin}}, r.Loops.NewCall(request, replies.Add))
+	New(r.Env, f, nil, seal.RootKeys{{1}}, func() uint64 { return 0 }).Serve(&access.Client{Who: pki.Identity{Role: pki.Admin}}, r.Loops.NewCall(request, replies.Add))
 	r.Sleep(time.Millisecond)
 	return replies[0]
 }

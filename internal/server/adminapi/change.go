@@ -1,8 +1,6 @@
 package adminapi
 
 import (
-	"time"
-
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -22,20 +20,10 @@ func (a *API) change(c *frontend.Call, call *pb.ControlCall, done func(*pb.Reply
 			return
 		}
 		a.Runtime.Go(func() {
-			if !a.await(anchored) {
+			if !a.Await(anchored) {
 				reply = &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: "the change may have been made, but this node's anchors do not store it"}
 			}
 			done(reply)
 		})
 	})
-}
-
-// await waits for something that usually takes a round trip or two, and reports whether it has come about in time.
-func (a *API) await(condition func() bool) bool {
-	for pause, end := time.Millisecond/2, a.Runtime.Elapsed()+a.RouteTimeout(); !condition(); pause = min(pause+pause/2, a.Election/4) {
-		if a.Runtime.Elapsed() > end || !a.Sleep(pause) {
-			return false
-		}
-	}
-	return true
 }

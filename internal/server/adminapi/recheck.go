@@ -23,7 +23,7 @@ func (a *API) recheck(c *access.Client, done func(*pb.Reply)) {
 		}
 		m := reply.Control.Map
 		a.Runtime.Go(func() {
-			switch current := a.await(func() bool { return a.Access.View().Map.Version >= m.Version }); {
+			switch current := a.Await(func() bool { return a.Access.View().Map.Version >= m.Version }); {
 			case c.Revoked():
 				done(c.Denial())
 			case !current:

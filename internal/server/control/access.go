@@ -13,7 +13,7 @@ import (
 
 // From feature level 2 on, whatever changes who may do what is appended to the access log. Each change is a row of the group's store.
 // The map has only the log's last state, so a change makes a new map, and the shards' fence (keyring.go) still goes by the map's version.
-// Appending reads no row, and has no limit but the disk.
+// Appending has no limit but the disk, and only a join or a renewal reads rows (issuer.go).
 
 // Row is an encoded change of the access log.
 type Row struct {
@@ -60,6 +60,7 @@ func logAccess(state *pb.ControlState, call *pb.ControlCall, before *pb.ClusterM
 	if describeSettings(change, call, before, m); root != "" && Root(state.Keyring) != root {
 		change.RootKey = Root(state.Keyring)
 	}
+	changeIssuer(state, call.Issuer, change)
 	if change.Acts = acts; change.SizeVT() > 0 {
 		changes = append(changes, change)
 	}
@@ -74,7 +75,7 @@ func logAccess(state *pb.ControlState, call *pb.ControlCall, before *pb.ClusterM
 		encoded, state.Map.Access = register.Append(state.Map.Access, change)
 		rows = append(rows, Row{change.Number, encoded})
 	}
-	if k := state.Keyring; k != nil && len(change.Revocations) > 0 {
+	if k := state.Keyring; k != nil && register.Revokes(change) {
 		k.Revision++
 		k.Revocations = state.Map.Version
 	}
@@ -89,6 +90,7 @@ func requestedChange(call *pb.ControlCall, access *pb.AccessState) (*pb.AccessCh
 	}
 	change := &pb.AccessChange{Enrolments: given.Enrolments, Revocations: given.Revocations, Connected: given.Connected, FormerClients: given.FormerClients}
 	change.ReportedActs = given.ReportedActs
+	change.Token, change.RevokedTokens, change.RetiredIssuers, change.Grace = given.Token, given.RevokedTokens, given.RetiredIssuers, given.Grace
 	if call.Confirm != nil && access.GetUnconfirmed() {
 		if *call.Confirm != access.Number {
 			return change, fmt.Errorf("the last change of access has the number %d, not %d", access.Number, *call.Confirm)

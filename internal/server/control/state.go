@@ -28,6 +28,9 @@ func Apply(s *store.Store, call *pb.ControlCall, timeMillis int64) (*pb.ControlS
 	if err != nil || !Changes(call) {
 		return state, err
 	}
+	if call, err = Screen(state, call, func(number uint64) ([]byte, error) { return ReadRow(s, number) }); err != nil {
+		return nil, err
+	}
 	rows, refusal := Advance(state, call, timeMillis)
 	for _, row := range rows {
 		s.SetValue(rowName(row.Number), row.Change)
@@ -65,7 +68,7 @@ func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (ro
 // Changes reports whether a call needs to be in the log.
 func Changes(call *pb.ControlCall) bool {
 	return call.GetRotate() != nil || call.GetRewrapped() != nil || call.GetRetireBelow() != 0 || call.GetFirstMap() != nil || call.GetChange().SizeVT() > 0 ||
-		len(call.GetRecord()) > 0 || len(call.GetInherited()) > 0 || call != nil && call.Confirm != nil
+		len(call.GetRecord()) > 0 || len(call.GetInherited()) > 0 || call.GetIssuer() != nil || call != nil && call.Confirm != nil
 }
 
 // Rotation is the call that moves on from a keyring, which is nil at first. The announced generation

@@ -16,7 +16,14 @@ func (h *Host) committedMap(r *replica.Replica) (*pb.ClusterMap, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.Access.ReadRows(func(number uint64) ([]byte, error) { return control.ReadRow(s, number) }, math.MaxUint64)
+	replayed := map[uint64][]byte{}
+	readRow := func(number uint64) ([]byte, error) {
+		if change := replayed[number]; change != nil {
+			return change, nil
+		}
+		return control.ReadRow(s, number)
+	}
+	h.Access.ReadRows(readRow, math.MaxUint64)
 	for _, e := range entries {
 		decoded, err := replica.Decode(e)
 		if err != nil {
@@ -28,8 +35,12 @@ func (h *Host) committedMap(r *replica.Replica) (*pb.ClusterMap, error) {
 				return state.Map, err
 			}
 			if call := request.GetControl(); control.Changes(call) {
+				if call, err = control.Screen(state, call, readRow); err != nil {
+					return state.Map, err
+				}
 				rows, _ := control.Advance(state, call, decoded.TimeMillis) // A refused change leaves the map as it is.
 				for _, row := range rows {
+					replayed[row.Number] = row.Change
 					h.Access.Take(row.Change)
 				}
 			}

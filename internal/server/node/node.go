@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/contact"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/hosting"
+	"github.com/ledgerlock/ledgerlock/internal/server/issuer"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/server/notice"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
@@ -101,6 +102,7 @@ type node struct {
 	cluster  *cluster.Cluster
 	time     *cluster.Timekeeper
 	admin    *adminapi.API
+	issuer   *issuer.Service
 	resume   *resume.Service
 	names    *notice.Names
 
@@ -164,12 +166,15 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.names.Run)
 	n.Goroutines.Go(n.clients.AnnounceRotations)
 	n.Goroutines.Go(n.clients.CloseEnded)
+	n.Goroutines.Go(n.issuer.Run)
+	n.Goroutines.Go(func() { n.clients.AnnounceRenewals(n.issuer.Edition, n.issuer.Outdated) })
 	if !c.RecordsNoNames {
 		n.Goroutines.Go(func() { n.clients.RecordNames(n.cluster.Change) })
 	}
 	n.Goroutines.Go(func() { n.Access.Run(n.Ctx, c.ReadOnly) })
 	n.started.Notify()
 	c.Listener.JudgeExpiry(n.time.Expired)
+	c.Listener.Vouch(n.issuer.Vouch)
 	transport.JudgeFormerClients(c.Listener, n.formerClient)
 	n.agents.Begin()
 	n.Start(func() error { return c.Listener.Serve(n.accept) })
@@ -217,7 +222,11 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.watches, n.names = watch.NewHub(env, n.router), notice.New(env, n.router.Ask)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
 	n.agents, n.contacts = contact.NewBook(env, n.clients.Named), contact.NewService(env, n.cluster.SightingsAt)
-	n.admin = adminapi.New(env, n.cluster, c.RootKeys, n.log.AccessNumber)
+	n.admin = adminapi.New(env, n.cluster, c.Credentials, c.RootKeys, n.log.AccessNumber)
+	n.issuer = issuer.New(issuer.Config{
+		Env: env, Credentials: c.Credentials, RootKeys: c.RootKeys,
+		AskControl: n.cluster.AskControl, Learn: n.router.Learn, Anchored: n.log.AccessNumber, KnowsTime: n.time.KnowsTime,
+	})
 	n.shards = shard.NewSet(shard.Config{
 		Env: env, Router: n.router, Names: n.names, Time: n.time, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
 

@@ -13,6 +13,10 @@ import (
 // accept serves one connection.
 func (n *node) accept(stream transport.Stream) {
 	who := stream.Peer()
+	if who.Role == pki.Applicant {
+		n.issuer.Serve(stream)
+		return
+	}
 	if who.Role != pki.Node && who.Role != pki.Admin && !who.Revocable() {
 		transport.Refuse(n.Ctx, n.Runtime, stream, fmt.Sprintf("this node does not serve %s", who))
 		return
@@ -23,7 +27,7 @@ func (n *node) accept(stream transport.Stream) {
 	}
 	greeting := &pb.Hello{
 		TimeMs: n.time.TimeFor(&who), EarliestMs: n.shards.Earliest(), Nodes: n.clients.NodeList(), Address: n.Map().Node(n.ID).GetAddress(),
-		ReportsProgress: true,
+		ReportsProgress: true, Renews: n.Access.View().Table.NewestIssuer() != nil, Renew: n.issuer.Outdated(&who),
 	}
 	conn := transport.NewConn(n.Runtime, stream, greeting)
 	c := n.clients.Add(conn, who, greeting)

@@ -82,10 +82,11 @@ func (n *node) describeMetrics() *pb.NodeFigures {
 	f := &n.metrics
 	m := &pb.NodeFigures{
 		Commit: f.commit.Message(), Sync: n.log.Syncs.Message(), Durable: n.log.Durable.Message(),
-		Watches: n.watches.Held(),
+		Watches: n.watches.Held(), AccessLogBytes: uint64(n.Access.Size()),
 	}
 	n.shards.DescribeMetrics(m)
 	n.clients.DescribeHandshakes(m)
+	n.issuer.DescribeMetrics(m)
 	for status := pb.Reply_BUSY; int(status) < len(f.failures); status++ {
 		if name, known := pb.Reply_Status_name[int32(status)]; known {
 			m.Failures = append(m.Failures, &pb.Count{Name: strings.ToLower(name), Count: f.failures[status].Load()})

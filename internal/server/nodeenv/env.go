@@ -123,3 +123,13 @@ func (e *Env) NoteMove(name string, own *pb.NewAddress) {
 func (e *Env) DialNode(node *pb.NodeInfo, purpose pb.Hello_Purpose) (conn *transport.Conn, release func(), err error) {
 	return e.Dial(pki.Identity{Role: pki.Node, Name: node.Name}, node.Address, purpose)
 }
+
+// Await waits for something that usually takes a round trip or two, and reports whether it has come about in time.
+func (e *Env) Await(condition func() bool) bool {
+	for pause, end := time.Millisecond/2, e.Runtime.Elapsed()+e.RouteTimeout(); !condition(); pause = min(pause+pause/2, e.Election/4) {
+		if e.Runtime.Elapsed() > end || !e.Sleep(pause) {
+			return false
+		}
+	}
+	return true
+}

@@ -3,7 +3,6 @@ package adminlog
 
 import (
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
@@ -114,16 +113,16 @@ var descriptions = map[string]func(*Reader, *pb.AccessChange){
 	"reported_acts":  func(r *Reader, c *pb.AccessChange) { r.addActs(c.ReportedActs, true) },
 	"connected":      func(r *Reader, c *pb.AccessChange) { r.addEach("saw_unregistered", c.Connected) },
 	"revoked_tokens": func(r *Reader, c *pb.AccessChange) { r.addEach("revoked_token", c.RevokedTokens) },
-	"issuer":         func(r *Reader, c *pb.AccessChange) { r.add("made_issuer", keyID(c.Issuer)) },
+	"issuer":         func(r *Reader, c *pb.AccessChange) { r.add("made_issuer", pki.KeyID(c.Issuer)) },
 	"grace":          func(r *Reader, c *pb.AccessChange) { r.add("set_grace", "", "grace", span(c.Grace.Ms)) },
 	"retired_issuers": func(r *Reader, c *pb.AccessChange) {
 		for _, key := range c.RetiredIssuers {
-			r.add("retired_issuer", keyID(key))
+			r.add("retired_issuer", pki.KeyID(key))
 		}
 	},
 	"token": func(r *Reader, c *pb.AccessChange) {
 		t := c.Token
-		r.add("made_token", keyID(t.Key), "rights", register.IdentityIn(t.Rights, "{name}").Rights(), "uses", fmt.Sprint(t.Uses), "expires", date(time.UnixMilli(t.ExpiresMs)))
+		r.add("made_token", pki.KeyID(t.Key), "rights", register.IdentityIn(t.Rights, "{name}").Rights(), "uses", fmt.Sprint(t.Uses), "expires", date(time.UnixMilli(t.ExpiresMs)))
 	},
 	"retentions": func(r *Reader, c *pb.AccessChange) {
 		if !restores(c) {
@@ -210,7 +209,7 @@ func (r *Reader) describeQuotas(c *pb.AccessChange) {
 // describeFormerClients takes the end of a CA's first list of its predecessor's clients for its making.
 func (r *Reader) describeFormerClients(c *pb.AccessChange) {
 	list := c.FormerClients
-	switch id := keyID(list.Ca); {
+	switch id := pki.KeyID(list.Ca); {
 	case !list.Last || !pki.SignedClientList(list.Ca, list.Keys, list.Last, list.Signature):
 	case r.cas[id]:
 		r.add("listed_former_clients", id)
@@ -260,8 +259,3 @@ func span(millis int64) string {
 }
 
 func date(t time.Time) string { return t.UTC().Format(time.RFC3339) }
-
-func keyID(public []byte) string {
-	sum := sha256.Sum256(public)
-	return hex.EncodeToString(sum[:8])
-}

@@ -187,7 +187,7 @@ type Hello struct {
 	Place           *Place                 `protobuf:"bytes,710,opt,name=place,proto3" json:"place,omitempty"`                                             // a client's own
 	KeyGeneration   uint64                 `protobuf:"varint,221,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`       // the newest that a client has heard of, if it wants the notices of later ones
 	ReportsProgress bool                   `protobuf:"varint,222,opt,name=reports_progress,json=reportsProgress,proto3" json:"reports_progress,omitempty"` // a client wants notices with receiving, and a node sends them to those that do
-	Ca              []byte                 `protobuf:"bytes,660,opt,name=ca,proto3" json:"ca,omitempty"`                                                   // for an applicant: the CA's certificate
+	Renews          bool                   `protobuf:"varint,660,opt,name=renews,proto3" json:"renews,omitempty"`                                          // the cluster has an online issuer
 	Unregistered    bool                   `protobuf:"varint,661,opt,name=unregistered,proto3" json:"unregistered,omitempty"`                              // with refusal: the register does not bear the client's certificate out
 	Renew           bool                   `protobuf:"varint,662,opt,name=renew,proto3" json:"renew,omitempty"`                                            // the client's certificate is from an issuer or a CA that has been replaced
 	unknownFields   protoimpl.UnknownFields
@@ -308,11 +308,11 @@ func (x *Hello) GetReportsProgress() bool {
 	return false
 }
 
-func (x *Hello) GetCa() []byte {
+func (x *Hello) GetRenews() bool {
 	if x != nil {
-		return x.Ca
+		return x.Renews
 	}
-	return nil
+	return false
 }
 
 func (x *Hello) GetUnregistered() bool {
@@ -2003,6 +2003,7 @@ type Reply struct {
 	Access               *AccessReply   `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`
 	Issued               []byte         `protobuf:"bytes,660,opt,name=issued,proto3" json:"issued,omitempty"`                         // answers an Application: a certificate
 	Renew                bool           `protobuf:"varint,661,opt,name=renew,proto3" json:"renew,omitempty"`                          // in a notice: as in Hello
+	Ca                   []byte         `protobuf:"bytes,662,opt,name=ca,proto3" json:"ca,omitempty"`                                 // in the notice that follows an applicant's Hello: the CA's certificate
 	Revision             uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
 	Nodes                *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
 	LastOwned            uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
@@ -2318,6 +2319,13 @@ func (x *Reply) GetRenew() bool {
 		return x.Renew
 	}
 	return false
+}
+
+func (x *Reply) GetCa() []byte {
+	if x != nil {
+		return x.Ca
+	}
+	return nil
 }
 
 func (x *Reply) GetRevision() uint64 {
@@ -2717,7 +2725,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x8a\x05\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x92\x05\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2732,8 +2740,8 @@ const file_client_proto_rawDesc = "" +
 	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\x12(\n" +
 	"\x05place\x18\xc6\x05 \x01(\v2\x11.ledgerlock.PlaceR\x05place\x12&\n" +
 	"\x0ekey_generation\x18\xdd\x01 \x01(\x04R\rkeyGeneration\x12*\n" +
-	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\x12\x0f\n" +
-	"\x02ca\x18\x94\x05 \x01(\fR\x02ca\x12#\n" +
+	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\x12\x17\n" +
+	"\x06renews\x18\x94\x05 \x01(\bR\x06renews\x12#\n" +
 	"\funregistered\x18\x95\x05 \x01(\bR\funregistered\x12\x15\n" +
 	"\x05renew\x18\x96\x05 \x01(\bR\x05renew\"\x99\x01\n" +
 	"\aPurpose\x12\f\n" +
@@ -2880,7 +2888,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xfa\x0e\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\x8b\x0f\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2927,7 +2935,8 @@ const file_client_proto_rawDesc = "" +
 	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x120\n" +
 	"\x06access\x18\xde\x02 \x01(\v2\x17.ledgerlock.AccessReplyR\x06access\x12\x17\n" +
 	"\x06issued\x18\x94\x05 \x01(\fR\x06issued\x12\x15\n" +
-	"\x05renew\x18\x95\x05 \x01(\bR\x05renew\x12\x1a\n" +
+	"\x05renew\x18\x95\x05 \x01(\bR\x05renew\x12\x0f\n" +
+	"\x02ca\x18\x96\x05 \x01(\fR\x02ca\x12\x1a\n" +
 	"\brevision\x18F \x01(\x04R\brevision\x12*\n" +
 	"\x05nodes\x183 \x01(\v2\x14.ledgerlock.NodeListR\x05nodes\x12\x1d\n" +
 	"\n" +

@@ -39,13 +39,9 @@ func (m *Hello) CloneVT() *Hello {
 	r.Place = m.Place.CloneVT()
 	r.KeyGeneration = m.KeyGeneration
 	r.ReportsProgress = m.ReportsProgress
+	r.Renews = m.Renews
 	r.Unregistered = m.Unregistered
 	r.Renew = m.Renew
-	if rhs := m.Ca; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Ca = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -798,6 +794,11 @@ func (m *Reply) CloneVT() *Reply {
 		copy(tmpBytes, rhs)
 		r.Issued = tmpBytes
 	}
+	if rhs := m.Ca; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Ca = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -984,7 +985,7 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.ReportsProgress != that.ReportsProgress {
 		return false
 	}
-	if string(this.Ca) != string(that.Ca) {
+	if this.Renews != that.Renews {
 		return false
 	}
 	if this.Unregistered != that.Unregistered {
@@ -2452,6 +2453,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.Renew != that.Renew {
 		return false
 	}
+	if string(this.Ca) != string(that.Ca) {
+		return false
+	}
 	if !this.Contacts.EqualVT(that.Contacts) {
 		return false
 	}
@@ -2679,14 +2683,17 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if len(m.Ca) > 0 {
-		i -= len(m.Ca)
-		copy(dAtA[i:], m.Ca)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ca)))
+	if m.Renews {
+		i--
+		if m.Renews {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x29
 		i--
-		dAtA[i] = 0xa2
+		dAtA[i] = 0xa0
 	}
 	if m.ReportsProgress {
 		i--
@@ -4672,6 +4679,15 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if len(m.Ca) > 0 {
+		i -= len(m.Ca)
+		copy(dAtA[i:], m.Ca)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ca)))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Renew {
 		i--
 		if m.Renew {
@@ -5485,9 +5501,8 @@ func (m *Hello) SizeVT() (n int) {
 	if m.ReportsProgress {
 		n += 3
 	}
-	l = len(m.Ca)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.Renews {
+		n += 3
 	}
 	if m.Unregistered {
 		n += 3
@@ -6500,6 +6515,10 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Renew {
 		n += 3
 	}
+	l = len(m.Ca)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Contacts != nil {
 		l = m.Contacts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6928,10 +6947,10 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReportsProgress = bool(v != 0)
 		case 660:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ca", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renews", wireType)
 			}
-			var byteLen int
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6941,26 +6960,12 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Ca = append(m.Ca[:0], dAtA[iNdEx:postIndex]...)
-			if m.Ca == nil {
-				m.Ca = []byte{}
-			}
-			iNdEx = postIndex
+			m.Renews = bool(v != 0)
 		case 661:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unregistered", wireType)
@@ -11979,6 +11984,40 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Renew = bool(v != 0)
+		case 662:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ca", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ca = append(m.Ca[:0], dAtA[iNdEx:postIndex]...)
+			if m.Ca == nil {
+				m.Ca = []byte{}
+			}
+			iNdEx = postIndex
 		case 710:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Contacts", wireType)
@@ -13234,10 +13273,10 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReportsProgress = bool(v != 0)
 		case 660:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ca", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renews", wireType)
 			}
-			var byteLen int
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13247,23 +13286,12 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Ca = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
+			m.Renews = bool(v != 0)
 		case 661:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unregistered", wireType)
@@ -18247,6 +18275,37 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Renew = bool(v != 0)
+		case 662:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ca", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ca = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 710:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Contacts", wireType)

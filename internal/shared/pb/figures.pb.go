@@ -147,9 +147,12 @@ type NodeFigures struct {
 	FullHandshakes    uint64                 `protobuf:"varint,460,opt,name=full_handshakes,json=fullHandshakes,proto3" json:"full_handshakes,omitempty"` // accepted
 	ResumedHandshakes uint64                 `protobuf:"varint,461,opt,name=resumed_handshakes,json=resumedHandshakes,proto3" json:"resumed_handshakes,omitempty"`
 	WaitingHandshakes uint32                 `protobuf:"varint,462,opt,name=waiting_handshakes,json=waitingHandshakes,proto3" json:"waiting_handshakes,omitempty"` // in the queue now
-	Watches           uint32                 `protobuf:"varint,40,opt,name=watches,proto3" json:"watches,omitempty"`                                               // held now
-	DiskReserveBytes  uint64                 `protobuf:"varint,120,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`  // that commits and copies leave free
-	ShortOfSpace      bool                   `protobuf:"varint,121,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`              // less than that is free
+	Joins             uint64                 `protobuf:"varint,660,opt,name=joins,proto3" json:"joins,omitempty"`                                                  // certificates that the node has issued
+	Renewals          uint64                 `protobuf:"varint,661,opt,name=renewals,proto3" json:"renewals,omitempty"`
+	AccessLogBytes    uint64                 `protobuf:"varint,662,opt,name=access_log_bytes,json=accessLogBytes,proto3" json:"access_log_bytes,omitempty"`
+	Watches           uint32                 `protobuf:"varint,40,opt,name=watches,proto3" json:"watches,omitempty"`                                              // held now
+	DiskReserveBytes  uint64                 `protobuf:"varint,120,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"` // that commits and copies leave free
+	ShortOfSpace      bool                   `protobuf:"varint,121,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`             // less than that is free
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -292,6 +295,27 @@ func (x *NodeFigures) GetResumedHandshakes() uint64 {
 func (x *NodeFigures) GetWaitingHandshakes() uint32 {
 	if x != nil {
 		return x.WaitingHandshakes
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetJoins() uint64 {
+	if x != nil {
+		return x.Joins
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetRenewals() uint64 {
+	if x != nil {
+		return x.Renewals
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetAccessLogBytes() uint64 {
+	if x != nil {
+		return x.AccessLogBytes
 	}
 	return 0
 }
@@ -516,7 +540,7 @@ const file_figures_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"1\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xdb\x05\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xba\x06\n" +
 	"\vNodeFigures\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x1d\n" +
@@ -535,7 +559,10 @@ const file_figures_proto_rawDesc = "" +
 	"\flapsed_turns\x18\r \x01(\x04R\vlapsedTurns\x12(\n" +
 	"\x0ffull_handshakes\x18\xcc\x03 \x01(\x04R\x0efullHandshakes\x12.\n" +
 	"\x12resumed_handshakes\x18\xcd\x03 \x01(\x04R\x11resumedHandshakes\x12.\n" +
-	"\x12waiting_handshakes\x18\xce\x03 \x01(\rR\x11waitingHandshakes\x12\x18\n" +
+	"\x12waiting_handshakes\x18\xce\x03 \x01(\rR\x11waitingHandshakes\x12\x15\n" +
+	"\x05joins\x18\x94\x05 \x01(\x04R\x05joins\x12\x1b\n" +
+	"\brenewals\x18\x95\x05 \x01(\x04R\brenewals\x12)\n" +
+	"\x10access_log_bytes\x18\x96\x05 \x01(\x04R\x0eaccessLogBytes\x12\x18\n" +
 	"\awatches\x18( \x01(\rR\awatches\x12,\n" +
 	"\x12disk_reserve_bytes\x18x \x01(\x04R\x10diskReserveBytes\x12$\n" +
 	"\x0eshort_of_space\x18y \x01(\bR\fshortOfSpace\"\x81\x03\n" +

@@ -99,6 +99,9 @@ func (m *NodeFigures) CloneVT() *NodeFigures {
 	r.FullHandshakes = m.FullHandshakes
 	r.ResumedHandshakes = m.ResumedHandshakes
 	r.WaitingHandshakes = m.WaitingHandshakes
+	r.Joins = m.Joins
+	r.Renewals = m.Renewals
+	r.AccessLogBytes = m.AccessLogBytes
 	r.Watches = m.Watches
 	r.DiskReserveBytes = m.DiskReserveBytes
 	r.ShortOfSpace = m.ShortOfSpace
@@ -324,6 +327,15 @@ func (this *NodeFigures) EqualVT(that *NodeFigures) bool {
 		return false
 	}
 	if this.WaitingHandshakes != that.WaitingHandshakes {
+		return false
+	}
+	if this.Joins != that.Joins {
+		return false
+	}
+	if this.Renewals != that.Renewals {
+		return false
+	}
+	if this.AccessLogBytes != that.AccessLogBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -555,6 +567,27 @@ func (m *NodeFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AccessLogBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessLogBytes))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Renewals != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Renewals))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Joins != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Joins))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.WaitingHandshakes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitingHandshakes))
@@ -943,6 +976,15 @@ func (m *NodeFigures) SizeVT() (n int) {
 	}
 	if m.WaitingHandshakes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitingHandshakes))
+	}
+	if m.Joins != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Joins))
+	}
+	if m.Renewals != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Renewals))
+	}
+	if m.AccessLogBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessLogBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1770,6 +1812,63 @@ func (m *NodeFigures) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitingHandshakes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 660:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joins", wireType)
+			}
+			m.Joins = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Joins |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 661:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renewals", wireType)
+			}
+			m.Renewals = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Renewals |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 662:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessLogBytes", wireType)
+			}
+			m.AccessLogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessLogBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2863,6 +2962,63 @@ func (m *NodeFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitingHandshakes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 660:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joins", wireType)
+			}
+			m.Joins = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Joins |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 661:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renewals", wireType)
+			}
+			m.Renewals = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Renewals |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 662:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessLogBytes", wireType)
+			}
+			m.AccessLogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccessLogBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

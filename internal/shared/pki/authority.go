@@ -60,6 +60,9 @@ func (ca *CA) check(cert *x509.Certificate) (Identity, error) {
 		} else if tag != ca.Rehearsal() {
 			return Identity{}, fmt.Errorf("the certificate of %q was not issued by rehearsal %s", cert.Subject.CommonName, ca.Rehearsal())
 		}
+		if id, ok := OnlineIdentity(cert); ok && id.Online.CA.Equal(ca.Key()) {
+			return Identity{}, fmt.Errorf("the certificate of %q is from the online issuer, so only the running cluster can check or renew it", cert.Subject.CommonName)
+		}
 		if cert.Issuer.SerialNumber == ca.Cluster.String() {
 			return Identity{}, fmt.Errorf("the certificate of %q was not issued by cluster %s under this CA: if the CA has been replaced, get the new ca.pem, or a new profile",
 				cert.Subject.CommonName, ca.Cluster)
@@ -75,6 +78,8 @@ type Credentials struct {
 	Certificate *x509.Certificate
 	Key         crypto.Signer // This is nil if only the holder has the key.
 	Identity    Identity
+	// Enrolled is the CA's own certificate, if this one was renewed from that by the online issuer. Otherwise it is nil.
+	Enrolled *x509.Certificate
 	// Renewed returns what has replaced these credentials since they were loaded, or nil. It may be nil itself.
 	Renewed func() *Credentials
 
@@ -100,7 +105,7 @@ func NewCredentials(ca *CA, der []byte, key crypto.Signer) (*Credentials, error)
 	if err != nil {
 		return nil, err
 	}
-	id, err := ca.Check(cert)
+	id, err := ca.checkOwn(cert)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package pki
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -46,6 +47,12 @@ type Identity struct {
 	Recorded bool
 	// NewAfter is the last accepted loss or restore before the name was first enrolled, if there was one. A renewal keeps it.
 	NewAfter Loss
+	// NoRenewal means that only an admin can renew the certificate.
+	NoRenewal bool
+	// Online is set if the certificate is from an online issuer.
+	Online *Online
+	// ApplicantKey is the public key of an Applicant.
+	ApplicantKey crypto.PublicKey
 }
 
 // Loss names an accepted loss or a restore.
@@ -87,6 +94,9 @@ func (id Identity) uri() *url.URL {
 	if id.Recorded {
 		query.Set("recorded", "1")
 	}
+	if id.NoRenewal {
+		query.Set("renewal", "none")
+	}
 	if id.NewAfter.Epoch != 0 {
 		query.Set("after", strconv.FormatUint(uint64(id.NewAfter.Epoch), 10))
 		query.Set("in", id.NewAfter.Restore)
@@ -109,9 +119,13 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	id := Identity{
 		Role: Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/"), Read: query["read"], Write: query["write"], Follow: query["follow"],
 		Enrolled: enrolled, Expires: cert.NotAfter, Recorded: query.Has("recorded"), NewAfter: Loss{query.Get("in"), uint32(after)},
+		NoRenewal: query.Has("renewal"),
 	}
 	if id.Role == namedAdmin {
 		id.Role, id.Named = Admin, true
 	}
-	return id, cmp.Or(err, malformed)
+	if err = cmp.Or(err, malformed); err == nil {
+		id.Online, err = onlineOf(cert, id)
+	}
+	return id, err
 }

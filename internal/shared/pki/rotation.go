@@ -129,7 +129,11 @@ func errFormer(cert *x509.Certificate) error {
 func (c *Credentials) ServesFormer() bool { return c.listed && c.Identity.Role == Node }
 
 // CheckCaller is CA.Check for whoever dials the holder. It also returns the key of the CA by which the caller counts.
+// An identity whose Online is set has yet to be found in the register.
 func (c *Credentials) CheckCaller(cert *x509.Certificate) (Identity, ed25519.PublicKey, error) {
+	if id, ok := OnlineIdentity(cert); ok && c.StillTrusts(id.Role, id.Online.CA) {
+		return id, id.Online.CA, nil
+	}
 	if c.ServesFormer() && c.CA.FormerIssued(cert) {
 		if id, err := IdentityOf(cert); err == nil && id.Role == Client {
 			return id, c.CA.Former, nil

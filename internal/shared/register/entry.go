@@ -6,11 +6,14 @@
 // From feature level 2 on, the register is what the access log adds up to. That log is a chain of numbered changes
 // (log.go), which is kept in a file (file.go) and folded into a Table (table.go). Below that level,
 // the register is a part of the cluster's map (inmap.go, page.go).
+//
+// The log also has the tokens (token.go, vacancy.go), and the online issuer with the keys that it certifies (issuer.go).
 package register
 
 import (
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -27,6 +30,10 @@ type Entry struct {
 	Unsure bool
 	// Connected says that a certificate with the name has connected while the register lacked it.
 	Connected bool
+	// Token is the ID of the one with which the name has joined. It is empty again if the name was then enrolled in ignorance of that.
+	Token string
+	// Renews says that the name renews by itself, so that its certificate may last beyond Expires.
+	Renews bool
 }
 
 // Named returns the entry of a name of which nothing is known.
@@ -60,11 +67,27 @@ func (e Entry) Join(other Entry) Entry {
 	if other.Revoked > e.Revoked {
 		e.Revoked, e.Unsure = other.Revoked, other.Unsure
 	}
+	switch {
+	case other.Role == "":
+	case e.Role == "" || other.Enrolled > e.Enrolled:
+		e.Token, e.Renews = other.Token, other.Renews
+	case other.Enrolled == e.Enrolled:
+		if e.Renews = e.Renews || other.Renews; other.Token != e.Token {
+			e.Token = ""
+		}
+	}
 	if other.Role != "" && (e.Role == "" || !includes(e.Identity, other.Identity)) {
 		e.Identity = join(e.Identity, other.Identity)
 	}
 	e.Connected = e.Connected || other.Connected
 	return e
+}
+
+// terms are those of an entry that has a role.
+func (e Entry) terms() *pb.Enrolment {
+	terms := termsOf(e.Identity)
+	terms.Token, terms.Renews = e.Token, e.Renews
+	return terms
 }
 
 // includes reports whether an entry needs no change for a certificate.

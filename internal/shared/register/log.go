@@ -38,7 +38,7 @@ func Follow(state *pb.AccessState, encoded []byte) (*pb.AccessChange, *pb.Access
 func after(state *pb.AccessState, change *pb.AccessChange, encoded []byte) *pb.AccessState {
 	hash := sha256.Sum256(encoded)
 	next := &pb.AccessState{Number: change.Number, Hash: hash[:], LastRevocation: state.GetLastRevocation()}
-	if len(change.Revocations) > 0 || change.Event == pb.AccessChange_UPGRADE { // The map's entries end some certificates too.
+	if Revokes(change) || change.Event == pb.AccessChange_UPGRADE { // The map's entries end some certificates too.
 		next.LastRevocation = change.Number
 	}
 	if change.OnlyActs() {
@@ -48,6 +48,11 @@ func after(state *pb.AccessState, change *pb.AccessChange, encoded []byte) *pb.A
 	return next
 }
 
+// Revokes reports whether a change ends certificates, so that no node may serve a client without it.
+func Revokes(change *pb.AccessChange) bool {
+	return len(change.Revocations) > 0 || len(change.RetiredIssuers) > 0
+}
+
 // Batches yields changes that hold some entries, and take about so many bytes each. With each comes its last name.
 func Batches(entries iter.Seq[Entry], limit int) iter.Seq2[*pb.AccessChange, string] {
 	return func(yield func(*pb.AccessChange, string) bool) {
@@ -55,7 +60,7 @@ func Batches(entries iter.Seq[Entry], limit int) iter.Seq2[*pb.AccessChange, str
 		for e := range entries {
 			terms, key := (*pb.Enrolment)(nil), ""
 			if e.Role != "" {
-				terms = termsOf(e.Identity)
+				terms = e.terms()
 				key = string(encode(terms))
 			}
 			if b.change != nil && b.size+len(key)+3*len(e.Name) > limit {

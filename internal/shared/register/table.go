@@ -22,6 +22,13 @@ type Table struct {
 	rights []*pb.Enrolment
 	known  map[string]uint32                // This finds an element of rights by its encoding. A snapshot has none.
 	former []*pb.AccessChange_FormerClients // These have good signatures. The list only grows.
+	// stems has the text before the holder's name in each prefix of rights and of the tokens, or all of a prefix that has none.
+	stems  *btreemap.BTreeMap[string, struct{}]
+	tokens *btreemap.BTreeMap[string, tokenRow] // These are keyed by ID.
+
+	issuance
+	keys        *btreemap.BTreeMap[keyUnderCA, int32] // Each has the index of its grant.
+	knownGrants map[Grant]int32                       // This finds that index. A snapshot has none.
 }
 
 // row is an Entry without pointers, since a node holds millions.
@@ -35,12 +42,16 @@ type row struct {
 // NewTable returns an empty table.
 func NewTable() *Table {
 	const degree = 32
-	return &Table{rows: btreemap.New[string, row](degree, strings.Compare), rights: []*pb.Enrolment{nil}, known: map[string]uint32{}}
+	return &Table{
+		rows: btreemap.New[string, row](degree, strings.Compare), rights: []*pb.Enrolment{nil}, known: map[string]uint32{},
+		stems: btreemap.New[string, struct{}](degree, strings.Compare), tokens: btreemap.New[string, tokenRow](degree, strings.Compare),
+		keys: btreemap.New[keyUnderCA, int32](degree, compareKeys), knownGrants: map[Grant]int32{},
+	}
 }
 
 // Snapshot returns a table that later changes do not reach, and that must not be changed. It copies nothing.
 func (t *Table) Snapshot() *Table {
-	return &Table{rows: t.rows.Clone(), rights: t.rights, former: t.former}
+	return &Table{rows: t.rows.Clone(), rights: t.rights, former: t.former, stems: t.stems.Clone(), tokens: t.tokens.Clone(), issuance: t.issuance, keys: t.keys.Clone()}
 }
 
 // Len is the number of names.
@@ -83,12 +94,17 @@ func (t *Table) entry(name string, r row) Entry {
 	if r.rights != 0 {
 		e.Identity = identity(t.rights[r.rights], name)
 		e.Enrolled, e.Expires = r.enrolled, unixTime(r.expires)
+		e.Token, e.Renews = t.rights[r.rights].Token, t.rights[r.rights].Renews
 	}
 	return e
 }
 
 // Ends is Entry.Ends for a certificate's name. It is quicker, and allocates nothing unless the certificate is from before the register.
+// It also ends the certificates of an online issuer that has been retired.
 func (t *Table) Ends(who *pki.Identity) bool {
+	if len(t.retired) > 0 && who.Online != nil && has(t.retired, who.Online.Issuer) {
+		return true
+	}
 	_, r, _ := t.rows.Get(who.Name)
 	return r.revoked > who.Enrolled || !who.Recorded && t.entry(who.Name, r).Supersedes(who)
 }
@@ -137,7 +153,7 @@ func (t *Table) Add(e Entry) {
 	e = t.Lookup(e.Name).Join(e)
 	r := row{revoked: e.Revoked, unsure: e.Unsure, connected: e.Connected}
 	if e.Role != "" {
-		r.rights, r.enrolled, r.expires = t.intern(termsOf(e.Identity)), e.Enrolled, e.Expires.Unix()
+		r.rights, r.enrolled, r.expires = t.intern(e.terms()), e.Enrolled, e.Expires.Unix()
 	}
 	t.set(e.Name, r)
 }
@@ -146,23 +162,10 @@ func (t *Table) Add(e Entry) {
 func (t *Table) Apply(change *pb.AccessChange) {
 	t.addFormerClients(change.GetFormerClients())
 	for _, terms := range change.GetEnrolments() {
-		if len(terms.Names) == 0 {
-			continue
-		}
-		fresh := row{rights: t.intern(terms), enrolled: terms.Enrolled, expires: terms.Expires}
-		for _, name := range terms.Names {
-			switch old, found := t.get(name); {
-			case !found:
-				t.set(name, fresh)
-			case old.rights == fresh.rights && old.enrolled == fresh.enrolled: // It has been renewed.
-				old.expires = max(old.expires, fresh.expires)
-				t.set(name, old)
-			default:
-				t.set(name, fresh)
-				t.Add(t.entry(name, old))
-			}
-		}
+		t.enroll(terms)
 	}
+	t.applyTokens(change)
+	t.applyIssuance(change)
 	for _, revocation := range change.GetRevocations() {
 		for _, name := range revocation.Names {
 			if r, _ := t.get(name); revocation.Number > r.revoked {
@@ -176,11 +179,31 @@ func (t *Table) Apply(change *pb.AccessChange) {
 	}
 }
 
+func (t *Table) enroll(terms *pb.Enrolment) {
+	if len(terms.Names) == 0 {
+		return
+	}
+	fresh := row{rights: t.intern(terms), enrolled: terms.Enrolled, expires: terms.Expires}
+	for _, name := range terms.Names {
+		switch old, found := t.get(name); {
+		case !found:
+			t.set(name, fresh)
+		case old.rights == fresh.rights && old.enrolled == fresh.enrolled: // It has been renewed.
+			old.expires = max(old.expires, fresh.expires)
+			t.set(name, old)
+		default:
+			t.set(name, fresh)
+			t.Add(t.entry(name, old))
+		}
+	}
+}
+
 func (t *Table) intern(terms *pb.Enrolment) uint32 {
-	rights := &pb.Enrolment{Role: terms.Role, Read: terms.Read, Write: terms.Write, Follow: terms.Follow}
+	rights := &pb.Enrolment{Role: terms.Role, Read: terms.Read, Write: terms.Write, Follow: terms.Follow, Token: terms.Token, Renews: terms.Renews}
 	key := string(encode(rights))
 	if _, ok := t.known[key]; !ok {
 		t.known[key], t.rights = uint32(len(t.rights)), append(t.rights, rights)
+		t.notePrefixes(rights)
 	}
 	return t.known[key]
 }

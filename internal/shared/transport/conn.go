@@ -232,6 +232,9 @@ func (c *Conn) ReceiveHello() (*pb.Hello, error) {
 	if hello.WireFormat != Format {
 		return nil, fmt.Errorf("%w: the peer speaks wire format %d, and this release speaks %d", ErrProtocol, hello.WireFormat, Format)
 	}
+	if hello.Unregistered {
+		return nil, fmt.Errorf("%w: %s", errUnregistered, hello.Refusal)
+	}
 	if hello.Refusal != "" {
 		return nil, fmt.Errorf("%w: %s", ErrRefused, hello.Refusal)
 	}

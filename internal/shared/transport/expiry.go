@@ -57,7 +57,7 @@ func (s *tlsStream) Read(p []byte) (int, error) {
 // IsRefusal reports whether the other side has refused a certificate. Any other alert may be the fault of one connection.
 func IsRefusal(err error) bool {
 	const bad, unsupported, revoked, expired, unknown, unknownCA, accessDenied, required = 42, 43, 44, 45, 46, 48, 49, 116 // These are from RFC 8446.
-	return isAlert(err, bad, unsupported, revoked, expired, unknown, unknownCA, accessDenied, required)
+	return errors.Is(err, errUnregistered) || isAlert(err, bad, unsupported, revoked, expired, unknown, unknownCA, accessDenied, required)
 }
 
 // isAlert reports whether the other side has sent one of some alerts. The package crypto/tls shows only its text.

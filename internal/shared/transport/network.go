@@ -34,6 +34,8 @@ type Listener interface {
 	Serve(handle func(Stream)) error
 	// JudgeExpiry replaces this machine's clock as the judge of whether a certificate has expired. It comes before Serve.
 	JudgeExpiry(expired func(notAfter time.Time) bool)
+	// Vouch has the listener take applicants, and the certificates of online issuers that a Voucher accepts. It comes before Serve.
+	Vouch(Voucher)
 	// GiveWay has clients' handshakes admitted no faster than the machine's strain allows. It comes before Serve.
 	GiveWay(strain func() Strain)
 	// Handshakes counts them.

@@ -24,6 +24,10 @@ var errCAReplaced = errors.New("the CA has been replaced since this connection w
 // identify notes who has called, once the handshake has checked the certificate against some credentials: these, or newer ones.
 func (l *tlsListener) identify(s *tlsStream, before *pki.Credentials) (err error) {
 	cert := s.ConnectionState().PeerCertificates[0]
+	if applicant, ok := pki.ApplicantOf(cert); ok {
+		s.peer = applicant
+		return nil
+	}
 	if now := l.own.Current(); now != before || now.ServesFormer() {
 		s.peer, s.issuer, err = now.CheckCaller(cert)
 		return err

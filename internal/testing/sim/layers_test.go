@@ -20,9 +20,9 @@ var (
 	shared = under("shared", [][]string{{"compression", "host", "keycommand", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}, {"adminlog"}})
 	server = under("server", [][]string{
 		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "wal"}, {"store"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
-		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"access"}, {"adminapi", "contact", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
+		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"access"}, {"adminapi", "contact", "issuer", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
-	client = append(under("client", [][]string{{"tpm"}, {"intent", "link", "profile"}, {"fleet", "records", "setup"}}), []string{adminLibrary}, []string{library})
+	client = append(under("client", [][]string{{"tpm"}, {"intent", "link", "profile"}, {"fleet", "records", "renewal", "setup"}}), []string{adminLibrary}, []string{library})
 )
 
 // The public packages, from internal/.
@@ -41,7 +41,7 @@ func under(group string, rows [][]string) [][]string {
 // boundary is the files that stand between the simulated code and the real machine.
 var boundary = []string{
 	"shared/host/real.go", "shared/transport/tls.go", "shared/transport/corked.go", "shared/transport/expiry.go",
-	"shared/transport/admission.go", "shared/transport/handshake.go", "shared/keycommand/keycommand.go",
+	"shared/transport/admission.go", "shared/transport/applicant.go", "shared/transport/handshake.go", "shared/keycommand/keycommand.go",
 	"shared/transport/balancer.go", "shared/transport/limiter.go", "shared/transport/listener.go", "shared/transport/proxy.go", "shared/transport/sockets.go",
 }
 

@@ -53,6 +53,7 @@ type sim struct {
 	rationer     *machine.Process // nil if the seed has none
 	recordReader *recordReader    // nil if the seed has none
 	archiving    *archiving       // nil if the seed has no archive
+	factory      *factory         // nil if nobody joins
 	readsAll     bool             // The final audit reads the contents of every version, and not only of a few.
 	reshaping
 	copies
@@ -76,6 +77,7 @@ func (s *sim) runSeed(seed uint64) Result {
 	s.startRationing(seed)
 	s.startReadingRecords(seed)
 	s.startArchiving(seed)
+	s.startFactory(seed)
 	s.RunFor(s.storm)
 	return s.finish()
 }

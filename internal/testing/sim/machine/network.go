@@ -3,6 +3,8 @@ package machine
 import (
 	"cmp"
 	"context"
+	"crypto"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -51,6 +53,7 @@ type listener struct {
 	closed  bool
 	waiter  *task
 	expired func(notAfter time.Time) bool // nil if it checks none
+	vouch   transport.Voucher
 }
 
 // Listen takes an address. If several processes have it, as a clone and its original do, a dial reaches any one.
@@ -66,9 +69,13 @@ func (l *listener) Serve(handle func(transport.Stream)) error {
 	for !l.closed {
 		for _, s := range l.pending {
 			l.process.Go(func() {
-				if end := s.Peer().Expires; l.expired != nil && !end.IsZero() && l.expired(end) {
+				end := s.Peer().Expires
+				switch expired := l.expired != nil && !end.IsZero() && l.expired(end); {
+				case expired && s.Peer().Online != nil: // This stands in for TLS's alert, after which such a client renews.
+					transport.Vouched(l.process.Context(), l.process, s, func(pki.Identity) (_, _ error) { return errors.New("it has expired"), nil })
+				case expired:
 					_ = s.Close()
-				} else {
+				case transport.Vouched(l.process.Context(), l.process, s, l.vouch):
 					handle(s)
 				}
 			})
@@ -80,6 +87,8 @@ func (l *listener) Serve(handle func(transport.Stream)) error {
 }
 
 func (l *listener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.expired = expired }
+
+func (l *listener) Vouch(vouch transport.Voucher) { l.vouch = vouch }
 
 // ClientSlots is what a real machine has with a low limit on open files. It is not enforced.
 func (l *listener) ClientSlots() int { return 1024 }
@@ -105,6 +114,29 @@ func (l *listener) Close() error {
 
 // Dial implements transport.Network. It takes a round trip, and both directions must be open.
 func (p *Process) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	return p.dialAs(ctx, p.Identity, address, role, timeout)
+}
+
+// Showing returns the process's network for a client whose certificate may be renewed.
+func (p *Process) Showing(c *pki.Credentials) transport.Network {
+	return disguise{p, func() pki.Identity { return c.Current().Identity }}
+}
+
+// Applicant returns the process's network for a key that asks for a certificate.
+func (p *Process) Applicant(key crypto.Signer) transport.Network {
+	return disguise{p, func() pki.Identity { return pki.Identity{Role: pki.Applicant, ApplicantKey: key.Public()} }}
+}
+
+type disguise struct {
+	process  *Process
+	identity func() pki.Identity
+}
+
+func (d disguise) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	return d.process.dialAs(ctx, d.identity(), address, role, timeout)
+}
+
+func (p *Process) dialAs(ctx context.Context, who pki.Identity, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
 	w := p.world
 	end := w.now + p.Machine.truly(timeout)
 	// A handshake that gets no answer is sent again after a second.
@@ -133,6 +165,7 @@ func (p *Process) Dial(ctx context.Context, address string, role pki.Role, timeo
 			return nil, fmt.Errorf("%w at %s: it is %s, whose role is not %s", transport.ErrCertificate, address, peer, role)
 		}
 		out := w.connect(p, l.process)
+		out.sender, out.Back.sender = who, l.process.Identity
 		l.pending = append(l.pending, stream{out.Back})
 		w.wake(l.waiter)
 		return stream{out}, nil

@@ -33,6 +33,7 @@ type Pipe struct {
 	Rate int
 
 	world          *World
+	sender         pki.Identity // who From has shown itself to be
 	flying         []chunk
 	arrived        []byte
 	unread         int // flying and arrived
@@ -147,7 +148,7 @@ func (p *Pipe) close(tellPeer bool) {
 // stream is the end of a connection that writes to out.
 type stream struct{ out *Pipe }
 
-func (s stream) Peer() pki.Identity { return s.out.To.Identity }
+func (s stream) Peer() pki.Identity { return s.out.Back.sender }
 
 func (s stream) Close() error {
 	s.out.close(true)

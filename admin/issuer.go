@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// Issuer describes the online issuer, which certifies the clients that join or renew.
+type Issuer struct {
+	// Key is the ID of its newest key. It is empty, and no client renews, until an admin has made a token or set the grace.
+	Key string `json:"key"`
+	// Earlier are the IDs of the other keys whose certificates count.
+	Earlier []string `json:"earlier_keys"`
+	// GraceSeconds is how long after its expiry a certificate may be renewed.
+	GraceSeconds int64 `json:"grace_seconds"`
+}
+
+func issuerOf(reply *pb.AccessReply) Issuer {
+	i := Issuer{Earlier: []string{}, GraceSeconds: reply.GetIssuer().GetGrace().GetMs() / 1000}
+	for _, key := range reply.GetIssuer().GetKeys() {
+		if i.Key != "" {
+			i.Earlier = append(i.Earlier, i.Key)
+		}
+		i.Key = pki.KeyID(key)
+	}
+	return i
+}
+
+func newestKey(reply *pb.AccessReply) []byte {
+	if keys := reply.GetIssuer().GetKeys(); len(keys) > 0 {
+		return keys[len(keys)-1]
+	}
+	return nil
+}
+
+// Issuer returns the state of the online issuer.
+func (c *Client) Issuer(ctx context.Context) (Issuer, error) {
+	reply, err := c.askIssuer(ctx, new(pb.AccessCall))
+	return issuerOf(reply), err
+}
+
+// SetGrace lets a client renew for so long after its certificate has expired, even if that was before this call.
+// It starts the online issuer if there is none.
+func (c *Client) SetGrace(ctx context.Context, grace time.Duration) (Issuer, error) {
+	reply, err := c.askIssuer(ctx, new(pb.AccessCall))
+	// The revision keeps a copy of the request that arrives late from undoing a later call.
+	for err == nil && (reply.Issuer.GetGrace().GetMs() != grace.Milliseconds() || newestKey(reply) == nil) {
+		next := &pb.Grace{Ms: grace.Milliseconds(), Revision: reply.Issuer.GetGrace().GetRevision() + 1}
+		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Grace{Grace: next}})
+	}
+	return issuerOf(reply), err
+}
+
+// ReplaceIssuer gives the online issuer a new key. The certificates of earlier keys still count, and their holders are asked to renew.
+func (c *Client) ReplaceIssuer(ctx context.Context) (Issuer, error) {
+	reply, err := c.askIssuer(ctx, new(pb.AccessCall))
+	for old := newestKey(reply); err == nil && slices.Equal(newestKey(reply), old); {
+		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_ReplaceIssuer{ReplaceIssuer: old}})
+	}
+	return issuerOf(reply), err
+}
+
+// RetireIssuers ends the certificates of all the online issuer's keys but the newest, as a revocation would. Their holders may still renew,
+// but since their dates may be forged, the grace counts from the expiry of the last certificate that the register has recorded.
+func (c *Client) RetireIssuers(ctx context.Context) (Issuer, error) {
+	reply, err := c.askIssuer(ctx, new(pb.AccessCall))
+	if err == nil {
+		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RetireIssuersBefore{RetireIssuersBefore: newestKey(reply)}})
+	}
+	if err != nil {
+		return Issuer{}, err
+	}
+	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	if err == nil {
+		err = c.awaitRevocations(ctx, m)
+	}
+	if err != nil {
+		return Issuer{}, fmt.Errorf("the retirement is recorded, and spreads by itself, but %w", err)
+	}
+	return issuerOf(reply), nil
+}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/admin"
+)
+
+func issuerCommand() *cobra.Command {
+	status := issuerCall(&cobra.Command{Use: "status", Short: "Show its keys, and the grace", Args: arguments()},
+		func(c *invocation, _ []string) (admin.Issuer, error) { return c.Admin().Issuer(c.ctx) })
+	grace := issuerCall(&cobra.Command{
+		Use:   "grace DURATION",
+		Short: "Set how long after its expiry a certificate may be renewed",
+		Long: `Set how long after its expiry a certificate may be renewed, such as 90d. The default is 0. It also holds for those
+that have expired already. An expired certificate can do nothing else. This starts the issuer, if there is none.`,
+		Args: arguments("DURATION"),
+	}, func(c *invocation, args []string) (admin.Issuer, error) {
+		var grace period
+		if err := grace.Set(args[0]); err != nil {
+			return admin.Issuer{}, usageErrorf("the grace is 0, or else %v", err)
+		}
+		issuer, err := c.Admin().SetGrace(c.ctx, grace.Duration().Truncate(time.Second))
+		return issuer, c.syncRegisterAfterChange(err)
+	})
+	replace := issuerCall(&cobra.Command{Use: "replace", Short: "Give it a new key, and ask its clients to renew", Args: arguments()},
+		func(c *invocation, _ []string) (admin.Issuer, error) {
+			issuer, err := c.Admin().ReplaceIssuer(c.ctx)
+			return issuer, c.syncRegisterAfterChange(err)
+		})
+	retire := issuerCall(&cobra.Command{
+		Use:   "retire",
+		Short: "End the certificates of all its earlier keys",
+		Long: `End the certificates of all the issuer's keys but the newest. A client that still has one can only renew. Since its dates
+may be forged, the grace then counts from the expiry of the certificate with which it joined, or first renewed.`,
+		Args: arguments(),
+	}, func(c *invocation, _ []string) (admin.Issuer, error) {
+		issuer, err := c.Admin().RetireIssuers(c.ctx)
+		return issuer, c.syncRegisterAfterChange(err)
+	})
+	cmd := parentCommand("issuer", "Look after the online issuer, by which clients join and renew", status, grace, replace, retire)
+	cmd.Long = `The online issuer certifies the clients that join or renew. The cluster makes its key, and never needs ca.key for it.
+It starts with the first token, or the first grace. From then on the agent, the library and the commands renew by themselves.`
+	return cmd
+}
+
+// issuerCall completes a command that prints the issuer's state after a call.
+func issuerCall(cmd *cobra.Command, call func(*invocation, []string) (admin.Issuer, error)) *cobra.Command {
+	f := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return f.withClient(cmd, func(c *invocation) error {
+			issuer, err := call(c, args)
+			if err != nil {
+				return err
+			}
+			return f.print(cmd, issuer, describeIssuer(issuer))
+		})
+	}
+	return cmd
+}
+
+func describeIssuer(i admin.Issuer) string {
+	if i.Key == "" {
+		return "There is no online issuer, so no client renews by itself. The first token or grace starts one."
+	}
+	text := fmt.Sprintf("The online issuer has the key %s.", i.Key)
+	if len(i.Earlier) > 0 {
+		text += fmt.Sprintf(" The certificates of its earlier keys still count: %s.", strings.Join(i.Earlier, ", "))
+	}
+	switch grace := time.Duration(i.GraceSeconds) * time.Second; {
+	case grace == 0:
+		return text + "\nThe grace is 0, so an expired certificate is not renewed."
+	case grace%day == 0:
+		return text + fmt.Sprintf("\nThe grace is %dd.", grace/day)
+	default:
+		return text + fmt.Sprintf("\nThe grace is %s.", grace)
+	}
+}

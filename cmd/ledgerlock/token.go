@@ -1,0 +1,137 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+func tokenCommand() *cobra.Command {
+	return parentCommand("token", "Make, list and revoke the tokens with which appliances join", tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand())
+}
+
+func tokenCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create [--write PREFIX]... [--read PREFIX]... [--uses N] [--expires-in DURATION]",
+		Short: "Print a new token",
+		Long: `Print a token with which appliances join by themselves. It is a secret, and is shown only once.
+In a prefix, {name} stands for the name that joins. It needs text before it, and a separator such as / after it.
+
+Any admin can make one, without ca.key. Revoking a named admin revokes that admin's tokens.
+Once a cluster has had a token, all its clients renew their certificates by themselves. See: ledgerlock issuer --help`,
+		Example: `  (umask 077; ledgerlock token create --write 'fleet/{name}/' --read shared/ --uses 500 --expires-in 30d > factory.token)`,
+		Args:    arguments(),
+	}
+	f, terms, expiresIn, validFor := addClientFlags(cmd), admin.TokenTerms{}, lifetime(day), lifetime(90*day)
+	cmd.Flags().StringArrayVar(&terms.Write, "write", nil, "each may write and read the objects under this `prefix`")
+	cmd.Flags().StringArrayVar(&terms.Read, "read", nil, "each may read the objects under this `prefix`")
+	cmd.Flags().StringArrayVar(&terms.Follow, "follow", nil, "each may learn of the versions under this `prefix`, without their contents")
+	cmd.Flags().Uint64Var(&terms.Uses, "uses", 1, "the `number` of names that may join")
+	cmd.Flags().Var(&expiresIn, "expires-in", "how long they may join")
+	cmd.Flags().Var(&validFor, "valid-for", "how long each of their certificates lasts")
+	cmd.Flags().StringArrayVar(&terms.Addresses, "address", nil, "a `host:port` at which appliances reach the cluster (default: those in the profile)")
+	cmd.MarkFlagsOneRequired("write", "read", "follow")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		switch err := profile.CheckAddresses(terms.Addresses); {
+		case err != nil:
+			return usageError{err}
+		case terms.Uses == 0:
+			return usageErrorf("--uses must be at least 1")
+		case slices.ContainsFunc(slices.Concat(terms.Write, terms.Read, terms.Follow), func(prefix string) bool { return strings.HasSuffix(prefix, "*") }):
+			return usageErrorf("a prefix is plain text, and covers every name that starts with it: leave out the *")
+		}
+		return f.withClient(cmd, func(c *invocation) error {
+			terms.ExpiresIn, terms.ValidFor = time.Duration(expiresIn), time.Duration(validFor)
+			return c.createToken(terms)
+		})
+	}
+	return cmd
+}
+
+func (c *invocation) createToken(terms admin.TokenTerms) error {
+	p, err := c.loadProfile()
+	if err != nil {
+		return err
+	}
+	registrar, err := openRegistrar(c.cmd, p)
+	if err != nil {
+		return err
+	}
+	before, err := c.Admin().Issuer(c.ctx)
+	if err != nil {
+		return err
+	}
+	secret, token, err := c.Admin().CreateToken(c.ctx, terms)
+	if err != nil {
+		return err
+	}
+	registrar.NoteTokens(c.ctx, token.ID)
+	c.noteAccess()
+	note(c.cmd, "token %s lets %s join until %s. Keep it secret: it is not shown again", token.ID, plural(int(min(token.Uses, 1<<31-1)), "name"), date(token.Expires))
+	if before.Key == "" {
+		note(c.cmd, "every client now renews its certificate by itself, unless it was enrolled with --no-renewal. "+
+			"To let one that was off past its expiry come back, run: ledgerlock issuer grace 90d")
+	}
+	token.Admin = p.Credentials.Identity.Name
+	return c.print(c.cmd, struct {
+		Secret string `json:"token"`
+		admin.Token
+	}{secret, token}, secret)
+}
+
+func tokenListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the tokens, with their uses and rights", Args: arguments()}
+	f := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return f.withClient(cmd, func(c *invocation) error {
+			tokens, err := c.Admin().Tokens(c.ctx)
+			var t table
+			t.row("ID", "STATE", "USED", "EXPIRES", "ADMIN", "RIGHTS")
+			for _, token := range tokens {
+				if f.json && err == nil {
+					err = printJSON(cmd, token)
+				}
+				rights := pki.Identity{Role: pki.Client, Read: token.Read, Write: token.Write, Follow: token.Follow}.Rights()
+				t.row(token.ID, token.State, fmt.Sprintf("%d of %d", token.Used, token.Uses), date(token.Expires), quote(token.Admin), rights)
+			}
+			if f.json || err != nil {
+				return err
+			}
+			return printLine(cmd, "%s", strings.TrimSuffix(t.String(), "\n"))
+		})
+	}
+	return cmd
+}
+
+func tokenRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke ID",
+		Short: "Let no more names join with a token",
+		Long: `Let no more names join with a token. The token itself will do in place of its ID.
+Those that have joined stay. ledgerlock clients --token ID lists them, and ledgerlock revoke shuts them out.`,
+		Args: arguments("ID"),
+	}
+	f := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id := args[0]
+		if token, err := renewal.ParseToken(id); err == nil {
+			id = pki.KeyID(token.Public())
+		}
+		return f.withClient(cmd, func(c *invocation) error {
+			token, err := c.Admin().RevokeToken(c.ctx, id)
+			if err := c.syncRegisterAfterChange(err); err != nil {
+				return err
+			}
+			return f.print(cmd, token, fmt.Sprintf("Revoked token %s. Names that have joined with it, and stay: %d.", token.ID, token.Used))
+		})
+	}
+	return cmd
+}

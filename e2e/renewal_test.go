@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+)
+
+func outlive(expiry time.Time) { time.Sleep(time.Until(expiry) + 100*time.Millisecond) }
+
+func TestAnAgentRenewsAndItsSnapshotComesBackWithinTheGrace(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	first, config := c.admin(), filepath.Join(t.TempDir(), "config")
+	first.run(ok, "issuer", "grace", "1h")
+	a1 := first.makesToken("--valid-for", "3s").joins("a1")
+	snapshot, expiry := textOf(a1.profile), a1.ownCredentials().Identity.Expires
+	agent := a1.spawn("agent", "fleet/a1/config", "--file", config)
+	outlive(expiry)
+	first.put("fleet/a1/config", "after the first certificate")
+	eventually(t, "the agent installs a version", func() bool { return textOf(config) == "after the first certificate" })
+	agent.willSay("renewed the certificate").terminate()
+
+	restored := newShell(t, file(t, []byte("# a comment\n"+snapshot)))
+	first.run(ok, "issuer", "grace", "0")
+	restored.run(failed, "get", "fleet/a1/config", "--json").says(`"denied"`, "beyond the grace")
+	first.run(ok, "issuer", "grace", "1h")
+	restored.run(ok, "get", "fleet/a1/config")
+	if !restored.ownCredentials().Identity.Expires.After(expiry) || !strings.HasPrefix(textOf(restored.profile), "# a comment\n") {
+		t.Fatal("the profile lacks its new certificate, or its comment")
+	}
+
+	first.run(ok, "revoke", "a1")
+	for _, s := range []shell{a1, restored} {
+		s.failsWith("denied", "get", "fleet/a1/config")
+		s.run(failed, "renew", "--self").says("revoked")
+	}
+}
+
+func TestEnrolledClientsRenewWithTheRegistersRights(t *testing.T) {
+	t.Parallel()
+	first := start(t, local.Options{Nodes: 1}).admin()
+	a1 := first.enroll("a1", "--read", "a1/")
+	a1.run(failed, "renew", "--self").says("renews no certificates until")
+	token := first.makesToken("--uses", "2")
+	enrolled := a1.ownCredentials().Certificate
+	first.enroll("a1", "--write", "a1/")
+	a1.run(ok, "renew", "--self")
+	a1.run(ok, "renew", "--self")
+	a1.commits("a1/x")
+	if !a1.ownCredentials().Enrolled.Equal(enrolled) {
+		t.Fatal("the profile has lost the certificate that an earlier release needs")
+	}
+	first.enroll("guest", "--read", "a1/", "--no-renewal").run(failed, "renew", "--self").says("--no-renewal")
+	first.enroll("alice", "--role", "admin").failsWith("denied", "renew", "--self")
+
+	// Whoever has taken a name by a token gets no rights that were meant for another.
+	squatter, joined := token.joins("ci"), token.joins("a2")
+	first.run(failed, "enroll", "ci", "--write", "", "--out", filepath.Join(t.TempDir(), "ci.toml")).says("has joined with token")
+	first.enroll("a2", "--write", "fleet/", "--joined")
+	squatter.run(ok, "renew", "--self")
+	squatter.failsWith("denied", "get", "a1/x")
+	joined.run(ok, "renew", "--self")
+	joined.commits("fleet/other")
+	first.run(failed, "renew", joined.profile).says("online issuer")
+}
+
+func TestAProfileThatCannotBeWrittenRenewsIntoTheStateDirectory(t *testing.T) {
+	t.Parallel()
+	first, state := start(t, local.Options{Nodes: 1}).admin(), t.TempDir()
+	a1 := first.makesToken().joins("a1")
+	first.enroll("a1", "--write", "fleet/", "--joined")
+	open := func() *ledgerlock.Client {
+		return newClient(t, must(ledgerlock.ParseProfile([]byte(textOf(a1.profile)))), ledgerlock.WithStateDir(state))
+	}
+	client := open()
+	must(client.Renew(patient(t)))
+	check(t, client.Close())
+	must(open().Put(patient(t), "fleet/beyond-the-first-certificate", nil))
+}

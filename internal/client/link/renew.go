@@ -1,0 +1,71 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Renewer keeps a client's certificate valid. Shown is what a connection was made with.
+type Renewer interface {
+	// Current returns what a new connection would show.
+	Current() *pki.Credentials
+	// Review never waits. It is called once the pool knows the time, and every few minutes while it is connected.
+	// The node has said whether its cluster renews at all, and may have asked for a renewal.
+	Review(shown *pki.Credentials, offered, asked bool)
+	// Refused returns once the client has another certificate, or with the reason why not. That is final if another try won't help.
+	Refused(shown *pki.Credentials) (final bool, err error)
+}
+
+// RenewWith gives the pool a Renewer, before its first call.
+func (p *Pool) RenewWith(r Renewer) { p.renewer = r }
+
+// shown returns what a dial that starts now will show, or nil if nothing renews that.
+func (p *Pool) shown() *pki.Credentials {
+	if p.renewer == nil {
+		return nil
+	}
+	return p.renewer.Current()
+}
+
+// reviewCertificate is for a connection that has been greeted.
+func (p *Pool) reviewCertificate(c *conn, asked bool) {
+	if c.shown != nil && p.clock.Load() != 0 {
+		p.renewer.Review(c.shown, c.renews || asked, asked)
+	}
+}
+
+var errRenewed = errors.New("the certificate has been renewed")
+
+// renewAfter returns the error with which a connection ends that was not greeted. A refusal stands only if renewing can't help.
+// The caller holds no lock.
+func (p *Pool) renewAfter(c *conn, err error) error {
+	if c.shown == nil || !transport.IsRefusal(err) {
+		return err
+	}
+	switch final, failure := p.renewer.Refused(c.shown); {
+	case failure == nil:
+		return errRenewed
+	case final:
+		return fmt.Errorf("%w; %s", err, failure.Error())
+	default:
+		return errors.New("the node refuses this profile's certificate, and the client " + failure.Error())
+	}
+}
+
+// Addresses returns all that the pool knows. That of its main connection is first.
+func (p *Pool) Addresses() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all := slices.Concat(p.search.stable, p.search.learned)
+	if c := p.main; c != nil {
+		return slices.Insert(slices.DeleteFunc(all, func(address string) bool { return address == c.address }), 0, c.address)
+	}
+	return all
+}
+
+// ProfileAddresses returns those that the pool was made with.
+func (p *Pool) ProfileAddresses() []string { return slices.Sorted(slices.Values(p.search.stable)) }

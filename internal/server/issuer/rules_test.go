@@ -1,0 +1,149 @@
+package issuer
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// desk decides applications as a round would, with no cluster.
+type desk struct {
+	facts
+	ca    *pki.Issuer
+	token ed25519.PrivateKey
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, err := ed25519.GenerateKey(nil)
+	return must.Get(key, err)
+}
+
+func publicOf(key ed25519.PrivateKey) []byte { return key.Public().(ed25519.PublicKey) }
+
+func newDesk() *desk {
+	now := time.Unix(2e9, 0)
+	d := &desk{facts{Table: register.NewTable(), machines: new(pb.ClusterMap), now: now, key: newKey()}, must.Get(pki.NewIssuer(now)), newKey()}
+	d.own = must.Get(d.ca.Issue(pki.Identity{Role: pki.Node, Name: "n"}, now))
+	d.Apply(&pb.AccessChange{Issuer: publicOf(d.key), Token: &pb.Token{
+		Key: publicOf(d.token), Ca: d.ca.CA.Key(), Rights: register.Template(pki.Identity{Write: []string{"fleet/{name}/"}}),
+		Uses: 9, ExpiresMs: now.Add(time.Hour).UnixMilli(), TermMs: time.Hour.Milliseconds(),
+	}})
+	return d
+}
+
+func (d *desk) decide(key *pki.Credentials, a *pb.Application) (*pki.Credentials, error) {
+	rule, err := ruleFor(d.own, key.Key.Public(), a)
+	for err == nil {
+		var made decision
+		if made, err = rule(&d.facts); made.record != nil {
+			d.Apply(&pb.AccessChange{Certified: []*pb.Certified{made.record}})
+		} else if err == nil {
+			return d.certify(d.key, made, key), nil
+		}
+	}
+	return nil, err
+}
+
+func (d *desk) certify(issuer ed25519.PrivateKey, made decision, key *pki.Credentials) *pki.Credentials {
+	ca := d.own.CA
+	if !made.ca.Equal(ca.Key()) {
+		ca = d.ca.CA
+	}
+	return must.Get(pki.NewCredentials(ca, must.Get(pki.CertifyOnline(issuer, ca, made.ca, made.id, key.Key.Public(), made.term)), key.Key))
+}
+
+func (d *desk) application(name string, key *pki.Credentials) *pb.Application {
+	return &pb.Application{Name: name, Token: publicOf(d.token), Signature: pki.SignJoin(d.token, d.own.CA.Key(), name, key.Key.Public())}
+}
+
+func (d *desk) joins(name string) (*pki.Credentials, error) {
+	key := &pki.Credentials{Key: newKey()}
+	return d.decide(key, d.application(name, key))
+}
+
+func (d *desk) renews(c *pki.Credentials) (*pki.Credentials, error) {
+	return d.decide(c, &pb.Application{Certificate: c.Certificate.Raw})
+}
+
+func (d *desk) issues(id pki.Identity) *pki.Credentials { return must.Get(d.ca.Issue(id, d.now)) }
+
+func reader(name, prefix string) pki.Identity {
+	return pki.Identity{Role: pki.Client, Name: name, Read: []string{prefix}, Recorded: true}
+}
+
+func failure(_ *pki.Credentials, err error) error { return err }
+
+func TestAnApplicationIsOfNoUseWithAnotherKeyOrName(t *testing.T) {
+	d, own, other := newDesk(), &pki.Credentials{Key: newKey()}, &pki.Credentials{Key: newKey()}
+	seen := d.application("a", own)
+	must.Fail(t, failure(d.decide(other, seen)), "has not signed")
+	seen.Name = "b"
+	must.Fail(t, failure(d.decide(own, seen)), "has not signed")
+	must.Fail(t, failure(d.joins("a/b")), "can't join")
+	must.Fail(t, failure(d.decide(other, &pb.Application{Certificate: must.Get(d.joins("a")).Certificate.Raw})), "another key")
+}
+
+func TestStaffMachinesAndEndedCertificatesDoNotRenew(t *testing.T) {
+	d := newDesk()
+	for _, role := range []pki.Role{pki.Admin, pki.Operator, pki.Archiver, pki.Node, pki.Anchor, pki.Signer} {
+		must.Fail(t, failure(d.renews(d.issues(pki.Identity{Role: role, Name: "x", Recorded: true}))), "only clients")
+	}
+	first := d.issues(reader("a", "a/"))
+	second := must.Get(d.renews(first))
+	d.Add(d.Lookup("a").Revoking(5))
+	must.Fail(t, failure(d.renews(first)), "revoked")
+	must.Fail(t, failure(d.renews(second)), "revoked")
+
+	unrecorded := reader("b", "b/")
+	unrecorded.Recorded = false
+	must.Fail(t, failure(d.renews(d.issues(unrecorded))), "no rights")
+}
+
+func TestAnUnlistedIssuerGainsNoTimeAndNoRights(t *testing.T) {
+	d := newDesk()
+	joined := must.Get(d.joins("a"))
+	forged := decision{id: joined.Identity, ca: d.own.CA.Key(), term: pki.Lifetime}
+	forged.id.Expires = d.now.Add(pki.Lifetime)
+	late := d.certify(newKey(), forged, joined)
+	must.Equal(t, must.Get(d.renews(late)).Term(), time.Hour)
+	forged.id.Write = []string{""}
+	must.Fail(t, failure(d.renews(d.certify(d.key, forged, joined))), "lacks the key")
+	d.now = d.now.Add(2 * time.Hour)
+	must.Fail(t, failure(d.renews(late)), "beyond the grace")
+}
+
+func TestANameThatHasJoinedGetsNoRightsThatWereMeantForAnother(t *testing.T) {
+	d := newDesk()
+	for name, hear := range map[string]func(pki.Identity){
+		"from-the-admin": func(id pki.Identity) { d.Add(register.Entry{Identity: id}) },
+		"from-a-renewal": func(id pki.Identity) { must.Get(d.renews(d.issues(id))) },
+	} {
+		squatter := must.Get(d.joins(name))
+		hear(pki.Identity{Role: pki.Client, Name: name, Write: []string{""}, Recorded: true})
+		must.Equal(t, must.Get(d.renews(squatter)).Identity.CanWrite("other"), false)
+	}
+}
+
+func TestOnlyTheFormerCAsListedClientsRenewAndOnlyThoseThatJoinedLeaveIt(t *testing.T) {
+	d := newDesk()
+	joined, enrolled := must.Get(d.joins("joined")), d.issues(reader("enrolled", "e/"))
+	unlisted := []*pki.Credentials{must.Get(d.joins("intruder")), d.issues(reader("thief", ""))}
+	next := must.Get(d.ca.CA.Successor([]pki.Holder{must.Get(pki.HolderOf(d.own.Certificate))}, d.now))
+	d.own = must.Get(pki.NewCredentials(next.CA, d.own.Certificate.Raw, nil))
+	d.Apply(register.ListClients(next, []pki.ClientKey{joined.Identity.Online.Key, pki.ClientKeyOf(enrolled.Certificate, enrolled.Identity)})[0])
+	for _, c := range unlisted {
+		must.Fail(t, failure(d.renews(c)), "not listed")
+	}
+	must.Fail(t, failure(d.joins("late")), "has ended with the CA")
+	must.Equal(t, must.Get(d.renews(joined)).CA, next.CA)
+	must.Equal(t, must.Get(d.renews(enrolled)).CA, d.ca.CA)
+
+	d.own = must.Get(next.Issue(d.own.Identity, d.now))
+	must.Fail(t, failure(d.renews(joined)), "replaced")
+	must.Fail(t, failure(d.renews(enrolled)), "replaced")
+}

@@ -1,0 +1,58 @@
+package issuer
+
+import (
+	"fmt"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+// Vouch implements transport.Voucher. The node's copy of the access log may be short, so it refuses nobody until it has caught up.
+// If that copy lacks a revocation or a retirement, the shards turn the client's requests back.
+func (s *Service) Vouch(who pki.Identity) (refusal, unknown error) {
+	if checkIssued(s.Access.View().Table, who) == nil {
+		return nil, nil
+	}
+	var found error
+	if err := s.ask(func(f *facts) (*pb.Certified, uint64) {
+		found = checkIssued(f.Table, who)
+		return nil, 0
+	}); err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+// checkIssued says why a certificate of an online issuer does not count, or returns nil. Revocations are checked later, as for any client.
+func checkIssued(t *register.Table, who pki.Identity) error {
+	if _, found := t.Grant(who.Online.CA, who.Online.Key); !found {
+		return errNoRecord(who)
+	}
+	if entry := t.Lookup(who.Name); !entry.Ends(&who) && !entry.Covers(who) {
+		return fmt.Errorf("the register has fewer rights for %s than its certificate", who)
+	}
+	if !t.ListsIssuer(who.Online.Issuer) {
+		return fmt.Errorf("the certificate of %s is from issuer %s, which is retired or unknown", who, pki.KeyID(who.Online.Issuer))
+	}
+	return nil
+}
+
+// Outdated reports whether a client should renew early, because that would give it a newer issuer or CA.
+func (s *Service) Outdated(who *pki.Identity) bool {
+	if who.Online == nil {
+		return false
+	}
+	t := s.Access.View().Table
+	if !who.Online.CA.Equal(s.Credentials.Current().CA.Key()) {
+		if grant, _ := t.Grant(who.Online.CA, who.Online.Key); grant.Token != "" {
+			return true
+		}
+	}
+	return !who.Online.Issuer.Equal(t.NewestIssuer())
+}
+
+// Edition changes whenever certificates become outdated.
+func (s *Service) Edition() string {
+	return string(s.Credentials.Current().CA.Key()) + string(s.Access.View().Table.NewestIssuer())
+}

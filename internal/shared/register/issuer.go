@@ -1,0 +1,145 @@
+package register
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// The register has each key that the online issuer may certify, with its name and rights. A key is recorded when it joins or first renews,
+// and again only with other rights, another term or another CA. So the log does not grow as a fleet renews.
+
+// Grant is the terms on which a key is certified.
+type Grant struct {
+	// Term is how long each certificate lasts.
+	Term time.Duration
+	// Token is the ID of the one with which the key has joined. It is empty for a key that was enrolled.
+	Token string
+}
+
+// issuance is the part of a Table that is about the online issuer. A snapshot shares its slices, so none is changed in place.
+type issuance struct {
+	issuers, retired [][]byte
+	grace            *pb.Grace
+	// The table's keys have indexes into these two, since they are many.
+	cas    []string
+	grants []Grant
+}
+
+type keyUnderCA struct {
+	key pki.ClientKey
+	ca  int32
+}
+
+func compareKeys(a, b keyUnderCA) int {
+	return cmp.Or(bytes.Compare(a.key[:], b.key[:]), cmp.Compare(a.ca, b.ca))
+}
+
+// Certifying returns the record of one key, which joins or renews. Label is the token that its name's entry has, or gets.
+func Certifying(id pki.Identity, key pki.ClientKey, ca ed25519.PublicKey, g Grant, label string) *pb.Certified {
+	terms := termsOf(id)
+	terms.Names, terms.Token, terms.Renews = []string{id.Name}, label, true
+	return &pb.Certified{Terms: terms, Keys: [][]byte{key[:]}, Ca: ca, TermMs: g.Term.Milliseconds(), Token: g.Token}
+}
+
+// Merge returns the same keys in few records. It changes none of those that it is given.
+func Merge(all []*pb.Certified) (merged []*pb.Certified) {
+	byTerms := map[string]*pb.Certified{}
+	for _, c := range all {
+		shared := c.CloneVT()
+		shared.Terms.Names, shared.Keys = nil, nil
+		key := string(encode(shared))
+		if byTerms[key] == nil {
+			byTerms[key], merged = shared, append(merged, shared)
+		}
+		shared = byTerms[key]
+		shared.Terms.Names, shared.Keys = append(shared.Terms.Names, c.Terms.Names...), append(shared.Keys, c.Keys...)
+	}
+	return merged
+}
+
+func (t *Table) applyIssuance(change *pb.AccessChange) {
+	if key := change.GetIssuer(); len(key) > 0 {
+		t.issuers = append(t.issuers, key)
+	}
+	t.retired = append(t.retired, change.GetRetiredIssuers()...)
+	if change.GetGrace().GetRevision() > t.grace.GetRevision() {
+		t.grace = change.Grace
+	}
+	for _, c := range change.GetCertified() {
+		t.enroll(c.Terms)
+		if !slices.Contains(t.cas, string(c.Ca)) {
+			t.cas = append(t.cas, string(c.Ca))
+		}
+		g := Grant{time.Duration(c.TermMs) * time.Millisecond, c.Token}
+		if _, ok := t.knownGrants[g]; !ok {
+			t.knownGrants[g], t.grants = int32(len(t.grants)), append(t.grants, g)
+		}
+		for _, key := range c.Keys {
+			t.keys.ReplaceOrInsert(t.under(c.Ca, pki.ClientKey(key)), t.knownGrants[g])
+		}
+		if c.Joins {
+			t.updateToken(c.Token, func(r *tokenRow) { r.used += uint64(len(c.Keys)) })
+		}
+	}
+}
+
+func (t *Table) under(ca []byte, key pki.ClientKey) keyUnderCA {
+	return keyUnderCA{key, int32(slices.Index(t.cas, string(ca)))}
+}
+
+// Grant returns the terms of a key that is recorded under a CA.
+func (t *Table) Grant(ca ed25519.PublicKey, key pki.ClientKey) (_ Grant, found bool) {
+	if _, i, found := t.keys.Get(t.under(ca, key)); found {
+		return t.grants[i], true
+	}
+	return Grant{}, false
+}
+
+// Used is how many names have joined with a token.
+func (t *Table) Used(token string) uint64 {
+	_, r, _ := t.tokens.Get(token)
+	return r.used
+}
+
+// ListsIssuer reports whether a key is the online issuer's, or was and has not been retired.
+func (t *Table) ListsIssuer(key []byte) bool { return has(t.issuers, key) && !has(t.retired, key) }
+
+// NewestIssuer returns the online issuer's last key. It is nil until an admin has made a token, or set the grace.
+func (t *Table) NewestIssuer() ed25519.PublicKey {
+	if len(t.issuers) == 0 {
+		return nil
+	}
+	return t.issuers[len(t.issuers)-1]
+}
+
+// Issuer describes the online issuer.
+func (t *Table) Issuer() *pb.IssuerState {
+	return &pb.IssuerState{Keys: slices.DeleteFunc(slices.Clone(t.issuers), func(key []byte) bool { return has(t.retired, key) }), Grace: t.grace}
+}
+
+// Grace is how long after its expiry a certificate may be renewed.
+func (t *Table) Grace() time.Duration { return time.Duration(t.grace.GetMs()) * time.Millisecond }
+
+// EndedIn returns a change that ends the tokens and issuers which another cluster with the same past has ended. It may be empty.
+// Other has only that cluster's later changes. A token that it has used ends too, since those uses can't be counted here.
+func (t *Table) EndedIn(other *Table) *pb.AccessChange {
+	change := new(pb.AccessChange)
+	for token := range t.Tokens("") {
+		id := pki.KeyID(token.Token.Key)
+		if _, r, _ := other.tokens.Get(id); !token.Revoked && (r.revoked || r.used > 0) {
+			change.RevokedTokens = append(change.RevokedTokens, id)
+		}
+	}
+	change.RetiredIssuers = slices.DeleteFunc(t.Issuer().Keys, func(key []byte) bool { return !has(other.retired, key) })
+	return change
+}
+
+func has(keys [][]byte, key []byte) bool {
+	return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, key) })
+}

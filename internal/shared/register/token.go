@@ -1,0 +1,136 @@
+package register
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"iter"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Whoever holds a token chooses the name that goes into its prefixes. So a name has few characters, and each place for it
+// in a prefix is followed by one that no name has. Two names of one token then never share an object through that prefix.
+
+// NamePlace stands for a client's name in a prefix.
+const NamePlace = "{name}"
+
+const (
+	maxJoinedName = 128
+	// maxTokenRights bounds a token's prefixes, in bytes. Even with every byte escaped, a certificate stays below 32 KiB.
+	maxTokenRights = 8 << 10
+	maxTerm        = 100 * 365 * 24 * time.Hour
+)
+
+var (
+	joinedName    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:@-]*$`)
+	continuesName = regexp.MustCompile(`^([A-Za-z0-9._:@-]|$)`)
+)
+
+// CheckJoinedName refuses a name under which nobody may join.
+func CheckJoinedName(name string) error {
+	if len(name) > maxJoinedName || !joinedName.MatchString(name) {
+		return fmt.Errorf("%.60q can't join: use up to %d ASCII letters, digits and . _ - : @, and start with a letter or a digit", name, maxJoinedName)
+	}
+	return nil
+}
+
+// Template returns a token's rights, given a client whose prefixes may hold NamePlace.
+func Template(rights pki.Identity) *pb.Enrolment {
+	rights.Role, rights.Name, rights.Expires = pki.Client, NamePlace, unixTime(0)
+	return termsOf(rights)
+}
+
+// Joining returns the identity that a token gives a name, without its expiry.
+func Joining(token *pb.Token, name string) pki.Identity {
+	rights := identity(token.Rights, name)
+	return pki.Identity{
+		Role: pki.Client, Name: name, Read: rights.Read, Write: rights.Write, Follow: rights.Follow,
+		Recorded: true, NewAfter: pki.Loss{Restore: token.LossRestore, Epoch: token.LossEpoch},
+	}
+}
+
+// CheckToken refuses a token that is malformed, or whose prefixes a name could widen.
+func CheckToken(token *pb.Token) error {
+	all := patternsIn(token.GetRights())
+	switch term := token.GetTermMs(); {
+	case len(token.GetKey()) != ed25519.PublicKeySize || len(token.Ca) != ed25519.PublicKeySize:
+		return errors.New("the token's keys are malformed")
+	case token.Uses == 0:
+		return errors.New("a token needs at least one use")
+	case term < time.Second.Milliseconds() || term > maxTerm.Milliseconds():
+		return errors.New("a token's certificates must last from a second to 100 years")
+	case len(all) == 0:
+		return errors.New("a token needs at least one prefix")
+	}
+	size := 0
+	for _, pattern := range all {
+		text, longest := fillPattern(pattern, NamePlace), fillPattern(pattern, strings.Repeat("n", maxJoinedName))
+		if err := proof.CheckObject(fillPattern(pattern, "n")); text != "" && err != nil {
+			return fmt.Errorf("a prefix matches no object: %w", err)
+		}
+		if size += len(longest) + len("follow="); size > maxTokenRights {
+			return fmt.Errorf("a token's prefixes may take %d bytes, with the longest name in them", maxTokenRights)
+		}
+		if len(pattern.Parts) > 1 && (len(pattern.Parts[0]) == 0 || slices.ContainsFunc(pattern.Parts[1:], continuesName.Match)) {
+			return fmt.Errorf("with the prefix %q, whoever joins could choose a name that covers other objects: put text before %s, and a / after it", text, NamePlace)
+		}
+	}
+	return nil
+}
+
+func patternsIn(terms *pb.Enrolment) []*pb.Enrolment_Prefix {
+	return slices.Concat(terms.GetRead(), terms.GetWrite(), terms.GetFollow())
+}
+
+// tokenRow has no token if only a revocation is known.
+type tokenRow struct {
+	token   *pb.Token
+	used    uint64
+	revoked bool
+}
+
+func (t *Table) updateToken(id string, update func(*tokenRow)) {
+	_, r, _ := t.tokens.Get(id)
+	update(&r)
+	t.tokens.ReplaceOrInsert(id, r)
+}
+
+func (t *Table) applyTokens(change *pb.AccessChange) {
+	if token := change.GetToken(); token != nil && t.Token(pki.KeyID(token.Key)) == nil {
+		t.updateToken(pki.KeyID(token.Key), func(r *tokenRow) { r.token = token })
+		t.notePrefixes(token.Rights)
+	}
+	for _, id := range change.GetRevokedTokens() {
+		t.updateToken(id, func(r *tokenRow) { r.revoked = true })
+	}
+}
+
+// Token returns the token with an ID, or nil.
+func (t *Table) Token(id string) *pb.TokenState {
+	_, r, _ := t.tokens.Get(id)
+	if r.token == nil {
+		return nil
+	}
+	admin, _ := t.get(r.token.Admin)
+	return &pb.TokenState{Token: r.token, Used: r.used, Revoked: r.revoked || r.token.Admin != "" && admin.revoked > r.token.AdminEnrolled}
+}
+
+// Tokens yields those whose IDs come after one, in order.
+func (t *Table) Tokens(after string) iter.Seq[*pb.TokenState] {
+	return func(yield func(*pb.TokenState) bool) {
+		for id, r := range t.tokens.Ascend(btreemap.GT(after), btreemap.Max[string]()) {
+			if r.token != nil && !yield(t.Token(id)) {
+				return
+			}
+		}
+	}
+}
