@@ -84,6 +84,9 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	if s.OnState != nil {
 		s.OnState(c.state)
 	}
+	if s.OnPool != nil {
+		s.OnPool(c.pool, c.verifier)
+	}
 	if s.OnMarkers != nil {
 		s.OnMarkers(c.fleetCalls().MarkerContents)
 	}

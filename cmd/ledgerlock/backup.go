@@ -17,8 +17,8 @@ import (
 )
 
 func backupCommand() *cobra.Command {
-	return parentCommand("backup", "Take, verify or combine backups, read a version in one, or seed a node's repair with one",
-		backupCreateCommand(), backupVerifyCommand(), backupCombineCommand(), backupExtractCommand(), backupSeedCommand())
+	return parentCommand("backup", "Keep an archive, take, verify or combine backups, read a version in one, or seed a node's repair with one",
+		backupCreateCommand(), backupFollowCommand(), backupVerifyCommand(), backupCombineCommand(), backupExtractCommand(), backupSeedCommand())
 }
 
 // rescue runs work with an admin. The time-out starts afresh whenever that makes progress.

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -44,6 +45,8 @@ type Client struct {
 	Home link.HomeMemory
 	// OnState is given the state directory, before its first use.
 	OnState func(*intent.Directory)
+	// OnPool is given the client's connections, and what verifies their replies.
+	OnPool func(*link.Pool, *proof.Verifier)
 	// OnMarkers is given the client's way to make a report's marker.
 	OnMarkers func(MarkerContents)
 	// Told returns the epoch up to which calls on an object need no notice of a loss. It is for a program that can answer
