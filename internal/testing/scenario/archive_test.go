@@ -172,12 +172,13 @@ func TestAfterAChangeOfRootKeyNothingInTheArchiveNeedsTheOldOne(t *testing.T) {
 }
 
 func TestNoBaseIsDroppedForOneThatIsDamaged(t *testing.T) {
-	c := newChronicle(t)
+	c := newCluster(t)
+	c.commitSealed(16, 1000<<10)
 	v := c.newVault()
 	v.follow(keepAll).Kill()
 	a := v.follow(archive.Config{Keep: 2 * time.Minute, NewBase: true})
 	c.RunFor(patience)
-	const name = "epoch-0000000000/base-000002/000000/001"
+	const name = "epoch-0000000000/base-000002/000000/002"
 	data := v.object(name)
 	data[len(data)-1]++
 	v.replace(name, data)
@@ -238,6 +239,21 @@ func TestEverySegmentThatIsMissingAlteredOrMisplacedIsFound(t *testing.T) {
 		v.replace(name, sound)
 		must.Get(v.readAt(name))
 	}
+}
+
+func TestASegmentOfAnotherArchiveIsFoundThoughItsPagesFit(t *testing.T) {
+	c := newCluster(t)
+	v, twin := c.newVault(), c.newVault()
+	for _, v := range []*vault{v, twin} {
+		v.follow(keepAll).Kill()
+		v.follow(archive.Config{Keep: time.Hour, NewBase: true})
+	}
+	c.RunFor(patience)
+	const closing = "epoch-0000000000/base-000001/000000/002" // It has no page.
+	must.Get(v.readAt(closing))
+	v.replace(closing, twin.object(closing))
+	_, err := v.readAt(closing)
+	must.Equal(t, errors.As(err, new(*archive.DamagedError)), true)
 }
 
 func TestRemovingTheNewestBaseIsNoticed(t *testing.T) {
@@ -336,7 +352,7 @@ func TestARollbackForksNoArchive(t *testing.T) {
 	a.Kill()
 	restoreAll()
 	c.fill(2, 20)
-	a = v.follow(keepAll)
+	a = v.follow(archive.Config{Keep: time.Second, NewBase: true})
 	c.RunFor(time.Minute)
 	must.Equal(t, strings.Contains(a.log.String(), "rolled back") && a.Status().Lag > time.Minute, true)
 	c.restoreFrom(v.read())
