@@ -11,7 +11,8 @@ import (
 //
 //  1. It is built while the old one goes on, so the lag stays small.
 //  2. Once each of its ranges has a cut, it has to reach the old one's cuts of that moment. That shows that it keeps up.
-//  3. The old one gets a last segment, which closes it. No follower can then add to it.
+//  3. The old one reads every range once more, which a shard that has been rolled back would refuse.
+//     Its last segment then closes it, and no follower can add to it.
 //  4. The new one reaches the old one's last cuts, and is ready.
 
 // handover belongs to the writer of the new base. It is nil if there is no old one.
@@ -46,7 +47,11 @@ func (h *handover) step(s *stint) bool {
 
 // nextStage is that of a segment that would end the body as it is.
 func (s *stint) nextStage() pb.SegmentHeader_Stage {
-	if s.tip.Load().ready() || countCuts(s.state.ArchiveState) == len(s.state.Ranges) && (s.handover == nil || s.handover.step(s)) {
+	unread := func(r *pb.ArchiveState_Range) bool { return s.tracks[r.Position.First].cutAt < s.closingSince }
+	switch {
+	case s.closingSince != 0 && !slices.ContainsFunc(s.state.Ranges, unread):
+		return pb.SegmentHeader_CLOSED
+	case s.tip.Load().ready(), countCuts(s.state.ArchiveState) == len(s.state.Ranges) && (s.handover == nil || s.handover.step(s)):
 		return pb.SegmentHeader_READY
 	}
 	return pb.SegmentHeader_BUILDING

@@ -42,6 +42,8 @@ type stint struct {
 	size  int
 	// worthWriting is false while the pages only say again that nothing has happened.
 	worthWriting bool
+	// closingSince is when the first round began after the writer was told to close the base, or 0.
+	closingSince time.Duration
 
 	tracks map[uint64]*track // These are keyed by their first hash.
 	due    []*track
@@ -60,6 +62,8 @@ type track struct {
 	// current is when the state last had all of the range, by the monotonic clock.
 	// That takes the silence of its leader for no news, and falls back to heard if the leader turns out to be gone.
 	current, heard time.Duration
+	// cutAt is when the call for its last cut was sent.
+	cutAt time.Duration
 	// heldUntil is when the call that waits for news is overdue. It is 0 if there is none.
 	heldUntil time.Duration
 	failed    bool // Its last call has.
@@ -100,6 +104,9 @@ func (s *stint) full() bool { return s.size >= segmentBytes }
 // round reports whether the next should follow at once.
 func (s *stint) round() (hurry bool, _ error) {
 	began := s.Runtime.Elapsed()
+	if s.closing() && s.closingSince == 0 {
+		s.closingSince = began
+	}
 	if err := s.readControl(s.state.Confirmation == nil); err != nil {
 		return false, err
 	}
@@ -200,7 +207,7 @@ func (s *stint) chooseRanges(began time.Duration) {
 	for _, r := range s.state.Ranges {
 		switch t := s.tracks[r.Position.First]; {
 		case t.reading:
-		case t.heldUntil == 0 || s.handover.lacks(r) && !t.failed:
+		case t.heldUntil == 0 || !t.failed && (s.handover.lacks(r) || t.cutAt < s.closingSince):
 			s.makeDue(t)
 		case !t.failed && t.heldUntil > began:
 			t.current, quiet = began, append(quiet, r)
@@ -282,7 +289,7 @@ func (s *stint) takePage(r result) error {
 	switch t.failed = false; {
 	case p.Archive.Cut:
 		news = news || old.Position.Next != cutEnd(old) || p.Archive.AskedMs-old.Cut.GetAskedMs() >= refreshEvery.Milliseconds()/2
-		t.current, t.heard = r.sent, r.sent
+		t.current, t.heard, t.cutAt = r.sent, r.sent, r.sent
 		s.hold(t)
 	case news:
 		s.makeDue(t)

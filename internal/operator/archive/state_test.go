@@ -77,6 +77,13 @@ func TestAHeaderCannotClaimMoreThanItsPages(t *testing.T) {
 	must.Equal(t, isDamage(err), true)
 }
 
+func TestASegmentMustFollowTheOneBeforeThoughItsPagesFit(t *testing.T) {
+	first := &segment{SegmentHeader: &pb.SegmentHeader{Base: 1, Number: 1}, hash: []byte("own"), hasBody: true, pages: history()}
+	second := &segment{SegmentHeader: &pb.SegmentHeader{Base: 1, Number: 2, Previous: []byte("other")}, hasBody: true}
+	_, err := must.Get(emptyTip(first.base()).extend(first)).extend(second)
+	must.Equal(t, errors.Is(err, errUnlinked), true)
+}
+
 func TestPagesOfAnotherEpochAreRefused(t *testing.T) {
 	s := &segment{SegmentHeader: &pb.SegmentHeader{Base: 1, Number: 1}, hasBody: true, pages: history()}
 	s.pages[4].records.Archive.Epoch = 1

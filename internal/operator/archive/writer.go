@@ -58,8 +58,9 @@ func (w *writer) adopt(t *tip) {
 
 // closeFor has the writer end its base, and then wake another. Any goroutine may call it.
 func (w *writer) closeFor(successor *writer) {
-	w.successor.Store(successor)
-	w.wake.Notify()
+	if w.successor.Swap(successor) == nil {
+		w.wake.Notify()
+	}
 }
 
 func (w *writer) closing() bool { return w.successor.Load() != nil }
@@ -122,16 +123,18 @@ func (w *writer) work(ctx context.Context) error {
 	defer cancel()
 	w.refreshed = w.Runtime.Elapsed()
 	s.trackRanges(s.state.Ranges, w.Runtime.Elapsed()-w.Status().Lag)
-	for !w.closing() {
+	for {
 		next := w.Runtime.Elapsed() + interval
-		if hurry, err := s.round(); err != nil {
+		switch hurry, err := s.round(); {
+		case err != nil:
 			return err
-		} else if !hurry {
+		case w.tip.Load().closed():
+			w.successor.Load().wake.Notify()
+			return nil
+		case !hurry:
 			w.wake.Wait(ctx, max(next-w.Runtime.Elapsed(), 0))
 		}
 	}
-	defer w.successor.Load().wake.Notify()
-	return w.write(ctx, w.tip.Load().next(), new(pb.SegmentBody), pb.SegmentHeader_CLOSED, w.Runtime.Elapsed()-w.Status().Lag)
 }
 
 // write makes the next segment, whose body leads to a state. It holds only that segment for as long as the store is away.

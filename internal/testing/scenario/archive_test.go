@@ -241,21 +241,6 @@ func TestEverySegmentThatIsMissingAlteredOrMisplacedIsFound(t *testing.T) {
 	}
 }
 
-func TestASegmentOfAnotherArchiveIsFoundThoughItsPagesFit(t *testing.T) {
-	c := newCluster(t)
-	v, twin := c.newVault(), c.newVault()
-	for _, v := range []*vault{v, twin} {
-		v.follow(keepAll).Kill()
-		v.follow(archive.Config{Keep: time.Hour, NewBase: true})
-	}
-	c.RunFor(patience)
-	const closing = "epoch-0000000000/base-000001/000000/002" // It has no page.
-	must.Get(v.readAt(closing))
-	v.replace(closing, twin.object(closing))
-	_, err := v.readAt(closing)
-	must.Equal(t, errors.As(err, new(*archive.DamagedError)), true)
-}
-
 func TestRemovingTheNewestBaseIsNoticed(t *testing.T) {
 	v := newCluster(t).newVault()
 	v.follow(keepAll).Kill()
