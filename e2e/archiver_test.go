@@ -43,7 +43,7 @@ func (a archiving) metrics() string {
 }
 
 func (a archiving) metric(name string) float64 {
-	return must(strconv.ParseFloat(regexp.MustCompile(`(?m)^`+name+`\{.*\} (\S+)`).FindStringSubmatch(a.metrics())[1], 64))
+	return must(strconv.ParseFloat(regexp.MustCompile(`(?m)^` + name + `\{.*\} (\S+)`).FindStringSubmatch(a.metrics())[1], 64))
 }
 
 // catchesUp waits until the archive has all that has been decided so far.
