@@ -16,11 +16,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -29,8 +27,9 @@ var (
 	objects = flag.Int("objects", 60000, "the `number` of appliances")
 	binary  = flag.String("binary", "", "the ledgerlock `command` (default: build it)")
 	shards  = flag.Int("shards", 0, "the `number` of shards (default: as for init)")
-	brief   = flag.Bool("brief", false, "stop after the first revert, which takes half the disk")
+	brief   = flag.Bool("brief", false, "leave out the diff and show, and stop after the first revert, which takes half the disk")
 	reports = flag.Bool("reports", true, "give each appliance a report")
+	online  = flag.Int("online", 60000, "with -reports, the most `agents` that are connected")
 )
 
 type rig struct {
@@ -63,15 +62,26 @@ func main() {
 
 	r.time("rollout, creating", "committed", *objects, "rollout one --objects names --create --id", newID())
 	r.time("audit", "versions", *objects, "audit site/")
-	r.time("--dry-run --diff", "unsent", *objects, "rollout --from out --dry-run --diff --id", newID())
+	if !*brief {
+		r.time("--dry-run --diff", "unsent", *objects, "rollout --from out --dry-run --diff --id", newID())
+	}
 	id, counted := newID(), "committed"
 	r.time("rollout --from", "committed", *objects, "rollout --from out --id", id)
 	if *reports {
 		r.report(ctx, id)
+		connected := names[:min(*online, *objects)]
+		leave := r.connect(ctx, connected)
+		r.time("fleet status", "online", len(connected), "fleet status site/")
+		leave()
 		counted = "applied"
 	}
-	r.time("rollouts show", counted, *objects, "rollouts show", id)
+	if !*brief {
+		r.time("rollouts show", counted, *objects, "rollouts show", id)
+	}
 	r.time("rollouts revert", "reverted", *objects, "rollouts revert", id, "--id", newID())
+	if *reports {
+		r.time("fleet status, behind", "behind", *objects, "fleet status site/")
+	}
 	if *brief {
 		return
 	}
@@ -118,35 +128,37 @@ func (r rig) time(title, field string, want int, words ...any) {
 	state := filepath.Join(r.dir, "command-state")
 	must.Do(os.RemoveAll(state))
 	args := append(strings.Fields(fmt.Sprintln(words...)), "--json", "--profile", r.Path("admin.toml"), "--state", state)
-	if args[0] != "audit" {
+	if args[0] != "audit" && args[0] != "fleet" {
 		args = append(args, "--prefix", "site/")
 	}
 	cmd, notes := exec.Command(*binary, args...), new(bytes.Buffer)
 	var out lastLine
 	cmd.Dir, cmd.Stdout, cmd.Stderr = r.dir, &out, notes
 	began, served := time.Now(), r.serverTime()
-	err := cmd.Run()
+	peak, err := runMeasured(cmd)
 	took := time.Since(began)
 	var counts map[string]any
 	if err != nil || json.Unmarshal(out, &counts) != nil || counts[field] != float64(want) {
 		panic(fmt.Sprintf("%s: want %d %s: %v: %s%s", title, want, field, err, out, notes))
 	}
-	usage, cpu := cmd.ProcessState.SysUsage().(*syscall.Rusage), cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()
-	fmt.Printf("%-22s %5.1f s, %5.1f s of its own CPU, %5.1f s of the servers', %4d MB\n", title, took.Seconds(), cpu.Seconds(), (r.serverTime() - served).Seconds(), usage.Maxrss>>10)
+	cpu := cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	fmt.Printf("%-22s %5.1f s, %5.1f s of its own CPU, %5.1f s of the servers', %4d MB\n", title, took.Seconds(), cpu.Seconds(), (r.serverTime() - served).Seconds(), peak>>10)
 }
 
-// report commits what each appliance's agent would, once it had applied the head.
-func (r rig) report(ctx context.Context, id ledgerlock.ID) {
-	var heads []ledgerlock.Entry
-	for entry, err := range r.client.List(ctx, "site/") {
-		heads = append(heads, must.Get(entry, err))
+// runMeasured runs a command, and returns its peak memory in KiB. The peak that its exit reports may be this program's, from before the exec.
+func runMeasured(cmd *exec.Cmd) (peak int, err error) {
+	must.Do(cmd.Start())
+	ended := make(chan error)
+	go func() { ended <- cmd.Wait() }()
+	for {
+		select {
+		case err := <-ended:
+			return peak, err
+		case <-time.After(10 * time.Millisecond):
+			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", cmd.Process.Pid)) // It may have just ended.
+			if _, rest, ok := strings.Cut(string(status), "VmHWM:"); ok {
+				peak = must.Get(strconv.Atoi(strings.Fields(rest)[0]))
+			}
+		}
 	}
-	pipeline := r.client.Pipeline(ledgerlock.PipelineLimits{})
-	done := func(v ledgerlock.Verdict, err error) { must.Do(must.Get(v, err).Err()) }
-	for _, e := range heads {
-		name, outcome := e.Object+".status", fleet.Outcome{Status: fleet.Applied, Version: e.Head.Version, ID: id, Hash: e.Head.Hash}
-		must.Do(pipeline.Put(ctx, fleet.ReportMarker(name, e.Object), []byte(e.Object), done))
-		must.Do(pipeline.Put(ctx, name, fleet.AddToReport(nil, e.Object, outcome), done))
-	}
-	pipeline.Wait()
 }
