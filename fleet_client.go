@@ -51,6 +51,23 @@ func (f fleetClient) Read(ctx context.Context, object string, version Version) (
 	return value.Contents, err
 }
 
+func (f fleetClient) ReadPair(ctx context.Context, object string, first Version) fleet.Pair {
+	k, err := f.client.begin(ctx, object)
+	if err != nil {
+		return fleet.Pair{}
+	}
+	p, err := k.read(ctx, &pb.Read{From: uint64(first), Limit: 2, Contents: true})
+	if err != nil || p.horizon != nil || len(p.receipts) < 2 || p.receipts[1].Previous != p.receipts[0].Head.Hash {
+		return fleet.Pair{}
+	}
+	before, noBefore := k.value(p, 0)
+	after, noAfter := k.value(p, 1)
+	if noBefore != nil || noAfter != nil {
+		return fleet.Pair{}
+	}
+	return fleet.Pair{Before: before.Contents, After: after.Contents, ID: after.Verdict.ID}
+}
+
 func (f fleetClient) Receipt(ctx context.Context, object string, version Version) (fleet.Receipt, error) {
 	k, err := f.client.begin(ctx, object)
 	if err != nil {

@@ -160,7 +160,7 @@ func (o *objectChoice) explain(err error) error {
 	}
 	if i := slices.Index(o.lines(), problem.Object); i >= 0 {
 		err = fmt.Errorf("%s, line %d: %w", quote(o.objects), i+1, err)
-	} else if file, missing := o.fileOf(problem.Object); o.from != "" && missing == nil {
+	} else if file, _, missing := o.fileOf(problem.Object); o.from != "" && missing == nil {
 		err = fmt.Errorf("the file %s: %w", quote(file), err)
 	}
 	if errors.Is(err, ledgerlock.ErrNoObject) {
@@ -215,29 +215,35 @@ func (o *objectChoice) inFrom(local string) string {
 	return strings.TrimSuffix(o.from, string(filepath.Separator)) + string(filepath.Separator) + local
 }
 
-// fileOf returns the path of an object's file. Appliances choose names too,
+// fileOf returns the path and the size of an object's file. Appliances choose names too,
 // so one such as fleet/a1/../a2/config must not lead to another's file.
-func (o *objectChoice) fileOf(object string) (string, error) {
+func (o *objectChoice) fileOf(object string) (string, int64, error) {
 	local, err := filepath.Localize(object)
 	if err != nil {
-		return "", fmt.Errorf("%q can't be the name of a file under --from: %w", object, fs.ErrNotExist)
+		return "", 0, fmt.Errorf("%q can't be the name of a file under --from: %w", object, fs.ErrNotExist)
 	}
 	file := o.inFrom(local)
 	switch info, err := os.Stat(file); {
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, fs.ErrNotExist):
-		return "", err
+		return "", 0, err
 	case err != nil || !info.Mode().IsRegular():
-		return "", fmt.Errorf("%s is not a plain file: %w", quote(file), fs.ErrNotExist)
+		return "", 0, fmt.Errorf("%s is not a plain file: %w", quote(file), fs.ErrNotExist)
+	default:
+		return file, info.Size(), nil
 	}
-	return file, nil
 }
 
 func (o *objectChoice) contentsOf(cmd *cobra.Command) func(object string) ([]byte, error) {
 	return func(object string) ([]byte, error) {
-		file, err := o.fileOf(object)
+		file, size, err := o.fileOf(object)
 		if err != nil {
 			return nil, err
 		}
-		return o.contents.read(cmd, file)
+		if size <= ledgerlock.MaxContents { // A plain file can't block, so it needs no goroutine that a signal could abandon.
+			if contents, err := os.ReadFile(file); len(contents) > 0 || err != nil {
+				return contents, err
+			}
+		}
+		return o.contents.read(cmd, file) // This has the rules for a file that is empty or too large.
 	}
 }

@@ -31,7 +31,7 @@ func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 		return Report{}, err
 	}
 	report := Report{Prefix: p.under, Aborted: !p.lost, NoPlan: p.old != nil}
-	err = f.closeAll(ctx, p, q, q.collect(&report))
+	err = f.newJudge(p.plan).askAll(ctx, p.entries, f.Client.Resolve, q.ticker("closing", p.count), q.collect(&report))
 	return report, cmp.Or(err, p.checkWhole())
 }
 
@@ -51,8 +51,4 @@ func (f Fleet) markAborted(ctx context.Context, p *part) error {
 		marks = append(marks, p.name+abortMark)
 	}
 	return f.sweep(maxCalls, nil).run(ctx, len(marks), func(ctx context.Context, i int) error { return f.setMark(ctx, marks[i], p.id) })
-}
-
-func (f Fleet) closeAll(ctx context.Context, p *part, q Query, each func(Status)) error {
-	return f.newJudge(p.plan).askAll(ctx, p.entries, f.Client.Resolve, q.ticker("closing", p.count), each)
 }

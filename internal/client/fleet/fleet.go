@@ -39,6 +39,8 @@ type Client interface {
 	List(ctx context.Context, prefix string) iter.Seq2[Head, error]
 	// Read returns the contents of a version, or ErrNotFound, ErrDeleted or ErrDropped.
 	Read(ctx context.Context, object string, version proof.Version) ([]byte, error)
+	// ReadPair reads a version and the next in one call. It returns the zero Pair unless that brings the contents of both.
+	ReadPair(ctx context.Context, object string, first proof.Version) Pair
 	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped. That of a plan's root has its Author.
 	Receipt(ctx context.Context, object string, version proof.Version) (Receipt, error)
 	// Level returns the feature level that the cluster uses, or 0 if the node is too old to say.
@@ -78,6 +80,12 @@ type Head struct {
 	Version proof.Version
 	Hash    proof.Hash
 	Deleted bool
+}
+
+// Pair is the contents of two versions in a row, and the ID that committed the second.
+type Pair struct {
+	Before, After []byte
+	ID            proof.ID
 }
 
 // Receipt is that of a version.

@@ -23,18 +23,23 @@ type revert struct {
 	Fleet
 	Query
 	undone *part
+	judge  *judge // This is that rollout's.
 	plan   *plan
 	// unstorable means that the cluster will not take the plan during this run, whatever room there is.
 	unstorable bool
 
-	// These are what the abort has found. There is a step for each object that is to be reported, in order.
-	chosen  []bool // There is one for each entry of the part. It is set if the object has a step.
+	// These are what the abort has found, for each entry of the part.
+	chosen  []bool // This is set if the object may have to be reverted.
 	steps   []step
-	unknown map[int]error // These are keyed by the step.
+	unknown map[string]error // These are keyed by the object.
 }
 
 // step is the version that is to be undone on one object, and that object's head when the rollout was aborted.
+// It is zero for an object that the abort has passed by.
 type step struct{ version, head proof.Version }
+
+// borrowed is the state of such an object if the rollout's ID has committed something else there. No report has it.
+const borrowed State = "borrowed"
 
 // Revert aborts a rollout, and then commits each object's own earlier contents on the rollout's version, under a new ID.
 // It reports on the objects where the rollout had committed.
@@ -45,7 +50,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if err := cmp.Or(checkRate(rate), checkMessage(q.Message)); err != nil {
 		return Report{}, err
 	}
-	r := &revert{Fleet: f, Query: q, unknown: map[int]error{}}
+	r := &revert{Fleet: f, Query: q, unknown: map[string]error{}}
 	stored, unplanned := f.loadPlan(ctx, id, f.Client.Lookup)
 	if unplanned == nil && stored.Change.Reverts != q.ID {
 		return Report{}, fmt.Errorf("%w: %s", ErrIDInUse, id)
@@ -58,6 +63,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if r.undone, err = f.open(ctx, q, f.Client.Resolve); err != nil {
 		return Report{}, err
 	}
+	r.judge = f.newJudge(r.undone.plan)
 	r.plan = &plan{header: header{Change: change{Reverts: q.ID}, Message: q.Message}, id: id, prefix: r.undone.under, pages: new(pages)}
 	if err := r.adopt(stored, unplanned); err != nil {
 		return Report{}, err
@@ -72,7 +78,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if err := r.markUnplanned(ctx); err != nil {
 		return Report{}, err
 	}
-	if err := r.revertAll(ctx, rate, q.collect(&report)); err != nil {
+	if err := r.revertAll(ctx, rate, &report); err != nil {
 		return report, err
 	}
 	err = r.store(ctx) // There may be room for the plan by now.
@@ -128,16 +134,26 @@ func (r *revert) abort(ctx context.Context) (others []string, err error) {
 	}
 	old, unrecorded := r.undone.old, ""
 	began := old == nil || old.isRecorded()
-	err = r.closeAll(ctx, r.undone, r.Query, func(s Status) {
+	advanced := r.listAdvanced(ctx)
+	var asked []int // These are the places of the entries whose states are still to come.
+	rest := filter(r.undone.entries, func(e entry) bool {
+		passed := advanced(e)
+		if !passed {
+			asked = append(asked, len(r.steps))
+		}
+		r.chosen, r.steps = append(r.chosen, true), append(r.steps, step{})
+		return !passed
+	})
+	err = r.judge.askAll(ctx, rest, r.Client.Resolve, r.ticker("closing", r.undone.count), func(s Status) {
 		// A head keeps its receipt for good, so where the ID is too old to tell, the rollout's version is not the head.
 		chosen := s.State == Committed || s.State == Unknown
-		if r.chosen = append(r.chosen, chosen); s.State == Unknown {
-			r.unknown[len(r.steps)] = s.Cause
-		}
-		if chosen {
-			r.steps = append(r.steps, step{s.Version, s.head})
-		} else if s.State == Reused {
+		r.chosen[asked[0]], r.steps[asked[0]], asked = chosen, step{s.Version, s.head}, asked[1:]
+		switch s.State {
+		case Unknown:
+			r.unknown[s.Object] = s.Cause
+		case Reused:
 			others = append(others, s.Object)
+		default:
 		}
 		began = began || chosen || s.State == TooOld
 		if old != nil && (s.State == Committed || s.State == Reused) && len(old.runsOver(s.Object)) == 0 {
@@ -156,15 +172,31 @@ func (r *revert) abort(ctx context.Context) (others []string, err error) {
 	return others, nil
 }
 
-func (r *revert) revertAll(ctx context.Context, rate float64, each func(Status)) error {
-	place := -1
-	entries := filter(r.undone.entries, func(entry) bool { place++; return r.chosen[place] })
-	return r.sweepEntries(ctx, entries, rate, r.ticker("reverting", len(r.steps)), each, func(ctx context.Context, i int, e entry, s *sweep, done func(Status)) {
-		if cause, ok := r.unknown[i]; ok {
-			done(Status{Object: e.Object, State: Unknown, Cause: cause})
-			return
+func (r *revert) revertAll(ctx context.Context, rate float64, report *Report) error {
+	steps, place := r.steps[:0], -1
+	for i, at := range r.steps {
+		if r.chosen[i] {
+			steps = append(steps, at)
 		}
-		r.revert(ctx, e.Object, r.steps[i], s, done)
+	}
+	entries, collect := filter(r.undone.entries, func(entry) bool { place++; return r.chosen[place] }), r.collect(report)
+	each := func(s Status) {
+		if s.State == borrowed {
+			report.Others = append(report.Others, s.Object)
+		} else {
+			collect(s)
+		}
+	}
+	defer func() { slices.Sort(report.Others) }()
+	return r.sweepEntries(ctx, entries, rate, r.ticker("reverting", len(steps)), each, func(ctx context.Context, i int, e entry, s *sweep, done func(Status)) {
+		switch cause, unknown := r.unknown[e.Object]; {
+		case unknown:
+			done(Status{Object: e.Object, State: Unknown, Cause: cause})
+		case steps[i] == step{}:
+			r.revertAdvanced(ctx, e, s, done)
+		default:
+			r.revert(ctx, e.Object, steps[i], s, done)
+		}
 	})
 }
 

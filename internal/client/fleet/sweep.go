@@ -152,6 +152,12 @@ func (s *sweep) holdsBytes(size int) {
 	s.largest = max(s.largest, size)
 }
 
+func (s *sweep) largestHeld() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.largest
+}
+
 // resize tells a worker that has finished a job to start another worker (1), to stop (-1), or just to go on (0).
 func (s *sweep) resize(width int) (change int) {
 	s.mu.Lock()

@@ -335,3 +335,10 @@ func TestARevertSaysWhereItsOwnIDIsTooOld(t *testing.T) {
 	must.Equal(t, states(must.Get(r.admin.revertUnder("", r.id, back).wait())), "too_old moved")
 	must.Equal(t, states(must.Get(r.revert(r.admin, ""))), "reverted moved")
 }
+
+func TestARevertLeavesAHotfixThatHasTheRolloutsContents(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.admin, r.plan("new", "site/eu/", "site/eu/1"), 1)
+	r.admin.putTo("site/eu/2", "new")
+	must.Equal(t, states(must.Get(r.revert(r.admin, ""))), "reverted")
+}
