@@ -16,8 +16,9 @@ import (
 
 // fleetClient gives package fleet its calls on single objects. The interface fleet.Client describes them.
 type fleetClient struct {
-	client   *Client
-	pipeline *Pipeline
+	client *Client
+	// A pipeline seals and verifies in one goroutine, which would bound a large rollout. So the objects are divided among several.
+	pipelines [4]*Pipeline
 }
 
 func (c *Client) fleet(idleTimeout time.Duration) fleet.Fleet {
@@ -25,7 +26,11 @@ func (c *Client) fleet(idleTimeout time.Duration) fleet.Fleet {
 }
 
 func (c *Client) fleetCalls() fleetClient {
-	return fleetClient{c, c.Pipeline(PipelineLimits{Bytes: fleet.MaxBytes})}
+	f := fleetClient{client: c}
+	for i := range f.pipelines {
+		f.pipelines[i] = c.Pipeline(PipelineLimits{Bytes: fleet.MaxBytes / len(f.pipelines)})
+	}
+	return f
 }
 
 func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
@@ -163,7 +168,7 @@ func (f fleetClient) writeAt(ctx context.Context, object string, id ID, expected
 	e := newEntry(func(v Verdict, err error) { done(answerOf(v, err)) })
 	e.write.begin(ctx, f.client, object, contents, append(opts, WithID(id)))
 	e.write.kind, e.write.expected = kindPutAt, Head{Version: expected}
-	if err := f.pipeline.loop.start(ctx, e); err != nil {
+	if err := f.pipelines[proof.Locate(object)%uint64(len(f.pipelines))].loop.start(ctx, e); err != nil {
 		e.done(Verdict{Object: object, ID: id, Cause: err}, err)
 	}
 }

@@ -170,7 +170,7 @@ func (f Fleet) openOld(ctx context.Context, id proof.ID, prefix string) (*plan, 
 			}
 		}
 	}
-	p.pages = &pages{prefix: p.prefix}
+	p.pages = &pages{rt: f.Runtime, prefix: p.prefix}
 	for _, object := range slices.Sorted(maps.Keys(starts)) {
 		if strings.HasPrefix(object, p.prefix) && proof.CheckObject(object) == nil {
 			p.pages.add(entry{Object: object, Start: starts[object]})

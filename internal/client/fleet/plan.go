@@ -11,17 +11,20 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A plan is a header, and pages with an entry for each object. All of them are JSON in gzip. The pages stay packed
-// in memory, at a few bytes an object, and are unpacked one at a time.
+// in memory, at a few bytes an object, and are unpacked a few at a time.
 
 const (
 	// planFormat numbers the format of a root, a header and a page. Format 1 is that of the old records.
 	planFormat = 2
 	// maxUnpacked bounds a page before it is compressed, so that it fits an object however badly it compresses.
 	maxUnpacked = proof.MaxContents - 4<<10
+	// pagesAtOnce is how many pages are unpacked side by side. No call is under way meanwhile.
+	pagesAtOnce = 4
 	// maxMessage bounds a plan's message, in bytes.
 	maxMessage = 4 << 10
 )
@@ -98,6 +101,7 @@ func (p *plan) targets() iter.Seq[entry] {
 // pages holds entries in the order of their names. A page leaves the prefix out of those, so it can't speak for any
 // object that its writer may not write.
 type pages struct {
+	rt     host.Runtime
 	prefix string
 	packed [][]byte
 	open   []json.RawMessage // These entries are in no page yet.
@@ -123,15 +127,25 @@ func (p *pages) flush() {
 
 func (p *pages) all() iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		for _, packed := range p.packed {
-			entries, _ := unpack[[]entry](packed) // Each page was checked when it was read.
-			for _, e := range entries {
-				if e.Object = p.prefix + e.Object; !yield(e) {
-					return
+		for some := range slices.Chunk(p.packed, pagesAtOnce) {
+			for _, entries := range p.unpackAll(some) {
+				for _, e := range entries {
+					if e.Object = p.prefix + e.Object; !yield(e) {
+						return
+					}
 				}
 			}
 		}
 	}
+}
+
+func (p *pages) unpackAll(packed [][]byte) [][]entry {
+	entries, unpacking := make([][]entry, len(packed)), host.NewGroup(p.rt)
+	for i := range packed {
+		unpacking.Go(func() { entries[i], _ = unpack[[]entry](packed[i]) }) // Each page was checked when it was read.
+	}
+	unpacking.Wait()
+	return entries
 }
 
 type envelope[T any] struct {

@@ -86,7 +86,7 @@ func (f Fleet) planAt(ctx context.Context, id proof.ID, a Answer, err error) (*p
 	if err != nil {
 		return nil, err
 	}
-	p.pages = &pages{prefix: p.prefix, packed: make([][]byte, p.Pages)}
+	p.pages = &pages{rt: f.Runtime, prefix: p.prefix, packed: make([][]byte, p.Pages)}
 	err = f.sweep(widthFor(proof.MaxContents), nil).run(ctx, p.Pages+1, func(ctx context.Context, i int) (err error) {
 		if i == p.Pages {
 			p.aborted, err = f.hasMark(ctx, p.name+abortMark, id)

@@ -17,7 +17,7 @@ import (
 func TestPagesFitAnObjectAndKeepEveryEntry(t *testing.T) {
 	for name, suffix := range map[string]string{"short": "", "long and escaped": strings.Repeat("<\x01", 240)} {
 		t.Run(name, func(t *testing.T) {
-			p := &pages{prefix: "site/"}
+			p := &pages{rt: host.Real, prefix: "site/"}
 			var want []entry
 			for i := 0; len(p.packed) < 3; i++ {
 				object := fmt.Sprintf("site/%07d%s", i, suffix)

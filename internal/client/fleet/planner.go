@@ -51,7 +51,7 @@ func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
 
 // listEntries makes an entry for each object that matches, and for each name that the rollout is to create.
 func (p planner) listEntries(ctx context.Context) (*pages, error) {
-	entries, listed := &pages{prefix: p.Prefix}, 0
+	entries, listed := &pages{rt: p.Runtime, prefix: p.Prefix}, 0
 	wanted := slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.named, p.included))))
 	var problem error
 	create := func(object string) {
@@ -163,7 +163,7 @@ func (f Fleet) listObjects(ctx context.Context, prefix string, each func(head He
 
 // addDigests gives each target the digest of its own contents, or the reason to skip it.
 func (p planner) addDigests(ctx context.Context, listed *pages) (*pages, error) {
-	entries := &pages{prefix: p.Prefix}
+	entries := &pages{rt: p.Runtime, prefix: p.Prefix}
 	for before, batch := range batches(listed.all(), batchSize) {
 		s := p.contentsSweep(func(done int) { p.Progress(Counts{Planned: before + done}) })
 		if err := s.run(ctx, len(batch), func(ctx context.Context, i int) error { return p.addDigest(ctx, &batch[i], s) }); err != nil {
