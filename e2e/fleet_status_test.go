@@ -101,7 +101,7 @@ func TestFleetStatusShowsVersionsContactsAndClones(t *testing.T) {
 	if a := f.only("cloned"); a.Name != "a2" || len(a.Clones) != 2 || a.Clones[0].Address == a.Clones[1].Address {
 		t.Errorf("the clone is shown as %+v", a)
 	}
-	f.admin().run(ok, "fleet", "status").says("LAST CONTACT", "fleet/a1/config (a1)", "cloned: at 127.", `\x1b[2Jnotes`)
+	f.admin().run(ok, "fleet", "status").says("LAST CONTACT", "fleet/a1/config (a1)", "cloned: at 127.", `\033[2Jnotes`)
 	f.admin().run(ok, "fleet", "status", "--match", "*/a3/*", "--counts", "--json").reports(map[string]any{"appliances": 2, "online": 2, "cloned": 0})
 
 	own := newShell(t, filepath.Join(f.dir, "a1"))

@@ -80,10 +80,7 @@ func (f *fleetRig) startAgentAt(place *pb.Place, i int, reportName string, fate 
 		}))
 		ctx, marker, heartbeat := p.Context(), fleet.ReportMarker(report, config), ledgerlock.WithHeartbeat(time.Second)
 		must.Get(k.Put(ctx, marker, must.Get(markerContents(ctx, report, config))))
-		p.Go(func() {
-			for range k.Watch(ctx, marker, ledgerlock.Head{}, heartbeat) { //nolint:revive // Only the watch itself matters.
-			}
-		})
+		p.Go(func() { keepWatching(ctx, k, marker, heartbeat) })
 		var reported []byte
 		for value, err := range k.Watch(ctx, config, ledgerlock.Head{}, ledgerlock.OnlyNewest(), heartbeat) {
 			tell := func(o fleet.Outcome) {
@@ -100,6 +97,14 @@ func (f *fleetRig) startAgentAt(place *pb.Place, i int, reportName string, fate 
 			}
 		}
 	})
+}
+
+func keepWatching(ctx context.Context, k *ledgerlock.Client, object string, options ...ledgerlock.WatchOption) {
+	for _, err := range k.Watch(ctx, object, ledgerlock.Head{}, options...) {
+		if err != nil {
+			return
+		}
+	}
 }
 
 func meet(fate rollouts.Fate, tell func(fleet.Outcome), cutOff, wait func()) {

@@ -104,10 +104,7 @@ func TestContactsNeedTheRightToTheReport(t *testing.T) {
 
 	// A mere reader of the marker can't pass for its agent.
 	reader := f.newClientOn(pki.Identity{Role: pki.Client, Name: "reader", Read: []string{"fleet/"}}, f.NewDisk("state"))
-	reader.process.Go(func() {
-		for range reader.Watch(reader.process.Context(), marker, ledgerlock.Head{}) { //nolint:revive // Only the watch itself matters.
-		}
-	})
+	reader.process.Go(func() { keepWatching(reader.process.Context(), reader.Client, marker) })
 	f.RunFor(overdue)
 	f.contactsAre("online off")
 }
