@@ -12,7 +12,9 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // Retire gives the surveyed nodes certificates of the new CA, for the keys that it lists. A node that has them serves
@@ -72,6 +74,20 @@ func (r *CARotation) reissue(issuer *pki.Issuer, h pki.Holder, path string) ([]b
 		return nil, err
 	}
 	return profile.CertificatePEM(c.Certificate), nil
+}
+
+// ReportRetired tells the admin log that no machine serves the former CA any more.
+func (r *CARotation) ReportRetired(ctx context.Context) error {
+	pool := connect(r.Admin)
+	defer pool.Close()
+	m, err := pool.ChangeMap(ctx, nil)
+	if err == nil && m.LevelInUse() >= register.Level {
+		err = pool.Report(ctx, pb.NewAct("retired_ca", "", "successor", pki.KeyID(r.Admin.Credentials.CA.Key())))
+	}
+	if err != nil {
+		return fmt.Errorf("the old CA is retired, but the admin log may not say so until you run this again: %w", err)
+	}
+	return nil
 }
 
 // ForgetFormer deletes the admin's former profile, which no machine serves any more.

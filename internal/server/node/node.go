@@ -250,7 +250,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 		Cluster: ca.Cluster, RootKeys: c.RootKeys, FolderMap: c.Map.Version, Anchors: n.anchors, WAL: disk, Log: n.log, LogDir: c.LogDir,
 		StoreFS: c.StoreFS, StoreDir: c.StoreDir, ReadOnly: c.ReadOnly, Sizes: c.Sizes, ReplicaFailed: c.ReplicaFailed, Stores: stores,
 	})
-	n.resume = resume.New(resume.Config{Env: env, Verifier: n.verifier, Cold: n.anchors.Cold, DescribeDisk: n.hosting.DescribeDisk})
+	n.resume = resume.New(resume.Config{Env: env, Verifier: n.verifier, Cold: n.anchors.Cold, DescribeDisk: n.hosting.DescribeDisk, Change: n.cluster.Change, LogDir: c.LogDir})
 	n.router.OnMap(n.followMap)
 	return n, nil
 }

@@ -2,7 +2,7 @@
 //
 // A disk can't show that it is the newest, so such anchors wait for an admin's word. The node that the admin calls gathers the
 // evidence (survey.go), which includes its clients' proofs (proofs.go). It judges that (plan.go, rollback.go), and passes
-// the word on to the anchors (word.go). Evidence can only refuse the word. It never stands in for it.
+// the word on to the anchors (word.go) and the admin log (report.go). Evidence can only refuse the word. It never stands in for it.
 //
 // A node has one Service, which any goroutine may use.
 package resume
@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -25,6 +26,9 @@ type Config struct {
 	Cold func() bool
 	// DescribeDisk adds the node's incarnation and logs to its evidence.
 	DescribeDisk func(*pb.NodeEvidence)
+	// Change sends a call to the control group, and LogDir keeps it until then.
+	Change func(call *pb.ControlCall, done func(*pb.Reply))
+	LogDir host.Dir
 }
 
 // Service answers the calls Resume, NodeEvidence and ShowProof.
@@ -40,6 +44,7 @@ func New(c Config) *Service { return &Service{Config: c} }
 
 // Run notices when the node waits for the word, until the node stops.
 func (s *Service) Run() {
+	s.Goroutines.Go(s.reportSaved)
 	for waits := uint64(0); s.Sleep(s.Election / 2); {
 		switch cold, waiting := s.Cold(), s.Waits(); {
 		case cold && !waiting:
@@ -95,7 +100,7 @@ func (s *Service) resume(from *access.Client, c *frontend.Call, call *pb.Resume)
 		return
 	default:
 		s.Logger.Warn("passing an admin's word on to the anchors", "admin", from.Who.Name, "first_start", plan.FirstStart, "moved", call.Moved, "without", call.Without)
-		s.giveWord(found, plan)
+		s.giveWord(found, plan, from.Who.Name)
 	}
 	c.Answer(&pb.Reply{ResumePlan: plan})
 }

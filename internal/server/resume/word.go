@@ -5,11 +5,12 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // giveWord attests the lives that a plan names, and waits a little until they have filled each other.
 // It leaves in the plan what has become of them.
-func (s *Service) giveWord(found *survey, plan *pb.ResumePlan) {
+func (s *Service) giveWord(found *survey, plan *pb.ResumePlan, author string) {
 	failures := make([]error, len(plan.Anchors))
 	s.inBursts(len(plan.Anchors), func(i int) {
 		a := plan.Anchors[i]
@@ -23,10 +24,16 @@ func (s *Service) giveWord(found *survey, plan *pb.ResumePlan) {
 		_, failures[i] = s.caller().Attest(s.Ctx, found.Anchor(a.Name), word)
 	})
 	plan.Given = true
-	for _, err := range failures {
+	var attested []string
+	for i, err := range failures {
 		if err != nil {
 			plan.Given, plan.Obstacles = false, append(plan.Obstacles, err.Error())
+		} else if plan.Anchors[i].NeedsWord {
+			attested = append(attested, plan.Anchors[i].Name)
 		}
+	}
+	if len(attested) > 0 && !plan.FirstStart && found.LevelInUse() >= register.Level {
+		s.noteWord(author, plan.Token, attested)
 	}
 	end := s.Runtime.Elapsed() + s.callTimeout()
 	s.inBursts(len(plan.Anchors), func(i int) {
@@ -72,7 +79,7 @@ func (s *Service) resumeUnattended(wait uint64) {
 			told = refusal
 		} else if refusal == "" && plan.Token != "" {
 			s.Logger.Warn("resuming without an admin, since the anchors have auto_resume")
-			s.giveWord(found, plan)
+			s.giveWord(found, plan, "")
 		}
 	}
 }

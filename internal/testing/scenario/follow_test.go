@@ -214,3 +214,21 @@ func TestFollowersBeyondTheLimitStillGetEveryVersion(t *testing.T) {
 	c.fill(1, 3)
 	must.Equal(t, c.eventually(func() bool { return !slices.ContainsFunc(all, func(s *subscriber) bool { return s.Count != 3 }) }), true)
 }
+
+func TestOneNamesPagesHoldUpNeitherACommitNorAnotherFollower(t *testing.T) {
+	c := newCluster(t)
+	writer, s := c.connected(), c.newSubscriber()
+	greedy, answered := c.newClientOn(pki.Identity{Role: pki.Client, Name: "greedy", Follow: []string{object}}, c.NewDisk("state")), 0
+	for range 500 {
+		greedy.process.Go(func() {
+			if _, err := greedy.CursorFromNow(greedy.process.Context(), object); err == nil {
+				answered++
+			}
+		})
+	}
+	c.RunUntil(patience, func() bool { return answered > 0 })
+	c.ends(writer.put("v2"), "v2")
+	must.Equal(t, must.Get(s.catchUp()), 2)
+	must.Equal(t, answered < 400, true)
+	must.Equal(t, c.eventually(func() bool { return answered == 500 }), true)
+}
