@@ -120,6 +120,7 @@ func TestReplacingALeakedCA(t *testing.T) {
 	admin.run(ok, "keys", "ca", "status").says("also serves the old CA's clients", "old")
 	admin.failsWith("unconfirmed", "keys", "ca", "retire")
 	admin.run(ok, "keys", "ca", "retire", "--force").says("retired on every machine")
+	admin.run(ok, "log", "--admin").says("admin  rotated_ca", "admin  retired_ca")
 	oldWatch.exits(failed)
 	away.failsWith("denied", "get", "away/config")
 	stopAppliance()

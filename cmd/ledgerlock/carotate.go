@@ -132,6 +132,9 @@ that run elsewhere. A node then closes the connections of the old CA's clients, 
 		if err == nil {
 			err = r.ForgetFormer()
 		}
+		if err == nil {
+			err = r.ReportRetired(r.ctx)
+		}
 		if err != nil {
 			return err
 		}

@@ -28,8 +28,9 @@ func (l *Ledger) Records(call *pb.ReadRecords, lost func(error) bool) (*pb.Recor
 		return nil, nil
 	}
 	page := &pb.RecordPage{Asked: call, Next: &pb.RecordsPosition{First: from.First, Last: min(from.Last, s.Last), Epoch: s.Epoch, Shard: l.info.Id}}
-	start, marked, err := end, false, error(nil)
+	start, marked := end, false
 	if !call.Skip {
+		var err error
 		if start, marked, err = l.resumeAt(s, from, end); err != nil {
 			return nil, err
 		} else if start < from.Next {
