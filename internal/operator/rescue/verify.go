@@ -127,8 +127,10 @@ func verifyFrames(dir backup.Place, part *pb.Part, visit Visitor) (census Census
 		return census, backup.ErrDamaged
 	}
 	readers[0].entry, readers[0].visit = census.countLogged, visit
+	var decoder pb.RequestDecoder
 	census.Census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
-		return isRequestOf(pki.ClusterID(part.Cluster), receipt.Object, receipt.Binding, encoded)
+		request, err := decoder.Decode(encoded)
+		return err == nil && request.GetCommit() != nil && proof.Binding(pki.ClusterID(part.Cluster), receipt.Object, request.GetCommit()) == receipt.Binding
 	})
 	if err != nil {
 		return census, err

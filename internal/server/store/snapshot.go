@@ -233,6 +233,7 @@ func (s *Snapshot) nextNamed(f *frame) error {
 
 // Close releases the snapshot.
 func (s *Snapshot) Close() {
+	s.log.Close()
 	_ = s.store.db.use(func(*pebble.DB) error {
 		s.store.db.snapshots.Delete(s.snapshot)
 		return s.snapshot.Close()

@@ -1,16 +1,18 @@
 package wal
 
-import "bytes"
+import "github.com/ledgerlock/ledgerlock/internal/shared/host"
 
-// ahead is how much a Scanner reads at once. A shard's entries lie apart, in files that were written past
-// the page cache, so reading each alone would wait for the disk each time.
+// ahead is how much a Scanner fetches into the page cache at once. A shard's entries lie apart, in files that were written past
+// that cache, so reading each alone would wait for the disk each time. It copies only its own, which may be a hundredth of them.
 const ahead = 1 << 20
 
-// Scanner is for one goroutine that reads, in order, much of what a shard had written when it began.
+// Scanner is for one goroutine that reads, in order, much of what a shard had written when it began. It must be closed.
 type Scanner struct {
-	pins   *Pins
-	start  Place // The window starts here.
-	window []byte
+	pins *Pins
+	file host.File // This is the segment of the last read, or nil.
+	// So many bytes from this place have been fetched.
+	start   Place
+	fetched int64
 }
 
 // Scanner returns a new one.
@@ -18,31 +20,37 @@ func (p *Pins) Scanner() *Scanner { return &Scanner{pins: p} }
 
 // Read is Pins.Read.
 func (s *Scanner) Read(at Place, size int) ([]byte, error) {
-	if !s.holds(at, size) && size < ahead {
-		s.fill(at)
+	if s.file == nil || at.Segment != s.start.Segment {
+		s.Close()
+		file, err := s.pins.open(at.Segment)
+		if err != nil {
+			return nil, orMissing(err)
+		}
+		s.file, s.start, s.fetched = file, at, 0
 	}
-	if !s.holds(at, size) { // The fill may have failed on a bad block that this read does not need.
-		return s.pins.Read(at, size)
+	if at.Offset < s.start.Offset || at.Offset+int64(size) > s.start.Offset+s.fetched {
+		s.fetch(at)
 	}
-	return bytes.Clone(s.window[at.Offset-s.start.Offset:][:size]), nil
+	data := make([]byte, size)
+	_, err := s.file.ReadAt(data, at.Offset)
+	return data, orMissing(err)
 }
 
-func (s *Scanner) holds(at Place, size int) bool {
-	skip := at.Offset - s.start.Offset
-	return at.Segment == s.start.Segment && skip >= 0 && skip+int64(size) <= int64(len(s.window))
-}
-
-// fill reads as much as it can, but stays clear of the writer.
-func (s *Scanner) fill(at Place) {
-	size := ahead
+// fetch takes as much as it can, but stays clear of the writer.
+func (s *Scanner) fetch(at Place) {
+	s.start, s.fetched = at, ahead
 	s.pins.with(at.Segment, func(written *segment) {
 		if written.used > 0 {
-			size = max(min(size, written.used-int(at.Offset)), 0)
+			s.fetched = max(min(ahead, int64(written.used)-at.Offset), 0)
 		}
 	})
-	if cap(s.window) < size {
-		s.window = make([]byte, size)
+	host.ReadAhead(s.file, at.Offset, s.fetched)
+}
+
+// Close releases the segment. The Scanner may be used again.
+func (s *Scanner) Close() {
+	if s.file != nil {
+		_ = s.file.Close() // It was only read.
+		s.file = nil
 	}
-	n, _ := s.pins.readAt(s.window[:size], at)
-	s.start, s.window = at, s.window[:n]
 }

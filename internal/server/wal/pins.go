@@ -86,20 +86,27 @@ func (p *Pins) UnpinAllBut(keep func(SegmentID) bool) {
 
 // Read returns bytes of a pinned segment, unchecked.
 func (p *Pins) Read(at Place, size int) ([]byte, error) {
-	data := make([]byte, size)
-	_, err := p.readAt(data, at)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
-		err = ErrMissing
-	}
-	return data, err
-}
-
-func (p *Pins) readAt(data []byte, at Place) (int, error) {
-	f, err := p.log.dir.Open(at.Segment.String())
+	f, err := p.open(at.Segment)
 	if err != nil {
-		return 0, err
+		return nil, orMissing(err)
 	}
 	defer f.Close()
-	host.NoReadAhead(f)
-	return f.ReadAt(data, at.Offset)
+	data := make([]byte, size)
+	_, err = f.ReadAt(data, at.Offset)
+	return data, orMissing(err)
+}
+
+func orMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		return ErrMissing
+	}
+	return err
+}
+
+func (p *Pins) open(segment SegmentID) (host.File, error) {
+	f, err := p.log.dir.Open(segment.String())
+	if err == nil {
+		host.NoReadAhead(f)
+	}
+	return f, err
 }

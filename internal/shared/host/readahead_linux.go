@@ -9,3 +9,12 @@ func NoReadAhead(f File) {
 		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
 	}
 }
+
+// ReadAhead starts to fetch a range of an open file of this machine into the page cache. It is for speed alone.
+func ReadAhead(f File, offset, size int64) {
+	const step = 128 << 10 // The kernel cuts a longer range short on some devices.
+	file, ok := f.(osFile)
+	for end := offset + size; ok && offset < end; offset += step {
+		_ = unix.Fadvise(int(file.Fd()), offset, min(step, end-offset), unix.FADV_WILLNEED)
+	}
+}
