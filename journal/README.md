@@ -177,6 +177,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [peers-as-a-fleet](peers-as-a-fleet.md): Valkey, PostgreSQL, NATS and etcd with 60,000 mutual TLS clients.
 - [the-load](the-load.md): A real overload, text, and what the load itself costs.
 - [figures-of-earlier-releases](figures-of-earlier-releases.md): The figures of the second and third releases.
+- [return-of-a-million](return-of-a-million.md): 900,000 appliances return, with a site down.
 
 ## Open bugs
 

@@ -69,13 +69,7 @@ So the machines explain the median, and much of the tail. But **the new build's 
 A node that lost half of its time had called itself slow. We guess that its clients now take longer to leave it, since handshakes are paced and it sends signs of life. That is not traced.
 The noise also hid whether the rotations have left the tail.
 
-## The full size, with the new commit path
-
-The question at the top is still open for 1,000 machines, and for the new commit path at any size over 28. This run is of `e186edea`, with the same servers, load and timetable.
-It should also say whether the rotations have left the tail, and whether the worse tail of the rehearsal is real.
-**The farm again refused more than 500 machines,** so it has 500.
-
-## The report
+## The first report
 
 [thousand-machines.csv](thousand-machines.csv) has each machine's stolen and idle time, from second 20 to 100. The steps have their planned times.
 The farm's faults began 1 s later, and the partition, its heal and the destruction took it 8 to 10 s each. The replacement started at second 889.
@@ -148,5 +142,94 @@ The farm's faults began 1 s later, and the partition, its heal and the destructi
     everyone:                    20001 verdicts/s, 0 closed, p50 17.2 ms, p99 77.3 ms, max 618.1 ms
 20507502 versions that the audit read
 60000 objects, 20507502 versions, 20908705 calls, 258642 unknown, 20505238 committed, 12563 closed, 4185 not sent, 128077 answered
+Every promise was kept.
+```
+
+## The full size, with the new commit path
+
+The question at the top is still open for 1,000 machines, and for the new commit path at any size over 28. This run is of `e186edea`, with the same servers, load and timetable.
+It should also say whether the rotations have left the tail, and whether the worse tail of the rehearsal is real.
+**The farm again refused more than 500 machines,** so it has 500.
+
+Every condition passed, with 21,316,386 versions. **Without faults p99 was 57 ms, which misses the 50.**
+
+- **The hosts were worse.** Seven of the 14 nodes lost 16 to 25% of their time, and the others at most 6%. Nodes called themselves slow 40 times, against 12 in the first run.
+- **One spell made the miss.** From second 22 to 33, p99 was 63 to 161 ms in each second. A node that lost 24% gave up its shard at second 27. From second 39 on, most seconds were under 50.
+  That node had been slow at the start too, and had proved healthy since. Eight nodes were slow three times or more. We changed nothing: with half of the nodes starved, a longer probation would only move the shards among those.
+- **Scheduled rotations have left the tail.** By the generation's number, they came at about seconds 22, 82, 142 and 202. The first fell in that spell. The seconds around the others had at most 43, 44 and 49 ms, where the first run had about 200.
+  An emergency rotation, whose notices are not spread, took its second to 444 ms.
+- **The seconds-long tail of the rehearsal did not show.** The first 20 s had 40 to 68 ms. But the fleet had connected 90 s before them, so this does not clear the build.
+- **Not traced:** one call took 11 s after three nodes were restored, and one appliance 16 s after the partition. Twice a node was out of everyone's reach for a second or two, at seconds 569 and 665.
+
+[thousand-machines-2.csv](thousand-machines-2.csv) has each machine's stolen time.
+
+```
+20s measure
+    everyone:                    19988 verdicts/s, 0 closed, p50 17.3 ms, p99 57.4 ms, max 425.1 ms
+100s save node-1,node-4,node-6,node-14,node-7,node-8,anchor-1
+    everyone:                    19949 verdicts/s, 0 closed, p50 15.9 ms, p99 41.3 ms, max 132.2 ms
+105s save-appliances
+    everyone else:               19682 verdicts/s, 0 closed, p50 15.7 ms, p99 38.1 ms, max 142.7 ms
+    their slowest second:        p50 15.8 ms, p99 45.1 ms, max 128.3 ms
+115s cut
+    everyone else:               15987 verdicts/s, 0 closed, p50 16.3 ms, p99 47.1 ms, max 455.4 ms
+    their slowest second:        p50 18.2 ms, p99 93.7 ms, max 141.7 ms
+235s heal
+    time to a verdict:           11989 in doubt, p50 437.0 ms, p99 1192.0 ms, max 1755.0 ms
+    everyone else:               16073 verdicts/s, 0 closed, p50 19.1 ms, p99 93.6 ms, max 223.7 ms
+    their slowest second:        p50 18.7 ms, p99 136.4 ms, max 171.4 ms
+255s rotate
+    everyone:                    20067 verdicts/s, 5 closed, p50 18.8 ms, p99 93.0 ms, max 344.1 ms
+265s emergency
+    everyone:                    20263 verdicts/s, 2770 closed, p50 18.6 ms, p99 225.8 ms, max 661.7 ms
+275s lose-intent
+    time to learn what committed: 1200 clients, of which 1134 read commits that they had lost, p50 114.4 ms, p99 253.5 ms, max 284.4 ms
+    their fences' advances, ever: 1229 in all, at most 2 on one object
+    everyone else:               19693 verdicts/s, 0 closed, p50 19.2 ms, p99 50.9 ms, max 194.2 ms
+    their slowest second:        p50 19.6 ms, p99 72.7 ms, max 149.3 ms
+285s restore-appliances
+    time to learn what committed: 1200 clients, of which 1200 read commits that they had lost, p50 170.6 ms, p99 343.2 ms, max 5375.6 ms
+    their fences' advances, ever: 2440 in all, at most 3 on one object
+    everyone else:               19679 verdicts/s, 0 closed, p50 17.6 ms, p99 70.2 ms, max 190.1 ms
+    their slowest second:        p50 25.3 ms, p99 115.2 ms, max 190.1 ms
+295s clone-appliances
+    everyone else:               19912 verdicts/s, 0 closed, p50 15.6 ms, p99 49.9 ms, max 167.3 ms
+    their slowest second:        p50 16.0 ms, p99 61.6 ms, max 98.7 ms
+305s restore node-1,node-4,node-6,anchor-1
+    everyone:                    20010 verdicts/s, 0 closed, p50 18.6 ms, p99 107.8 ms, max 11135.4 ms
+330s restore-shard node-14,node-7,node-8
+    shard 14:                    no verdict, 4134 in doubt, p50 3047.0 ms, p99 3116.0 ms, max 3132.0 ms after the next step
+    the other shards:            19851 verdicts/s, 0 closed, p50 18.1 ms, p99 91.5 ms, max 5292.6 ms
+355s return node-14,node-7,node-8
+    everyone:                    20197 verdicts/s, 2801 closed, p50 21.0 ms, p99 2994.6 ms, max 28134.4 ms
+385s reboot anchor-1,anchor-11,anchor-12,anchor-13,anchor-2,anchor-3,anchor-6,anchor-7,anchor-8
+    everyone:                    no verdict, 60000 in doubt, p50 788.0 ms, p99 1200.0 ms, max 1274.0 ms after the next step
+400s resume
+    everyone:                    21589 verdicts/s, 0 closed, p50 19.8 ms, p99 15460.2 ms, max 16170.5 ms
+430s partition
+    everyone else:               15979 verdicts/s, 0 closed, p50 17.1 ms, p99 70.9 ms, max 190.2 ms
+    their slowest second:        p50 17.3 ms, p99 98.6 ms, max 165.9 ms
+480s partition-ends
+    time to a verdict:           12000 in doubt, p50 2737.0 ms, p99 4430.0 ms, max 15910.0 ms
+    everyone else:               15981 verdicts/s, 0 closed, p50 17.0 ms, p99 69.4 ms, max 190.7 ms
+    their slowest second:        p50 16.2 ms, p99 105.1 ms, max 173.3 ms
+530s power-cut node-2,node-9,node-13
+    everyone:                    19997 verdicts/s, 0 closed, p50 18.5 ms, p99 124.3 ms, max 1746.3 ms
+570s slow-disk node-1
+    the first 3s:                19857 verdicts/s, 0 closed, p50 18.8 ms, p99 378.7 ms, max 679.2 ms
+    after that:                  19997 verdicts/s, 0 closed, p50 22.7 ms, p99 195.9 ms, max 663.6 ms
+615s slow-ends node-1
+    everyone:                    19968 verdicts/s, 0 closed, p50 22.9 ms, p99 111.1 ms, max 486.1 ms
+660s slow-network node-2
+    the first 3s:                19679 verdicts/s, 0 closed, p50 26.8 ms, p99 542.0 ms, max 1027.3 ms
+    after that:                  20033 verdicts/s, 0 closed, p50 19.3 ms, p99 169.8 ms, max 4014.3 ms
+705s slow-ends node-2
+    everyone:                    19983 verdicts/s, 0 closed, p50 17.1 ms, p99 112.4 ms, max 573.4 ms
+750s destroy node-12
+    everyone:                    20030 verdicts/s, 0 closed, p50 20.6 ms, p99 121.5 ms, max 1253.5 ms
+870s replace node-12
+    everyone:                    19995 verdicts/s, 0 closed, p50 17.3 ms, p99 75.0 ms, max 513.8 ms
+21316386 versions that the audit read
+60000 objects, 21316386 versions, 21715332 calls, 259564 unknown, 21314087 committed, 11859 closed, 2959 not sent, 126863 answered
 Every promise was kept.
 ```
