@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -56,6 +55,8 @@ type backupReport struct {
 	Parts   []partReport `json:"parts"`
 	// AccessGap says what a salvage lacks of the access log.
 	AccessGap string `json:"access_gap,omitempty"`
+	// Archive is set for an archive, which is whole up to the time in Taken.
+	Archive *archiveReport `json:"archive,omitempty"`
 }
 
 type partReport struct {
@@ -82,17 +83,17 @@ func reportPart(part *pb.Part, c rescue.Census) partReport {
 	return partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, unreadOf(part), reportHoles(part), c.Missing}
 }
 
-// verifyBackup checks a backup, and prints what it holds.
-func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir backup.Place) error {
-	b, err := rescue.Load(dir)
+// verifyBackup checks a backup or an archive, and prints what it holds.
+func (f *clientFlags) verifyBackup(cmd *cobra.Command, source rescue.Source) error {
+	b, err := source.Load()
 	if err != nil {
 		return err
 	}
-	report := backupReport{Cluster: fmt.Sprintf("%x", b.Parts[0].Cluster), Taken: time.UnixMilli(b.TakenMs).UTC()}
+	report := backupReport{Cluster: fmt.Sprintf("%x", b.Parts[0].Cluster), Taken: time.UnixMilli(b.TakenMs).UTC(), Archive: reportArchive(source)}
 	var t table
 	var gaps string
 	t.row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "BYTES", "")
-	censuses, err := rescue.BackupIn(dir).Verify(cmd.Context(), rescue.Pass{Runtime: host.Real, Parts: b.Parts, Progress: showSteps(cmd)})
+	censuses, err := source.Verify(cmd.Context(), rescue.Pass{Runtime: host.Real, Parts: b.Parts, Progress: showSteps(cmd)})
 	for i, c := range censuses {
 		part := b.Parts[i]
 		p := reportPart(part, c)
@@ -104,7 +105,7 @@ func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir backup.Place) error {
 			map[bool]string{false: "salvaged: it may lack verdicts"}[p.Current])
 	}
 	// A salvage takes as much of the access log as is left.
-	if failure := rescue.VerifyAccess(dir, b); errors.Is(failure, rescue.ErrAccessShort) && slices.ContainsFunc(b.Parts, func(p *pb.Part) bool { return !p.Current }) {
+	if failure := source.VerifyAccess(b); errors.Is(failure, rescue.ErrAccessShort) && slices.ContainsFunc(b.Parts, func(p *pb.Part) bool { return !p.Current }) {
 		gaps, report.AccessGap = gaps+fmt.Sprintf("MISSING: %v.\n", failure), failure.Error()
 	} else {
 		err = errors.Join(err, failure)
@@ -112,9 +113,16 @@ func (f *clientFlags) verifyBackup(cmd *cobra.Command, dir backup.Place) error {
 	if err != nil {
 		return err
 	}
-	text := fmt.Sprintf("%s\nThe backup of cluster %s, begun at %s, is intact.", &t, report.Cluster, date(report.Taken))
+	subject := fmt.Sprintf("The backup of cluster %s, begun at %s,", report.Cluster, date(report.Taken))
+	if report.Archive != nil {
+		subject = "The archive of cluster " + report.Cluster
+	}
+	text := fmt.Sprintf("%s\n%s is intact.", &t, subject)
 	if gaps != "" {
-		text = fmt.Sprintf("%s\n%sThe backup of cluster %s, begun at %s, is incomplete. What it holds passes every check.", &t, harmless(gaps), report.Cluster, date(report.Taken))
+		text = fmt.Sprintf("%s\n%s%s is incomplete. What it holds passes every check.", &t, harmless(gaps), subject)
+	}
+	if report.Archive != nil {
+		text += "\n" + describeSource(source, report.Taken)
 	}
 	if slices.ContainsFunc(report.Parts, func(p partReport) bool { return p.LoggedCommits > 0 }) {
 		text += "\n\"Up to\" counts the commits that are still in a log. Any that was closed makes no receipt."
@@ -182,23 +190,23 @@ that was given before the command began. Contents stay sealed: keep the root key
 				return err
 			}
 			c.timer.Stop() // The rest waits for no cluster.
-			return f.verifyBackup(cmd, dir)
+			return f.verifyBackup(cmd, rescue.BackupIn(dir))
 		})
 	}
 	return cmd
 }
 
 func backupVerifyCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "verify BACKUP", Short: "Check a backup's files, chains and contents, offline", Args: arguments("BACKUP")}
-	f := addClientFlags(cmd)
+	cmd := &cobra.Command{Use: "verify BACKUP", Short: "Check all of a backup or an archive, offline", Args: arguments("BACKUP")}
+	f := addSourceFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dir, err := backupAt(cmd.Context(), args[0])
+		source, err := f.open(cmd.Context(), args[0])
 		if err != nil {
 			return err
 		}
-		return f.verifyBackup(cmd, dir)
+		return f.verifyBackup(cmd, source)
 	}
-	return cmd
+	return advisingOnDamage(cmd)
 }
 
 func backupCombineCommand() *cobra.Command {
@@ -211,11 +219,11 @@ records filled in from the other. Use it before a restore, if a salvage lacks an
 	}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		salvage, err := backupAt(cmd.Context(), args[1])
+		salvage, err := plainBackupAt(cmd, args[1])
 		if err != nil {
 			return err
 		}
-		other, err := backupAt(cmd.Context(), args[2])
+		other, err := plainBackupAt(cmd, args[2])
 		if err != nil {
 			return err
 		}
@@ -226,7 +234,7 @@ records filled in from the other. Use it before a restore, if a salvage lacks an
 		if err := rescue.Combine(dir, salvage, other); err != nil {
 			return err
 		}
-		return f.verifyBackup(cmd, dir)
+		return f.verifyBackup(cmd, rescue.BackupIn(dir))
 	}
 	return cmd
 }
@@ -241,7 +249,7 @@ the rest from their peers. A replica still rejoins only with all that it promise
 	}
 	output := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		from, err := backupAt(cmd.Context(), args[0])
+		from, err := plainBackupAt(cmd, args[0])
 		if err != nil {
 			return err
 		}

@@ -17,10 +17,11 @@ func backupExtractCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "extract BACKUP OBJECT",
 		Short: "Print one version's contents from a backup, offline",
-		Long: `Print the contents that an object has in a backup or a salvage, raw. Use it to bring back a version that the cluster
+		Long: `Print the contents that an object has in a backup, a salvage or an archive, raw. Use it to bring back a version that the cluster
 reports as damaged or lost: extract it from a backup that has it, and commit it again.`,
 		Args: arguments("BACKUP", "OBJECT"),
 	}
+	f := addSourceFlags(cmd)
 	version := cmd.Flags().Uint64("version", 0, "extract this `version`, from 1 (default: the newest in the backup)")
 	rootKeys := cmd.Flags().String("root-keys", "", "a node's root-keys `file`, with the keys from the time of the backup")
 	out := cmd.Flags().String("out", "", "write the contents to this new `file`, which only you can read")
@@ -33,12 +34,12 @@ reports as damaged or lost: extract it from a backup that has it, and commit it 
 		if err != nil {
 			return err
 		}
-		from, err := backupAt(cmd.Context(), args[0])
+		from, err := f.open(cmd.Context(), args[0])
 		if err != nil {
 			return err
 		}
 		shown := time.Now()
-		found, err := rescue.Extract(cmd.Context(), rescue.BackupIn(from), args[1], proof.Version(*version), roots, func() {
+		found, err := rescue.Extract(cmd.Context(), from, args[1], proof.Version(*version), roots, func() {
 			if time.Since(shown) > 2*time.Second {
 				note(cmd, "reading the backup")
 				shown = time.Now()
@@ -54,7 +55,7 @@ reports as damaged or lost: extract it from a backup that has it, and commit it 
 		}
 		return err
 	}
-	return cmd
+	return advisingOnDamage(cmd)
 }
 
 // writeNewFile replaces nothing, since the path may be that of the keys, or of a part of the backup.

@@ -28,7 +28,7 @@ have left, take that first: ledgerlock backup create DIR --shard SHARD --salvage
 If the command is interrupted, run it again.`,
 		Args: arguments("SHARD"),
 	}
-	f := addClientFlags(cmd)
+	f := addSourceFlags(cmd)
 	from := cmd.Flags().String("from", "", fromUsage)
 	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
@@ -41,16 +41,17 @@ If the command is interrupted, run it again.`,
 			if err := admin.AvoidTroubledNodes(c.ctx); err != nil {
 				return err
 			}
-			dir, err := backupAt(c.ctx, *from)
+			source, err := f.open(c.ctx, *from)
 			if err != nil {
 				return err
 			}
-			plan, err := admin.Assess(c.ctx, uint32(shard), rescue.BackupIn(dir))
+			plan, err := admin.Assess(c.ctx, uint32(shard), source)
 			if err != nil {
 				return err
 			}
 			if *confirm != plan.Token() {
-				return errors.Join(f.print(cmd, planJSON(plan), describePlan(plan)), unconfirmed(*confirm, suggest(cmd, "accept-loss", args, "--from", *from, "--confirm", plan.Token())))
+				flags := append(givenFlags(cmd, "from", "up-to"), "--confirm", plan.Token())
+				return errors.Join(f.print(cmd, planJSON(plan), describePlan(plan)), unconfirmed(*confirm, suggest(cmd, "accept-loss", args, flags...)))
 			}
 			next, err := admin.Accept(c.ctx, plan)
 			if err != nil {
@@ -61,7 +62,7 @@ If the command is interrupted, run it again.`,
 				fmt.Sprintf("Shard %d serves in place of shard %d, in epoch %d.", next.Id, plan.Shard, next.Loss.Epoch))
 		})
 	}
-	return cmd
+	return advisingOnDamage(cmd)
 }
 
 func unconfirmed(given, command string) error {

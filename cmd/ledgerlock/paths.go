@@ -15,7 +15,7 @@ func resolvePaths(cmd *cobra.Command, args []string) error {
 	if cmd.Name() == "id" { // Its --from is text.
 		return nil
 	}
-	for _, name := range []string{"from", "out", "export", "token-file", "cert-file"} {
+	for _, name := range []string{"from", "archive", "out", "export", "token-file", "cert-file"} {
 		if flag := cmd.Flag(name); flag != nil && flag.Changed && !place.IsBucket(flag.Value.String()) {
 			path, err := host.Resolve(flag.Value.String())
 			if err != nil {

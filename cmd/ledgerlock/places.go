@@ -15,10 +15,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-const placesHelp = `A backup is in a directory, or at s3://bucket/prefix. The endpoint, the region and the credentials come from
+const placesHelp = `A backup or an archive is in a directory, or at s3://bucket/prefix. The endpoint, the region and the credentials come from
 AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from the files in ~/.aws.`
 
-const fromUsage = "the `backup`: a directory, or s3://bucket/prefix"
+const fromUsage = "the `backup` or archive: a directory, or s3://bucket/prefix"
 
 // backupAt returns the place of a backup that is only to be read.
 func backupAt(ctx context.Context, where string) (backup.Place, error) {

@@ -18,11 +18,14 @@ import (
 const rehearsalConsequences = `This is a rehearsal, and changes nothing in the real cluster. It has a CA of its own, so the real profiles don't work with it,
 and its proofs count nowhere else. Enroll test clients with its admin.toml. It holds the real root keys and data, so guard it as well.`
 
+// restoreToken is the layout of the time by which an admin confirms what is missing.
+const restoreToken = "after-20060102T150405Z"
+
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore --from BACKUP --dir D --root-keys FILE",
-		Short: "Make a whole cluster's files again from a backup, with new nodes and anchors",
-		Long: `Make the files of a cluster that goes on from a backup, when the anchors or the control group are lost. It has the
+		Short: "Make a whole cluster's files again from a backup or an archive, with new nodes and anchors",
+		Long: `Make the files of a cluster that goes on from a backup or an archive, when the anchors or the control group are lost. It has the
 same CA, so clients keep their profiles, but new nodes and anchors, whose names get a tag. The profile is the old cluster's admin.toml.
 
 Stop the old nodes first, and leave the old anchors running. The restore retires those, so that the old cluster can never
@@ -33,7 +36,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 ` + lossConsequences,
 		Args: arguments(),
 	}
-	f, layout := addClientFlags(cmd), addMachineFlags(cmd)
+	f, layout := addSourceFlags(cmd), addMachineFlags(cmd)
 	from := cmd.Flags().String("from", "", fromUsage)
 	var options deploy.RestoreOptions
 	cmd.Flags().StringVar(&options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
@@ -70,18 +73,20 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 				options.HistoryRetention = new(layout.keepHistory.Duration())
 			}
 			options.Topology, options.Progress = t, showSteps(cmd)
-			dir, err := backupAt(c.ctx, *from)
+			source, err := f.open(c.ctx, *from)
 			if err != nil {
 				return err
 			}
-			source := rescue.BackupIn(dir)
 			manifest, err := source.Load()
 			if err != nil {
 				return err
 			}
 			taken := time.UnixMilli(manifest.TakenMs)
-			token := "after-" + taken.UTC().Format("20060102T150405Z")
-			if *confirm == token {
+			token := taken.UTC().Format(restoreToken)
+			// An archive goes on growing beside a rehearsal.
+			shownAt, malformed := time.Parse(restoreToken, *confirm)
+			confirmed := *confirm == token || options.Rehearsal && reportArchive(source) != nil && malformed == nil && shownAt.Before(taken)
+			if confirmed {
 				options.Dir = layout.dir
 			}
 			r, err := deploy.PrepareRestore(c.ctx, profile, source, options)
@@ -101,27 +106,28 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 				}
 				unended, consequences = r.CheckEnding(), lossConsequences+"\n"+describeEnding(r)+" If this is only practice, add --rehearsal."
 			}
-			if *confirm != token {
+			if !confirmed {
 				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago.",
 					date(taken), time.Since(taken).Round(time.Second))
 				shown := f.print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token,
-					"parts": reportParts(r), "unreached_anchors": append([]string{}, r.Unreached()...)},
-					missing+describeSalvage(r)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
+					"parts": reportParts(r), "archive": reportArchive(source), "unreached_anchors": append([]string{}, r.Unreached()...)},
+					missing+describeSalvage(r)+"\n"+describeSource(source, taken)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
 				return errors.Join(shown, r.RootKeyDoubt, unended, unconfirmed(*confirm, "add --confirm "+token))
 			}
 			if unended != nil {
 				return errors.Join(r.RootKeyDoubt, codedError{unended, codeRefused})
 			}
+			r.Access.Origin = pb.NewAct("restored_from", *from, "whole_until", date(taken))
 			if err := r.Write(c.ctx, t); err != nil {
 				return err
 			}
 			if r.Access.NeedsConfirmation() && !options.Rehearsal {
 				note(cmd, "%s", confirmationNeeded(r.Access))
 			}
-			return layout.report(cmd, f, t)
+			return layout.report(cmd, f.clientFlags, t)
 		})
 	}
-	return cmd
+	return advisingOnDamage(cmd)
 }
 
 // describeEnding says what becomes of the old cluster.

@@ -10,7 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -29,17 +31,27 @@ It refuses if anything shows a rollback, or a later restore.`,
 	cmd.Flags().StringVar(&call.Confirm, "confirm", "", "the `token` that was shown with the evidence")
 	cmd.Flags().StringSliceVar(&call.Without, "without", nil, "go on without these `anchors`, which are dead or were put back, even if a bare majority is left")
 	cmd.Flags().BoolVar(&call.Moved, "moved", false, "the anchors whose data is a copy were only moved, and their originals are off for good")
+	archived := cmd.Flags().String("archive", "", "refuse if the disks are behind this `archive`: a directory, or s3://bucket/prefix")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return f.withClient(cmd, func(c *invocation) error {
 			admin, err := f.loadProfile()
 			if err != nil {
 				return err
 			}
+			if cmd.Flags().Changed("archive") {
+				store, err := place.Open(*archived)
+				if err != nil {
+					return err
+				}
+				if call.Archive, err = archive.Reach(c.ctx, store, admin.Credentials.CA); err != nil {
+					return err
+				}
+			}
 			r, err := deploy.Resume(c.ctx, admin, c.directory.LatestProofs, call)
 			if err != nil {
 				return err
 			}
-			return errors.Join(f.print(cmd, resumptionJSON(r), describeResumption(r, call.Moved)), resumptionError(cmd, r, call))
+			return errors.Join(f.print(cmd, resumptionJSON(r), describeResumption(r, call)), resumptionError(cmd, r, call))
 		})
 	}
 	return cmd
@@ -54,7 +66,7 @@ func resumptionError(cmd *cobra.Command, r *deploy.Resumption, call *pb.Resume) 
 		return codeRefused.errorf("nothing has been changed, because %s.\nPut back the newer disks, if there are any. Otherwise salvage the cluster, and restore it: ledgerlock restore --help",
 			strings.Join(r.Vetoes, ";\nand "))
 	case r.Token != "" && r.Token != call.Confirm:
-		flags := []string{"--confirm", r.Token}
+		flags := append([]string{"--confirm", r.Token}, givenFlags(cmd, "archive")...)
 		if len(call.Without) > 0 {
 			flags = append(flags, "--without", strings.Join(call.Without, ","))
 		}
@@ -101,7 +113,7 @@ func dateOrDash(millis int64) string {
 	return date(time.UnixMilli(millis))
 }
 
-func describeResumption(r *deploy.Resumption, moved bool) string {
+func describeResumption(r *deploy.Resumption, call *pb.Resume) string {
 	var anchors table
 	anchors.row("ANCHOR", "STATE", "LAST WRITE", "")
 	for _, a := range r.Anchors {
@@ -129,7 +141,22 @@ func describeResumption(r *deploy.Resumption, moved bool) string {
 	for _, obstacle := range r.Obstacles {
 		text += "THIS LEAVES OUT a set that is not ready: " + obstacle + "\n"
 	}
-	return text + "\n" + describeWord(r, moved)
+	if !r.FirstStart {
+		text += describeReach(call.Archive)
+	}
+	return text + "\n" + describeWord(r, call.Moved)
+}
+
+// describeReach says what an archive, which may be nil, has ruled out.
+func describeReach(reach *pb.ArchiveReach) string {
+	if reach == nil {
+		return "If the cluster has an archive, `resume --archive` compares the disks with that too.\n"
+	}
+	var latest int64
+	for _, l := range reach.Logs {
+		latest = max(latest, l.TimeMs)
+	}
+	return fmt.Sprintf("The archive shows no rollback. It ends at %s, and can't tell of anything later.\n", dateOrDash(latest))
 }
 
 func describeEvidence(r *deploy.Resumption) string {

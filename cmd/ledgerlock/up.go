@@ -131,7 +131,7 @@ func awaitStart(cmd *cobra.Command, cluster *local.Cluster) (err error) {
 // askForWord shows the evidence, and gives the word in the background if the user types it.
 func askForWord(cmd *cobra.Command, admin *ledgerlock.Profile, r *deploy.Resumption) {
 	flags := []string{"--profile", admin.Path}
-	note(cmd, "the anchors have lost their memory, as after a reboot, so the cluster waits.\n\n%s\n", describeResumption(r, false))
+	note(cmd, "the anchors have lost their memory, as after a reboot, so the cluster waits.\n\n%s\n", describeResumption(r, new(pb.Resume)))
 	if r.Token == "" {
 		note(cmd, "it can't resume, because %s.\nThe machines keep running. See: %s", strings.Join(r.Vetoes, ";\nand "), commandLine("resume", nil, flags))
 		return

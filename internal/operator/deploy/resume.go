@@ -29,7 +29,7 @@ func Resume(ctx context.Context, admin *profile.Profile, proofs link.Proofs, cal
 	pool := connect(admin)
 	defer pool.Close()
 	pool.RememberProofs(proofs)
-	r, err := planResumption(ctx, admin, pool, &pb.Resume{Without: call.Without, Moved: call.Moved})
+	r, err := planResumption(ctx, admin, pool, &pb.Resume{Without: call.Without, Moved: call.Moved, Archive: call.Archive})
 	if err != nil || r.Token == "" || r.Token != call.Confirm {
 		return r, err
 	}

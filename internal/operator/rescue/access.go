@@ -106,9 +106,6 @@ func readAccess(dir backup.Place, b *pb.Backup, visit func(encoded []byte)) erro
 	return nil
 }
 
-// VerifyAccess checks a backup's access log against its manifest.
-func VerifyAccess(dir backup.Place, b *pb.Backup) error { return readAccess(dir, b, func([]byte) {}) }
-
 // soundAccess returns as much of a backup's access log as is sound.
 func soundAccess(dir backup.Place, b *pb.Backup) (changes [][]byte, err error) {
 	if err = readAccess(dir, b, func(encoded []byte) { changes = append(changes, encoded) }); errors.Is(err, ErrAccessShort) {

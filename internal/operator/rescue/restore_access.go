@@ -31,6 +31,8 @@ type Access struct {
 	Latest uint64
 	// Proven says that no change is missing.
 	Proven bool
+	// Origin says, for the admin log, what the cluster is restored from. It may be nil.
+	Origin *pb.Act
 
 	hashes   []uint64           // These are the short hashes of the changes.
 	complete bool               // The log goes on from the backup's, with no gap.
@@ -143,6 +145,9 @@ func (a *Access) Restore(m *pb.ClusterMap, rootKey, author string, now time.Time
 	last := &pb.AccessChange{Event: pb.AccessChange_UNPROVEN_RESTORE, Retentions: register.RetentionsOf(m), RootKey: rootKey, Machines: register.MachinesOf(m)}
 	if a.Proven {
 		last.Event = pb.AccessChange_RESTORE
+	}
+	if a.Origin != nil {
+		last.Acts = []*pb.Act{a.Origin}
 	}
 	changes := append(slices.Clone(a.others), last)
 	if rehearsal {

@@ -16,6 +16,8 @@ type Source interface {
 	Load() (*pb.Backup, error)
 	// Verify reads all of some parts of that manifest, and returns a census for each.
 	Verify(ctx context.Context, p Pass) ([]Census, error)
+	// VerifyAccess checks the access log, which Verify may leave out.
+	VerifyAccess(b *pb.Backup) error
 	// frames visits one part's frames. It checks no more than it must, so it may get past damage that Verify refuses.
 	frames(ctx context.Context, part *pb.Part, visit Visitor) error
 	// access returns as much of the access log as is sound. Verify must have been called.
@@ -36,12 +38,23 @@ type Pass struct {
 	visitors []Visitor
 }
 
+func (p Pass) visitor(part int) Visitor {
+	if p.visitors == nil {
+		return func(*pb.Part, *pb.Transfer) error { return nil }
+	}
+	return p.visitors[part]
+}
+
 // BackupIn returns the backup in a place as a Source.
 func BackupIn(place backup.Place) Source { return backupSource{place} }
 
 type backupSource struct{ place backup.Place }
 
 func (s backupSource) Load() (*pb.Backup, error) { return Load(s.place) }
+
+func (s backupSource) VerifyAccess(b *pb.Backup) error {
+	return readAccess(s.place, b, func([]byte) {})
+}
 
 func (s backupSource) access(b *pb.Backup) ([][]byte, error) { return soundAccess(s.place, b) }
 
@@ -68,11 +81,7 @@ func (s backupSource) frames(_ context.Context, part *pb.Part, visit Visitor) er
 func (s backupSource) Verify(ctx context.Context, p Pass) ([]Census, error) {
 	censuses, errs := make([]Census, len(p.Parts)), make([]error, len(p.Parts))
 	err := p.run(ctx, s.place, "verifying", 2, func(from backup.Place, i int) error {
-		visit := Visitor(func(*pb.Part, *pb.Transfer) error { return nil })
-		if p.visitors != nil {
-			visit = p.visitors[i]
-		}
-		censuses[i], errs[i] = verifyFrames(from, p.Parts[i], visit)
+		censuses[i], errs[i] = verifyFrames(from, p.Parts[i], p.visitor(i))
 		return context.Cause(ctx)
 	})
 	if err != nil {

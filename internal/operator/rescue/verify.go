@@ -26,7 +26,7 @@ func Load(dir backup.Place) (*pb.Backup, error) {
 	b := new(pb.Backup)
 	r, err := backup.Open(dir, backup.Manifest)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is not a finished backup: it has no %s", dir, backup.Manifest)
+		return nil, fmt.Errorf("%s is not a finished backup: it has no %s, and no archive either", dir, backup.Manifest)
 	}
 	if err == nil {
 		err = errors.Join(r.Read(b), r.Close())

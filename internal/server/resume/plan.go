@@ -20,6 +20,9 @@ func (v *survey) plan(call *pb.Resume) (*pb.ResumePlan, error) {
 			return nil, fmt.Errorf("the cluster has no anchor %q", name)
 		}
 	}
+	if err := v.checkArchive(call.Archive); err != nil {
+		return nil, err
+	}
 	p := &pb.ResumePlan{FirstStart: v.neverServed(), Restore: v.RestoreTag()}
 	for _, s := range v.sets {
 		v.planSet(p, s, call)
@@ -35,6 +38,7 @@ func (v *survey) plan(call *pb.Resume) (*pb.ResumePlan, error) {
 		p.FirstStart = false
 		return p, nil
 	}
+	p.Vetoes = append(p.Vetoes, v.behindArchive(anchored, call.Archive)...)
 	// The first start is recorded once, so it can't be given to some sets now and to others later.
 	if p.Vetoes = append(p.Vetoes, v.rollbacks(anchored)...); len(p.Vetoes) == 0 && (!p.FirstStart || len(p.Obstacles) == 0) {
 		p.Token = tokenOf(p, call.Moved)

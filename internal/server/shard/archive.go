@@ -48,18 +48,18 @@ func (s *Set) ServeControlPage(c *frontend.Call) {
 	case len(call.Seal) > 0:
 		s.attestControlPage(c, &pb.ControlPage{Asked: call})
 	case !call.Confirm:
-		s.Goroutines.Go(func() { s.attestControlPage(c, s.controlPage(c, nil)) })
+		s.Goroutines.Go(func() { s.attestControlPage(c, s.controlPage(c, nil, 0)) })
 	default:
 		probe := &pb.Request{Shard: control.Group, Call: &pb.Request_Probe{Probe: &pb.Probe{AsRead: true}}}
 		s.Router.AskWithin(s.Timeout(), probe, func(reply *pb.Reply) {
-			state := reply.Control.CloneVT()
-			s.Goroutines.Go(func() { s.attestControlPage(c, s.controlPage(c, state)) })
+			state, entry := reply.Control.CloneVT(), reply.ControlEntry
+			s.Goroutines.Go(func() { s.attestControlPage(c, s.controlPage(c, state, entry)) })
 		})
 	}
 }
 
-// controlPage makes the answer. The state is the control group's from after the call's arrival, or nil.
-func (s *Set) controlPage(c *frontend.Call, state *pb.ControlState) *pb.ControlPage {
+// controlPage makes the answer. The state is the control group's, as of an entry, from after the call's arrival, or nil.
+func (s *Set) controlPage(c *frontend.Call, state *pb.ControlState, entry uint64) *pb.ControlPage {
 	if state.GetMap() != nil {
 		s.Router.Learn(state.Map)
 	}
@@ -78,7 +78,7 @@ func (s *Set) controlPage(c *frontend.Call, state *pb.ControlState) *pb.ControlP
 	}
 	if k := state.GetKeyring(); k != nil && !m.Settings.Provisional {
 		page.Confirmation = &pb.ControlPage_Confirmation{
-			AskedMs: s.arrivalMillis(c), KeyGeneration: k.Active,
+			AskedMs: s.arrivalMillis(c), KeyGeneration: k.Active, Entry: entry,
 			RootKey: &pb.ControlPage_RootKey{Id: control.Root(k), Revision: k.RootRevision, Settled: state.InstalledRevision >= k.RootRevision},
 		}
 	}

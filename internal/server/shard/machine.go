@@ -127,7 +127,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		m.learn(state.Map)
 		s.scheduler.Wake.Notify()
 		if c != nil {
-			c.Answer(&pb.Reply{Control: state})
+			c.Answer(&pb.Reply{Control: state, ControlEntry: at.Index})
 		}
 		return nil
 	}

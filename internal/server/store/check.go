@@ -129,13 +129,8 @@ func (c *checker) request(at position) []byte {
 }
 
 func (c *checker) record(r *Found) {
-	if r.Kind == proof.Closure {
-		c.Closures++
-	}
-	if r.Kind != Missing {
-		c.NewestMillis = r.TimeMillis
-	}
 	if !r.isLink() {
+		c.count(r, false)
 		return
 	}
 	name := hashName(r.Object)
@@ -150,10 +145,8 @@ func (c *checker) record(r *Found) {
 	}
 	if r.Kind == Missing {
 		c.missing = append(c.missing, *r)
-	} else if c.Receipts++; isPlaceholder(request) {
-		c.Lost++
-		c.Gaps = append(c.Gaps, Gap{string(r.position.key(contentsRow)), strings.Clone(r.Object), r.position.index(), Chunk(r.position.chunk()), r.Binding})
 	}
+	c.count(r, isPlaceholder(request))
 	c.ends[name] = chainEnd{position: r.position, head: r.Head, hasContents: request != nil || r.Kind == Missing}
 }
 

@@ -452,6 +452,7 @@ type ControlPage_Confirmation struct {
 	AskedMs       int64                  `protobuf:"varint,1,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
 	KeyGeneration uint64                 `protobuf:"varint,2,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	RootKey       *ControlPage_RootKey   `protobuf:"bytes,3,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`
+	Entry         uint64                 `protobuf:"varint,4,opt,name=entry,proto3" json:"entry,omitempty"` // the control group has committed this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +506,13 @@ func (x *ControlPage_Confirmation) GetRootKey() *ControlPage_RootKey {
 		return x.RootKey
 	}
 	return nil
+}
+
+func (x *ControlPage_Confirmation) GetEntry() uint64 {
+	if x != nil {
+		return x.Entry
+	}
+	return 0
 }
 
 type ControlPage_RootKey struct {
@@ -600,7 +608,7 @@ const file_archiving_proto_rawDesc = "" +
 	"\faccess_after\x18\x02 \x01(\x04R\vaccessAfter\x12\x18\n" +
 	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12\x12\n" +
 	"\x04seal\x18\x04 \x01(\fR\x04sealB\x0e\n" +
-	"\f_map_version\"\xf4\x03\n" +
+	"\f_map_version\"\x8a\x04\n" +
 	"\vControlPage\x12-\n" +
 	"\x05asked\x18\x10 \x01(\v2\x17.ledgerlock.ReadControlR\x05asked\x12\x1f\n" +
 	"\vmap_version\x18\x11 \x01(\x04R\n" +
@@ -608,11 +616,12 @@ const file_archiving_proto_rawDesc = "" +
 	"\x05epoch\x18\x15 \x01(\rR\x05epoch\x12%\n" +
 	"\x0eaccess_changes\x18\x12 \x03(\fR\raccessChanges\x12(\n" +
 	"\x03map\x18\x13 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12H\n" +
-	"\fconfirmation\x18\x14 \x01(\v2$.ledgerlock.ControlPage.ConfirmationR\fconfirmation\x1a\x8c\x01\n" +
+	"\fconfirmation\x18\x14 \x01(\v2$.ledgerlock.ControlPage.ConfirmationR\fconfirmation\x1a\xa2\x01\n" +
 	"\fConfirmation\x12\x19\n" +
 	"\basked_ms\x18\x01 \x01(\x03R\aaskedMs\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\x12:\n" +
-	"\broot_key\x18\x03 \x01(\v2\x1f.ledgerlock.ControlPage.RootKeyR\arootKey\x1aO\n" +
+	"\broot_key\x18\x03 \x01(\v2\x1f.ledgerlock.ControlPage.RootKeyR\arootKey\x12\x14\n" +
+	"\x05entry\x18\x04 \x01(\x04R\x05entry\x1aO\n" +
 	"\aRootKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +

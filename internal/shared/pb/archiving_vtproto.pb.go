@@ -148,6 +148,7 @@ func (m *ControlPage_Confirmation) CloneVT() *ControlPage_Confirmation {
 	r.AskedMs = m.AskedMs
 	r.KeyGeneration = m.KeyGeneration
 	r.RootKey = m.RootKey.CloneVT()
+	r.Entry = m.Entry
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -372,6 +373,9 @@ func (this *ControlPage_Confirmation) EqualVT(that *ControlPage_Confirmation) bo
 		return false
 	}
 	if !this.RootKey.EqualVT(that.RootKey) {
+		return false
+	}
+	if this.Entry != that.Entry {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -771,6 +775,11 @@ func (m *ControlPage_Confirmation) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Entry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Entry))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RootKey != nil {
 		size, err := m.RootKey.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1074,6 +1083,9 @@ func (m *ControlPage_Confirmation) SizeVT() (n int) {
 	if m.RootKey != nil {
 		l = m.RootKey.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Entry != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Entry))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1958,6 +1970,25 @@ func (m *ControlPage_Confirmation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Entry", wireType)
+			}
+			m.Entry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Entry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3155,6 +3186,25 @@ func (m *ControlPage_Confirmation) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Entry", wireType)
+			}
+			m.Entry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Entry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

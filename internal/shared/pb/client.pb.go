@@ -2000,6 +2000,7 @@ type Reply struct {
 	ResumePlan           *ResumePlan    `protobuf:"bytes,331,opt,name=resume_plan,json=resumePlan,proto3" json:"resume_plan,omitempty"`
 	NodeEvidence         *NodeEvidence  `protobuf:"bytes,332,opt,name=node_evidence,json=nodeEvidence,proto3" json:"node_evidence,omitempty"`
 	Control              *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
+	ControlEntry         uint64         `protobuf:"varint,620,opt,name=control_entry,json=controlEntry,proto3" json:"control_entry,omitempty"` // that state is as of this one
 	Access               *AccessReply   `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`
 	Issued               []byte         `protobuf:"bytes,660,opt,name=issued,proto3" json:"issued,omitempty"`                         // answers an Application: a certificate
 	Renew                bool           `protobuf:"varint,661,opt,name=renew,proto3" json:"renew,omitempty"`                          // in a notice: as in Hello
@@ -2298,6 +2299,13 @@ func (x *Reply) GetControl() *ControlState {
 		return x.Control
 	}
 	return nil
+}
+
+func (x *Reply) GetControlEntry() uint64 {
+	if x != nil {
+		return x.ControlEntry
+	}
+	return 0
 }
 
 func (x *Reply) GetAccess() *AccessReply {
@@ -2888,7 +2896,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\x8b\x0f\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xb1\x0f\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2932,7 +2940,8 @@ const file_client_proto_rawDesc = "" +
 	"\vresume_plan\x18\xcb\x02 \x01(\v2\x16.ledgerlock.ResumePlanR\n" +
 	"resumePlan\x12>\n" +
 	"\rnode_evidence\x18\xcc\x02 \x01(\v2\x18.ledgerlock.NodeEvidenceR\fnodeEvidence\x122\n" +
-	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x120\n" +
+	"\acontrol\x18\x16 \x01(\v2\x18.ledgerlock.ControlStateR\acontrol\x12$\n" +
+	"\rcontrol_entry\x18\xec\x04 \x01(\x04R\fcontrolEntry\x120\n" +
 	"\x06access\x18\xde\x02 \x01(\v2\x17.ledgerlock.AccessReplyR\x06access\x12\x17\n" +
 	"\x06issued\x18\x94\x05 \x01(\fR\x06issued\x12\x15\n" +
 	"\x05renew\x18\x95\x05 \x01(\bR\x05renew\x12\x0f\n" +

@@ -751,6 +751,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.ResumePlan = m.ResumePlan.CloneVT()
 	r.NodeEvidence = m.NodeEvidence.CloneVT()
 	r.Control = m.Control.CloneVT()
+	r.ControlEntry = m.ControlEntry
 	r.Access = m.Access.CloneVT()
 	r.Renew = m.Renew
 	r.Revision = m.Revision
@@ -2442,6 +2443,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if string(this.RecordPage) != string(that.RecordPage) {
+		return false
+	}
+	if this.ControlEntry != that.ControlEntry {
 		return false
 	}
 	if this.NoNewRecords != that.NoNewRecords {
@@ -4721,6 +4725,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.ControlEntry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlEntry))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.RecordPage) > 0 {
 		i -= len(m.RecordPage)
 		copy(dAtA[i:], m.RecordPage)
@@ -6504,6 +6515,9 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.RecordPage)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ControlEntry != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ControlEntry))
 	}
 	if m.NoNewRecords {
 		n += 3
@@ -11910,6 +11924,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.RecordPage = []byte{}
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlEntry", wireType)
+			}
+			m.ControlEntry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControlEntry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoNewRecords", wireType)
@@ -18204,6 +18237,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecordPage = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlEntry", wireType)
+			}
+			m.ControlEntry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControlEntry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoNewRecords", wireType)

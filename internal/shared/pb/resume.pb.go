@@ -29,6 +29,7 @@ type Resume struct {
 	Confirm       string                 `protobuf:"bytes,1,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	Without       []string               `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"` // anchors that are left out, even if that leaves a bare majority
 	Moved         bool                   `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`    // anchors that run on copies were moved, and their originals are off for good
+	Archive       *ArchiveReach          `protobuf:"bytes,620,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +85,66 @@ func (x *Resume) GetMoved() bool {
 	return false
 }
 
+func (x *Resume) GetArchive() *ArchiveReach {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+// ArchiveReach is how far an archive shows the groups' logs to have been committed.
+type ArchiveReach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the newest base
+	Logs          []*ArchiveReach_Log    `protobuf:"bytes,2,rep,name=logs,proto3" json:"logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveReach) Reset() {
+	*x = ArchiveReach{}
+	mi := &file_resume_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveReach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveReach) ProtoMessage() {}
+
+func (x *ArchiveReach) ProtoReflect() protoreflect.Message {
+	mi := &file_resume_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveReach.ProtoReflect.Descriptor instead.
+func (*ArchiveReach) Descriptor() ([]byte, []int) {
+	return file_resume_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiveReach) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ArchiveReach) GetLogs() []*ArchiveReach_Log {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
 type ResumePlan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Anchors       []*ResumePlan_Anchor   `protobuf:"bytes,1,rep,name=anchors,proto3" json:"anchors,omitempty"`
@@ -103,7 +164,7 @@ type ResumePlan struct {
 
 func (x *ResumePlan) Reset() {
 	*x = ResumePlan{}
-	mi := &file_resume_proto_msgTypes[1]
+	mi := &file_resume_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +176,7 @@ func (x *ResumePlan) String() string {
 func (*ResumePlan) ProtoMessage() {}
 
 func (x *ResumePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_resume_proto_msgTypes[1]
+	mi := &file_resume_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +189,7 @@ func (x *ResumePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePlan.ProtoReflect.Descriptor instead.
 func (*ResumePlan) Descriptor() ([]byte, []int) {
-	return file_resume_proto_rawDescGZIP(), []int{1}
+	return file_resume_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ResumePlan) GetAnchors() []*ResumePlan_Anchor {
@@ -217,7 +278,7 @@ type EvidenceCall struct {
 
 func (x *EvidenceCall) Reset() {
 	*x = EvidenceCall{}
-	mi := &file_resume_proto_msgTypes[2]
+	mi := &file_resume_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +290,7 @@ func (x *EvidenceCall) String() string {
 func (*EvidenceCall) ProtoMessage() {}
 
 func (x *EvidenceCall) ProtoReflect() protoreflect.Message {
-	mi := &file_resume_proto_msgTypes[2]
+	mi := &file_resume_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +303,7 @@ func (x *EvidenceCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceCall.ProtoReflect.Descriptor instead.
 func (*EvidenceCall) Descriptor() ([]byte, []int) {
-	return file_resume_proto_rawDescGZIP(), []int{2}
+	return file_resume_proto_rawDescGZIP(), []int{3}
 }
 
 type NodeEvidence struct {
@@ -258,7 +319,7 @@ type NodeEvidence struct {
 
 func (x *NodeEvidence) Reset() {
 	*x = NodeEvidence{}
-	mi := &file_resume_proto_msgTypes[3]
+	mi := &file_resume_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +331,7 @@ func (x *NodeEvidence) String() string {
 func (*NodeEvidence) ProtoMessage() {}
 
 func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_resume_proto_msgTypes[3]
+	mi := &file_resume_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +344,7 @@ func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeEvidence.ProtoReflect.Descriptor instead.
 func (*NodeEvidence) Descriptor() ([]byte, []int) {
-	return file_resume_proto_rawDescGZIP(), []int{3}
+	return file_resume_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeEvidence) GetIncarnation() uint64 {
@@ -321,6 +382,74 @@ func (x *NodeEvidence) GetMapVersion() uint64 {
 	return 0
 }
 
+type ArchiveReach_Log struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the base that has it
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // up to when the base has all of that log, or 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveReach_Log) Reset() {
+	*x = ArchiveReach_Log{}
+	mi := &file_resume_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveReach_Log) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveReach_Log) ProtoMessage() {}
+
+func (x *ArchiveReach_Log) ProtoReflect() protoreflect.Message {
+	mi := &file_resume_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveReach_Log.ProtoReflect.Descriptor instead.
+func (*ArchiveReach_Log) Descriptor() ([]byte, []int) {
+	return file_resume_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *ArchiveReach_Log) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ArchiveReach_Log) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ArchiveReach_Log) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ArchiveReach_Log) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type ResumePlan_Anchor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -337,7 +466,7 @@ type ResumePlan_Anchor struct {
 
 func (x *ResumePlan_Anchor) Reset() {
 	*x = ResumePlan_Anchor{}
-	mi := &file_resume_proto_msgTypes[4]
+	mi := &file_resume_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +478,7 @@ func (x *ResumePlan_Anchor) String() string {
 func (*ResumePlan_Anchor) ProtoMessage() {}
 
 func (x *ResumePlan_Anchor) ProtoReflect() protoreflect.Message {
-	mi := &file_resume_proto_msgTypes[4]
+	mi := &file_resume_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +491,7 @@ func (x *ResumePlan_Anchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePlan_Anchor.ProtoReflect.Descriptor instead.
 func (*ResumePlan_Anchor) Descriptor() ([]byte, []int) {
-	return file_resume_proto_rawDescGZIP(), []int{1, 0}
+	return file_resume_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *ResumePlan_Anchor) GetName() string {
@@ -433,7 +562,7 @@ type ResumePlan_Shard struct {
 
 func (x *ResumePlan_Shard) Reset() {
 	*x = ResumePlan_Shard{}
-	mi := &file_resume_proto_msgTypes[5]
+	mi := &file_resume_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +574,7 @@ func (x *ResumePlan_Shard) String() string {
 func (*ResumePlan_Shard) ProtoMessage() {}
 
 func (x *ResumePlan_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_resume_proto_msgTypes[5]
+	mi := &file_resume_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +587,7 @@ func (x *ResumePlan_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePlan_Shard.ProtoReflect.Descriptor instead.
 func (*ResumePlan_Shard) Descriptor() ([]byte, []int) {
-	return file_resume_proto_rawDescGZIP(), []int{1, 1}
+	return file_resume_proto_rawDescGZIP(), []int{2, 1}
 }
 
 func (x *ResumePlan_Shard) GetId() uint32 {
@@ -501,7 +630,7 @@ type NodeEvidence_Log struct {
 
 func (x *NodeEvidence_Log) Reset() {
 	*x = NodeEvidence_Log{}
-	mi := &file_resume_proto_msgTypes[6]
+	mi := &file_resume_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +642,7 @@ func (x *NodeEvidence_Log) String() string {
 func (*NodeEvidence_Log) ProtoMessage() {}
 
 func (x *NodeEvidence_Log) ProtoReflect() protoreflect.Message {
-	mi := &file_resume_proto_msgTypes[6]
+	mi := &file_resume_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +655,7 @@ func (x *NodeEvidence_Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeEvidence_Log.ProtoReflect.Descriptor instead.
 func (*NodeEvidence_Log) Descriptor() ([]byte, []int) {
-	return file_resume_proto_rawDescGZIP(), []int{3, 0}
+	return file_resume_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *NodeEvidence_Log) GetShard() uint32 {
@@ -572,7 +701,7 @@ type NodeEvidence_Position struct {
 
 func (x *NodeEvidence_Position) Reset() {
 	*x = NodeEvidence_Position{}
-	mi := &file_resume_proto_msgTypes[7]
+	mi := &file_resume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +713,7 @@ func (x *NodeEvidence_Position) String() string {
 func (*NodeEvidence_Position) ProtoMessage() {}
 
 func (x *NodeEvidence_Position) ProtoReflect() protoreflect.Message {
-	mi := &file_resume_proto_msgTypes[7]
+	mi := &file_resume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +726,7 @@ func (x *NodeEvidence_Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeEvidence_Position.ProtoReflect.Descriptor instead.
 func (*NodeEvidence_Position) Descriptor() ([]byte, []int) {
-	return file_resume_proto_rawDescGZIP(), []int{3, 1}
+	return file_resume_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *NodeEvidence_Position) GetEpoch() uint32 {
@@ -647,11 +776,20 @@ var File_resume_proto protoreflect.FileDescriptor
 const file_resume_proto_rawDesc = "" +
 	"\n" +
 	"\fresume.proto\x12\n" +
-	"ledgerlock\"R\n" +
+	"ledgerlock\"\x87\x01\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\tR\aconfirm\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\x12\x14\n" +
-	"\x05moved\x18\x03 \x01(\bR\x05moved\"\xbb\x05\n" +
+	"\x05moved\x18\x03 \x01(\bR\x05moved\x123\n" +
+	"\aarchive\x18\xec\x04 \x01(\v2\x18.ledgerlock.ArchiveReachR\aarchive\"\xb8\x01\n" +
+	"\fArchiveReach\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x120\n" +
+	"\x04logs\x18\x02 \x03(\v2\x1c.ledgerlock.ArchiveReach.LogR\x04logs\x1a`\n" +
+	"\x03Log\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xbb\x05\n" +
 	"\n" +
 	"ResumePlan\x127\n" +
 	"\aanchors\x18\x01 \x03(\v2\x1d.ledgerlock.ResumePlan.AnchorR\aanchors\x124\n" +
@@ -717,27 +855,31 @@ func file_resume_proto_rawDescGZIP() []byte {
 	return file_resume_proto_rawDescData
 }
 
-var file_resume_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_resume_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_resume_proto_goTypes = []any{
 	(*Resume)(nil),                // 0: ledgerlock.Resume
-	(*ResumePlan)(nil),            // 1: ledgerlock.ResumePlan
-	(*EvidenceCall)(nil),          // 2: ledgerlock.EvidenceCall
-	(*NodeEvidence)(nil),          // 3: ledgerlock.NodeEvidence
-	(*ResumePlan_Anchor)(nil),     // 4: ledgerlock.ResumePlan.Anchor
-	(*ResumePlan_Shard)(nil),      // 5: ledgerlock.ResumePlan.Shard
-	(*NodeEvidence_Log)(nil),      // 6: ledgerlock.NodeEvidence.Log
-	(*NodeEvidence_Position)(nil), // 7: ledgerlock.NodeEvidence.Position
+	(*ArchiveReach)(nil),          // 1: ledgerlock.ArchiveReach
+	(*ResumePlan)(nil),            // 2: ledgerlock.ResumePlan
+	(*EvidenceCall)(nil),          // 3: ledgerlock.EvidenceCall
+	(*NodeEvidence)(nil),          // 4: ledgerlock.NodeEvidence
+	(*ArchiveReach_Log)(nil),      // 5: ledgerlock.ArchiveReach.Log
+	(*ResumePlan_Anchor)(nil),     // 6: ledgerlock.ResumePlan.Anchor
+	(*ResumePlan_Shard)(nil),      // 7: ledgerlock.ResumePlan.Shard
+	(*NodeEvidence_Log)(nil),      // 8: ledgerlock.NodeEvidence.Log
+	(*NodeEvidence_Position)(nil), // 9: ledgerlock.NodeEvidence.Position
 }
 var file_resume_proto_depIdxs = []int32{
-	4, // 0: ledgerlock.ResumePlan.anchors:type_name -> ledgerlock.ResumePlan.Anchor
-	5, // 1: ledgerlock.ResumePlan.shards:type_name -> ledgerlock.ResumePlan.Shard
-	6, // 2: ledgerlock.NodeEvidence.logs:type_name -> ledgerlock.NodeEvidence.Log
-	7, // 3: ledgerlock.NodeEvidence.proofs:type_name -> ledgerlock.NodeEvidence.Position
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 0: ledgerlock.Resume.archive:type_name -> ledgerlock.ArchiveReach
+	5, // 1: ledgerlock.ArchiveReach.logs:type_name -> ledgerlock.ArchiveReach.Log
+	6, // 2: ledgerlock.ResumePlan.anchors:type_name -> ledgerlock.ResumePlan.Anchor
+	7, // 3: ledgerlock.ResumePlan.shards:type_name -> ledgerlock.ResumePlan.Shard
+	8, // 4: ledgerlock.NodeEvidence.logs:type_name -> ledgerlock.NodeEvidence.Log
+	9, // 5: ledgerlock.NodeEvidence.proofs:type_name -> ledgerlock.NodeEvidence.Position
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_resume_proto_init() }
@@ -751,7 +893,7 @@ func file_resume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_resume_proto_rawDesc), len(file_resume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,9 @@ func TestScenarios(t *testing.T) {
 		if s.Name == "reckless" { // it proves a refusal by waiting out the bound
 			continue
 		}
+		if s.Name == "restore-archive" { // its mixed form has the same script
+			continue
+		}
 		t.Run(s.Name, func(t *testing.T) {
 			if t.Parallel(); s.traced {
 				needTracer(t)
@@ -46,7 +49,7 @@ func TestScenarios(t *testing.T) {
 			if s.mixed {
 				size.Clients, size.Duration = 20, 15*time.Second
 			}
-			if slices.Contains([]string{"identity", "disaster", "restore-cluster", "collection-under-fire"}, s.Name) { // their steps take time of their own
+			if slices.Contains([]string{"identity", "disaster", "restore-cluster", "restore-archive-mixed", "collection-under-fire"}, s.Name) { // their steps take time of their own
 				size.Duration = 4 * time.Second
 			}
 			var out strings.Builder
@@ -67,7 +70,7 @@ func TestScenarios(t *testing.T) {
 			if result.Report.Versions < size.Clients || len(result.Faults) == 0 {
 				t.Errorf("the run did too little: %v, with faults %v", result.Report, result.Faults)
 			}
-			if s.Name == "restore-cluster" && result.Faults["losses acknowledged"] == 0 {
+			if (s.Name == "restore-cluster" || s.Name == "restore-archive-mixed") && result.Faults["losses acknowledged"] == 0 {
 				t.Error("no appliance was told of the loss")
 			}
 		})

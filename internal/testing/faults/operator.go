@@ -17,7 +17,7 @@ func (r *run) command(ctx context.Context, args ...string) ([]byte, error) {
 	var complaints strings.Builder
 	cmd := exec.CommandContext(ctx, r.Binary, args...)
 	cmd.Env = append(os.Environ(), "LEDGERLOCK_PROFILE="+r.cluster.Path("admin.toml"), "LEDGERLOCK_STATE="+filepath.Join(r.Dir, "operator"))
-	cmd.Stderr = &complaints
+	cmd.Env, cmd.Stderr = append(cmd.Env, r.env...), &complaints
 	out, err := cmd.Output()
 	if err != nil {
 		err = fmt.Errorf("ledgerlock %s: %w\n%s", strings.Join(args, " "), err, &complaints)

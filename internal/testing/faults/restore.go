@@ -54,15 +54,22 @@ func restoreCluster(r *run) {
 	if inUse := o.do("keys", "root", "status", "--timeout", o.Bound.String()); r.ctx.Err() == nil && !strings.Contains(string(inUse), root+" is in use") {
 		o.fail(fmt.Errorf("the restored cluster has gone back from the root key %s:\n%s", root, inUse))
 	}
+	o.recordRestore(loss)
+}
+
+// recordRestore tells the checker where each shard of a restored cluster goes on from, and returns those losses.
+func (o *operator) recordRestore(loss check.AcceptedLoss) (losses []check.AcceptedLoss) {
 	after := o.clusterMap()
 	if after == nil {
-		return
+		return nil
 	}
 	for _, shard := range after.Shards[1:] {
 		loss.First, loss.Last, loss.Index = shard.First, shard.Last, shard.Loss.GetIndex()
 		loss.Epoch, loss.Redated = shard.Loss.GetEpoch(), after.Settings.FirstEpoch
 		o.recordLoss(loss, shard.Id)
+		losses = append(losses, loss)
 	}
+	return losses
 }
 
 // beginRootChange adds a second root key to every node's file, and returns its ID once the control group uses it.

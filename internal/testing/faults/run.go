@@ -77,7 +77,8 @@ type run struct {
 	cluster *cluster
 	admin   *administrator
 	fleets  []*child
-	victims int // a storm hits the appliances with numbers below this
+	env     []string // added to that of each command
+	victims int      // a storm hits the appliances with numbers below this
 	// safetyOnly is set where refusing service is the right answer.
 	safetyOnly bool
 	figures    []func(*timeline)

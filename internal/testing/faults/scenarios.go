@@ -127,6 +127,16 @@ var Scenarios = []Scenario{
 		script: disaster, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
 	},
 	{
+		Name: "restore-archive", About: "an archive is kept in a failing bucket, every machine is destroyed, and the cluster is restored from there",
+		Size:   Size{Clients: 2000, Rate: peakRate, Duration: 40 * time.Second},
+		script: restoreArchive, rotateEvery: 10 * time.Second, timeout: usualTimeout, replays: true,
+	},
+	{
+		Name: "restore-archive-mixed", About: "the same with every kind of call",
+		Size:   Size{Clients: 100, Rate: 1500, Duration: 20 * time.Second},
+		script: restoreArchive, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
+	},
+	{
 		Name: "restore-cluster", About: "every machine is lost for good, and the cluster is restored from a backup, amid faults",
 		Size:   Size{Clients: 100, Rate: 1500, Duration: 24 * time.Second},
 		script: restoreCluster, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,

@@ -222,7 +222,7 @@ func TestASalvageTakesTheAccessLogFromWhereverItIsLeft(t *testing.T) {
 			c.b.restartWithoutAccessLog()
 			d := c.newDesk()
 			b := d.backUp(true)
-			d.Do(adminID, patience, func(p *machine.Process) { must.Do(rescue.VerifyAccess(backup.InDir(p.Dir(d.disk)), b)) })
+			d.Do(adminID, patience, func(p *machine.Process) { must.Do(rescue.BackupIn(backup.InDir(p.Dir(d.disk))).VerifyAccess(b)) })
 			c.switchTo(c.writeFolders(d, b))
 			c.b.deniesWithin(patience)
 		})

@@ -1,0 +1,157 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
+)
+
+// offSite copies the files that an admin keeps elsewhere, and returns that admin's shell and the root keys.
+func (c cluster) offSite() (admin shell, rootKeys string) {
+	dir := c.t.TempDir()
+	for _, name := range []string{"admin.toml", "ca.key", "node-1/root-keys"} {
+		check(c.t, os.WriteFile(filepath.Join(dir, filepath.Base(name)), must(os.ReadFile(c.Path(name))), 0o600))
+	}
+	return newShell(c.t, filepath.Join(dir, "admin.toml")), filepath.Join(dir, "root-keys")
+}
+
+func TestAClusterIsRestoredFromABucketAlone(t *testing.T) {
+	t.Parallel()
+	s3, c := objects.S3For(t), start(t, local.Options{})
+	const dest = objects.Bucket + "/archive"
+	survivor, keys := c.offSite()
+	admin, archiver := c.admin(), c.archiver()
+	survivor.env, archiver.env = s3.Env(), s3.Env()
+	follower := archiver.archiveTo(dest)
+	kept, keptClosure := admin.put("config", "kept"), admin.newID()
+	admin.run(closed, "resolve", "config", keptClosure)
+	admin.enroll("stolen", "--write", "config")
+	admin.run(ok, "revoke", "stolen")
+	admin.run(ok, "retention", "--contents", "90d")
+	follower.catchesUp()
+	check(t, follower.Kill())
+	lost, lostClosure := admin.put("config", "lost"), admin.newID()
+	admin.run(closed, "resolve", "config", lostClosure)
+	c.each(c.Machines(), c.PowerOff)
+
+	survivor.run(ok, "backup", "verify", dest).says("is intact", "is whole up to")
+	survivor.run(ok, "backup", "extract", dest, "config", "--root-keys", keys).says("kept")
+	otherKeys := file(t, []byte(survivor.run(ok, "keys", "root", "new").stdout.String()))
+	survivor.run(failed, "restore", "--from", dest, "--dir", t.TempDir(), "--root-keys", otherKeys).says("lacks the root key")
+	survivor.run(failed, "restore", "--from", dest, "--dir", t.TempDir(), "--root-keys", keys).says("is whole up to", "1 revocation")
+	restored := survivor.restored("--from", dest, "--root-keys", keys).admin()
+	restored.holds("config", "kept")
+	if again := restored.run(ok, "lookup", "config", kept.ID, "--json").verdict("committed"); again.Receipt.Hash != kept.Receipt.Hash {
+		t.Errorf("the receipt was %+v, and is now %+v", kept, again)
+	}
+	restored.run(closed, "lookup", "config", keptClosure)
+	restored.run(unknown, "resolve", "config", lost.ID).says("too old")
+	restored.with("late").run(unknown, "commit", "config", "-", "--id", lostClosure).says("too old")
+	restored.run(ok, "revocations").says("stolen")
+	restored.run(ok, "retention").says("90d")
+	restored.run(ok, "log", "--admin").says("stolen", dest)
+}
+
+func TestADamagedArchiveIsRefusedUntilTheAdminGivesUpItsEnd(t *testing.T) {
+	t.Parallel()
+	c, dest := start(t, local.Options{}), t.TempDir()
+	admin, keys := c.admin(), c.Path("node-1/root-keys")
+	admin.run(ok, "backup", "create", dest) // No node has signed this, so it must never stand in for the archive.
+	follower := c.archiver().archiveTo(dest)
+	segments := func() []string { return must(filepath.Glob(dest + "/epoch-*/*/*/[0-9]*")) }
+	admin.put("config", "one")
+	follower.catchesUp()
+	sound := len(segments())
+	rehearse := []string{"restore", "--from", dest, "--dir", t.TempDir(), "--root-keys", keys, "--rehearsal"}
+	token := admin.token(rehearse...)
+	for i := 0; len(segments()) < sound+3; i++ {
+		admin.put("later", fmt.Sprint(i))
+		follower.catchesUp()
+	}
+	admin.run(ok, append(rehearse, "--confirm", token)...) // The archive has grown since.
+	check(t, follower.Kill())
+
+	newShell(t, "").run(usage, "backup", "verify", dest).says("any profile of its cluster")
+	start(t, local.Options{Nodes: 1}).admin().run(failed, "backup", "verify", dest).says("another cluster")
+	admin.run(usage, "backup", "seed", dest, c.Path("node-1")).says("is an archive")
+	admin.run(usage, "backup", "combine", t.TempDir(), dest, dest).says("is an archive")
+
+	victim := segments()[sound]
+	data := must(os.ReadFile(victim))
+	data[len(data)-1] ^= 1
+	check(t, os.WriteFile(victim, data, 0o600))
+	admin.run(failed, "backup", "verify", dest).says("altered")
+	check(t, os.Remove(victim))
+	rehearse[4] = t.TempDir()
+	advice := admin.run(failed, append(rehearse, "--confirm", token)...).says("is missing").stderr.String()
+	if left := must(os.ReadDir(rehearse[4])); len(left) > 0 {
+		t.Errorf("the refused restore has left %v", left)
+	}
+	upTo := regexp.MustCompile(`--up-to (\S+)`).FindStringSubmatch(advice)[1]
+	admin.restoredAsItIs("--from", dest, "--root-keys", keys, "--rehearsal", "--up-to", upTo).admin().holds("config", "one")
+}
+
+func TestALostShardGoesOnFromTheArchive(t *testing.T) {
+	t.Parallel()
+	long(t)
+	c, dest := start(t, local.Options{Shards: 1}), t.TempDir()
+	admin, follower := c.admin(), c.archiver().archiveTo(dest)
+	c.each(c.Machines(), c.Kill)
+	saved := map[string]string{}
+	c.each(c.Machines(), func(name string) (err error) { saved[name], err = c.SaveData(name); return err })
+	c.each(c.Machines(), c.restart)
+	kept := admin.put("config", "only in the archive")
+	follower.catchesUp()
+	c.each(c.Machines(), c.Kill)
+	c.each(c.Machines(), func(name string) error { return c.RestoreData(name, saved[name]) })
+	check(t, c.HideRestore(patient(t)))
+	c.each(c.Machines(), c.restart)
+	admin.run(failed, "get", "config", "--timeout", patience.String()).says("rolled back")
+
+	accept := []string{"accept-loss", "1", "--from", dest}
+	c.admin().run(ok, append(accept, "--confirm", c.admin().token(accept...))...)
+	c.admin().holds("config", "only in the archive")
+	c.admin().run(ok, "lookup", "config", kept.ID)
+	c.admin().put("config", "next")
+}
+
+func TestResumeRefusesDisksThatAreBehindTheArchive(t *testing.T) {
+	t.Parallel()
+	long(t)
+	for finding, change := range map[string]func(admin shell){
+		"shard 1 has gone back": func(admin shell) { admin.put("object", "v1") },
+		"shard 0 has gone back": func(admin shell) { admin.run(ok, "revoke", "stolen") },
+	} {
+		t.Run(finding, func(t *testing.T) {
+			t.Parallel()
+			c, dest := start(t, local.Options{Production: true, Shards: 1}), t.TempDir()
+			archiver := c.archiver()
+			c.admin().enroll("stolen", "--write", "object")
+			swap := c.snapshot(c.Machines()...)
+			follower := archiver.archiveTo(dest)
+			change(c.admin())
+			follower.catchesUp()
+			check(t, follower.Kill())
+			powerCut := func() {
+				c.each(c.Machines(), c.PowerOff)
+				swap()
+				c.each(c.Machines(), c.restart)
+				c.allAnswer()
+			}
+
+			powerCut()
+			token := c.admin().word() // Nothing else shows the rollback.
+			c.admin().run(failed, "resume", "--archive", t.TempDir(), "--confirm", token).says("holds no archive")
+			c.admin().run(failed, "resume", "--archive", dest, "--confirm", token).says(finding, "the archive has entry")
+			powerCut()
+			c.admin().word("--archive", dest)
+			c.admin().run(failed, "resume", "--archive", dest).says("The archive shows no rollback", "--archive")
+			c.admin().resume("--archive", dest)
+		})
+	}
+}

@@ -1,0 +1,100 @@
+package rescue
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Archive is a base of an archive as a Source.
+type Archive struct {
+	*archive.Base
+	changes [][]byte // This is the access log, as the last reading has verified it.
+}
+
+// Load returns a manifest whose time is the one up to which the archive is whole.
+func (a *Archive) Load() (*pb.Backup, error) { return a.Backup, nil }
+
+// VerifyAccess has nothing to add to Verify.
+func (a *Archive) VerifyAccess(*pb.Backup) error { return nil }
+
+func (a *Archive) access(*pb.Backup) ([][]byte, error) { return a.changes, nil }
+
+func (a *Archive) frames(ctx context.Context, part *pb.Part, visit Visitor) error {
+	_, err := a.Verify(ctx, Pass{Parts: []*pb.Part{part}, visitors: []Visitor{visit}})
+	return err
+}
+
+// Verify reads every segment, since each has pages of all parts. It also sets the parts' sizes.
+func (a *Archive) Verify(ctx context.Context, p Pass) ([]Census, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	wanted, byPlace := make([]archivedPart, len(p.Parts)), make([]*archivedPart, len(a.Backup.Parts))
+	for i, part := range p.Parts {
+		header := &pb.Part{Cluster: part.Cluster, FirstEpoch: part.FirstEpoch, Shard: part.LogOf(), Log: part.Log, Current: part.Current}
+		wanted[i] = archivedPart{header: header, counter: store.NewCounter(), visit: p.visitor(i)}
+		byPlace[slices.Index(a.Backup.Parts, part)] = &wanted[i]
+	}
+	var changes [][]byte
+	err := a.Read(ctx, archive.Sink{
+		Rows: func(part int, rows []*pb.Transfer_Row) error {
+			if byPlace[part] == nil {
+				return nil
+			}
+			return byPlace[part].take(rows)
+		},
+		Access: func(next [][]byte) error {
+			for _, change := range next {
+				changes = append(changes, bytes.Clone(change)) // It would otherwise keep its whole segment in memory.
+			}
+			return nil
+		},
+		Progress: func(step string) {
+			if p.Progress != nil {
+				p.Progress(step)
+			}
+			if len(wanted) == 1 { // A long run of segments may have nothing of it, and a node that takes its frames waits only so long.
+				if err := wanted[0].take(nil); err != nil {
+					cancel(err)
+				}
+			}
+		},
+	})
+	if err = cmp.Or(context.Cause(ctx), err); err != nil {
+		return nil, err
+	}
+	a.changes = changes
+	var censuses []Census
+	for i, part := range wanted {
+		if err := part.visit(part.header, &pb.Transfer{End: true}); err != nil {
+			return nil, err
+		}
+		p.Parts[i].Bytes, censuses = part.bytes, append(censuses, Census{Census: part.counter.Census})
+	}
+	return censuses, nil
+}
+
+// archivedPart is one that is being read.
+type archivedPart struct {
+	header  *pb.Part
+	counter *store.Counter
+	visit   Visitor
+	bytes   int64
+}
+
+func (p *archivedPart) take(rows []*pb.Transfer_Row) error {
+	for _, row := range rows {
+		if p.bytes += int64(len(row.Key) + len(row.Value)); holdsRetiredKeys(row) {
+			continue
+		}
+		if err := p.counter.Count(row); err != nil {
+			return err
+		}
+	}
+	return p.visit(p.header, &pb.Transfer{Rows: rows})
+}
