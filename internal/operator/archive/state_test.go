@@ -11,8 +11,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+	"github.com/ledgerlock/ledgerlock/internal/testing/memstore"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
-	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 )
 
 // history has a page of records, a revocation, and two more pages of records.
@@ -106,7 +106,7 @@ func (s *countingStore) List(ctx context.Context, prefix, after string) iter.Seq
 }
 
 func TestTheLastSegmentIsFoundWithoutListingAll(t *testing.T) {
-	s, base, made := &countingStore{Store: objects.Memory()}, baseID{7, 2}, uint64(0)
+	s, base, made := &countingStore{Store: memstore.New()}, baseID{7, 2}, uint64(0)
 	for _, name := range []string{baseID{7, 1}.segment(5), baseID{8, 1}.segment(1), base.prefix() + "notes", "epoch-x"} {
 		must.Do(backup.Put(t.Context(), s, name, nil))
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/memstore"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 )
@@ -21,7 +22,7 @@ import (
 // eachStore runs a test on an empty store of each kind.
 func eachStore(t *testing.T, test func(*testing.T, backup.Store)) {
 	t.Parallel()
-	t.Run("memory", func(t *testing.T) { test(t, objects.Memory()) })
+	t.Run("memory", func(t *testing.T) { test(t, memstore.New()) })
 	t.Run("directory", func(t *testing.T) { test(t, must.Get(place.Open(t.TempDir()+"/new"))) })
 	t.Run("bucket", func(t *testing.T) { test(t, must.Get(objects.S3For(t).Open("some/prefix/"))) })
 }

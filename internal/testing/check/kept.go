@@ -25,7 +25,7 @@ func (c *checker) kept(events []*Event, chain []link) {
 		switch {
 		case e.Outcome == TooOld:
 			dated := time.UnixMilli(int64(binary.BigEndian.Uint64(e.ID[:]) >> 16))
-			if !slices.ContainsFunc(c.losses, func(l Event) bool { return c.belowFloor(&l, e, dated) }) && !slices.ContainsFunc(c.retentions, func(r Event) bool {
+			if (!slices.ContainsFunc(c.losses, func(l Event) bool { return c.belowFloor(&l, e, dated) }) || c.survivedLosses(events, e)) && !slices.ContainsFunc(c.retentions, func(r Event) bool {
 				return c.passed(&r, r.Start, e.End) >= time.Duration(r.Index) &&
 					dated.Before(time.UnixMilli(int64(r.Version)+1).Add(c.passed(&r, r.Start, e.End)-time.Duration(r.Index)))
 			}) {

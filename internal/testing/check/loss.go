@@ -48,6 +48,16 @@ func (c *checker) belowFloor(loss, e *Event, dated time.Time) bool {
 	return loss.covers(e.Object) && !c.before(e.End, loss.Start) && dated.UnixMilli() < int64(loss.Key)
 }
 
+// survivedLosses reports whether a question's ID had a verdict that every loss has kept, so that no floor excuses forgetting it.
+// A salvage promises that for no entry, since it may have holes.
+func (c *checker) survivedLosses(events []*Event, question *Event) bool {
+	return (question.Op == Resolve || question.Op == Lookup) && slices.ContainsFunc(events, func(v *Event) bool {
+		return v.ID == question.ID && v.IsVerdict() && c.before(v.End, question.Start) && !slices.ContainsFunc(c.losses, func(loss Event) bool {
+			return loss.covers(v.Object) && v.Epoch < loss.Epoch && (loss.Request == 0 || v.Index > loss.Index)
+		})
+	})
+}
+
 // divide makes two histories of an object's events: the one that a loss ended, and the one that goes on. Each must
 // keep every promise. They share what was kept. In the second, a verdict that was lost has become no answer at all.
 //

@@ -64,6 +64,7 @@ func restoreArchive(r *run) {
 	}
 	loss.Safe = now() - int64(time.Since(whole))
 	r.note("the archive was whole until", "%v before the destruction", time.Duration(loss.Start-loss.Safe).Round(time.Millisecond))
+	r.afterAudit = func() error { return r.recheck(loss.Safe-int64(2*time.Second), loss.End) }
 	a.finish()
 	a.countLost(a.recordRestore(loss), loss.Start)
 	for _, line := range [][]string{{"revocations"}, {"log", "--admin"}} {
@@ -220,9 +221,8 @@ func (a *archivist) recover() (whole time.Time) {
 // countLost reports the verdicts that clients were given, and that the restored cluster lacks.
 func (a *archivist) countLost(losses []check.AcceptedLoss, destroyed int64) {
 	a.figure("lost", func(*timeline) string {
-		records, _ := filepath.Glob(filepath.Join(a.Dir, "*"+recordSuffix))
 		lost, first := map[[16]byte]bool{}, destroyed
-		err := check.Scan(records, func(e check.Event) {
+		err := check.Scan(a.records("*"), func(e check.Event) {
 			at := check.Fingerprint([]byte(e.Object))
 			if e.IsVerdict() && slices.ContainsFunc(losses, func(l check.AcceptedLoss) bool {
 				return l.First <= at && at <= l.Last && e.Epoch < uint64(l.Epoch) && e.Index > l.Index

@@ -82,6 +82,7 @@ type run struct {
 	// safetyOnly is set where refusing service is the right answer.
 	safetyOnly bool
 	figures    []func(*timeline)
+	afterAudit func() error // It may be nil.
 	// effort and returns are from the fleets' reports.
 	effort  Effort
 	returns []int64
@@ -163,13 +164,16 @@ func (r *run) play(ctx context.Context, s Scenario) (err error) {
 		r.admin.calm(now())
 		last.Do = finish
 	}
-	return errors.Join(err, r.broadcast(last))
+	if err = errors.Join(err, r.broadcast(last)); err == nil && r.afterAudit != nil {
+		err = r.afterAudit()
+	}
+	return err
 }
 
 const recordSuffix = ".record"
 
 func (r *run) judge() (Result, error) {
-	records, _ := filepath.Glob(filepath.Join(r.Dir, "*"+recordSuffix))
+	records := r.records("*")
 	o := check.Options{Bound: r.Bound}
 	if r.safetyOnly {
 		o.Bound = 0

@@ -1,3 +1,4 @@
+// Package objects runs a real S3 server for tests, behind a proxy that injects faults.
 package objects
 
 import (

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/memstore"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -33,7 +34,7 @@ type vault struct {
 	objects.Conditions
 }
 
-func (c *cluster) newVault() *vault { return &vault{cluster: c, store: objects.Memory()} }
+func (c *cluster) newVault() *vault { return &vault{cluster: c, store: memstore.New()} }
 
 // archiver is a process that follows.
 type archiver struct {

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/memstore"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -35,7 +36,7 @@ func (s *sim) startArchiving(seed uint64) {
 	if seed%3 != 2 || s.cluster.LevelInUse() < 2 {
 		return
 	}
-	a := &archiving{store: objects.Memory(), config: archive.Config{Keep: pick(s, time.Second, time.Hour), BaseEvery: pick(s, 0, time.Second, 4*time.Second)}}
+	a := &archiving{store: memstore.New(), config: archive.Config{Keep: pick(s, time.Second, time.Hour), BaseEvery: pick(s, 0, time.Second, 4*time.Second)}}
 	s.archiving = a
 	for i := range a.machines {
 		a.machines[i] = s.NewMachine(fmt.Sprint("archiver-", i))

@@ -1,5 +1,5 @@
-// Package objects has stores of objects for tests: one in memory, and a real S3 server behind a proxy that injects faults.
-package objects
+// Package memstore is a store of objects in memory, for tests.
+package memstore
 
 import (
 	"bytes"
@@ -14,8 +14,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 )
 
-// Memory returns an empty store that never waits or fails, and so can be used in the simulator.
-func Memory() backup.Store { return new(memory) }
+// New returns an empty store that never waits or fails, and so can be used in the simulator.
+func New() backup.Store { return new(memory) }
 
 type memory struct{ objects sync.Map }
 
