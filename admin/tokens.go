@@ -142,11 +142,14 @@ func (c *Client) Tokens(ctx context.Context) (all []Token, _ error) {
 
 // RevokeToken ends the token with an ID. Once it has returned, no name joins with that. Those that have joined stay.
 func (c *Client) RevokeToken(ctx context.Context, id string) (Token, error) {
+	if len(id) > len(pki.KeyID(nil)) { // It may be most of a secret, so it is neither sent nor quoted.
+		return Token{}, fmt.Errorf("%w: an ID has %d hexadecimal digits", ErrNoToken, len(pki.KeyID(nil)))
+	}
 	reply, err := c.askIssuer(ctx, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}})
 	if err != nil {
 		return Token{}, err
 	} else if len(reply.Tokens) == 0 {
-		return Token{}, fmt.Errorf("%w: %.20q", ErrNoToken, id)
+		return Token{}, fmt.Errorf("%w: %q", ErrNoToken, id)
 	}
 	return c.tokenOf(reply.Tokens[0], reply.Ca), nil
 }

@@ -61,7 +61,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	states := must.Get(os.MkdirTemp("/dev/shm", "joins")) // The appliances' syncs must not share the servers' disk.
-	defer os.RemoveAll(states)
+	defer func() { must.Do(os.RemoveAll(states)) }()
 	logSize := func() int64 { return must.Get(os.Stat(cluster.Path("node-1/data/log/" + accesslog.FileName))).Size() }
 	for _, phase := range []struct {
 		name string

@@ -44,8 +44,8 @@ type Config struct {
 // Renewer implements link.Renewer. It is safe for concurrent use.
 type Renewer struct {
 	Config
-	// left is the part of its term that a certificate has left when it is due, in thousandths.
-	left time.Duration
+	// left is the part of its term that a certificate has left when it is due.
+	left float64
 
 	mu      sync.Mutex
 	run     *run // This is nil unless the goroutine runs.
@@ -76,7 +76,7 @@ type demand struct {
 
 // New returns a Renewer that does nothing until it is called.
 func New(c Config) *Renewer {
-	return &Renewer{Config: c, left: time.Duration(340 + host.Random()%160)}
+	return &Renewer{Config: c, left: float64(340+host.Random()%160) / 1000}
 }
 
 // Review implements link.Renewer.
@@ -144,7 +144,7 @@ func (r *Renewer) Close() {
 
 // dueIn is how soon to renew some credentials unasked. The caller holds the lock.
 func (r *Renewer) dueIn(c *pki.Credentials) time.Duration {
-	due := c.Identity.Expires.Sub(r.Pool.Clock()) - c.Term()/1000*r.left
+	due := c.Identity.Expires.Sub(r.Pool.Clock()) - time.Duration(float64(c.Term())*r.left)
 	switch {
 	case c.Identity.NoRenewal:
 		return near

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
@@ -84,7 +85,7 @@ func (r *Registrar) updateLogCopy(ctx context.Context, dir host.Dir) error {
 		if err := r.readLogCopy(func(change *pb.AccessChange, _ []byte, _ *pb.AccessState) { old.Apply(change) }); err != nil {
 			return err
 		}
-		if err := r.sendLacking(ctx, old); err != nil {
+		if err := errors.Join(r.sendLacking(ctx, old.WithoutJoins()), r.revokeTokensOf(ctx, old)); err != nil {
 			return err
 		}
 	case !errors.Is(err, fs.ErrNotExist):
@@ -97,6 +98,20 @@ func (r *Registrar) updateLogCopy(ctx context.Context, dir host.Dir) error {
 		}
 		return r.appendNews(ctx, f)
 	})
+}
+
+// revokeTokensOf has the cluster revoke the tokens that another log has.
+func (r *Registrar) revokeTokensOf(ctx context.Context, other *register.Table) (err error) {
+	for token := range other.Tokens("") {
+		if token.Revoked && err == nil {
+			err = r.bounded(ctx, func(ctx context.Context) error {
+				reply, err := r.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: pki.KeyID(token.Token.Key)}})
+				r.goal = max(r.goal, reply.GetState().GetNumber())
+				return err
+			})
+		}
+	}
+	return err
 }
 
 // appendNews appends the cluster's changes that follow a file's last one.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
@@ -21,16 +22,11 @@ func sameLayout(a, b *pb.ClusterMap) bool {
 
 // changeLayout makes a change that was planned for one map, on any later one with the same layout. It answers as ChangeMap does.
 func (a *Admin) changeLayout(ctx context.Context, planned *pb.ClusterMap, change *pb.MapChange) (*pb.ClusterMap, error) {
-	for change = change.CloneVT(); ; {
+	for {
 		m, err := a.pool.ChangeMap(ctx, change)
 		if err == nil || m.GetVersion() <= change.GetIfVersion() || !sameLayout(planned, m) {
 			return m, err
 		}
-		for _, shard := range change.Shards {
-			if shard.Loss.GetDeletedAt() == change.GetIfVersion()+1 {
-				shard.Loss.DeletedAt = m.Version + 1
-			}
-		}
-		change.IfVersion = &m.Version
+		change = control.Rebased(change, m.Version)
 	}
 }

@@ -82,7 +82,7 @@ func GatherAccess(from Source, b *pb.Backup, copied [][]byte, unlogged *register
 	for e := range unlogged.Entries("", "") {
 		outside.Add(e)
 	}
-	for change := range register.Batches(table.Snapshot().Lacking(outside.Entries("", "")), register.MaxChange) {
+	for change := range register.Batches(table.Snapshot().Lacking(outside.WithoutJoins().Entries("", "")), register.MaxChange) {
 		table.Apply(change)
 		a.others = append(a.others, change)
 	}

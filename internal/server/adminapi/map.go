@@ -17,7 +17,7 @@ func (a *API) changeMapIfRoom(c *frontend.Call, change *pb.MapChange) {
 	call := &pb.ControlCall{Change: change}
 	m := a.Map()
 	shard := m.Shard(change.GetSplit())
-	if change.GetSplit() == control.Group || shard == nil || m.UninitializedChild(shard.Id) != nil || change.IfVersion != nil && *change.IfVersion < m.Version {
+	if change.GetSplit() == control.Group || shard == nil || m.UninitializedChild(shard.Id) != nil || change.IfVersion != nil && *change.IfVersion < shard.Version {
 		a.change(c, call, c.Answer)
 		return
 	}

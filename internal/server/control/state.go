@@ -57,11 +57,12 @@ func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (ro
 	state.Map = cmp.Or(state.Map, call.FirstMap)
 	if call.Change != nil && state.Map != nil {
 		old := state.Map
-		state.Map, refusal = Changed(old, withPlanFloor(old, call.Change, timeMillis))
+		state.Map, refusal = Changed(old, withPlanFloor(old, acrossJoins(state, call.Change), timeMillis))
 		noteRootKey(old, state.Map, Root(state.Keyring))
 	}
 	revise(state, call, keyring, before.GetVersion())
 	rows, refusedAccess := logAccess(state, call, before, root, actsOf(call, before, keyring, state), timeMillis)
+	countJoinVersions(state, call, before)
 	return rows, cmp.Or(refusal, refusedAccess)
 }
 

@@ -1353,7 +1353,8 @@ type ControlState struct {
 	// A restored cluster starts with so many changes in its access log, which its nodes have. So many are rows by now.
 	AccessInherited uint64     `protobuf:"varint,350,opt,name=access_inherited,json=accessInherited,proto3" json:"access_inherited,omitempty"`
 	AccessImported  uint64     `protobuf:"varint,351,opt,name=access_imported,json=accessImported,proto3" json:"access_imported,omitempty"`
-	Issuer          *IssuerKey `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"` // absent until one is needed, and again after a change of the root key
+	Issuer          *IssuerKey `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"`                                  // absent until one is needed, and again after a change of the root key
+	JoinVersions    uint64     `protobuf:"varint,661,opt,name=join_versions,json=joinVersions,proto3" json:"join_versions,omitempty"` // so many of the map's last versions have come only from joins and renewals
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1449,6 +1450,13 @@ func (x *ControlState) GetIssuer() *IssuerKey {
 		return x.Issuer
 	}
 	return nil
+}
+
+func (x *ControlState) GetJoinVersions() uint64 {
+	if x != nil {
+		return x.JoinVersions
+	}
+	return 0
 }
 
 // ControlCall reads the control group's state, after making the change if one is given.
@@ -2689,7 +2697,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\xac\x02 \x01(\rR\x05level\x12#\n" +
 	"\rroot_revision\x18G \x01(\x04R\frootRevision\x12 \n" +
 	"\vrevocations\x18H \x01(\x04R\vrevocations\x12\"\n" +
-	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xfa\x02\n" +
+	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xa0\x03\n" +
 	"\fControlState\x12-\n" +
 	"\akeyring\x18\x01 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12\x1d\n" +
 	"\n" +
@@ -2700,7 +2708,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12installed_revision\x18F \x01(\x04R\x11installedRevision\x12*\n" +
 	"\x10access_inherited\x18\xde\x02 \x01(\x04R\x0faccessInherited\x12(\n" +
 	"\x0faccess_imported\x18\xdf\x02 \x01(\x04R\x0eaccessImported\x12.\n" +
-	"\x06issuer\x18\x94\x05 \x01(\v2\x15.ledgerlock.IssuerKeyR\x06issuer\"\xcb\x04\n" +
+	"\x06issuer\x18\x94\x05 \x01(\v2\x15.ledgerlock.IssuerKeyR\x06issuer\x12$\n" +
+	"\rjoin_versions\x18\x95\x05 \x01(\x04R\fjoinVersions\"\xcb\x04\n" +
 	"\vControlCall\x126\n" +
 	"\x06rotate\x18\x01 \x01(\v2\x1e.ledgerlock.ControlCall.RotateR\x06rotate\x12!\n" +
 	"\fretire_below\x18\x02 \x01(\x04R\vretireBelow\x12-\n" +

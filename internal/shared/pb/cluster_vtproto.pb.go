@@ -498,6 +498,7 @@ func (m *ControlState) CloneVT() *ControlState {
 	r.AccessInherited = m.AccessInherited
 	r.AccessImported = m.AccessImported
 	r.Issuer = m.Issuer.CloneVT()
+	r.JoinVersions = m.JoinVersions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1596,6 +1597,9 @@ func (this *ControlState) EqualVT(that *ControlState) bool {
 		return false
 	}
 	if !this.Issuer.EqualVT(that.Issuer) {
+		return false
+	}
+	if this.JoinVersions != that.JoinVersions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3473,6 +3477,13 @@ func (m *ControlState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JoinVersions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoinVersions))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Issuer != nil {
 		size, err := m.Issuer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5125,6 +5136,9 @@ func (m *ControlState) SizeVT() (n int) {
 	if m.Issuer != nil {
 		l = m.Issuer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.JoinVersions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.JoinVersions))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9227,6 +9241,25 @@ func (m *ControlState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 661:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinVersions", wireType)
+			}
+			m.JoinVersions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoinVersions |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15525,6 +15558,25 @@ func (m *ControlState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 661:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinVersions", wireType)
+			}
+			m.JoinVersions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoinVersions |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

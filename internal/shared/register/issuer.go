@@ -126,6 +126,21 @@ func (t *Table) Issuer() *pb.IssuerState {
 // Grace is how long after its expiry a certificate may be renewed.
 func (t *Table) Grace() time.Duration { return time.Duration(t.grace.GetMs()) * time.Millisecond }
 
+// WithoutJoins returns the entries that may go to another cluster with the same past. Keys don't go with them,
+// so a name that has joined keeps only its revocation, and can otherwise join again.
+func (t *Table) WithoutJoins() *Table {
+	kept := NewTable()
+	for e := range t.Entries("", "") {
+		if e.Token != "" {
+			e = Entry{Identity: pki.Identity{Name: e.Name}, Revoked: e.Revoked}
+		}
+		if e.Issued() || e.Revoked != 0 {
+			kept.Add(e)
+		}
+	}
+	return kept
+}
+
 // EndedIn returns a change that ends the tokens and issuers which another cluster with the same past has ended. It may be empty.
 // Other has only that cluster's later changes. A token that it has used ends too, since those uses can't be counted here.
 func (t *Table) EndedIn(other *Table) *pb.AccessChange {

@@ -56,3 +56,24 @@ func TestAForkEndsTheTokensThatItHasUsedOrRevoked(t *testing.T) {
 		must.Equal(t, fmt.Sprint(len(ended.RevokedTokens), len(ended.RetiredIssuers)), want)
 	}
 }
+
+// BenchmarkAMillionJoins folds the log of a fleet that has joined in rounds of 30, as a node does when it starts.
+func BenchmarkAMillionJoins(b *testing.B) {
+	var changes []*pb.AccessChange
+	for i := range 1_000_000 / 30 {
+		c := &pb.Certified{Terms: tokenFor("fleet/{name}/").Rights, Token: "token", Joins: true}
+		for j := range 30 {
+			name := pki.KeyID(fmt.Append(nil, i, j))
+			c.Terms.Names, c.Keys = append(c.Terms.Names, name), append(c.Keys, []byte(name))
+		}
+		changes = append(changes, &pb.AccessChange{Certified: []*pb.Certified{c}})
+	}
+	for b.Loop() {
+		table := NewTable()
+		table.InBulk(func() {
+			for _, change := range changes {
+				table.Apply(change)
+			}
+		})
+	}
+}

@@ -10,10 +10,10 @@ import (
 // Every majority needs either the broken link or the node that loses packets.
 func TestABrokenLinkBesideALossyNodeStallsNoCall(t *testing.T) {
 	var worst time.Duration
-	for round := range time.Duration(3) { // The losses are random, and about one cluster in six is spared.
+	for round := range 3 { // The losses are random, and about one cluster in six is spared.
 		c := newCluster(t)
 		c.c.Loss = 0.1
-		c.RunFor((5 + round) * time.Second)
+		c.RunFor(time.Duration(5+round) * time.Second)
 		l := c.startLoad(2, 24<<10, 0)
 		c.DropLarge(c.a.Machine, c.b.Machine, 1200)
 		for range 100 {

@@ -78,7 +78,7 @@ func TestJoinsThatRaceShareNoNameAndNoUse(t *testing.T) {
 	for _, test := range []struct {
 		names         []string
 		uses, winners uint64
-	}{{[]string{"x", "x", "X", "x", "X", "x"}, 6, 1}, {[]string{"p", "q", "r", "s", "t", "u"}, 3, 3}} {
+	}{{[]string{"x", "x", "X", "x", "X", "x"}, 6, 1}, {[]string{"p", "q", "r", "s", "t", "u"}, 2, 2}} {
 		c := newCluster(t)
 		token := c.newToken(test.uses)
 		var race []*pending[*ledgerlock.Profile]
@@ -219,4 +219,47 @@ func TestAnExpiredCertificateComesBackOnlyWithinTheGrace(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	d.start()
 	c.ends(write, "v1")
+}
+
+func TestADistantAdminChangesTheMapWhileAFleetJoins(t *testing.T) {
+	c := newCluster(t)
+	token, k := c.newToken(1000), c.officer()
+	k.Site = "far"
+	c.SetRoundTrip("far", "", 200*time.Millisecond)
+	before := c.currentMap().Version
+	change := begin(k, func(ctx context.Context) (*admin.QuotaStatus, error) {
+		return k.Admin().SetQuota(ctx, "", func(q *admin.Quota) { q.Live = 1 << 30 })
+	})
+	for i := 0; !change.done; i++ {
+		c.newNewcomer().join(token, fmt.Sprint("unit-", i))
+		c.RunFor(30 * time.Millisecond)
+	}
+	_, err := change.wait()
+	must.Equal(t, err, nil)
+
+	late := mapChange(&pb.Value{Name: "note", Data: []byte("x")})
+	late.GetChangeMap().IfVersion = &before
+	must.Equal(t, c.send(adminID, c.a, late).wait().Status, pb.Reply_INVALID)
+}
+
+func TestAnApplicantCanMakeNoOtherCallAndIsSoonClosed(t *testing.T) {
+	c := newCluster(t)
+	for _, purpose := range []pb.Hello_Purpose{pb.Hello_REQUESTS, pb.Hello_MAP, pb.Hello_TRANSFER, pb.Hello_APPLY} {
+		closed := false
+		c.NewMachine("stranger").Do(pki.Identity{Role: pki.Applicant}, time.Minute, func(p *machine.Process) {
+			conn := must.Get(transport.DialMachine(p.Context(), p, p, "a", c.a.identity, purpose, patience))
+			if purpose != pb.Hello_APPLY {
+				conn.Send(&pb.Request{Tag: 1, Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
+			}
+			_, err := conn.ReceiveHello()
+			for err == nil {
+				reply := new(pb.Reply)
+				if err = conn.Receive(reply, transport.MaxFrame); err == nil && reply.Ca == nil {
+					return
+				}
+			}
+			closed = true
+		})
+		must.Equal(t, closed, true)
+	}
 }
