@@ -36,7 +36,7 @@ func Join(ctx context.Context, token, name string, key crypto.Signer, addresses 
 	if err != nil {
 		return nil, err
 	}
-	return &Profile{Credentials: joined, Addresses: t.Addresses}, nil
+	return (&Profile{Credentials: joined, Addresses: t.Addresses}).ShareRenewal(), nil
 }
 
 // WithRenewalReports has report called after each of the client's tries to renew its certificate, with the expiry of the one

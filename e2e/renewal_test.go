@@ -82,3 +82,16 @@ func TestAProfileThatCannotBeWrittenRenewsIntoTheStateDirectory(t *testing.T) {
 	check(t, client.Close())
 	must(open().Put(patient(t), "fleet/beyond-the-first-certificate", nil))
 }
+
+func TestAKeyInATPMJoinsAndRenews(t *testing.T) {
+	t.Parallel()
+	socket := newTPMSocket(t)
+	socket.start(t.TempDir())
+	a1 := start(t, local.Options{Nodes: 1}).admin().makesToken().joins("a1", "--key-type", "tpm:"+socket.path)
+	joined := textOf(a1.profile)
+	a1.run(ok, "renew", "--self")
+	a1.commits("fleet/a1/x")
+	if renewed := textOf(a1.profile); renewed == joined || strings.Contains(renewed, "PRIVATE KEY") {
+		t.Error("the profile lacks its renewal, or has a private key")
+	}
+}

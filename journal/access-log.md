@@ -80,7 +80,7 @@ A renewal of a million names adds 18 MB. After 20, one each quarter, the log has
 Each renewed name cost two searches of the B-tree. A node and the admin's copy now fold the log into a hash map, and sort once: 13 s, and 2.8 s without renewals. Each figure is one run on a busy machine.
 
 The time still grows with the log, by 0.5 s for each renewal. A node that has lost its copy, and a restore, still fold it the slow way.
-The remedy would be a saved table beside the log, with the number and hash that it stands for. We did not build it. Certificates last ten years by default.
+The remedy would be a saved table beside the log, with the number and hash that it stands for. We did not build it. Certificates last ten years by default, and clients that [renew by themselves](joining.md) add nothing after their first renewal.
 
 ## A damaged heading
 

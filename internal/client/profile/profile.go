@@ -212,9 +212,12 @@ func locate(data []byte, field string, err error) error {
 	return fmt.Errorf("%s is missing", field)
 }
 
-// Marshal returns the profile's file, which may hold private keys.
+// Marshal returns the profile's file, which may hold private keys. It has any certificate that a client has renewed since.
 func (p *Profile) Marshal() []byte {
 	c := p.Credentials
+	if p.sharesRenewal() {
+		c = c.Current()
+	}
 	f := file{
 		Format: Format, Addresses: p.Addresses, CA: string(CertificatePEM(c.CA.Certificate)),
 		Certificate: string(certificatesPEM(c)), KeyFile: p.KeyFile,

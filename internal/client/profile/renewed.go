@@ -52,13 +52,17 @@ type heldRenewal struct {
 
 // Renewal returns the profile's. A profile that was put together by hand gets a new one each time.
 func (p *Profile) Renewal() *Renewal {
-	if p.renewal != nil && p.renewal.Credentials == p.Credentials {
+	if p.sharesRenewal() {
 		return p.renewal
 	}
 	r := &Renewal{Credentials: new(*p.Credentials), stored: p.Credentials, path: p.Path}
 	r.Credentials.Renewed = r.current
 	r.last.Store(r.Credentials)
 	return r
+}
+
+func (p *Profile) sharesRenewal() bool {
+	return p.renewal != nil && p.renewal.Credentials == p.Credentials
 }
 
 // ShareRenewal makes the profile's Credentials follow its clients' renewals, and returns it. One that was read does so already.

@@ -60,7 +60,9 @@ func (n newcomer) join(token, name string, addresses ...string) *pending[*ledger
 
 // use gives it a client with a profile, which stays as it is.
 func (n newcomer) use(joined *ledgerlock.Profile) {
-	p := new(*joined).ShareRenewal()
+	p := &ledgerlock.Profile{Credentials: new(*joined.Credentials), Addresses: joined.Addresses}
+	p.Credentials.Renewed = nil
+	p.ShareRenewal()
 	n.Client = must.Get(ledgerlock.New(p, func(s *setup.Client) {
 		s.Runtime, s.Network, s.Applicant, s.Dir = n.process, n.process.Showing(p.Credentials), n.process.Applicant, n.process.Dir(n.disk)
 	}))

@@ -115,7 +115,7 @@ func (s *sim) startJoiner(token *factoryToken, name string) {
 
 // runJoiner keeps reading. No call that starts after its revocation may be served, and it may not be shut out before.
 func (s *sim) runJoiner(p *machine.Process, j *joiner, joined *ledgerlock.Profile) {
-	library, err := ledgerlock.New(joined.ShareRenewal(), func(c *setup.Client) {
+	library, err := ledgerlock.New(joined, func(c *setup.Client) {
 		c.Runtime, c.Network, c.Applicant, c.Dir = p, p.Showing(joined.Credentials), p.Applicant, p.Dir(s.NewDisk("joiner"))
 		c.OnRenewal = func(_ time.Time, err error) {
 			if err == nil {
