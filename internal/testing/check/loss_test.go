@@ -38,6 +38,8 @@ func TestALossExcusesOnlyWhatWasAccepted(t *testing.T) {
 		"the old epoch answers":      {func(s story) { s["too old"].Outcome, s["too old"].Statement = Committed, receipt(2, 2, 2) }, Mourned},
 		"the old epoch is read":      {func(s story) { s["read kept"].Statement = head(2, 0) }, OneChain},
 		"too old above the floor":    {func(s story) { s["too old"].ID = [16]byte{5: 1} }, Kept},
+		"a kept ID is too old":       {func(s story) { s["too old"].ID = id(1) }, Kept},
+		"a shard's number returns":   {func(s story) { s["commit again"].Shard = s["commit 4"].Shard }, ""},
 		"a kept version called lost": {func(s story) { s["stated"].Contents = 101 }, Mourned},
 		"doubt with no retention":    {func(s story) { s["stated"].Kind, s["stated"].Contents = PossibleLoss, 101 }, Kept},
 		"stated in another epoch":    {func(s story) { s["stated"].Epoch = 2 }, Mourned},

@@ -78,7 +78,9 @@ func (c *checker) retirement(key uint64) *Event {
 	return &c.retired[i]
 }
 
+// shardKey has the epoch, since a restored cluster may use the number of a shard that was split off after its backup.
 type shardKey struct {
+	epoch uint64
 	shard uint32
 	key   uint64
 }
@@ -87,7 +89,7 @@ type shardKey struct {
 type keySpan struct{ first, last Event }
 
 func (c *checker) noteKey(receipt *Event) {
-	k := shardKey{receipt.Shard, receipt.Key}
+	k := shardKey{receipt.Epoch, receipt.Shard, receipt.Key}
 	switch span := c.keys[k]; {
 	case span == nil:
 		c.keys[k] = &keySpan{*receipt, *receipt}
@@ -101,11 +103,11 @@ func (c *checker) noteKey(receipt *Event) {
 // keyOrder checks, across objects, that a shard never returns to a generation that it has left.
 func (c *checker) keyOrder() {
 	keys := slices.SortedFunc(maps.Keys(c.keys), func(a, b shardKey) int {
-		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.key, b.key))
+		return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.shard, b.shard), cmp.Compare(a.key, b.key))
 	})
 	for i := 1; i < len(keys); i++ {
 		older, newer := c.keys[keys[i-1]], c.keys[keys[i]]
-		if keys[i-1].shard == keys[i].shard && older.last.Index > newer.first.Index {
+		if keys[i-1].epoch == keys[i].epoch && keys[i-1].shard == keys[i].shard && older.last.Index > newer.first.Index {
 			c.broke(ActiveKey, "a shard committed under a generation that it had left", &older.last, &newer.first)
 		}
 	}
