@@ -6,6 +6,8 @@
 #
 #   LEDGERLOCK   the binary (default: ledgerlock, from PATH)
 #   AGENT        the agent's binary (default: the same)
+#   AGENT_FLAGS  more flags for the agent, such as "--confirm-within 1m"
+#   IDLE         also count what the idle agent sends in so many seconds, and print its memory then
 #   ROUND_TRIP   the link's delay (default: 100ms)
 #   LOAD         other clients' commits a second, which make each proof longer (default: none)
 #   DATA_DIR     holds the cluster and the agent's files (the temporary directory)
@@ -35,9 +37,11 @@ export LEDGERLOCK_PROFILE=$work/cluster/admin.toml LEDGERLOCK_STATE=$work/state
 # Every packet leaves through the device once, whichever way it goes.
 counters() { awk '$1 == "slow:" { print $10, $11 }' /proc/net/dev; }
 
+read -ra flags <<<"${AGENT_FLAGS-}"
+
 start_agent() {
 	"${across_link[@]}" "${AGENT:-$ledgerlock}" agent "$site/config" --file "$file" --exec true --report "$site/status" \
-		--profile "$file.toml" --state "$file.state" >>"$work/agent.log" 2>&1 &
+		--profile "$file.toml" --state "$file.state" "${flags[@]}" >>"$work/agent.log" 2>&1 &
 	agent=$!
 }
 
@@ -96,6 +100,10 @@ for size; do
 	commit
 	count "first start" start_agent
 	for n in {1..10}; do count "edit $n" edit; done
+	if [[ -n ${IDLE-} ]]; then
+		count "idle for $IDLE s" sleep "$IDLE"
+		grep -E 'VmHWM|VmRSS|RssAnon' "/proc/$agent/status" | xargs
+	fi
 	count "three idle rotations" rotate_thrice
 	count "edit after those" edit
 	stop_agent
