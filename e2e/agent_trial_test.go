@@ -17,7 +17,7 @@ func (w walled) router() (a *appliance, start func(more string) *command) {
 	a = w.appliance("config")
 	a.profile = a.enroll("router", "--read", "config", "--write", "status").profile
 	settings := filepath.Join(a.disk, "uplink")
-	w.uplink(a.profile, settings, 0)
+	a.profile = file(w.t, []byte(strings.ReplaceAll(textOf(a.profile), w.AdminProfile().Addresses[0], w.uplink(settings, 0))))
 	return a, func(more string) *command {
 		return a.agent(fmt.Sprintf(`cp "$LEDGERLOCK_FILE" '%s'; %s`, settings, more), "--confirm-within", "6s", "--report", "status")
 	}
@@ -187,4 +187,16 @@ func TestATechnicianHoldsTheFileAndReleasesIt(t *testing.T) {
 	a.reported("2 applied, 1 held")
 	a.ran("1=one 2=two")
 	technician.run(ok, "local", "release", a.file).says("was not held")
+}
+
+func TestAgentConfirmsWithACertificateThatItsProfileCannotTake(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("fleet/a1/config")
+	a.run(ok, "issuer", "grace", "1h")
+	joined := a.makesToken("--valid-for", "4s").joins("a1")
+	outlive(joined.ownCredentials().Identity.Expires)
+	a.profile, a.stdin = "/dev/stdin", strings.NewReader(textOf(joined.profile))
+	a.commit("one")
+	a.agent("", "--confirm-within", "1m")
+	a.ran("1=one")
 }

@@ -2,11 +2,8 @@ package e2e
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net"
-	"os"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -74,14 +71,12 @@ func carry(client net.Conn, first []byte, address string, isUp func() bool) {
 	pump(io.MultiReader(bytes.NewReader(first), client), node)
 }
 
-// uplink makes a profile go through a link of its own to the nth node. That is down while a file holds the word "down".
+// uplink returns the address of an appliance's own link to the nth node. That is down while a file holds the word "down".
 // With "closed" it lets no new connection through, and spares the old ones, as a firewall does.
-func (w walled) uplink(profile, settings string, n int) {
-	address := serveEach(w.t, func(client net.Conn) {
+func (w walled) uplink(settings string, n int) string {
+	return serveEach(w.t, func(client net.Conn) {
 		if !strings.Contains(textOf(settings), "closed") {
 			carry(client, nil, w.inside[n%len(w.inside)], func() bool { return !strings.Contains(textOf(settings), "down") })
 		}
 	})
-	text := regexp.MustCompile(`(?m)^addresses = .*$`).ReplaceAllString(textOf(profile), fmt.Sprintf("addresses = [%q]", address))
-	check(w.t, os.WriteFile(profile, []byte(text), 0o600))
 }
