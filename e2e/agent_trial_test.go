@@ -19,7 +19,7 @@ func (w walled) router() (a *appliance, start func(more string) *command) {
 	settings := filepath.Join(a.disk, "uplink")
 	a.profile = file(w.t, []byte(strings.ReplaceAll(textOf(a.profile), w.AdminProfile().Addresses[0], w.uplink(settings, 0))))
 	return a, func(more string) *command {
-		return a.agent(fmt.Sprintf(`cp "$LEDGERLOCK_FILE" '%s'; %s`, settings, more), "--confirm-within", "6s", "--report", "status")
+		return a.agent(fmt.Sprintf(`cp "$LEDGERLOCK_FILE" '%s'; %s`, settings, more), "--confirm-within", "10s", "--report", "status")
 	}
 }
 
@@ -45,6 +45,7 @@ func TestAgentGoesBackAfterThreeFailuresAndTriesAgainOnlyWhenTold(t *testing.T) 
 }
 
 func TestAgentGoesBackFromAChangeThatCutsItOff(t *testing.T) {
+	long(t)
 	t.Parallel()
 	for _, change := range []string{"down", "closed"} {
 		t.Run(change, func(t *testing.T) {
@@ -87,6 +88,7 @@ func TestAgentTriesAVersionAgainIfTheClusterWasAtFault(t *testing.T) {
 }
 
 func TestAgentInstallsNothingWhileOnlyItsOldConnectionWorks(t *testing.T) {
+	long(t)
 	t.Parallel()
 	a, start := startWalled(t, local.Options{Nodes: 1}).router()
 	a.commit("one")

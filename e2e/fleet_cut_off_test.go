@@ -20,7 +20,7 @@ func TestAFleetComesBackFromAChangeThatCutsAThirdOfItOff(t *testing.T) {
 	t.Parallel()
 	w := startWalled(t, local.Options{})
 	admin, all, cut, began := w.admin(), *fleetSize, *fleetSize/3, time.Now()
-	confirmWithin := 10*time.Second + time.Duration(all)*40*time.Millisecond // The agents share one machine.
+	confirmWithin := 15*time.Second + time.Duration(all)*30*time.Millisecond // The agents share one machine.
 	passed := func(what string) {
 		t.Logf("%6.1f s: %s", time.Since(began).Seconds(), strings.TrimSpace(what))
 		began = time.Now()

@@ -195,8 +195,9 @@ func (a *agent) loop(ctx context.Context, newest <-chan offer, childEnded <-chan
 	}
 }
 
-// advance takes each step that is due.
+// advance takes each step that is due. Those that take time look for a hold again.
 func (a *agent) advance(ctx context.Context) {
+	a.isHeld()
 	for _, step := range []func(){
 		func() { a.attempt(&a.requests, a.takeRetry) },
 		func() { a.attempt(&a.admissions, func() error { return a.admit(ctx) }) },
@@ -207,7 +208,7 @@ func (a *agent) advance(ctx context.Context) {
 		func() { a.giveUpOnHook(ctx) },
 		func() { a.awaitLink(ctx) },
 	} {
-		if ctx.Err() != nil || a.isHeld() {
+		if ctx.Err() != nil || a.held {
 			break
 		}
 		step()

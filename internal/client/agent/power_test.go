@@ -24,7 +24,10 @@ type story struct {
 	mostRuns     int // This bounds the hook's runs on the head, beyond one for each cut that follows a success.
 }
 
-func fromGood(s *site) { s.commit("good"); s.run(time.Second) }
+func fromGood(s *site) {
+	s.commit("good")
+	s.runUntilQuiet(func() bool { return s.reported() == "1 applied" })
+}
 
 var stories = []story{
 	{"a good change", false, fromGood, "new", "new", "2 applied", 1},
@@ -38,7 +41,7 @@ var stories = []story{
 	{"a first version over the factory's file", false, func(s *site) { s.edit("factory") }, "fails", "factory", "1 failed hook, back to 0", 3},
 	{"a first version where there was no file", true, func(*site) {}, "cuts", noFile, "1 failed confirm, back to 0", 1},
 	{"a second bad change", true, func(s *site) { fromGood(s); s.commit("fails"); s.run(5 * time.Second) }, "cuts", "good", "3 failed confirm, back to 1", 1},
-	{"a revert", true, func(s *site) { fromGood(s); s.commit("cuts"); s.run(6 * time.Second) }, "good", "good", "3 applied", 1},
+	{"a revert", true, func(s *site) { fromGood(s); s.commit("cuts"); s.run(11 * time.Second) }, "good", "good", "3 applied", 1},
 	{"an outage that begins with the hook", true, func(s *site) {
 		fromGood(s)
 		s.onHook = func() { s.outage(5 * within); s.onHook = func() {} }

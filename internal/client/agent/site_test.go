@@ -23,12 +23,12 @@ import (
 )
 
 const (
-	within = 4 * time.Second
+	within = 8 * time.Second
 	noFile = "(no file)"
 )
 
 // site runs the agent's loop on real files, with a stand-in for the cluster and for the hook. It needs a synctest bubble.
-// The hook goes by words in the contents: "fails", "hangs", "reboots" the machine, "restarts" it once, or "cuts" the link.
+// The hook goes by words in the contents: "fails", "hangs", "reboots" the machine, "restarts" it once, or "cuts" the link, at once or "soon".
 type site struct {
 	t             *testing.T
 	root          string
@@ -54,6 +54,7 @@ type site struct {
 	withdrawals int64
 	halted      bool
 	linkCut     bool
+	sparedUntil time.Time // A link that is cut works until then.
 	downUntil   time.Time
 	offered     bool    // The running agent has had an offer.
 	had         Version // This is that offer's version, or else the record's.
@@ -198,7 +199,11 @@ func (s hookOf) run(cmd *exec.Cmd, _ io.Writer, timeout time.Duration, meanwhile
 	s.runs[cmd.Env[len(cmd.Env)-2]]++
 	again := slices.Contains(s.hooks, contents)
 	s.hooks = append(s.hooks, contents)
-	s.locked(func() { s.linkCut = strings.Contains(contents, "cuts") })
+	s.locked(func() {
+		if s.linkCut = strings.Contains(contents, "cuts"); strings.Contains(contents, "soon") {
+			s.sparedUntil = time.Now().Add(5 * time.Second)
+		}
+	})
 	s.onHook()
 	s.moment("end the hook")
 	switch {
@@ -248,7 +253,9 @@ func (s *site) lose(kept int) {
 
 func (s *site) outage(d time.Duration) { s.locked(func() { s.downUntil = time.Now().Add(d) }) }
 
-func (s *site) reachable() bool { return !s.linkCut && !time.Now().Before(s.downUntil) }
+func (s *site) reachable() bool {
+	return (!s.linkCut || time.Now().Before(s.sparedUntil)) && !time.Now().Before(s.downUntil)
+}
 
 // exchange does the work of the follower and the reporter.
 func (s *site) exchange() {

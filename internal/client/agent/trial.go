@@ -10,8 +10,13 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// maxPostponement bounds the pause before a version is tried again, after the cluster was at fault.
-const maxPostponement = time.Hour
+const (
+	// settleTime passes after the hook before a connection counts. Go's resolver goes by the old /etc/hosts and /etc/resolv.conf
+	// for so long, and many a reload takes effect just after its command has returned.
+	settleTime = 5 * time.Second
+	// maxPostponement bounds the pause before a version is tried again, after the cluster was at fault.
+	maxPostponement = time.Hour
+)
 
 // trial is what only this process knows of the latest trial.
 type trial struct {
@@ -65,7 +70,8 @@ func (a *agent) giveUpOnHook(ctx context.Context) {
 // awaitLink ends the states confirming and returning. It also waits if a trial has lost its file, and can't fetch it without the link.
 func (a *agent) awaitLink(ctx context.Context) {
 	r := &a.record
-	switch limit := cmp.Or(a.ConfirmWithin, r.Within); {
+	within := cmp.Or(a.ConfirmWithin, r.Within)
+	switch limit := max(within, settleTime+within/2); {
 	case r.State == returning && (r.Done || a.hooked || a.contents == nil):
 		a.judgeReturn(ctx, limit)
 	case r.State == confirming, r.State == trying && r.Within > 0 && r.Good != nil && a.contents == nil && !a.linked:
@@ -80,7 +86,11 @@ func (a *agent) confirm(ctx context.Context, limit time.Duration) {
 	}
 	r.Waits++
 	a.saveOrNote()
-	err := a.reach(ctx, limit)
+	var delay time.Duration
+	if a.hooked {
+		delay = settleTime
+	}
+	err := a.reach(ctx, delay, limit)
 	if a.lookAfterFile(); a.held { // The file must still be the one on trial.
 		r.Waits--
 		return
@@ -107,7 +117,7 @@ func (a *agent) judgeReturn(ctx context.Context, limit time.Duration) {
 	if !r.Done && a.hooked && a.steps.pause <= (maxTries-1)*lookEvery { // The good version's hook gets its three runs first.
 		return
 	}
-	switch err := a.reach(ctx, limit); {
+	switch err := a.reach(ctx, 0, limit); {
 	case errors.Is(err, errInterrupted):
 	case err != nil && a.contents == nil && a.good != nil: // Whatever the file holds, the link does not work with it.
 		a.contents = a.good
@@ -134,9 +144,10 @@ func (a *agent) saveOrNote() {
 	}
 }
 
-// reach opens new connections until the cluster answers on one.
-func (a *agent) reach(ctx context.Context, limit time.Duration) error {
+// reach waits for a delay, and then opens new connections until the cluster answers on one.
+func (a *agent) reach(ctx context.Context, delay, limit time.Duration) error {
 	return a.await(ctx, limit, func(ctx context.Context) error {
+		sleep(ctx, delay)
 		for pause := lookEvery; ; pause = min(2*pause, limit/4) {
 			_, err := a.source.connect(ctx)
 			if err == nil || tellsOfLoss(err) {

@@ -171,6 +171,13 @@ func TestALinkThatWorksWithAnotherFileConfirmsNothing(t *testing.T) {
 	}
 }
 
+func TestAChangeThatCutsTheLinkJustAfterItsHookIsNotConfirmed(t *testing.T) {
+	atSite(t, time.Second, func(s *site) {
+		s.apply("good", "cuts soon")
+		s.ends("good", "good, cuts soon, good", "2 failed confirm, back to 1")
+	})
+}
+
 func TestATrialThatHasLostItsFileAndItsLinkGoesBack(t *testing.T) {
 	atSite(t, within, func(s *site) {
 		s.apply("good")
@@ -186,7 +193,8 @@ func TestAPostponedVersionGivesWayToANewerOne(t *testing.T) {
 	atSite(t, within, func(s *site) {
 		s.apply("good")
 		s.duringHook(func() { s.outage(3 * within); s.commit("newer") })
-		s.apply("new")
+		s.commit("new")
+		s.run(time.Minute)
 		s.ends("newer", "good, new, good, newer", "3 applied")
 	})
 }
