@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -29,7 +30,7 @@ const (
 // It is a state machine that does no I/O. Each step returns an action, which names the step that gets its result.
 // The driver (driver.go) carries the actions out, for a blocking call and a Pipeline alike. The usual commit goes:
 //
-//	start, attempt, ready, seal, send, saved, answered, next, conclude
+//	start, attempt, admitted, ready, seal, send, saved, answered, next, conclude
 type write struct {
 	call
 	kind     kind
@@ -85,10 +86,11 @@ const (
 
 // action is what a write needs done before its next step. The zero action ends the write.
 type action struct {
-	do    verb
-	pause time.Duration
-	task  func(*write, context.Context) error
-	then  func(*write, result) action
+	do     verb
+	pause  time.Duration
+	errand link.Errand
+	task   func(*write, context.Context) error
+	then   func(*write, result) action
 }
 
 type verb byte
@@ -100,6 +102,7 @@ const (
 	doSettle                  // Drop the ID's request from the store.
 	doPrepare                 // Fetch the keys, head and fence.
 	doRead                    // Send the request of a read, until a node answers.
+	doGate                    // Wait for as long as the node holds the errand back.
 	doPause
 	doTask // Run a function that waits. The usual commit needs none.
 )
@@ -157,7 +160,20 @@ func (w *write) next(r result) action {
 }
 
 // attempt starts to build a request, unless the write may make no more.
-func (w *write) attempt() action {
+func (w *write) attempt() action { return w.atGate(link.NewWrite, (*write).admitted) }
+
+// atGate lets an overloaded node hold back a write that has sent nothing.
+func (w *write) atGate(errand link.Errand, then func(*write, result) action) action {
+	if w.sent != nil || w.kind == kindPrepare {
+		return then(w, result{})
+	}
+	return action{do: doGate, errand: errand, then: then}
+}
+
+func (w *write) admitted(r result) action {
+	if r.err != nil {
+		return w.fail(r.err)
+	}
 	if w.number = 1; w.last != nil {
 		if w.number = w.last.Attempt + 1; w.single || w.made >= max(w.attempts, 1) || w.last.Attempt >= pb.MaxAttempt {
 			return w.giveUp()
@@ -201,9 +217,16 @@ func (w *write) freshenKeys() action {
 		w.provisional.under = w.view.keys.Next
 	default:
 		w.stale = false
-		return action{do: doPrepare, then: (*write).ready}
+		return action{do: doPrepare, then: (*write).keyed}
 	}
 	return w.ready(result{})
+}
+
+func (w *write) keyed(r result) action {
+	if r.err != nil {
+		return w.fail(r.err)
+	}
+	return w.atGate(link.WriteUnderWay, (*write).ready)
 }
 
 // ready makes sure of an ID, and that a Commit is not closed for a hint that is behind.

@@ -47,6 +47,7 @@ type conn struct {
 	took      time.Duration // The last reply took this long.
 	tookAt    time.Duration // The last reply came at this time.
 	busyUntil time.Duration // The node has said that it is behind, and may be silent until then.
+	gate      gate
 	ping      struct {
 		tag    uint64 // This is 0 if no pong is owed.
 		sentAt time.Duration
@@ -207,6 +208,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if reply.BusyForMs != 0 {
 		c.busyUntil = now + min(time.Duration(reply.BusyForMs)*time.Millisecond, maxBusy)
 	}
+	p.noteQueue(c, reply, now)
 	if reply.MoveTo != "" {
 		p.spreadTo(c, reply.MoveTo, now)
 	}
@@ -371,6 +373,7 @@ func (p *Pool) drop(c *conn, why error) {
 	}
 	c.failAll(fmt.Errorf("the connection to %s has ended: %w", c.address, why), false)
 	c.pending = nil
+	c.gate.open()
 	c.wire.CloseWith(why)
 	if p.keys.informant == c {
 		p.keys = keyNews{} // The next node may be in a cluster that was restored from a backup.

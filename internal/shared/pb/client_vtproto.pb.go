@@ -733,6 +733,8 @@ func (m *Reply) CloneVT() *Reply {
 	r.SlowNode = m.SlowNode
 	r.CiphertextKept = m.CiphertextKept
 	r.BusyForMs = m.BusyForMs
+	r.QueueMs = m.QueueMs
+	r.QueueEnded = m.QueueEnded
 	r.MoveTo = m.MoveTo
 	r.Receiving = m.Receiving
 	r.EarliestMs = m.EarliestMs
@@ -2443,6 +2445,12 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if string(this.RecordPage) != string(that.RecordPage) {
+		return false
+	}
+	if this.QueueMs != that.QueueMs {
+		return false
+	}
+	if this.QueueEnded != that.QueueEnded {
 		return false
 	}
 	if this.ControlEntry != that.ControlEntry {
@@ -4732,6 +4740,25 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.QueueEnded {
+		i--
+		if m.QueueEnded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.QueueMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueMs))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.RecordPage) > 0 {
 		i -= len(m.RecordPage)
 		copy(dAtA[i:], m.RecordPage)
@@ -6515,6 +6542,12 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.RecordPage)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QueueMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueMs))
+	}
+	if m.QueueEnded {
+		n += 3
 	}
 	if m.ControlEntry != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ControlEntry))
@@ -11924,6 +11957,45 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.RecordPage = []byte{}
 			}
 			iNdEx = postIndex
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueMs", wireType)
+			}
+			m.QueueMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 581:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QueueEnded = bool(v != 0)
 		case 620:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ControlEntry", wireType)
@@ -18237,6 +18309,45 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecordPage = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueMs", wireType)
+			}
+			m.QueueMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 581:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QueueEnded = bool(v != 0)
 		case 620:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ControlEntry", wireType)

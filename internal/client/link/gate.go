@@ -1,0 +1,133 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// A commit whose caller gives up after it was sent is in doubt, and resolving it costs the cluster as much as a commit.
+// So an overload of impatient callers can be shed for free only here, before a write has its intent.
+//
+// Each connection has a gate. Its node closes that by naming a queue, and opens it by saying that the queue has ended.
+// A gate that has long been closed lets calls through until the next reply. See journal/shedding-late-calls.md.
+
+// Errand says what a call is about to send. A closed gate holds the call back if it has less time left than so many queues.
+type Errand int
+
+const (
+	// NewWrite gives way first.
+	NewWrite Errand = pb.PatientQueues
+	// Resolving ends a caller's doubt.
+	Resolving Errand = 3
+	// WriteUnderWay has got through the gate, and then fetched keys.
+	WriteUnderWay Errand = 2
+)
+
+// closedPatiences is how long a gate stays closed to a call, as a multiple of the time that the call has.
+// It never does for longer than maxBusy, since its node may have died.
+const closedPatiences = 3
+
+// gate is what a connection's node has said of its queue. The zero value is open.
+type gate struct {
+	queue time.Duration
+	// closedAt is when the node first named a queue, since the gate last let a call through. It is 0 if the gate is open.
+	closedAt time.Duration
+	held     []*Holdback // The oldest is first. Later ones may have ended.
+}
+
+// noteQueue sees each reply and notice.
+func (p *Pool) noteQueue(c *conn, reply *pb.Reply, now time.Duration) {
+	switch g := &c.gate; {
+	case reply.QueueMs != 0:
+		g.queue, g.closedAt = time.Duration(reply.QueueMs)*time.Millisecond, cmp.Or(g.closedAt, now)
+		p.heardOfQueue.Store(true)
+	case g.queue != 0 && (reply.QueueEnded || reply.Tag != 0):
+		g.open()
+	}
+}
+
+func (g *gate) open() {
+	for _, h := range g.held {
+		h.wake.Notify()
+	}
+	*g = gate{}
+}
+
+// Holdback is a call that waits at a gate. Its owner calls Advance as for a [Call], until that ends it.
+type Holdback struct {
+	pool     *Pool
+	gate     *gate
+	wake     host.Notifier
+	patience time.Duration // The call had this much time when it came.
+	// The gate lets it through at until, whatever the node says.
+	until, deadline time.Duration
+	ended           bool
+}
+
+// HoldBack returns nil if a call on the object may go on at once. One without a deadline always may.
+func (p *Pool) HoldBack(ctx context.Context, object string, errand Errand, wake host.Notifier) *Holdback {
+	if !p.heardOfQueue.Load() {
+		return nil
+	}
+	deadline, limited := ctx.Deadline()
+	patience, now := deadline.Sub(p.rt.Now()), p.rt.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := cmp.Or(p.routes.pick(proof.Locate(object)), p.main)
+	if !limited || c == nil || c.gate.closedAt == 0 || patience >= time.Duration(errand)*c.gate.queue {
+		return nil
+	}
+	g := &c.gate
+	until := g.closedAt + min(closedPatiences*patience, maxBusy)
+	if now >= until {
+		g.closedAt = 0
+		return nil
+	}
+	h := &Holdback{pool: p, gate: g, wake: wake, patience: patience, until: until, deadline: now + patience}
+	for len(g.held) > 0 && g.held[0].ended {
+		g.held = g.held[1:]
+	}
+	g.held = append(g.held, h)
+	return h
+}
+
+// Advance returns how long to wait, which is 0 once the call may go on, or ctx has ended. The receiver may be nil.
+func (h *Holdback) Advance(ctx context.Context) (wait time.Duration, err error) {
+	if h == nil {
+		return 0, nil
+	}
+	h.pool.mu.Lock()
+	defer h.pool.mu.Unlock()
+	switch g, now := h.gate, h.pool.rt.Elapsed(); {
+	case ctx.Err() != nil:
+		err = fmt.Errorf("the cluster is overloaded, so nothing was sent: %w", context.Cause(ctx))
+	case h.pool.closed:
+		err = ErrClosed
+	case g.queue != 0 && now < h.until:
+		return h.until - now, nil
+	case h.deadline-now < max(h.patience/4, time.Duration(WriteUnderWay)*g.queue): // It would probably end in doubt.
+		return host.Forever, nil
+	default:
+		g.closedAt = 0
+	}
+	h.ended = true
+	return 0, err
+}
+
+// AwaitGate is HoldBack for a goroutine that can wait.
+func (p *Pool) AwaitGate(ctx context.Context, object string, errand Errand) error {
+	signal := p.rt.NewSignal()
+	for h := p.HoldBack(ctx, object, errand, signal); ; {
+		wait, err := h.Advance(ctx)
+		if wait == 0 {
+			return err
+		}
+		signal.Wait(ctx, wait)
+	}
+}
