@@ -81,7 +81,7 @@ func (s backupSource) frames(_ context.Context, part *pb.Part, visit Visitor) er
 func (s backupSource) Verify(ctx context.Context, p Pass) ([]Census, error) {
 	censuses, errs := make([]Census, len(p.Parts)), make([]error, len(p.Parts))
 	err := p.run(ctx, s.place, "verifying", 2, func(from backup.Place, i int) error {
-		censuses[i], errs[i] = verifyFrames(from, p.Parts[i], p.visitor(i))
+		censuses[i], errs[i] = verifyFrames(p.Runtime, from, p.Parts[i], p.visitor(i))
 		return context.Cause(ctx)
 	})
 	if err != nil {

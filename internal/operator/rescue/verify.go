@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -102,10 +103,11 @@ func (c *Census) countCommits() {
 func Verify(dir backup.Place, part *pb.Part) (Census, error) { return verify(dir, part, func() {}) }
 
 func verify(dir backup.Place, part *pb.Part, progress func()) (Census, error) {
-	return verifyFrames(dir, part, func(*pb.Part, *pb.Transfer) error { progress(); return nil })
+	return verifyFrames(nil, dir, part, func(*pb.Part, *pb.Transfer) error { progress(); return nil })
 }
 
-func verifyFrames(dir backup.Place, part *pb.Part, visit Visitor) (census Census, err error) {
+// verifyFrames reads ahead on other goroutines, unless the runtime is nil.
+func verifyFrames(rt host.Runtime, dir backup.Place, part *pb.Part, visit Visitor) (census Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
 	census.loggedSplits, census.endedAt = map[uint32]uint64{}, map[uint32]uint64{}
 	defer func() {
@@ -113,89 +115,37 @@ func verifyFrames(dir backup.Place, part *pb.Part, visit Visitor) (census Census
 			err = fmt.Errorf("%s in %s: %w", name, dir, err)
 		}
 	}()
-	var readers [2]rowReader
+	// The first reader hurries past the contents, to the records. The second hashes the file while those are compared.
+	var readers [2]*rowReader
 	digest := sha256.New()
-	for i, hash := range [...]io.Writer{digest, io.Discard} {
-		r, header, err := backup.OpenHashedPart(dir, name, hash)
-		if err != nil {
+	for i, hash := range [...]io.Writer{io.Discard, digest} {
+		if readers[i], err = openRows(rt, dir, part, hash); err != nil {
 			return census, err
 		}
-		defer r.Close()
-		readers[i] = rowReader{Reader: r, header: header, index: part.Log.GetStoreIndex()}
+		defer readers[i].close()
 	}
 	if len(part.Cluster) != len(pki.ClusterID{}) {
 		return census, backup.ErrDamaged
 	}
-	readers[0].entry, readers[0].visit = census.countLogged, visit
+	records, whole := readers[0], readers[1]
+	whole.entry, whole.visit = census.countLogged, visit
+	records.visit = func(header *pb.Part, _ *pb.Transfer) error { return visit(header, new(pb.Transfer)) }
 	var decoder pb.RequestDecoder
-	census.Census, err = store.Check(readers[0].next, readers[1].next, func(receipt *proof.Statement, encoded []byte) bool {
+	census.Census, err = store.Check(records.next, whole.next, func(receipt *proof.Statement, encoded []byte) bool {
 		request, err := decoder.Decode(encoded)
 		return err == nil && request.GetCommit() != nil && proof.Binding(pki.ClusterID(part.Cluster), receipt.Object, request.GetCommit()) == receipt.Binding
 	})
+	if err == nil {
+		err = whole.finish()
+	}
 	if err != nil {
 		return census, err
+	}
+	if !bytes.Equal(digest.Sum(nil), part.Sha256) || whole.index != part.Log.GetLastIndex() {
+		return census, errors.New("it is not the file that the manifest names")
 	}
 	census.countCommits()
-	if err = readers[0].SkipRest(); err == nil && (!bytes.Equal(digest.Sum(nil), part.Sha256) || readers[0].index != part.Log.GetLastIndex()) {
-		err = errors.New("it is not the file that the manifest names")
-	}
-	if err != nil {
-		return census, err
-	}
-	return census, visit(readers[0].header, &readers[0].frame)
-}
-
-type rowReader struct {
-	*backup.Reader
-	header *pb.Part
-	// These may be nil. A frame is visited once its rows have been checked, and the last one is left to the caller.
-	entry func(*pb.Transfer_Entry) error
-	visit Visitor
-	frame pb.Transfer
-	rows  []*pb.Transfer_Row // These are the frame's that have yet to be checked.
-	index uint64             // This is the index of the last entry so far.
-}
-
-func (r *rowReader) next() (*pb.Transfer_Row, error) {
-	for {
-		for len(r.rows) > 0 {
-			row := r.rows[0]
-			if r.rows = r.rows[1:]; !holdsRetiredKeys(row) {
-				return row, nil
-			}
-		}
-		if r.frame.End {
-			return nil, io.EOF
-		}
-		if err := r.nextFrame(); err != nil {
-			return nil, err
-		}
-	}
-}
-
-func (r *rowReader) nextFrame() error {
-	if r.visit != nil {
-		if err := r.visit(r.header, &r.frame); err != nil {
-			return err
-		}
-	}
-	r.frame.Reset()
-	if err := r.Read(&r.frame); err != nil {
-		return err
-	}
-	r.rows = r.frame.Rows
-	for _, e := range r.frame.Entries {
-		if r.index++; e.Index != r.index {
-			return fmt.Errorf("it lacks entry %d", r.index)
-		}
-		if r.entry == nil {
-			continue
-		}
-		if err := r.entry(e); err != nil {
-			return err
-		}
-	}
-	return nil
+	return census, visit(whole.header, whole.frame)
 }
 
 // holdsRetiredKeys reports whether a row is one of the values that grow with the years. No census needs them.

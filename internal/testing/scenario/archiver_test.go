@@ -88,6 +88,7 @@ func (v *vault) replace(name string, data []byte) {
 // unpacked is all that a base holds.
 type unpacked struct {
 	*archive.Base
+	store  backup.Store
 	rows   [][]*pb.Transfer_Row
 	access [][]byte
 }
@@ -103,7 +104,7 @@ func (v *vault) readAt(name string) (u unpacked, err error) {
 		if err != nil {
 			return
 		}
-		u.rows = make([][]*pb.Transfer_Row, len(u.Backup.Parts))
+		u.store, u.rows = v.store, make([][]*pb.Transfer_Row, len(u.Backup.Parts))
 		err = u.Read(p.Context(), archive.Sink{
 			Rows:   func(i int, rows []*pb.Transfer_Row) error { u.rows[i] = append(u.rows[i], rows...); return nil },
 			Access: func(changes [][]byte) error { u.access = append(u.access, changes...); return nil },
@@ -122,14 +123,8 @@ func (u unpacked) wholeUntil() time.Duration {
 func (c *cluster) restoreFrom(u unpacked) {
 	d := c.newDesk()
 	d.Do(adminID, patience, func(p *machine.Process) {
-		for i, part := range u.Backup.Parts {
-			header := part.CloneVT()
-			header.Shard, header.Source = part.LogOf(), nil
-			must.Get(backup.SavePart(backup.InDir(p.Dir(d.disk)), backup.PartName(part.Shard.Id), header, func(frame *pb.Transfer) error {
-				frame.Rows, frame.End = u.rows[i], true
-				return nil
-			}))
-		}
+		source := &rescue.Archive{Base: must.Get(archive.OpenAt(p.Context(), p, u.store, c.issuer.CA, u.Name))}
+		must.Get(rescue.Pass{Runtime: p, Parts: source.Backup.Parts}.WriteSeeds(p.Context(), source, p.Dir(d.disk)))
 	})
 	c.switchTo(c.writeFoldersWith(d, u.Backup, u.access, func(access *rescue.Access) { access.Proven = true }))
 }
