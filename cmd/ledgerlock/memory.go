@@ -9,7 +9,7 @@ const (
 	// maxReportHeads is the same for fleet status. That is run often, and every run would first read the proofs of the last.
 	maxReportHeads = 1 << 10
 	// bulkGarbage is how far such a command's heap may grow between collections, in percent.
-	bulkGarbage = 50
+	bulkGarbage = 40
 )
 
 // boundMemory prepares a command that may visit a million objects. See journal/rollout-plan.md.

@@ -158,7 +158,7 @@ func pack[T any](body T) []byte {
 	w, _ := gzip.NewWriterLevel(&data, gzip.BestSpeed) // Neither the level, a Buffer nor these types can cause an error.
 	_ = json.NewEncoder(w).Encode(envelope[T]{planFormat, body})
 	_ = w.Close()
-	return data.Bytes()
+	return bytes.Clone(data.Bytes()) // The buffer may have twice the room that it needs.
 }
 
 func unpack[T any](data []byte) (T, error) {

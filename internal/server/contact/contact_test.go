@@ -101,3 +101,17 @@ func TestARequestThatWasReadLateMakesNoClone(t *testing.T) {
 	sightings[0].ReadLate = true
 	must.Equal(t, len(findClones(sightings, (*pb.Place).GetProcess, 0)), 0)
 }
+
+func TestTwoAgentsOfOneMachineAtTwoNodesMakeNoClone(t *testing.T) {
+	for machines := range uint64(2) {
+		ask := func(node uint32, call *pb.SightingsCall) *pb.Sightings {
+			s := &pb.Sighting{Presence: pb.Contact_ONLINE, OpenedAgoMs: 90_000, Place: &pb.Place{Machine: 1 + machines*uint64(node), Process: 1 + uint64(node)}}
+			if len(call.Agents) > 0 {
+				s.Index = node
+			}
+			return &pb.Sightings{Sightings: []*pb.Sighting{s}}
+		}
+		q := inquiry{Service: NewService(newRig().Env, ask), nodes: []*pb.NodeInfo{{Id: 0}, {Id: 1}}}
+		must.Equal(t, q.contacts([]string{markerOf(0), markerOf(1)}).Agents[0].Clones != nil, machines > 0)
+	}
+}
