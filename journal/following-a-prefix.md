@@ -47,3 +47,19 @@ Any client could read the root of a rollout's plan. That now takes a right to re
 One goroutine on each node makes all followers' pages. Names take turns, and it rests for three times as long as it has worked, counting 100 µs more for each page.
 A node also accepts only 2,048 waits and 2,048 calls for pages, since forwarded calls take room that commits need. A follower beyond that polls once a second.
 
+## Figures
+
+The command is `go run ./followers 0 1 command gateway 1000` in `benchmarks/`, run three times, at 20,000 commits a second on 6 shards.
+Nodes, anchors, the load and the followers all shared three cores of a busy machine, with their files on tmpfs. Every run committed 19,930 to 20,130 a second.
+
+| Followers | Commits' p50, ms | Their p99 | Lag's p99, ms | Catching up, thousands a second |
+|---|---|---|---|---|
+| None | 10, 7, 17 | 38, 30, 160 | | |
+| One, by the library | 12, 13, 15 | 47, 49, 72 | 62, 63, 79 | 425, 550, 341 |
+| One, by the command | 9, 20, 24 | 31, 87, 112 | 55, 97, 114 | 116, 111, 107 |
+| One, by the gateway | 12, 30, 22 | 47, 136, 113 | 128, 252, 195 | 108, 82, 85 |
+| 1,000, each of all objects | 18, 31, 40 | 81, 225, 188 | They fall behind. | |
+
+One follower's cost is below that machine's noise: the servers took 77 to 83 µs for a commit without it, and 68 to 81 with it. A thousand made the median two to four times as long, and this setting can't tell how much of that is their own process's use of the same cores.
+In one more run, 20 followers of everything were 2 s behind at the median, so about that many is the limit there. Followers of the same prefix could share pages, which was not tried.
+The figures for the command and the gateway include decoding their JSON.
