@@ -48,10 +48,12 @@ type stint struct {
 	tracks map[uint64]*track // These are keyed by their first hash.
 	due    []*track
 	// reads counts the calls for pages whose results have not been taken.
-	reads   int
-	calls   *host.Group
-	results *host.Mailbox[result]
-	unread  []result // These have left the mailbox.
+	reads int
+	// slowness is four times as long as the last page took.
+	slowness time.Duration
+	calls    *host.Group
+	results  *host.Mailbox[result]
+	unread   []result // These have left the mailbox.
 }
 
 // track is the work on one range.
@@ -64,19 +66,21 @@ type track struct {
 	current, heard time.Duration
 	// cutAt is when the call for its last cut was sent.
 	cutAt time.Duration
-	// heldUntil is when the call that waits for news is overdue. It is 0 if there is none.
-	heldUntil time.Duration
-	failed    bool // Its last call has.
+	// waiting is set while a call waits for news.
+	waiting bool
+	// failed is set from a call that has failed until one succeeds. FailedReads counts the calls for pages since the last that came.
+	failed      bool
+	failedReads int
 }
 
 // result ends a call: for a page, or else for news.
 type result struct {
-	track *track
-	sent  time.Duration
-	held  bool
-	page  page
-	news  bool
-	err   error
+	track      *track
+	sent, took time.Duration
+	held       bool
+	page       page
+	news       bool
+	err        error
 }
 
 func (s *stint) rangeOf(t *track) *pb.ArchiveState_Range {
@@ -134,7 +138,7 @@ func (s *stint) round() (hurry bool, _ error) {
 func (s *stint) current(began time.Duration) time.Duration {
 	current := began
 	for _, t := range s.tracks {
-		if t.reading || t.failed || t.heldUntil < began {
+		if t.reading || t.failed || !t.waiting {
 			current = min(current, t.current)
 		}
 	}
@@ -207,12 +211,12 @@ func (s *stint) chooseRanges(began time.Duration) {
 	for _, r := range s.state.Ranges {
 		switch t := s.tracks[r.Position.First]; {
 		case t.reading:
-		case t.heldUntil == 0 || !t.failed && (s.handover.lacks(r) || t.cutAt < s.closingSince):
+		case t.failed:
+			s.hold(t)
+		case !t.waiting || s.handover.lacks(r) || t.cutAt < s.closingSince:
 			s.makeDue(t)
-		case !t.failed && t.heldUntil > began:
-			t.current, quiet = began, append(quiet, r)
 		default:
-			t.current = t.heard
+			t.current, quiet = began, append(quiet, r)
 		}
 	}
 	slices.SortStableFunc(quiet, func(a, b *pb.ArchiveState_Range) int { return cmp.Compare(a.Cut.GetAskedMs(), b.Cut.GetAskedMs()) })
@@ -229,24 +233,33 @@ func (s *stint) chooseRanges(began time.Duration) {
 	}
 }
 
+func (s *stint) limitFor(t *track) time.Duration {
+	return max(leastLimit<<min(t.failedReads, 5), s.slowness)
+}
+
 func (s *stint) read(t *track) {
 	r, call := result{track: t, sent: s.Runtime.Elapsed()}, recordsCall(s.rangeOf(t))
+	limit := s.limitFor(t)
 	s.reads++
 	s.calls.Go(func() {
-		r.page, r.err = s.askRecords(s.ctx, call)
+		r.page, r.err = s.askRecords(s.ctx, call, limit)
+		r.took = s.Runtime.Elapsed() - r.sent
 		s.results.Put(r)
 	})
 }
 
 // hold has a range wait for news, unless it does already. A call that waits at an earlier position only returns sooner.
 func (s *stint) hold(t *track) {
-	if t.heldUntil != 0 {
+	if t.waiting {
 		return
 	}
 	r, from := result{track: t, sent: s.Runtime.Elapsed(), held: true}, s.rangeOf(t).Position
-	t.heldUntil = r.sent + holdFor + holdSlack
+	await, limit := s.awaitRecords, s.limitFor(t)
+	if t.waiting = true; t.failed {
+		await = s.awaitShard
+	}
 	s.calls.Go(func() {
-		r.news, r.err = s.awaitRecords(s.ctx, from)
+		r.news, r.err = await(s.ctx, from, limit)
 		s.results.Put(r)
 	})
 }
@@ -254,39 +267,53 @@ func (s *stint) hold(t *track) {
 // takeResults takes those that have come, as far as the segment has room. It counts the reads among them that were sent since a time.
 func (s *stint) takeResults(since time.Duration) (count int, _ error) {
 	for s.unread = append(s.unread, s.results.Take()...); len(s.unread) > 0 && !s.full(); s.unread = slices.Delete(s.unread, 0, 1) {
-		r := s.unread[0]
+		r, t := s.unread[0], s.unread[0].track
 		if r.held {
-			r.track.heldUntil = 0
-		} else if s.reads, r.track.reading = s.reads-1, false; r.sent >= since {
+			s.takeNews(r)
+		} else if r.err = s.takePage(r); r.sent >= since {
 			count++
 		}
-		if r.err == nil && !r.held {
-			r.err = s.takePage(r)
-		}
-		switch t := r.track; {
-		case errors.Is(r.err, errLaterEpoch) || isFatal(r.err):
+		if errors.Is(r.err, errLaterEpoch) || isFatal(r.err) {
 			return count, r.err
-		case r.err != nil:
+		} else if r.err != nil {
 			t.failed, t.current = true, t.heard
-			s.complain(s.ctx, fmt.Errorf("the shard with the hash %016x: %w", t.first, r.err))
-		case r.held && !r.news && !t.reading && !t.failed && s.rangeOf(t).Position.Next == cutEnd(s.rangeOf(t)):
-			t.heard = t.current
-			s.hold(t)
+			s.complain(s.ctx, fmt.Errorf("%s: %w", describeRange(s.rangeOf(t).Position), r.err))
 		}
 	}
 	return count, nil
 }
 
+func describeRange(p *pb.RecordsPosition) string {
+	if p.Shard == 0 {
+		return fmt.Sprintf("the shard with the hash %016x", p.First)
+	}
+	return fmt.Sprintf("shard %d, from the hash %016x on", p.Shard, p.First)
+}
+
+// takeNews leaves a range that has any to the next round, and otherwise has it wait again.
+func (s *stint) takeNews(r result) {
+	t, now := r.track, s.rangeOf(r.track)
+	if t.waiting, t.failed = false, false; r.err == nil && !r.news && !t.reading && t.failedReads == 0 && now.Position.Next == cutEnd(now) {
+		t.heard = t.current
+		s.hold(t)
+	}
+}
+
 func (s *stint) takePage(r result) error {
 	t, p := r.track, r.page.records
 	old := s.rangeOf(t)
-	if err := s.add(r.page); err != nil {
-		return err
+	if s.reads, t.reading = s.reads-1, false; r.err == nil {
+		r.err = s.add(r.page)
 	}
+	if r.err != nil {
+		t.failedReads++
+		return r.err
+	}
+	s.slowness, t.failed, t.failedReads = 4*r.took, false, 0
 	s.countMissed(p, old.Cut != nil)
 	s.trackRanges(rangesIn(s.state.ArchiveState, old.Position), t.current)
 	news := len(p.Records)+len(p.Gaps)+len(p.Archive.Values) > 0 || !p.CaughtUp
-	switch t.failed = false; {
+	switch {
 	case p.Archive.Cut:
 		news = news || old.Position.Next != cutEnd(old) || p.Archive.AskedMs-old.Cut.GetAskedMs() >= refreshEvery.Milliseconds()/2
 		t.current, t.heard, t.cutAt = r.sent, r.sent, r.sent

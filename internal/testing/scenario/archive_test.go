@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -313,6 +314,25 @@ func TestAShardThatIsDownHoldsUpNoOtherAndShowsInTheLag(t *testing.T) {
 	c.c.start()
 	c.RunFor(patience)
 	must.Equal(t, a.Status().Lag < shortLag, true)
+}
+
+func TestManyShardsThatAreDownLeaveRoomForTheOthers(t *testing.T) {
+	c := newCluster(t, withShards(100), func(m *pb.ClusterMap) {
+		for _, s := range m.Shards[1:] {
+			if at := proof.Locate(object); at < s.First || at > s.Last {
+				s.Members = []*pb.Member{s.MemberOn(1)}
+			}
+		}
+	})
+	v := c.newVault()
+	v.follow(keepAll)
+	c.a.kill()
+	c.RunFor(3 * patience)
+	for version := range 20 {
+		committed := c.ends(c.newClient().put("next"), fmt.Sprint("v", version+1))
+		c.RunFor(shortLag)
+		must.Equal(t, v.read().Backup.Parts[committed.Receipt.Shard-1].Log.LastIndex >= committed.Receipt.Index, true)
+	}
 }
 
 func TestAnAcceptedLossStartsAnotherPrefix(t *testing.T) {
