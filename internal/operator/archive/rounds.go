@@ -45,6 +45,10 @@ type stint struct {
 	// closingSince is when the first round began after the writer was told to close the base, or 0.
 	closingSince time.Duration
 
+	// writes has at most one goroutine, which writes the segment before the body, and sets writeErr.
+	writes   *host.Group
+	writeErr error
+
 	tracks map[uint64]*track // These are keyed by their first hash.
 	due    []*track
 	// reads counts the calls for pages whose results have not been taken.
@@ -120,18 +124,31 @@ func (s *stint) round() (hurry bool, _ error) {
 			return false, err
 		}
 	}
-	hurry, stage := s.full(), s.nextStage()
-	if s.worthWriting || hurry || stage != s.tip.Load().Stage {
-		if err := s.confirm(); err != nil {
-			return false, err
-		}
-		if err := s.write(s.ctx, s.state, s.body, stage, s.current(began)); err != nil {
-			return false, err
-		}
-		s.state, s.body, s.size, s.worthWriting = s.tip.Load().next(), new(pb.SegmentBody), 0, false
+	if s.writes.Wait(); s.writeErr != nil {
+		return false, s.writeErr
 	}
-	s.report(s.tip.Load(), s.current(began))
-	return hurry, nil
+	hurry = s.full()
+	return hurry, s.endRound(s.nextStage(), s.current(began))
+}
+
+// endRound writes the segment, if there is need of one. A full one is written while the next round reads.
+func (s *stint) endRound(stage pb.SegmentHeader_Stage, current time.Duration) error {
+	sameStage := stage == s.tip.Load().Stage
+	if sameStage && !s.worthWriting && !s.full() {
+		s.report(s.tip.Load(), current)
+		return nil
+	}
+	if err := s.confirm(); err != nil {
+		return err
+	}
+	after, body, overlap := s.state, s.body, sameStage && s.full()
+	s.state, s.body, s.size, s.worthWriting = after.next(), new(pb.SegmentBody), 0, false
+	s.writes.Go(func() { s.writeErr = s.write(s.ctx, after, body, stage, current) })
+	if overlap {
+		return nil
+	}
+	s.writes.Wait()
+	return s.writeErr
 }
 
 // current returns when the state last had all that the cluster had decided.

@@ -32,6 +32,11 @@ var (
 	errMapBehind    = errors.New("it has records, but not the map and the access log that go with them")
 )
 
+// next returns a copy that takes the pages of the next segment.
+func (s *state) next() *state {
+	return &state{ArchiveState: s.CloneVT(), epoch: s.epoch, segment: s.segment + 1}
+}
+
 func (s *state) add(p page) error {
 	if p.control != nil {
 		return s.addControl(p.control)

@@ -26,7 +26,7 @@ func (t *tip) closed() bool { return t.Stage == pb.SegmentHeader_CLOSED }
 
 // next returns the state that takes the pages of the next segment.
 func (t *tip) next() *state {
-	return &state{ArchiveState: t.state.CloneVT(), epoch: t.Epoch, segment: t.Number + 1}
+	return (&state{ArchiveState: t.state, epoch: t.Epoch, segment: t.Number}).next()
 }
 
 var errUnlinked = errors.New("it does not follow the segment before it")

@@ -117,8 +117,9 @@ func (w *writer) work(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &stint{
 		writer: w, ctx: ctx, state: w.tip.Load().next(), body: new(pb.SegmentBody),
-		tracks: map[uint64]*track{}, calls: host.NewGroup(w.Runtime), results: host.NewMailbox[result](w.Runtime),
+		tracks: map[uint64]*track{}, writes: host.NewGroup(w.Runtime), calls: host.NewGroup(w.Runtime), results: host.NewMailbox[result](w.Runtime),
 	}
+	defer s.writes.Wait()
 	defer s.calls.Wait()
 	defer cancel()
 	w.refreshed = w.Runtime.Elapsed()
@@ -137,7 +138,7 @@ func (w *writer) work(ctx context.Context) error {
 	}
 }
 
-// write makes the next segment, whose body leads to a state. It holds only that segment for as long as the store is away.
+// write makes the next segment, whose body leads to a state. It waits for as long as the store is away.
 func (w *writer) write(ctx context.Context, after *state, body *pb.SegmentBody, stage pb.SegmentHeader_Stage, current time.Duration) error {
 	data := encode(body)
 	header := w.nextHeader(after.ArchiveState, data, stage)
@@ -153,6 +154,7 @@ func (w *writer) write(ctx context.Context, after *state, body *pb.SegmentBody, 
 		return err
 	}
 	w.tip.Store(written)
+	w.report(written, current)
 	return nil
 }
 
