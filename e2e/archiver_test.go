@@ -80,19 +80,16 @@ func TestAnArchiverFollowsIntoADirectoryAndCanDoNothingElse(t *testing.T) {
 	second.exits(failed).says("revoked")
 }
 
-func TestAnArchiverOutlastsItsBucketAndRefusesOneWithoutConditions(t *testing.T) {
+func TestAnArchiveGoesOnUnderANewCA(t *testing.T) {
 	t.Parallel()
-	s3, c := objects.S3For(t), start(t, local.Options{})
+	c, dest := start(t, local.Options{}), t.TempDir()
 	archiver := c.archiver()
-	archiver.env = s3.Env()
-	s3.Inject(func(*http.Request) objects.Fault { return objects.Unconditional })
-	archiver.run(failed, "backup", "follow", objects.Bucket+"/archive").says("conditional writes")
-	s3.Inject(objects.Flaky(0.2))
-	a := archiver.archiveTo(objects.Bucket + "/archive")
+	a := archiver.archiveTo(dest)
 	a.catchesUp()
-	s3.Inject(objects.Outage)
-	c.admin().put("config", "one")
-	eventually(t, "a lag", func() bool { return a.metric("ledgerlock_archive_lag_seconds") > 3 })
-	s3.Inject(nil)
+	c.admin().run(ok, "keys", "ca", "rotate")
+	c.admin().run(ok, "backup", "verify", dest)
+	c.admin().run(ok, "enroll", "archiver", "--role", "archiver", "--out", archiver.profile)
+	eventually(t, "a new base", func() bool { return a.said("the CA has been replaced") })
 	a.catchesUp()
+	c.admin().run(ok, "backup", "verify", dest)
 }

@@ -142,7 +142,7 @@ type watchedReader struct {
 
 func (r *watchedReader) Read(b []byte) (int, error) {
 	n, err := r.Reader.Read(b)
-	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped one is a broken connection.
+	if err != nil && err != io.EOF { // A wrapped one is a broken connection.
 		r.failure = err
 	}
 	return n, err

@@ -93,9 +93,11 @@ func (w *writer) standBy(ctx context.Context, patience time.Duration) error {
 		defer w.standingBy.Add(-1)
 	}
 	for last := w.Runtime.Elapsed(); !w.tip.Load().closed(); {
-		bounded, cancel := w.within(ctx, storeLimit)
-		next, err := w.advance(bounded, w.tip.Load())
-		cancel()
+		var next *tip
+		err := w.within(ctx, storeLimit, func(ctx context.Context) (err error) {
+			next, err = w.advance(ctx, w.tip.Load())
+			return err
+		})
 		left := last + patience - w.Runtime.Elapsed()
 		switch {
 		case err == nil:
@@ -182,7 +184,7 @@ func (w *writer) create(ctx context.Context, t *tip, head, body []byte) error {
 	limit := storeLimit + time.Duration(len(body))*time.Second/slowStore
 	for pause := interval / 10; ; pause = min(2*pause, maxRetryPause) {
 		began := w.Runtime.Elapsed()
-		err := w.refusal(w.tryToCreate(ctx, limit, t, head, body))
+		err := w.refusal(w.within(ctx, limit, func(ctx context.Context) error { return w.tryToCreate(ctx, t, head, body) }))
 		if err == nil {
 			w.countSegment(len(head) + len(body))
 		}
@@ -197,9 +199,7 @@ func (w *writer) create(ctx context.Context, t *tip, head, body []byte) error {
 	}
 }
 
-func (w *writer) tryToCreate(ctx context.Context, limit time.Duration, t *tip, head, body []byte) error {
-	ctx, cancel := w.within(ctx, limit)
-	defer cancel()
+func (w *writer) tryToCreate(ctx context.Context, t *tip, head, body []byte) error {
 	err := w.Store.Create(ctx, t.name(), func(to io.Writer) error {
 		_, err := to.Write(head)
 		if err == nil {
@@ -218,12 +218,16 @@ func (w *writer) tryToCreate(ctx context.Context, limit time.Duration, t *tip, h
 }
 
 // within bounds a call to the store, whose connection may have died silently.
-func (w *writer) within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+func (w *writer) within(ctx context.Context, limit time.Duration, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	w.Runtime.Go(func() {
 		if host.Sleep(ctx, w.Runtime, limit) {
 			cancel(fmt.Errorf("%s has not answered in %s", w.Store, limit.Round(time.Second)))
 		}
 	})
-	return ctx, func() { cancel(nil) }
+	if err := call(ctx); err == nil || ctx.Err() == nil {
+		return err
+	}
+	return context.Cause(ctx)
 }

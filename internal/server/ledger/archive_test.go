@@ -22,7 +22,9 @@ type archiver struct {
 
 func newArchiver(t *testing.T) *archiver {
 	a := &archiver{newShard(t), &pb.ReadRecords{From: &pb.RecordsPosition{Last: math.MaxUint64}, Archive: new(pb.ValuesCursor)}, map[string][]byte{}}
-	must.Equal(t, a.read(func() {}) || a.read(func() {}), false) // Its records don't tell its heads yet.
+	for range 2 {
+		must.Equal(t, a.read(func() {}), false) // Its records don't tell its heads yet.
+	}
 	a.entry(a.store.MarkComplete)
 	return a
 }

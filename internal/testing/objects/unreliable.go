@@ -82,8 +82,8 @@ func (u unreliable) Open(ctx context.Context, name string) (io.ReadCloser, error
 func (u unreliable) List(ctx context.Context, prefix, after string) iter.Seq2[backup.Object, error] {
 	return func(yield func(backup.Object, error) bool) {
 		cut, err := u.send(ctx)
-		for object := range u.Store.List(ctx, prefix, after) {
-			if cut && host.Random()%4 == 0 {
+		for object, failure := range u.Store.List(ctx, prefix, after) {
+			if err = errors.Join(err, failure); cut && host.Random()%4 == 0 {
 				err = errInjected
 			}
 			if err != nil {

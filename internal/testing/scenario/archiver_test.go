@@ -60,7 +60,8 @@ func (v *vault) follow(config archive.Config) *archiver {
 var keepAll = archive.Config{Keep: 1000 * time.Hour}
 
 func (v *vault) names() (names []string) {
-	for object := range v.store.List(context.Background(), "", "") {
+	for object, err := range v.store.List(context.Background(), "", "") {
+		must.Do(err)
 		names = append(names, object.Name)
 	}
 	return names
