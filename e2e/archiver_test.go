@@ -93,3 +93,20 @@ func TestAnArchiveGoesOnUnderANewCA(t *testing.T) {
 	a.catchesUp()
 	c.admin().run(ok, "backup", "verify", dest)
 }
+
+func TestAnArchiverOutlastsItsBucketAndRefusesOneWithoutConditions(t *testing.T) {
+	t.Parallel()
+	s3, c := objects.S3For(t), start(t, local.Options{})
+	archiver := c.archiver()
+	archiver.env = s3.Env()
+	s3.Inject(func(*http.Request) objects.Fault { return objects.Unconditional })
+	archiver.run(failed, "backup", "follow", objects.Bucket+"/archive").says("conditional writes")
+	s3.Inject(objects.Flaky(0.2))
+	a := archiver.archiveTo(objects.Bucket + "/archive")
+	a.catchesUp()
+	s3.Inject(objects.Outage)
+	c.admin().put("config", "one")
+	eventually(t, "a lag", func() bool { return a.metric("ledgerlock_archive_lag_seconds") > 3 })
+	s3.Inject(nil)
+	a.catchesUp()
+}
