@@ -70,6 +70,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	if i < 0 {
 		return fmt.Errorf("%s does not list %s", filepath.Join(path, folder.MapFile), self)
 	}
+	useHugePages()
 	config := node.Config{
 		ID: f.Map.Nodes[i].Id, Map: f.Map, Credentials: f.Credentials, Signer: f.Signer, RootKeys: roots,
 		Runtime: host.Real, Network: network, Listener: listener, Logger: log, Monitor: watched,
