@@ -22,6 +22,8 @@ const (
 	headsAfter = 2 * time.Second
 	// retryAfter is how long the writer leaves what a failed write has not stored. After a wait for the lock it is headsAfter.
 	retryAfter = 10 * time.Second
+	// From gatherFrom intents on, the writer waits for more to share a write. With fewer, that would gather only a handful.
+	gatherFrom = 8 * host.Crowd
 	// The log is rewritten once it is this many times the state's size, plus the slack.
 	garbageFactor = 4
 	garbageSlack  = 1 << 20
@@ -217,7 +219,7 @@ func (d *Directory) keepDrops(batch []change) {
 
 // gather spaces the writes of a busy client on a quick disk, so that its intents share them, and then their sends.
 func (d *Directory) gather() {
-	if left := d.log.wroteAt + host.Gather - d.rt.Elapsed(); left > 0 && d.busy() {
+	if left := d.log.wroteAt + host.Gather - d.rt.Elapsed(); left > 0 && len(d.state.intents) >= gatherFrom {
 		d.wait(context.Background(), d.rt.NewSignal(), left)
 	}
 	d.log.wroteAt = d.rt.Elapsed()

@@ -66,7 +66,7 @@ func (m *Mailbox[T]) Take() []T {
 	return m.taken
 }
 
-// A client with a Crowd of calls under way makes one write in each Gather, to its disk and to each connection.
+// A client with a Crowd of calls under way makes one write in each Gather, to each connection. A far busier one does so to its disk too.
 // A system call costs more than all the rest of a request, at both ends. A quieter client never waits.
 const (
 	Crowd  = 16
