@@ -137,7 +137,7 @@ func (j *job) offer(ctx context.Context, o offer) (*load.Report, error) {
 	cost := make(chan *load.Cost, 1)
 	go func() { cost <- load.Self().Measure(ctx, w) }()
 	recorder := load.NewRecorder(w)
-	load.Stream{Rate: rate, InFlight: *inFlight, Objects: load.NewObjects(j.size()), Call: func(ctx context.Context, at load.Job) (load.Outcome, error) {
+	load.Stream{Rate: rate, Punctual: true, InFlight: *inFlight, Objects: load.NewObjects(j.size()), Call: func(ctx context.Context, at load.Job) (load.Outcome, error) {
 		switch err := j.commit(ctx, j.next(at)); {
 		case err == nil:
 			return load.Done, nil

@@ -192,7 +192,7 @@ func (r *run) offer(ctx context.Context) (*load.Report, error) {
 	}
 	start := func(rate float64, recorder *load.Recorder, s load.Stream) {
 		s.Rate, s.InFlight, s.Objects = rate/float64(r.Parts), r.atOnce(r.InFlight), load.NewObjects(len(r.objects))
-		s.Overload, s.Patience = r.Overload, r.Patience
+		s.Overload, s.Patience, s.Punctual = r.Overload, r.Patience, true
 		wg.Go(func() { s.Run(calls, recorder) })
 	}
 	commits := load.NewRecorder(w)

@@ -77,6 +77,8 @@ type Stream struct {
 	InFlight int
 	// Overload replaces that limit: each call starts when it is due. One that finds every object in flight is dropped, as AllBusy.
 	Overload bool
+	// Punctual starts the calls by the system's timer, so it can't be used in virtual time.
+	Punctual bool
 	// Patience, unless 0, ends a call's context so long after the call was due.
 	Patience time.Duration
 	Objects  *Objects

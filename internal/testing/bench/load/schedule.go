@@ -12,7 +12,7 @@ const (
 	maxLag = 3 * time.Second
 	// tick is the shortest sleep of a busy schedule, since waking for each call would cost more than the call.
 	// The calls that fall due meanwhile start together, and their wait counts as latency.
-	tick = 500 * time.Microsecond
+	tick = 200 * time.Microsecond
 )
 
 // RateChange gives a stream another rate, from some time after the start of the window.
@@ -45,17 +45,22 @@ func (s Stream) arrivals(ctx context.Context, r *Recorder, lanes int) iter.Seq[t
 		}
 		for _, change := range s.Changes {
 			until := w.From.Add(change.At)
-			if !poisson(ctx, r, rate/float64(lanes), from, until, yield) {
+			if !s.poisson(ctx, r, rate/float64(lanes), from, until, yield) {
 				return
 			}
 			from, rate = until, change.Rate
 		}
-		poisson(ctx, r, rate/float64(lanes), from, w.Until(), yield)
+		s.poisson(ctx, r, rate/float64(lanes), from, w.Until(), yield)
 	}
 }
 
 // poisson yields the arrivals between two times, and records those that are too late to start. It reports whether it reached the end.
-func poisson(ctx context.Context, r *Recorder, rate float64, due, until time.Time, yield func(time.Time) bool) bool {
+func (s Stream) poisson(ctx context.Context, r *Recorder, rate float64, due, until time.Time, yield func(time.Time) bool) bool {
+	sleepUntil, free := goAlarm(ctx)
+	if s.Punctual {
+		sleepUntil, free = newAlarm(ctx)
+	}
+	defer free()
 	for {
 		gap := rand.ExpFloat64() / rate
 		if gap >= until.Sub(due).Seconds() {
@@ -69,10 +74,15 @@ func poisson(ctx context.Context, r *Recorder, rate float64, due, until time.Tim
 		switch {
 		case late > maxLag:
 			r.Record(due, NotStarted, nil)
-		case late < 0 && !SleepUntil(ctx, wake) || !yield(due):
+		case late < 0 && !sleepUntil(wake) || !yield(due):
 			return false
 		}
 	}
+}
+
+// goAlarm is newAlarm on Go's own timers.
+func goAlarm(ctx context.Context) (sleepUntil func(time.Time) bool, free func()) {
+	return func(t time.Time) bool { return SleepUntil(ctx, t) }, func() {}
 }
 
 // SleepUntil reports whether the time came before the context ended. A time in the past has come.
