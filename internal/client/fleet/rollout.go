@@ -31,7 +31,7 @@ type run struct {
 	counts    Counts
 	reported  []bool   // There is one for each target.
 	left      int      // This counts the targets that have not been reported.
-	committed []Status // Only a run in waves keeps these.
+	committed []commit // Only a run in waves keeps these.
 	sent      bool     // Some commit may have been sent.
 }
 
@@ -281,7 +281,7 @@ func (r *run) report(t target, a Answer, sent bool) {
 			c.Earlier++
 		}
 		if len(r.Waves) > 0 {
-			r.committed = append(r.committed, Status{Object: t.Object, State: Committed, Version: a.Version, hash: a.Hash})
+			r.committed = append(r.committed, commit{t.Object, a.Version, a.Hash})
 		}
 	case Closed:
 		c.Closed++

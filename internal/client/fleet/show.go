@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 	"time"
 
@@ -168,17 +167,27 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	var unread error
 	each, asked, began := q.collect(&report), 0, p.old == nil || len(p.old.records) > 0
 	release := func() {
-		if !hasListed && slices.ContainsFunc(held, func(s Status) bool { return s.State == Committed }) {
+		var commits []commit
+		for _, s := range held {
+			if s.State == Committed {
+				commits = append(commits, s.commit())
+			}
+		}
+		if !hasListed && len(commits) > 0 {
 			listed, unread = f.listReports(ctx, func(Head) {})
 			hasListed = true
 		}
 		if hasListed && unread == nil {
 			unread = log.readOn(ctx)
 		}
-		if hasListed && unread == nil {
-			unread = f.newTally(log).count(ctx, listed, held, q.ticker("reading reports", len(held)))
+		t := f.newTally(log)
+		if unread == nil {
+			unread = t.readChanged(ctx, listed, commits, q.ticker("reading reports", len(commits)))
 		}
 		for i := 0; i < len(held) && unread == nil; i++ {
+			if held[i].State == Committed {
+				held[i] = t.statusOf(listed, held[i].commit())
+			}
 			each(held[i])
 		}
 		held = held[:0]

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
+	"iter"
+	"unique"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -25,9 +26,19 @@ const (
 // It can be counted again and again, and then reads only the reports that have changed.
 type tally struct {
 	Fleet
-	log   *waveLog
-	known map[reportOn]reading
+	log *waveLog
+	// known is keyed by the agents' markers. Most readings are alike, so a million take little room.
+	known map[nameKey]unique.Handle[reading]
 }
+
+// commit is a version that the rollout has made.
+type commit struct {
+	object  string
+	version proof.Version
+	hash    proof.Hash
+}
+
+func (s Status) commit() commit { return commit{s.Object, s.Version, s.hash} }
 
 // reportOn is a report object, and a configuration that it is about. So it stands for one agent.
 type reportOn struct{ report, object string }
@@ -59,8 +70,9 @@ type edition struct {
 type source struct {
 	reportOn
 	edition
+	key     nameKey // This is that of its marker.
 	absence absence
-	about   *Status
+	about   *commit
 }
 
 // weight orders what the agents of one object can have made of a version. The highest decides.
@@ -76,40 +88,50 @@ const (
 	agentFailed
 )
 
-func (f Fleet) newTally(log *waveLog) *tally { return &tally{f, log, map[reportOn]reading{}} }
+func (f Fleet) newTally(log *waveLog) *tally {
+	return &tally{f, log, map[nameKey]unique.Handle[reading]{}}
+}
 
-// count fills in what has been reported for each of the objects that are Committed.
-func (t *tally) count(ctx context.Context, listed reportIndex, statuses []Status, tick func(done int)) error {
-	sources := t.sourcesOf(listed, statuses)
-	changed := slices.Collect(filter(slices.Values(sources), func(s source) bool { return t.known[s.reportOn].of != s.edition }))
-	readings := make([]reading, len(changed))
-	sweep := t.contentsSweep(tick)
-	err := sweep.run(ctx, len(changed), func(ctx context.Context, i int) (err error) {
-		readings[i], err = t.read(ctx, changed[i], sweep)
-		if err == nil {
-			readings[i].of = changed[i].edition
+// said returns the last reading of a source, or the zero one.
+func (t *tally) said(s source) reading {
+	if known, ok := t.known[s.key]; ok {
+		return known.Value()
+	}
+	return reading{}
+}
+
+// readChanged reads the reports on some commits, unless they are as they were last time.
+func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []commit, tick func(done int)) error {
+	changed := filter(t.sourcesOf(listed, commits), func(s source) bool { return t.said(s).of != s.edition })
+	for _, batch := range batches(changed, batchSize) {
+		readings, sweep := make([]reading, len(batch)), t.contentsSweep(tick)
+		err := sweep.run(ctx, len(batch), func(ctx context.Context, i int) (err error) {
+			if readings[i], err = t.read(ctx, batch[i], sweep); err == nil {
+				readings[i].of = batch[i].edition
+			}
+			return fatal(err)
+		})
+		if err != nil {
+			return err
 		}
-		return fatal(err)
-	})
-	if err != nil {
-		return err
-	}
-	for i, s := range changed {
-		t.known[s.reportOn] = readings[i]
-	}
-	for i := range statuses {
-		if s := &statuses[i]; s.State == Committed {
-			s.Report, s.ReportObject, s.Error, s.RolledBack, s.Silence, s.weight = Silent, "", "", false, "", noAgent
+		for i, s := range batch {
+			t.known[s.key] = unique.Make(readings[i])
 		}
 	}
-	for _, s := range sources {
-		said, status := t.known[s.reportOn], s.about
+	return nil
+}
+
+// statusOf returns what the last readings say of a commit.
+func (t *tally) statusOf(listed reportIndex, c commit) Status {
+	status := Status{Object: c.object, State: Committed, Version: c.version, Report: Silent}
+	for s := range t.sourcesOf(listed, []commit{c}) {
+		said := t.said(s)
 		if weight, report, silence := weigh(said, s.absence); weight > status.weight {
 			status.weight, status.Report, status.Silence = weight, report, silence
 			status.ReportObject, status.Error, status.RolledBack = s.report, said.failure, said.rolledBack
 		}
 	}
-	return nil
+	return status
 }
 
 // weigh tells what one agent has made of the version. Its own report stands over the record that it was off.
@@ -137,21 +159,21 @@ func weigh(said reading, absent absence) (weight, State, Silence) {
 	return agentAwaited, Silent, ""
 }
 
-// sourcesOf returns the reports on the objects that are Committed.
-func (t *tally) sourcesOf(listed reportIndex, statuses []Status) (sources []source) {
-	for i := range statuses {
-		s := &statuses[i]
-		if s.State != Committed {
-			continue
-		}
-		reports := listed.on(s.Object)
-		for _, r := range reports {
-			agent := reportOn{r.name, s.Object}
-			absent := t.log.absenceOf(agent)
-			sources = append(sources, source{agent, edition{r.version, r.marker, len(reports) > 1 || absent != inTouch}, absent, s})
+// sourcesOf yields the reports on the objects of some commits.
+func (t *tally) sourcesOf(listed reportIndex, commits []commit) iter.Seq[source] {
+	return func(yield func(source) bool) {
+		for i, c := range commits {
+			reports := listed.on(c.object)
+			for _, r := range reports {
+				agent := reportOn{r.name, c.object}
+				key := keyOfName(agent.markerName())
+				absent := t.log.absences[key]
+				if !yield(source{agent, edition{r.version, r.marker, len(reports) > 1 || absent != inTouch}, key, absent, &commits[i]}) {
+					return
+				}
+			}
 		}
 	}
-	return sources
 }
 
 // read takes whatever is not a report on the very version for silence, so no appliance can stop the count.
@@ -162,10 +184,10 @@ func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, erro
 	}
 	for i, o := range outcomes {
 		if o.Hash == s.about.hash && (o.Status != Confirming || i == 0) { // A later version may have overtaken one that was never confirmed.
-			return reading{status: o.Status, failure: Clip(o.Error), rolledBack: o.RolledBack}, nil
+			return reading{status: State(Clip(string(o.Status))), failure: Clip(o.Error), rolledBack: o.RolledBack && o.Status == Failed}, nil
 		}
 	}
-	if s.version > 0 && (len(outcomes) == 0 || outcomes[0].Version == 0 || outcomes[0].Version < s.about.Version && !s.needsProof) {
+	if s.version > 0 && (len(outcomes) == 0 || outcomes[0].Version == 0 || outcomes[0].Version < s.about.version && !s.needsProof) {
 		return reading{}, nil
 	}
 	if !s.needsProof {
@@ -173,10 +195,10 @@ func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, erro
 	}
 	// The newest may be of versions that a loss or a retention has taken. Their agent is still to be waited for.
 	for _, o := range outcomes {
-		if genuine, err := t.isGenuine(ctx, s.object, o, s.about.Version); err != nil {
+		if genuine, err := t.isGenuine(ctx, s.object, o, s.about.version); err != nil {
 			return reading{}, err
 		} else if genuine {
-			return reading{passed: o.Version > s.about.Version, lagging: o.Version <= s.about.Version}, nil
+			return reading{passed: o.Version > s.about.version, lagging: o.Version <= s.about.version}, nil
 		}
 	}
 	if !s.needsProof {

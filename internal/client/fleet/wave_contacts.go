@@ -94,7 +94,7 @@ func (w *waves) noteReturns(ctx context.Context) error {
 }
 
 func (w *waves) agentsWith(condition func(source) bool) (agents []reportOn) {
-	for _, s := range w.tally.sourcesOf(w.listed, w.committed) {
+	for s := range w.tally.sourcesOf(w.listed, w.committed) {
 		if condition(s) {
 			agents = append(agents, s.reportOn)
 		}
@@ -115,7 +115,7 @@ func (w *waves) watch(ctx context.Context) error {
 		}
 	}
 	c.Watched = w.Watch
-	unheard := w.agentsWith(func(s source) bool { return w.inWave(s.object) && w.tally.known[s.reportOn].status == Applied })
+	unheard := w.agentsWith(func(s source) bool { return w.inWave(s.object) && w.tally.said(s).status == Applied })
 	return w.log.add(ctx, func() (r waveRecord, err error) {
 		unheard, err = w.awaitHeartbeats(ctx, unheard, end)
 		r.Agents = map[nameKey]absence{}

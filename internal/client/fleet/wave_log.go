@@ -92,9 +92,6 @@ func (f Fleet) newWaveLog(p *plan) *waveLog {
 func (l *waveLog) nextName() string { return l.plan.name + waveRecordMark + strconv.Itoa(l.next) }
 
 func (l *waveLog) absenceOf(agent reportOn) absence {
-	if len(l.absences) == 0 {
-		return inTouch
-	}
 	return l.absences[keyOfName(agent.markerName())]
 }
 

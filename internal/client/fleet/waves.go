@@ -63,8 +63,8 @@ type waves struct {
 
 	// These are as of the last count.
 	listed    reportIndex
-	statuses  []Status // These are all the committed objects.
-	awaited   int      // This counts those of them whose reports are still to come.
+	deleted   map[string]bool
+	awaited   int // This counts the committed objects whose reports are still to come.
 	countTook time.Duration
 }
 
@@ -76,7 +76,7 @@ func (r *run) commitInWaves(ctx context.Context) error {
 	if err != nil && r.counts.Stopped == "" {
 		r.counts.Stopped = StopUnfinished
 	}
-	for _, s := range w.statuses {
+	for s := range w.statuses {
 		r.Reported(s)
 	}
 	return err
@@ -110,7 +110,7 @@ func (w *waves) takeUp(ctx context.Context) error {
 	return w.log.add(ctx, func() (waveRecord, error) {
 		r := waveRecord{Wave: w.lastWave() + 1}
 		for i := 0; i < len(w.committed) && w.log.unwritable; i++ {
-			if key := keyOfName(w.committed[i].Object); w.log.waveOf[key] == 0 {
+			if key := keyOfName(w.committed[i].object); w.log.waveOf[key] == 0 {
 				r.Objects = append(r.Objects, key)
 			}
 		}
@@ -128,7 +128,7 @@ func (w *waves) addOtherRuns(ctx context.Context) error {
 	var unknown error
 	err := w.newJudge(w.plan).askAll(ctx, others, w.Client.Lookup, nil, func(s Status) {
 		if unknown = cmp.Or(unknown, s.Cause); s.State == Committed {
-			w.committed = append(w.committed, s)
+			w.committed = append(w.committed, s.commit())
 		}
 	})
 	return cmp.Or(err, unknown)
@@ -144,8 +144,8 @@ func (w *waves) waveOf(objects int) int {
 
 // lastWave returns the log's number of the last wave in which an object has committed. Those of runs without waves have 0.
 func (w *waves) lastWave() (last int) {
-	for _, s := range w.committed {
-		last = max(last, int(w.log.waveOf[keyOfName(s.Object)]))
+	for _, c := range w.committed {
+		last = max(last, int(w.log.waveOf[keyOfName(c.object)]))
 	}
 	return last
 }
@@ -215,7 +215,7 @@ func (w *waves) awaitReports(ctx context.Context) error {
 			return err
 		}
 		now := w.Runtime.Elapsed()
-		if news := len(w.statuses) - w.awaited - 2*c.Off; news > most { // A return is news, and so is the report that follows it.
+		if news := len(w.committed) - w.awaited - 2*c.Off; news > most { // A return is news, and so is the report that follows it.
 			heard, most = now, news
 		}
 		if w.awaited == 0 || w.IdleTimeout > 0 && now-w.countTook-heard > w.IdleTimeout {
@@ -231,7 +231,7 @@ func (w *waves) awaitReports(ctx context.Context) error {
 // checkProven stops the rollout unless an appliance of the wave under way has applied the change.
 func (w *waves) checkProven() error {
 	reason := StopUnproven
-	for _, s := range w.statuses {
+	for s := range w.statuses {
 		switch {
 		case !w.inWave(s.Object):
 		case s.Report == Applied:
@@ -263,28 +263,28 @@ func (w *waves) countAfter(ctx context.Context, pause time.Duration) error {
 }
 
 // count reads the reports, and stops the rollout if too many have failed.
-func (w *waves) count(ctx context.Context) (err error) {
+func (w *waves) count(ctx context.Context) error {
 	began, deleted := w.Runtime.Elapsed(), map[string]bool{}
-	slices.SortFunc(w.committed, func(a, b Status) int { return strings.Compare(a.Object, b.Object) })
-	w.listed, err = w.listReports(ctx, func(head Head) {
+	slices.SortFunc(w.committed, func(a, b commit) int { return strings.Compare(a.object, b.object) })
+	listed, err := w.listReports(ctx, func(head Head) {
 		if head.Deleted {
 			deleted[head.Object] = true
 		}
 	})
 	if err == nil {
+		w.listed, w.deleted = listed, deleted
 		err = w.noteReturns(ctx)
 	}
 	if err == nil {
-		err = w.tally.count(ctx, w.listed, w.committed, nil)
+		err = w.tally.readChanged(ctx, w.listed, w.committed, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("reading the reports: %w", err)
 	}
 	c, byReport := &w.counts, map[State]int{}
-	w.statuses, w.awaited, c.RolledBack = w.committed, 0, 0
-	for i := range w.statuses {
-		s := &w.statuses[i]
-		if s.deleted = deleted[s.Object]; s.isAwaited() {
+	w.awaited, c.RolledBack = 0, 0
+	for s := range w.statuses {
+		if s.isAwaited() {
 			w.awaited++
 		}
 		if byReport[s.Report]++; s.RolledBack {
@@ -297,6 +297,16 @@ func (w *waves) count(ctx context.Context) (err error) {
 		return w.stop(StopFailed)
 	}
 	return nil
+}
+
+// statuses yields the committed objects, with what was last known of them.
+func (w *waves) statuses(yield func(Status) bool) {
+	for _, c := range w.committed {
+		s := w.tally.statusOf(w.listed, c)
+		if s.deleted = w.deleted[c.object]; !yield(s) {
+			return
+		}
+	}
 }
 
 // isAwaited reports whether a report on the object is still to come. None is for a deleted object, or from an agent that has
