@@ -22,7 +22,7 @@ const (
 
 // listAdvanced returns a hint of which entries are one version past the plan's. It leaves out whatever it could not list.
 func (r *revert) listAdvanced(ctx context.Context) func(entry) bool {
-	if r.undone.old != nil || r.undone.undoes != nil || r.plan.aborted {
+	if r.undone.old != nil || r.undone.undoes != nil {
 		return func(entry) bool { return false }
 	}
 	var heads []uint64
@@ -38,7 +38,7 @@ func (r *revert) listAdvanced(ctx context.Context) func(entry) bool {
 
 // revertAdvanced is revert for such an entry, which the abort has passed by.
 func (r *revert) revertAdvanced(ctx context.Context, e entry, s *sweep, done func(Status)) {
-	if s.largestHeld() <= maxShortcut {
+	if !r.plan.aborted && s.largestHeld() <= maxShortcut {
 		pair := r.Client.ReadPair(ctx, e.Object, e.Start)
 		s.holdsBytes(max(len(pair.Before), len(pair.After)))
 		if pair.ID == r.undone.id && sha256.Sum256(pair.After) == cmp.Or(e.Digest, r.undone.Change.Digest) {

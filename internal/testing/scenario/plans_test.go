@@ -342,3 +342,19 @@ func TestARevertLeavesAHotfixThatHasTheRolloutsContents(t *testing.T) {
 	r.admin.putTo("site/eu/2", "new")
 	must.Equal(t, states(must.Get(r.revert(r.admin, ""))), "reverted")
 }
+
+func TestARevertThatIsAbortedBeforeItHasAPlanCommitsNothing(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.admin, r.plan("new", "site/eu/", "site/eu/1"), 1)
+	k, back, closing := r.newClientOn(adminID, r.NewDisk("state")), r.newID(), false
+	running := begin(k, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return k.RevertRollout(ctx, ledgerlock.RolloutQuery{ID: r.id, Progress: func(string, int, int) { closing = true }}, back, 0)
+	})
+	r.RunUntil(patience, func() bool { return closing })
+	resume := k.process.Pause()
+	must.Equal(t, get(r.admin, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return r.admin.AbortRollout(ctx, ledgerlock.RolloutQuery{ID: back})
+	}).Aborted, true)
+	resume()
+	must.Equal(t, states(must.Get(running.wait())), "closed")
+}
