@@ -32,7 +32,7 @@ After a false word for the anchors, two histories share positions. A cursor at e
 After a split only one half has the marked record, so the bookmark also holds the hash of its object's name. That would let a follower test guesses at names outside its prefix, so it is sealed under the cluster's secret.
 Marking only the follower's own records needs no seal, but the check would then scan everything since a quiet prefix's last version.
 
-It can't notice a rollback once the history retention has passed the marked record, unless the new history has left a record in the way. Nor can it know of lost versions that the follower never reached.
+One mark [was not enough](bugs/bookmark-misjudges-dropped-records.md) under a history retention. It still can't notice a rollback once that has passed the cursor itself, which the follower is told by a gap. Nor can it know of lost versions that the follower never reached.
 
 ## What a follower may know
 

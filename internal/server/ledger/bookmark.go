@@ -14,7 +14,17 @@ import (
 // last record before it. A rollback that takes a record which the caller has passed takes that one too. A new history that puts
 // a record before the position puts it in that one's place, or after it.
 //
-// The record may be of any object, so the bookmark is sealed.
+// A history retention may drop that record if it is a closure. So the bookmark also names the last receipt or state, which stays
+// until the horizon has passed the position. From then on, the caller's next page has a gap.
+//
+// The records may be of any object, so the bookmark is sealed.
+
+// bookmark has one mark for each of markedKinds.
+type bookmark struct {
+	Marks [2]recordMark
+	// Horizon is the position before which the bookmark's maker may have dropped records. Another replica may still have those.
+	Horizon uint64
+}
 
 // recordMark names a record. The zero value says that there is none.
 type recordMark struct {
@@ -22,9 +32,24 @@ type recordMark struct {
 	Digest            [16]byte
 }
 
-// markable reports whether a record stays as it is, until a retention or a hole takes it.
-func markable(r *store.Encoded) bool {
-	return r.Kind == proof.Receipt || r.Kind == proof.Closure || r.Kind == proof.State
+// markedKinds says which records a mark may name.
+type markedKinds int
+
+const (
+	anyKind markedKinds = iota // This leaves out only refusals, which a later record removes.
+	receiptOrState
+)
+
+func (k markedKinds) include(r *store.Encoded) bool {
+	return r.Kind == proof.Receipt || r.Kind == proof.State || k == anyKind && r.Kind == proof.Closure
+}
+
+// keptFrom returns the position from which a horizon spares the last record of these kinds that is before a caller's position.
+func (k markedKinds) keptFrom(horizon, position uint64) uint64 {
+	if k == receiptOrState && horizon <= position {
+		return 0
+	}
+	return horizon
 }
 
 func markOf(r *store.Encoded) recordMark {
@@ -32,79 +57,120 @@ func markOf(r *store.Encoded) recordMark {
 	return recordMark{r.Position, proof.Locate(r.Object), [16]byte(digest[:])}
 }
 
-// resumeAt returns where a caller goes on, and whether its bookmark holds there too.
-func (l *Ledger) resumeAt(s *state, from *pb.RecordsPosition, end uint64) (start uint64, marked bool, _ error) {
+// resumeAt returns where a caller goes on. It also returns the bookmark, if the shard has the last record that this names.
+func (l *Ledger) resumeAt(s *state, from *pb.RecordsPosition, end uint64) (start uint64, confirmed *bookmark, _ error) {
 	if start = s.survivingPart(from); from.Epoch > s.Epoch || start > end {
-		return 0, false, ErrForeignPosition
+		return 0, nil, ErrForeignPosition
 	}
 	if len(from.Bookmark) == 0 {
-		return start, false, nil
+		return start, nil, nil
 	}
-	var m recordMark
+	b := new(bookmark)
 	note, _ := s.secret.OpenBookmark(from.Bookmark) // There is nothing to decode after a failure.
-	if _, err := binary.Decode(note, binary.BigEndian, &m); err != nil {
-		return 0, false, ErrForeignPosition
+	if _, err := binary.Decode(note, binary.BigEndian, b); err != nil {
+		return 0, nil, ErrForeignPosition
 	}
-	found, err := l.marks(s, m.Position, start, 2)
-	if marked = slices.Equal(found, []recordMark{m}); marked || err != nil {
-		return start, marked, err
+	found, err := l.judgeMark(s, b, anyKind, start)
+	if found == inChain || err != nil {
+		return start, b, err
+	} else if found == inDoubt {
+		found, err = l.judgeMark(s, b, receiptOrState, start)
 	}
-	switch excused, err := l.mayLack(s, m); {
-	case err != nil || len(found) == 0 && (excused || m.Position >= start):
-		return start, false, err
+	switch {
+	case err != nil || found != notInChain:
+		return start, nil, err
 	case from.Epoch < s.Epoch: // An admin has accepted a loss since, and nothing says where the two histories part.
-		return 0, false, nil
+		return 0, nil, nil
 	}
-	return 0, false, ErrForeignPosition
+	return 0, nil, ErrForeignPosition
 }
 
-// mayLack reports whether something other than a rollback explains why the shard does not have a record.
-func (l *Ledger) mayLack(s *state, m recordMark) (bool, error) {
+// judgeMark compares one of a bookmark's marks with the shard's records before a position.
+func (l *Ledger) judgeMark(s *state, b *bookmark, kinds markedKinds, start uint64) (finding, error) {
+	m := b.Marks[kinds]
+	later, err := l.firstMark(s, kinds, max(m.Position+1, kinds.keptFrom(b.Horizon, start)), start)
+	if later != (recordMark{}) || err != nil {
+		return notInChain, err
+	}
+	own, err := l.firstMark(s, kinds, m.Position, min(m.Position+1, start))
+	switch {
+	case err != nil || own != m && own != recordMark{}:
+		return notInChain, err
+	case m.Position < kinds.keptFrom(l.horizon(), start): // The horizon is read last, since it may move meanwhile.
+		return inDoubt, nil
+	case own == m:
+		return inChain, nil
+	case m.Position >= start || !s.covers(m.Locator):
+		return inDoubt, nil
+	}
+	// To a retention, a record of missing versions replaces the receipt before it. So even a later hole may have taken the record.
 	holes, err := l.store.Holes()
-	for _, hole := range holes {
-		if hole.From <= m.Position && m.Position < hole.To {
-			return true, nil
+	if slices.ContainsFunc(holes, func(hole *pb.Hole) bool { return hole.From < start && m.Position < hole.To }) {
+		return inDoubt, err
+	}
+	return notInChain, err
+}
+
+func (l *Ledger) horizon() uint64 { return startOf(l.store.Retention().Horizon) }
+
+// lastMet has the last record of each of markedKinds that a scan has met.
+type lastMet [2]store.Encoded
+
+func (met *lastMet) note(r *store.Encoded) {
+	for kinds := range markedKinds(len(met)) {
+		if kinds.include(r) {
+			met[kinds] = *r
 		}
 	}
-	return m == recordMark{} || !s.covers(m.Locator) || m.Position < startOf(l.store.Retention().Horizon), err
 }
 
-// bookmarkAt returns the bookmark for a position. Met is the last markable record that a scan up to there has met, if there was one.
-func (l *Ledger) bookmarkAt(s *state, position uint64, met *store.Encoded) (_ []byte, err error) {
-	m := markOf(met)
-	if met.Kind == 0 || m.Position >= position || !s.covers(m.Locator) {
-		m, err = l.lastMark(s, position)
+// bookmarkAt returns the one for the position at which a scan has ended. Earlier is that of the scan's start, or nil.
+func (l *Ledger) bookmarkAt(s *state, position uint64, earlier *bookmark, met *lastMet) (_ []byte, err error) {
+	var b bookmark
+	for kinds := range markedKinds(len(met)) {
+		m, known := &b.Marks[kinds], earlier != nil
+		if met[kinds].Kind != 0 {
+			*m, known = markOf(&met[kinds]), true
+		} else if known {
+			*m = earlier.Marks[kinds]
+		}
+		if !known || *m != (recordMark{}) && (m.Position >= position || !s.covers(m.Locator)) {
+			if *m, err = l.lastMark(s, kinds, position); err != nil {
+				return nil, err
+			}
+		}
 	}
-	note, _ := binary.Append(nil, binary.BigEndian, m) // It has a fixed size, so it can't fail.
-	return s.secret.SealBookmark(note), err
+	b.Horizon = l.horizon()
+	note, _ := binary.Append(nil, binary.BigEndian, b) // It has a fixed size, so it can't fail.
+	return s.secret.SealBookmark(note), nil
 }
 
-// lastMark finds the shard's last record before a position, by bisection.
-func (l *Ledger) lastMark(s *state, before uint64) (last recordMark, _ error) {
+// lastMark finds the shard's last record of some kinds before a position, by bisection.
+func (l *Ledger) lastMark(s *state, kinds markedKinds, before uint64) (last recordMark, _ error) {
 	for low := uint64(0); low < before; {
 		middle := low + (before-low)/2
-		switch found, err := l.marks(s, middle, before, 1); {
+		switch found, err := l.firstMark(s, kinds, middle, before); {
 		case err != nil:
 			return last, err
-		case len(found) == 0:
+		case found == recordMark{}:
 			before = middle
 		default:
-			last, low = found[0], found[0].Position+1
+			last, low = found, found.Position+1
 		}
 	}
 	return last, nil
 }
 
-// marks returns those of the shard's first few records between two positions.
-func (l *Ledger) marks(s *state, from, to uint64, count int) (found []recordMark, err error) {
-	for size := 1; from < to && len(found) < count && err == nil; size = min(64*size, maxPageBytes) {
+// firstMark finds the shard's first record of some kinds between two positions.
+func (l *Ledger) firstMark(s *state, kinds markedKinds, from, to uint64) (first recordMark, err error) {
+	for size := 1; from < to && first == (recordMark{}) && err == nil; size = min(64*size, maxPageBytes) {
 		from, err = l.store.Scan(from, to, size, func(r *store.Encoded) {
-			if len(found) < count && r.Position < to && markable(r) && s.owns(r.Object) {
-				found = append(found, markOf(r))
+			if first == (recordMark{}) && r.Position < to && kinds.include(r) && s.owns(r.Object) {
+				first = markOf(r)
 			}
 		})
 	}
-	return found, err
+	return first, err
 }
 
 // EndOfRecords returns a test of whether a position has passed all that the shard has to say by now.

@@ -28,22 +28,20 @@ func (l *Ledger) Records(call *pb.ReadRecords, lost func(error) bool) (*pb.Recor
 		return nil, nil
 	}
 	page := &pb.RecordPage{Asked: call, Next: &pb.RecordsPosition{First: from.First, Last: min(from.Last, s.Last), Epoch: s.Epoch, Shard: l.info.Id}}
-	start, marked := end, false
+	start, earlier := end, (*bookmark)(nil)
 	if !call.Skip {
 		var err error
-		if start, marked, err = l.resumeAt(s, from, end); err != nil {
+		if start, earlier, err = l.resumeAt(s, from, end); err != nil {
 			return nil, err
 		} else if start < from.Next {
 			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_REWIND, First: entryAt(start)})
 		}
 	}
-	last, err := l.fill(page, start, end, lost)
+	met, err := l.fill(page, start, end, lost)
 	if err != nil {
 		return nil, err
 	}
-	if marked && last.Kind == 0 {
-		page.Next.Bookmark = from.Bookmark
-	} else if page.Next.Bookmark, err = l.bookmarkAt(s, page.Next.Next, &last); err != nil {
+	if page.Next.Bookmark, err = l.bookmarkAt(s, page.Next.Next, earlier, &met); err != nil {
 		return nil, err
 	}
 	page.CaughtUp = page.Next.Next == end
@@ -65,8 +63,8 @@ func (s *state) survivingPart(read *pb.RecordsPosition) uint64 {
 	return min(read.Next, startOf(cut.Index+1))
 }
 
-// fill gives a page the records from a position on, and its next position. It returns the last record that it has met and that can be marked.
-func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) bool) (last store.Encoded, err error) {
+// fill gives a page the records from a position on, and its next position.
+func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) bool) (met lastMet, err error) {
 	call, next, prefix, size := page.Asked, page.Next, string(page.Asked.Prefix), maxPageBytes
 	// A request is larger than its receipt, so the page would end long before the scan. A follower's connection has a small budget.
 	if call.Requests || call.Summary != pb.ReadRecords_NONE {
@@ -75,9 +73,7 @@ func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) b
 	var missing []store.Encoded
 	var spare []pb.RecordPage_Record
 	next.Next, err = l.store.Scan(start, end, size, func(r *store.Encoded) {
-		if markable(r) {
-			last = *r
-		}
+		met.note(r)
 		if !strings.HasPrefix(r.Object, prefix) || call.Summary != pb.ReadRecords_NONE && !summarized(r) {
 			return
 		}
@@ -108,7 +104,7 @@ func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) b
 			}
 		}
 	}
-	return last, err
+	return met, err
 }
 
 // addRequests gives a page's receipts their requests. It ends the page early once that is full, or before one that has yet to be mended.
@@ -139,7 +135,7 @@ func (l *Ledger) addGaps(page *pb.RecordPage, s *state, start uint64) error {
 			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: cause, First: entryAt(from), Last: entryAt(to - 1)})
 		}
 	}
-	add(pb.RecordPage_Gap_RETENTION, 0, startOf(l.store.Retention().Horizon))
+	add(pb.RecordPage_Gap_RETENTION, 0, l.horizon())
 	holes, err := l.store.Holes()
 	for _, hole := range holes {
 		add(pb.RecordPage_Gap_HOLE, hole.From, hole.To)

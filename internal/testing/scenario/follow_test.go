@@ -232,3 +232,21 @@ func TestOneNamesPagesHoldUpNeitherACommitNorAnotherFollower(t *testing.T) {
 	must.Equal(t, answered < 400, true)
 	must.Equal(t, c.eventually(func() bool { return answered == 500 }), true)
 }
+
+func TestAFollowerIsToldOfAHoleAndOfEachVersionThatItTook(t *testing.T) {
+	c := newChronicle(t)
+	s := c.newSubscriber()
+	c.put(7, 8)
+	c.leaveOnlyA(c.all[7])
+	d := c.newDesk()
+	c.switchTo(c.writeFolders(d, d.backUp(true)))
+	given := must.Get(s.catchUp())
+	must.Equal(t, s.causes(), "hole loss missing")
+	for _, gap := range s.Gaps {
+		if gap.Cause == ledgerlock.GapMissing {
+			given += int(gap.Last - gap.First + 1)
+		}
+	}
+	must.Equal(t, given, len(c.all))
+	s.has(site(7), site(8))
+}

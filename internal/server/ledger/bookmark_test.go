@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"errors"
+	"math"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func (s *shard) pageAfter(from *pb.RecordsPosition) (*pb.RecordPage, error) {
+	s.store.Finish(s.index)
+	return s.Records(&pb.ReadRecords{From: from}, nil)
+}
+
+func (s *shard) endOfRecords() *pb.RecordsPosition {
+	page := &pb.RecordPage{Next: &pb.RecordsPosition{Last: math.MaxUint64}}
+	for !page.CaughtUp {
+		page = must.Get(s.pageAfter(page.Next))
+	}
+	return page.Next
+}
+
+// resealedFor gives a position to a shard with another secret.
+func (s *shard) resealedFor(other *shard, p *pb.RecordsPosition) *pb.RecordsPosition {
+	p.Bookmark = other.state.Load().secret.SealBookmark(must.Get(s.state.Load().secret.OpenBookmark(p.Bookmark)))
+	return p
+}
+
+func (s *shard) moveHorizon() {
+	s.tick(100, 0)
+	s.tick(100+historyMillis, historyMillis)
+}
+
+// The second shard stands for the first after a rollback, which has taken a version and the closure that followed it.
+func TestARetentionHidesNoRollbackFromACursorThatItHasNotPassed(t *testing.T) {
+	before, after := newShard(t), newShard(t)
+	before.ask(open("1a", "0-"))
+	before.versions(1, 1)
+	before.ask(resolve(2))
+	before.moveHorizon()
+	cursor := before.resealedFor(after, before.endOfRecords())
+	for n := range 3 {
+		after.ask(resolve(10 + n))
+	}
+	after.checkpoint()
+	after.moveHorizon()
+	after.checkpoint()
+	after.checkpoint()
+	_, err := after.pageAfter(cursor)
+	must.Equal(t, errors.Is(err, ErrForeignPosition), true)
+}
+
+// Each replica drops records in its own time.
+func TestARecordThatOnlyAnotherReplicaHasDroppedIsNoSignOfARollback(t *testing.T) {
+	quick, slow := newShard(t), newShard(t)
+	for _, s := range []*shard{quick, slow} {
+		s.ask(resolve(1))
+		s.checkpoint()
+		s.moveHorizon()
+	}
+	quick.checkpoint()
+	quick.checkpoint()
+	must.Get(slow.pageAfter(quick.resealedFor(slow, quick.endOfRecords())))
+	must.Get(quick.pageAfter(slow.resealedFor(quick, slow.endOfRecords())))
+}
