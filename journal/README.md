@@ -222,6 +222,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [anchor-exits-on-unreadable-witness](bugs/anchor-exits-on-unreadable-witness.md): An anchor with a bad sector in its witness file never started.
 - [any-abort-stops-other-regions](bugs/any-abort-stops-other-regions.md): Any writer could stop other regions' runs with the mark of an abort.
 - [applied-row-bit-makes-store-useless](bugs/applied-row-bit-makes-store-useless.md): One flipped bit in the row that names a store's last entry made all of that store useless.
+- [archive-drops-last-intact-copy](bugs/archive-drops-last-intact-copy.md): An archive could drop the last intact copy of a version.
+- [archive-unreadable-after-ca-rotation](bugs/archive-unreadable-after-ca-rotation.md): Replacing the CA could make the whole archive unreadable.
+- [archiver-feeds-a-base-that-no-restore-takes](bugs/archiver-feeds-a-base-that-no-restore-takes.md): An archiver could keep a base current that no restore would take.
 - [audit-calls-unchecked-sound](bugs/audit-calls-unchecked-sound.md): An audit called sound what it had not checked.
 - [audit-never-names-unreadable-version](bugs/audit-never-names-unreadable-version.md): `audit` waited on an unreadable version, and never named it.
 - [backup-of-restored-cluster-refused](bugs/backup-of-restored-cluster-refused.md): `accept-loss` refused a restored cluster's own backup.
@@ -230,6 +233,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [bad-sector-on-leader-hangs-reads](bugs/bad-sector-on-leader-hangs-reads.md): A bad sector on the leader made an object unreadable until the next scrub.
 - [bad-sector-replica-never-repairs](bugs/bad-sector-replica-never-repairs.md): A bad sector under an old receipt kept a replica out for good.
 - [block-snapshots-of-every-anchor](bugs/block-snapshots-of-every-anchor.md): Block snapshots of the nodes and too many anchors look like a restart.
+- [bookmark-misjudges-dropped-records](bugs/bookmark-misjudges-dropped-records.md): A history retention could hide a rollback from a follower, or pass for one.
 - [bursty-upload-loses-its-connection](bugs/bursty-upload-loses-its-connection.md): An upload that arrived in bursts lost its connection.
 - [busy-object-never-recovers](bugs/busy-object-never-recovers.md): After one short stall, a busy object never committed again.
 - [ca-replaced-by-old-list-of-machines](bugs/ca-replaced-by-old-list-of-machines.md): `keys ca rotate` could make a CA that left out a new node.

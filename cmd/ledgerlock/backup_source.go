@@ -18,12 +18,14 @@ import (
 // sourceFlags are those of a command that reads either a backup or an archive.
 type sourceFlags struct {
 	*clientFlags
-	upTo string
+	upTo          string
+	trustFormerCA bool
 }
 
 func addSourceFlags(cmd *cobra.Command) *sourceFlags {
 	f := &sourceFlags{clientFlags: addClientFlags(cmd)}
 	cmd.Flags().StringVar(&f.upTo, "up-to", "", "read an archive only up to this `segment`, such as epoch-0000000000/base-000001/000000/042")
+	cmd.Flags().BoolVar(&f.trustFormerCA, "trust-former-ca", false, "accept an archive that nodes signed which were removed before the CA was replaced")
 	return f
 }
 
@@ -55,11 +57,11 @@ func (f *sourceFlags) open(ctx context.Context, where string) (rescue.Source, er
 	if err != nil {
 		return nil, fmt.Errorf("%s is an archive, whose signatures are checked with any profile of its cluster: %w", quote(where), err)
 	}
-	opened := new(rescue.Archive)
+	opened, trust := new(rescue.Archive), archive.TrustFormerCA(f.trustFormerCA)
 	if f.upTo == "" {
-		opened.Base, err = archive.Open(ctx, host.Real, store, profile.Credentials.CA)
+		opened.Base, err = archive.Open(ctx, host.Real, store, profile.Credentials.CA, trust)
 	} else {
-		opened.Base, err = archive.OpenAt(ctx, host.Real, store, profile.Credentials.CA, f.upTo)
+		opened.Base, err = archive.OpenAt(ctx, host.Real, store, profile.Credentials.CA, f.upTo, trust)
 	}
 	return opened, err
 }
@@ -80,6 +82,9 @@ func advisingOnDamage(cmd *cobra.Command) *cobra.Command {
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := run(cmd, args)
+		if errors.Is(err, archive.ErrFormerCA) {
+			return fmt.Errorf("%w\nA node that was removed may have signed it. Unless a thief of the old CA's key could write to the archive, add: --trust-former-ca", err)
+		}
 		if damage, ok := errors.AsType[*archive.DamagedError](err); ok && damage.LastSound != "" {
 			return fmt.Errorf("%w\nTo give up all that follows, revocations too, add: --up-to %s\nIf the cluster still runs, make a new base with \"backup follow --new-base\"", err, damage.LastSound)
 		}

@@ -50,7 +50,7 @@ If the command is interrupted, run it again.`,
 				return err
 			}
 			if *confirm != plan.Token() {
-				flags := append(givenFlags(cmd, "from", "up-to"), "--confirm", plan.Token())
+				flags := append(givenFlags(cmd, "from", "up-to", "trust-former-ca"), "--confirm", plan.Token())
 				return errors.Join(f.print(cmd, planJSON(plan), describePlan(plan)), unconfirmed(*confirm, suggest(cmd, "accept-loss", args, flags...)))
 			}
 			next, err := admin.Accept(c.ctx, plan)

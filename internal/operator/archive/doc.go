@@ -14,7 +14,7 @@
 //
 //	Format     names, segment, state, tip
 //	Reading    open, read
-//	Writing    follower, writer, rounds, calls, handover, retention, status, metrics
+//	Writing    follower, writer, rounds, calls, handover, retention, last_copy, status, metrics
 //
 // All of it runs on a host.Runtime, and so in the simulator.
 package archive

@@ -44,11 +44,14 @@ type Follower struct {
 	changed host.Signal
 	// damaged has the bases that can't be restored to their end. It belongs to Run.
 	damaged []baseID
+	// spared has the old bases that stay for what the base sparedFor lacks. Both belong to tend.
+	spared    []baseID
+	sparedFor baseID
 }
 
 // NewFollower does no I/O.
 func NewFollower(c Config) *Follower {
-	f := &Follower{Config: c, source: source{c.Store, c.Verifier}, changed: c.Runtime.NewSignal()}
+	f := &Follower{Config: c, source: source{store: c.Store, verifier: c.Verifier}, changed: c.Runtime.NewSignal()}
 	f.currentAt = c.Runtime.Elapsed()
 	return f
 }
@@ -82,7 +85,7 @@ func (f *Follower) Run(ctx context.Context) error {
 			return err
 		case damaged:
 			f.giveUp(damage)
-		case errors.Is(err, errLaterEpoch):
+		case errors.Is(err, errLaterEpoch), errors.Is(err, errLaterBase):
 			f.Logger.Info(err.Error())
 		default:
 			f.complain(ctx, err)
@@ -145,6 +148,8 @@ func (f *Follower) nextWriter(current *writer, next *tip) *writer {
 	}
 	if next.Number > 0 {
 		reason = cmp.Or(reason, "it has been begun")
+	} else if current != nil && next.Base > current.tip.Load().Base+1 {
+		reason = cmp.Or(reason, "a restore would find a later one, which is damaged")
 	}
 	if reason == "" {
 		return nil

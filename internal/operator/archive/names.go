@@ -23,6 +23,9 @@ func (b baseID) String() string {
 
 func (b baseID) prefix() string { return b.String() + "/" }
 
+// end sorts after the name of each of the base's segments, since a letter follows every digit.
+func (b baseID) end() string { return b.prefix() + "a" }
+
 func (b baseID) segment(number uint64) string {
 	return fmt.Sprintf("%s/%06d/%03d", b, number/perDirectory, number%perDirectory)
 }
@@ -52,7 +55,7 @@ func listBases(ctx context.Context, store backup.Store) (bases []baseID, _ error
 		if number == 0 || err != nil {
 			return bases, err
 		}
-		bases, after = append(bases, base), base.prefix()+"a" // A letter follows every digit.
+		bases, after = append(bases, base), base.end()
 	}
 }
 

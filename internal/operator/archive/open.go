@@ -34,9 +34,24 @@ type Base struct {
 	tip *tip
 }
 
+// Option changes how an archive is read.
+type Option func(*source)
+
+// TrustFormerCA accepts any signer of the CA that was replaced last, and not only those that its successor lists.
+// Whoever has that CA's key, and can write to the store, can then forge an archive.
+func TrustFormerCA(trust bool) Option { return func(s *source) { s.trustsFormerCA = trust } }
+
+func newSource(store backup.Store, ca *pki.CA, options ...Option) source {
+	s := source{store: store, verifier: proof.NewVerifier(ca)}
+	for _, option := range options {
+		option(&s)
+	}
+	return s
+}
+
 // Open returns the newest base that is ready. It reads only a few segments: Read checks the others.
-func Open(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA) (*Base, error) {
-	s := source{store, proof.NewVerifier(ca)}
+func Open(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA, options ...Option) (*Base, error) {
+	s := newSource(store, ca, options...)
 	bases, err := listBases(ctx, store)
 	if err != nil {
 		return nil, err
@@ -58,8 +73,8 @@ func Open(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA) 
 }
 
 // OpenAt returns a base as it was when a segment had been written.
-func OpenAt(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA, name string) (*Base, error) {
-	s := source{store, proof.NewVerifier(ca)}
+func OpenAt(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA, name string, options ...Option) (*Base, error) {
+	s := newSource(store, ca, options...)
 	id, number, ok := parseName(name)
 	if !ok {
 		return nil, fmt.Errorf("%q is not the name of a segment, such as %s", name, baseID{0, 1}.segment(1))

@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Exists reports whether a store has any object with a segment's name.
@@ -20,7 +19,7 @@ func Exists(ctx context.Context, in backup.Store) (bool, error) {
 
 // Reach returns how far an archive shows each group's log to have been committed. A base that is not ready counts too.
 func Reach(ctx context.Context, in backup.Store, ca *pki.CA) (*pb.ArchiveReach, error) {
-	s := source{in, proof.NewVerifier(ca)}
+	s := newSource(in, ca)
 	bases, err := listBases(ctx, in)
 	if err != nil {
 		return nil, err

@@ -21,6 +21,8 @@ type Sink struct {
 	// Access gets the changes of the access log, up to the last that the map names.
 	Access   func(changes [][]byte) error
 	Progress func(step string)
+
+	page func(*pb.RecordPage)
 }
 
 // These bound the segments that are read ahead.
@@ -117,6 +119,9 @@ func (r *reading) take(s *segment) (err error) {
 				return err
 			}
 			continue
+		}
+		if r.sink.page != nil {
+			r.sink.page(p.records)
 		}
 		for i := rangeAt(r.tip.state, p.records.Next.First); i <= rangeAt(r.tip.state, p.records.Next.Last); i++ {
 			pages[i] = append(pages[i], p.records)

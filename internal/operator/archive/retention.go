@@ -18,7 +18,10 @@ const (
 	deletesAtOnce = 16
 )
 
-// tend looks after the archive beside the writers. It ends with the context, or if the newest base that is ready lacks a segment.
+var errLaterBase = errors.New("another follower has made a later base")
+
+// tend looks after the archive beside the writers. It ends with the context, or if the follower's base is of no use to a restore:
+// it lacks a segment, or a restore would find a later one.
 func (f *Follower) tend(ctx context.Context) error {
 	var audited baseID
 	var nextAudit time.Duration
@@ -28,18 +31,40 @@ func (f *Follower) tend(ctx context.Context) error {
 			continue
 		}
 		_, err := f.read(ctx, t.base(), 1, headerOnly)
+		if err == nil {
+			err = f.checkNewest(ctx, t.base())
+		}
 		if now := f.Runtime.Elapsed(); err == nil && (audited != t.base() || now >= nextAudit) {
 			if err = f.audit(ctx, t); err == nil {
 				audited, nextAudit = t.base(), now+min(auditEvery, max(f.Keep/4, refreshEvery))
 				f.complain(ctx, f.dropOld(ctx, t))
 			}
 		}
-		if isDamage(err) && f.newestReady().base() == t.base() {
+		if (isDamage(err) || errors.Is(err, errLaterBase)) && f.newestReady().base() == t.base() {
 			return err
 		}
 		f.complain(ctx, err)
 	}
 	return nil
+}
+
+// checkNewest makes sure that Open would get past every later base. A follower that has given a base up makes the next without closing it.
+// One that this follower has given up does not count, since it is making a successor for that.
+func (f *Follower) checkNewest(ctx context.Context, base baseID) error {
+	for {
+		later, number, err := firstAfter(ctx, f.Store, epochPrefix, base.end())
+		if number == 0 || err != nil {
+			return err
+		}
+		if base = later; slices.Contains(f.damaged, base) {
+			continue
+		}
+		if t, err := f.lastTip(ctx, base); isDamage(err) || err == nil && t.ready() {
+			return errLaterBase
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // audit checks that a base has all its segments, by their names alone.
@@ -59,20 +84,41 @@ func (f *Follower) dropOld(ctx context.Context, current *tip) error {
 		if kept, err = f.lastTip(ctx, bases[i]); isDamage(err) {
 			err = nil
 		} else if err == nil && kept.ready() && wholeUntil(current.state)-kept.ReadyMs >= f.Keep.Milliseconds() {
-			if err := f.checkRestorable(ctx, kept); err != nil {
-				return fmt.Errorf("the bases before %s stay, since that one fails its check: %w", kept.base(), err)
-			}
-			for _, old := range bases[:i] {
-				err = errors.Join(err, f.drop(ctx, old))
-			}
-			break
+			return f.dropBefore(ctx, kept, bases[:i])
 		}
 	}
 	return err
 }
 
+// dropBefore deletes the bases that one replaces, except those that have a version which it lacks through damage.
+func (f *Follower) dropBefore(ctx context.Context, kept *tip, old []baseID) error {
+	if f.sparedFor != kept.base() {
+		f.sparedFor, f.spared = kept.base(), nil
+	}
+	if old = slices.DeleteFunc(old, func(base baseID) bool { return slices.Contains(f.spared, base) }); len(old) == 0 {
+		return nil
+	}
+	lacking := damagedVersions{}
+	if err := f.checkRestorable(ctx, kept, Sink{page: lacking.note}); err != nil {
+		return fmt.Errorf("the bases before %s stay, since that one fails its check: %w", kept.base(), err)
+	}
+	var errs []error
+	for _, base := range old {
+		switch reason, err := f.findLastCopy(ctx, base, lacking); {
+		case err != nil:
+			errs = append(errs, err)
+		case reason == "":
+			errs = append(errs, f.drop(ctx, base))
+		default:
+			f.spared = append(f.spared, base)
+			f.Logger.Warn("an old base stays, since the cluster has damaged versions", "base", base, "reason", reason)
+		}
+	}
+	return errors.Join(errs...)
+}
+
 // checkRestorable reads a base up to where it became ready. That much replaces all before it.
-func (f *Follower) checkRestorable(ctx context.Context, t *tip) error {
+func (f *Follower) checkRestorable(ctx context.Context, t *tip, sink Sink) error {
 	first, err := f.tipAt(ctx, t.base(), t.ReadyIn)
 	if err != nil {
 		return err
@@ -81,7 +127,7 @@ func (f *Follower) checkRestorable(ctx context.Context, t *tip) error {
 	if err != nil {
 		return err
 	}
-	return base.Read(ctx, Sink{})
+	return base.Read(ctx, sink)
 }
 
 // drop deletes a base from its start, where a follower that has missed its end will look. It leaves another cluster's alone.

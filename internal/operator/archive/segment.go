@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -45,12 +46,15 @@ var (
 	errAltered = errors.New("it has been altered or cut short")
 	errForeign = errors.New("it is from another cluster")
 	errFormat  = errors.New("it has been altered, or is from a later release")
+	// ErrFormerCA is what a node's pages get if the node was removed before the CA was replaced.
+	ErrFormerCA = errors.New("its signer is from the CA that has been replaced, and was not listed at the rotation")
 )
 
 // source is an archive, with the CA whose nodes must have signed it.
 type source struct {
-	store    backup.Store
-	verifier *proof.Verifier
+	store          backup.Store
+	verifier       *proof.Verifier
+	trustsFormerCA bool
 }
 
 // segment has passed every check that needs no other segment.
@@ -91,10 +95,21 @@ func parsePage(signed *pb.SignedPage, statement *proof.Statement) (p page, err e
 
 func (s source) verifyPage(signed *pb.SignedPage) (page, error) {
 	statement, err := s.verifier.VerifyExported(signed.GetProof())
+	if err != nil && s.signedUnderFormerCA(signed.GetProof()) {
+		if !s.trustsFormerCA {
+			return page{}, ErrFormerCA
+		}
+		statement, err = proof.Parse(signed.Proof.Statement, s.verifier.CA().Cluster)
+	}
 	if err != nil {
 		return page{}, fmt.Errorf("no node of this cluster has signed it: %w", err)
 	}
 	return parsePage(signed, &statement)
+}
+
+func (s source) signedUnderFormerCA(p *pb.Proof) bool {
+	cert, err := x509.ParseCertificate(p.GetCertificate())
+	return err == nil && s.verifier.SignedUnderFormer(p, cert)
 }
 
 // extent says how much of a segment to read.

@@ -1,0 +1,94 @@
+package scenario
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// The second follower finds the missing segment long before the first would, and so makes a base without closing the old one.
+func TestAFollowerMovesToTheBaseThatARestoreWouldTake(t *testing.T) {
+	c := newChronicle(t)
+	v := c.newVault()
+	service := v.follow(keepAll)
+	for range 3 {
+		c.put(0)
+		c.RunFor(patience)
+	}
+	v.replace(v.names()[1], nil)
+	byHand := v.follow(keepAll)
+	c.RunFor(time.Minute)
+	byHand.Kill()
+	c.put(1)
+	c.RunFor(time.Minute)
+	must.Equal(t, service.Status().Lag < shortLag, true)
+	c.restoreFrom(v.read())
+	c.lacksExactly(nil)
+}
+
+func TestAFollowerMakesABaseBeyondADamagedOneThatWasNeverFinished(t *testing.T) {
+	c := newChronicle(t)
+	v := c.newVault()
+	v.follow(keepAll)
+	v.replace("epoch-0000000000/base-000002/000000/001", []byte("damaged"))
+	c.put(0)
+	c.RunFor(time.Minute)
+	c.restoreFrom(v.read())
+	c.lacksExactly(nil)
+}
+
+// outliveFirstBase has several later bases made and dropped, and returns the first.
+func (v *vault) outliveFirstBase() unpacked {
+	a := v.follow(archive.Config{Keep: time.Second, BaseEvery: time.Minute})
+	v.cluster.RunFor(6 * time.Minute)
+	a.Kill()
+	advice := regexp.MustCompile(`--up-to (epoch-0+/base-000001/[\d/]+)`).FindStringSubmatch(a.log.String())
+	must.Equal(v.cluster.t, advice != nil && strings.Contains(a.log.String(), "dropped an old base"), true)
+	return must.Get(v.readAt(advice[1]))
+}
+
+func TestABaseWithTheLastCopyOfAVersionStays(t *testing.T) {
+	t.Run("damaged contents", func(t *testing.T) {
+		c := newCluster(t)
+		v, pieces := c.newVault(), c.sealedVersions(5, 100<<10)
+		v.follow(keepAll).Kill()
+		each(c.nodes, func(s *server) { s.rotInLog(pieces[4]) })
+		c.restoreFrom(v.outliveFirstBase())
+		must.Equal(t, c.unreadable(5), 0)
+	})
+	t.Run("a hole", func(t *testing.T) {
+		c := newChronicle(t)
+		v := c.newVault()
+		v.follow(keepAll).Kill()
+		c.leaveOnlyA(c.all[7])
+		d := c.newDesk()
+		c.switchTo(c.writeFolders(d, d.backUp(true)))
+		v.outliveFirstBase()
+	})
+}
+
+func TestAnArchiveWhoseSignerANewCADoesNotListIsReadOnlyIfTheAdminSaysSo(t *testing.T) {
+	c := newCluster(t)
+	v := c.newVault()
+	v.follow(keepAll).Kill()
+	read := func(ca *pki.CA, trust bool) (err error) {
+		c.NewMachine("desk").Do(adminID, patience, func(p *machine.Process) {
+			var base *archive.Base
+			if base, err = archive.Open(p.Context(), p, v.store, ca, archive.TrustFormerCA(trust)); err == nil {
+				err = base.Read(p.Context(), archive.Sink{})
+			}
+		})
+		return err
+	}
+	next := must.Get(c.issuer.CA.Successor(nil, machine.Epoch)).CA
+	must.Equal(t, errors.Is(read(next, false), archive.ErrFormerCA), true)
+	must.Do(read(next, true))
+	must.Fail(t, read(must.Get(next.Successor(nil, machine.Epoch)).CA, true), "no node of this cluster")
+}
