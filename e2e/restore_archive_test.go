@@ -14,7 +14,7 @@ import (
 // offSite copies the files that an admin keeps elsewhere, and returns that admin's shell and the root keys.
 func (c cluster) offSite() (admin shell, rootKeys string) {
 	dir := c.t.TempDir()
-	for _, name := range []string{"admin.toml", "ca.key", "node-1/root-keys"} {
+	for _, name := range []string{"admin.toml", "ca.key", c.Nodes()[0] + "/root-keys"} {
 		check(c.t, os.WriteFile(filepath.Join(dir, filepath.Base(name)), must(os.ReadFile(c.Path(name))), 0o600))
 	}
 	return newShell(c.t, filepath.Join(dir, "admin.toml")), filepath.Join(dir, "root-keys")
@@ -153,5 +153,34 @@ func TestResumeRefusesDisksThatAreBehindTheArchive(t *testing.T) {
 			c.admin().run(failed, "resume", "--archive", dest).says("The archive shows no rollback", "--archive")
 			c.admin().resume("--archive", dest)
 		})
+	}
+}
+
+func TestOneArchiveOutlastsARestoreAndANewCA(t *testing.T) {
+	t.Parallel()
+	long(t)
+	first, dest := start(t, local.Options{}), t.TempDir()
+	burnDown := func(c cluster, follower archiving) cluster {
+		follower.catchesUp()
+		check(t, follower.Kill())
+		survivor, keys := c.offSite()
+		c.each(c.Machines(), c.PowerOff)
+		return survivor.restored("--from", dest, "--root-keys", keys)
+	}
+	first.admin().put("first", "one")
+	second := burnDown(first, first.admin().archiveTo(dest))
+	second.admin().put("second", "two")
+	follower := second.admin().archiveTo(dest)
+	follower.catchesUp()
+	check(t, follower.Kill())
+	outdated, _ := second.offSite()
+	second.admin().run(ok, "keys", "ca", "rotate")
+	second.admin().run(ok, "keys", "ca", "retire")
+	second.admin().run(ok, "backup", "verify", dest)
+	second.admin().put("third", "three")
+	third := burnDown(second, second.admin().archiveTo(dest)).admin()
+	outdated.run(failed, "backup", "verify", dest).says("under this CA")
+	for object, contents := range map[string]string{"first": "one", "second": "two", "third": "three"} {
+		third.holds(object, contents)
 	}
 }
