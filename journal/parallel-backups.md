@@ -36,8 +36,25 @@ With 256 shards and 909 MB, at a load average over 100, the backup took 41 s, wh
 The command stayed within 80 MB, and used only 13 s of CPU. Our guess is the share for background work: it goes by the time that a step took, so a starved node rests after every frame. We did not trace it.
 The goal of 300 MB/s has been seen only for the verification. No run had a quiet machine.
 
+## The second round
+
+**The guess about 256 shards was wrong.** A node's profile had 76% of its time in `pread`. A snapshot read 1 MiB of the log for each entry that lay outside its last window. With 256 shards in one log that is nearly every entry, so the backup copied the node's whole log once for each shard. The share's rests only followed from that.
+
+| Step | Alone it gave, on three cores shared by all processes, for 600 MB |
+|---|---|
+| The kernel fetches the window (`FADV_WILLNEED`), and only the entry is copied. The disk is asked for the same ranges as before. Repairs and splits use the same code. | 256 shards: 15.6 and 16.8 s became 5.7 and 5.7 s. The first backup after the nodes' restart took 13.2 s. |
+| A restore writes its seeds while it verifies, and hashes nothing twice | Not timed alone. With the next step, 7.6 s of CPU for 900 MB became 5.3 s. |
+| The check reuses one decoder of requests | Verifying: 3.4 and 3.6 s of CPU became 3.0 and 3.3 s. |
+| The reader of contents hashes the file, on another goroutine. Before, the other reader hashed it all before the comparison began. | Verifying one part: 0.61, 0.64 and 0.61 s became 0.50, 0.50 and 0.46 s. Three parts on three cores: no change. |
+
+Tried or considered, and left:
+
+- `GOGC=400` saved a fifth of a verification's time, for twice the memory.
+- Reading only the wanted ranges from a cold disk would cost one seek for each kilobyte. It would win only where the log is much larger than memory, and has hundreds of shards. That case still reads the log once for each shard.
+- A chain check by a multiset hash would need no memory for each object. A node that takes the seed holds all its heads anyway, and the errors would no longer name the object.
+
 ## What is left
 
-- The check holds about 100 bytes for each object of the parts under way, so its memory still grows with a shard's objects.
-- One part is verified by one goroutine.
+- With 256 shards on three nodes, the copies now spend half to three quarters of their time resting. A node gives background work one goroutine's time, and small scattered entries cost more of that. We kept the limit, since it protects commits.
+- The check holds about 100 bytes for each object of the parts under way.
 - A restore holds the access log in memory.

@@ -106,7 +106,8 @@ func TestObjectsAreListedInTheOrderOfTheirBytes(t *testing.T) {
 		must.Equal(t, listed(t, s, "a", "a/2"), "a/3 a0")
 		must.Equal(t, listed(t, s, "a/", "a/1/w"), "a/1/x a/2 a/3")
 		must.Equal(t, listed(t, s, "c/", ""), "")
-		for object := range s.List(t.Context(), "a/", "") {
+		for object, err := range s.List(t.Context(), "a/", "") {
+			must.Do(err)
 			must.Equal(t, object, backup.Object{Name: "a/1/x", Size: 5})
 			break
 		}

@@ -43,7 +43,7 @@ func (t tree) Create(ctx context.Context, name string, fill func(io.Writer) erro
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
+	defer func() { _ = os.Remove(file.Name()) }()
 	if err = fill(backup.Syncing(file)); err == nil {
 		err = file.Sync()
 	}
