@@ -40,3 +40,14 @@ The limit is 30 MB, and the agent is the same binary as the server. These are pe
 
 We had expected the heap to matter most. But of those 30,800 KiB, over 20,000 were mapped program, much of it touched once, by the initializers of packages that only the server uses.
 A separate binary would be smaller still, at the price of a second thing to ship.
+
+With a binary of 61 MB, which also has the S3 client and the TPM's library, the same benchmark gave these, in KiB:
+
+| The binary | Idle, with 1 KiB and 1 MiB | Peak | The previous release, idle and peak |
+|---|---|---|---|
+| Read from the disk | 13,240 and 16,728 | 29,300 and 30,992 | 21,852 and 25,092; 26,544 |
+| On tmpfs | 13,472 and 19,276 | 30,208 and 30,764 | 21,896 and 25,708; 26,264 |
+
+The peak is mostly reached before `main`: `ledgerlock version` alone takes 26,968. The agent's own memory is 6 to 9 MB, and the rest is clean pages of the program.
+A binary that the linker has just written to ext4 stays cached in pieces of 2 MB, which are mapped whole. After two idle minutes that one showed 39,744, a copy of it 18,952, and a fresh build of the previous release 33,756.
+`MADV_NOHUGEPAGE` with `MADV_RANDOM` gave 39,400, so it was not kept.
