@@ -58,7 +58,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	ca := first.CA
 	verifier := clientsVerifier(ca, s.Isolated)
 	if s.Network == nil {
-		s.Network = transport.TLS{Credentials: leading(verifier, credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated, Sessions: new(transport.Sessions)}
+		s.Network = transport.TLS{Credentials: leading(verifier, credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated, SpeaksFirst: true, Sessions: new(transport.Sessions)}
 	}
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: first.Identity, verifier: verifier, intents: s.Intents}
 	c.deletesOnce = s.DeletesOnce

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -26,8 +27,13 @@ func (p *Pool) ClusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 }
 
 // TestedStatus is ClusterStatus, for which every node first tests its links.
+// A node that has stretched its time-outs still answers in half of the caller's time, with what it has by then.
 func (p *Pool) TestedStatus(ctx context.Context) (*pb.ClusterStatus, error) {
-	return p.fullestStatus(ctx, &pb.ClusterStatusCall{TestLinks: true})
+	call := &pb.ClusterStatusCall{TestLinks: true}
+	if deadline, limited := ctx.Deadline(); limited {
+		call.WithinMs = uint32(min(max(deadline.Sub(p.rt.Now())/2, time.Millisecond), time.Hour).Milliseconds())
+	}
+	return p.fullestStatus(ctx, call)
 }
 
 func (p *Pool) fullestStatus(ctx context.Context, call *pb.ClusterStatusCall) (*pb.ClusterStatus, error) {

@@ -43,6 +43,8 @@ type Clients struct {
 	lateness     lateness
 	followers    followerCalls
 	draining     atomic.Bool  // The node is about to stop.
+	peersCrowded atomic.Bool  // Most of the nodes in its groups are crowded.
+	refillAt     atomic.Int64 // Until then it asks its peers for none of their clients.
 	reserved     atomic.Int64 // This many files are set aside for the disk.
 	served       atomic.Int64 // This many connections are with the event loops.
 

@@ -10,13 +10,30 @@ import (
 
 // A node whose network or processor is slow sends its clients to other nodes. Busy ones read that in every reply.
 // Idle ones get a notice, or their next call would be slow however long the trouble has been known.
+// It keeps them while most of its peers are crowded, since they would only join the end of another queue.
 
 // remindEvery is how often a node that stays slow tells its idle clients, in election time-outs.
 const remindEvery = 200
 
+// sendsAway reports whether the node's clients would be better off at another.
+func (s *Clients) sendsAway() bool { return s.Health.DelaysClients() && !s.peersCrowded.Load() }
+
+// mostAreCrowded takes what each peer says of its room, or nil if it is silent.
+func mostAreCrowded(rooms []*pb.ClientRoom) bool {
+	lead := 0
+	for _, room := range rooms {
+		if room.GetCrowded() {
+			lead++
+		} else if room != nil {
+			lead--
+		}
+	}
+	return lead > 0
+}
+
 // warnIfSlow marks the reply to a client, and takes back any invitation to come here.
 func (s *Clients) warnIfSlow(c *frontend.Call) {
-	if c.Reply != nil && s.Health.DelaysClients() {
+	if c.Reply != nil && s.sendsAway() {
 		c.Reply.SlowNode, c.Reply.MoveAfterMs = Of(c).Who.Role != pki.Node, 0
 	}
 }
@@ -24,8 +41,11 @@ func (s *Clients) warnIfSlow(c *frontend.Call) {
 // SendAwayWhileSlow sends the notices, until the node stops.
 func (s *Clients) SendAwayWhileSlow() {
 	for next := time.Duration(0); s.Sleep(s.Election / 2); {
-		if s.Health.DelaysClients() && s.Runtime.Elapsed() >= next {
-			s.sendAway(func(int) bool { return s.Health.DelaysClients() })
+		if s.sendsAway() {
+			s.refillAt.Store(int64(s.Runtime.Elapsed() + refillAfter*s.Election))
+		}
+		if s.sendsAway() && s.Runtime.Elapsed() >= next {
+			s.sendAway(func(int) bool { return s.sendsAway() })
 			next = s.Runtime.Elapsed() + remindEvery*s.Election
 		}
 	}

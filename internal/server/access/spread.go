@@ -18,12 +18,16 @@ const (
 	askAgainAfter = time.Hour
 	// A node that has asked every client looks for new ones after so many election time-outs.
 	lookAgainAfter = 10
+	// A node that has sent its clients away asks for none for so many, since it often looks well only for want of work.
+	refillAfter = 2000
 )
 
 // Room is what the node says to each of so many peers.
 func (s *Clients) Room(peers int) *pb.ClientRoom {
 	room, slots := &pb.ClientRoom{Connections: uint32(s.Served())}, s.listener.ClientSlots()
-	if s.hasTimeToSpare() && !s.draining.Load() && s.Served() < slots-slots/reservedSlots && !s.Map().Node(s.ID).GetLeaving() {
+	room.Crowded = s.Served() >= slots-slots/reservedSlots || s.listener.Handshakes().Waiting > int64(s.listener.SpareHandshakes())
+	recovered := int64(s.Runtime.Elapsed()) >= s.refillAt.Load()
+	if s.hasTimeToSpare() && recovered && !room.Crowded && !s.draining.Load() && !s.Map().Node(s.ID).GetLeaving() {
 		room.PerSecond = uint32(max(s.listener.SpareHandshakes()/max(peers, 1), 1))
 	}
 	return room
@@ -45,8 +49,13 @@ func (s *Clients) Spread() {
 			known, mates = m, m.GroupMates(s.ID)
 		}
 		pause = s.Election
-		for _, mate := range mates {
-			room := s.Health.RoomOf(mate, s.Runtime.Elapsed())
+		rooms := make([]*pb.ClientRoom, len(mates))
+		for i, mate := range mates {
+			rooms[i] = s.Health.RoomOf(mate, s.Runtime.Elapsed())
+		}
+		s.peersCrowded.Store(mostAreCrowded(rooms))
+		for i, mate := range mates {
+			room := rooms[i]
 			theirs := int(room.GetConnections())
 			// The constant part is more than can arrive there before its next report.
 			if room.GetPerSecond() == 0 || s.Served() <= theirs+theirs/unevenBy+s.listener.SpareHandshakes()/2 || !s.hasTimeToSpare() {

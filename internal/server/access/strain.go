@@ -67,7 +67,7 @@ func (s *Clients) timeCommit(c *frontend.Call) {
 // strain says how the node's clients are faring.
 func (s *Clients) strain() transport.Strain {
 	switch {
-	case s.Health.DelaysClients():
+	case s.sendsAway():
 		return transport.Slow
 	case s.rounds.Overloaded():
 		return transport.Overloaded

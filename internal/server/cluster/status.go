@@ -19,6 +19,8 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	if own := c.Health.Own(); !own.Slow {
 		writes = min(writesPerEntry*min(own.Delay, 2*own.LastWrite), maxWrites)
 	}
+	const leastElections = 12 // A caller's haste must not pass for other nodes' silence.
+	end := c.Runtime.Elapsed() + max(cmp.Or(time.Duration(call.GetWithinMs())*time.Millisecond, time.Hour), leastElections*c.Election)
 	nodes, groups := make([]*pb.Reply, len(roster.members)), make([]*pb.Reply, len(roster.Shards))
 	var mu sync.Mutex
 	missing, arrived := len(groups), c.Runtime.NewSignal()
@@ -47,9 +49,9 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	limit, asking := timeout+writes+c.Election+min(c.Dialer.Allowance(), maxAllowance), host.NewGroup(c.Runtime)
 	for i, p := range roster.members {
 		pace(i)
-		asking.Go(func() { nodes[i] = p.describe(c.Runtime.Elapsed()+limit, call.GetTestLinks()) })
+		asking.Go(func() { nodes[i] = p.describe(min(c.Runtime.Elapsed()+limit, end), end, call.GetTestLinks()) })
 	}
-	arrived.Wait(c.Ctx, limit)
+	arrived.Wait(c.Ctx, max(min(limit, end-c.Runtime.Elapsed()), 0))
 	asking.Wait()
 
 	mu.Lock()
@@ -75,16 +77,22 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	return status
 }
 
-// describe gets a node's status by a deadline. It may then have the node test its links, which takes longer.
-func (p *member) describe(deadline time.Duration, testLinks bool) *pb.Reply {
-	a := p.askAnyWay(deadline, nil)
-	if testLinks && a.NodeStatus.GetLinks() != nil {
-		call := &pb.NodeStatusCall{OfNode: p.Id, TestLinks: true}
-		tested := a.from.ask(call, p.cluster.statusTimeout(call))
-		if tested.NodeStatus.GetId() != p.Id {
-			return &pb.Reply{Detail: tested.Detail}
-		}
-		a.NodeStatus.Links = tested.NodeStatus.Links
+// describe gets a node's status by a deadline. It may then have the node test its links, which may take until the end.
+func (p *member) describe(deadline, end time.Duration, testLinks bool) *pb.Reply {
+	c, a := p.cluster, p.askAnyWay(deadline, nil)
+	if !testLinks || a.NodeStatus.GetLinks() == nil {
+		return a.Reply
+	}
+	call, replies := &pb.NodeStatusCall{OfNode: p.Id, TestLinks: true}, host.NewMailbox[*pb.Reply](c.Runtime)
+	c.Runtime.Go(func() { replies.Put(a.from.ask(call, c.statusTimeout(call))) })
+	replies.Wait(c.Ctx, max(end-c.Runtime.Elapsed(), 0))
+	switch tested := replies.Take(); {
+	case len(tested) == 0:
+		a.NodeStatus.Problem = cmp.Or(a.NodeStatus.Problem, "it has not tested its links in time")
+	case tested[0].NodeStatus.GetId() != p.Id:
+		return &pb.Reply{Detail: tested[0].Detail}
+	default:
+		a.NodeStatus.Links = tested[0].NodeStatus.Links
 	}
 	return a.Reply
 }

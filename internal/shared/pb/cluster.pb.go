@@ -1650,6 +1650,7 @@ func (x *RotateKeys) GetEmergency() bool {
 type ClusterStatusCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TestLinks     bool                   `protobuf:"varint,410,opt,name=test_links,json=testLinks,proto3" json:"test_links,omitempty"` // every node first tests its links; otherwise it reports its latest tests
+	WithinMs      uint32                 `protobuf:"varint,580,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"`    // unless 0, the node answers with what it has after so long, or 12 election time-outs if that is more
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1690,13 @@ func (x *ClusterStatusCall) GetTestLinks() bool {
 		return x.TestLinks
 	}
 	return false
+}
+
+func (x *ClusterStatusCall) GetWithinMs() uint32 {
+	if x != nil {
+		return x.WithinMs
+	}
+	return 0
 }
 
 type NodeStatusCall struct {
@@ -2731,10 +2739,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"RotateKeys\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1c\n" +
-	"\temergency\x18\x02 \x01(\bR\temergency\"3\n" +
+	"\temergency\x18\x02 \x01(\bR\temergency\"Q\n" +
 	"\x11ClusterStatusCall\x12\x1e\n" +
 	"\n" +
-	"test_links\x18\x9a\x03 \x01(\bR\ttestLinks\"\x84\x01\n" +
+	"test_links\x18\x9a\x03 \x01(\bR\ttestLinks\x12\x1c\n" +
+	"\twithin_ms\x18\xc4\x04 \x01(\rR\bwithinMs\"\x84\x01\n" +
 	"\x0eNodeStatusCall\x12\x18\n" +
 	"\aof_node\x18\x9a\x03 \x01(\rR\x06ofNode\x12\x1e\n" +
 	"\n" +

@@ -595,6 +595,7 @@ func (m *ClusterStatusCall) CloneVT() *ClusterStatusCall {
 	}
 	r := new(ClusterStatusCall)
 	r.TestLinks = m.TestLinks
+	r.WithinMs = m.WithinMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1721,6 +1722,9 @@ func (this *ClusterStatusCall) EqualVT(that *ClusterStatusCall) bool {
 		return false
 	}
 	if this.TestLinks != that.TestLinks {
+		return false
+	}
+	if this.WithinMs != that.WithinMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3833,6 +3837,13 @@ func (m *ClusterStatusCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithinMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithinMs))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TestLinks {
 		i--
 		if m.TestLinks {
@@ -5241,6 +5252,9 @@ func (m *ClusterStatusCall) SizeVT() (n int) {
 	_ = l
 	if m.TestLinks {
 		n += 3
+	}
+	if m.WithinMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithinMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9933,6 +9947,25 @@ func (m *ClusterStatusCall) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TestLinks = bool(v != 0)
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithinMs", wireType)
+			}
+			m.WithinMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithinMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16250,6 +16283,25 @@ func (m *ClusterStatusCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TestLinks = bool(v != 0)
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithinMs", wireType)
+			}
+			m.WithinMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithinMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

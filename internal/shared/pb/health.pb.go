@@ -296,6 +296,7 @@ type ClientRoom struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Connections   uint32                 `protobuf:"varint,1,opt,name=connections,proto3" json:"connections,omitempty"`
 	PerSecond     uint32                 `protobuf:"varint,2,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"` // the receiver may send it this many
+	Crowded       bool                   `protobuf:"varint,3,opt,name=crowded,proto3" json:"crowded,omitempty"`                      // it has a long queue of handshakes, or hardly any room left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +345,13 @@ func (x *ClientRoom) GetPerSecond() uint32 {
 	return 0
 }
 
+func (x *ClientRoom) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
+}
+
 var File_health_proto protoreflect.FileDescriptor
 
 const file_health_proto_rawDesc = "" +
@@ -379,12 +387,13 @@ const file_health_proto_rawDesc = "" +
 	"\x04DISK\x10\x01\x12\v\n" +
 	"\aNETWORK\x10\x02\x12\r\n" +
 	"\tPROCESSOR\x10\x03\x12\v\n" +
-	"\aANCHORS\x10\x04\"M\n" +
+	"\aANCHORS\x10\x04\"g\n" +
 	"\n" +
 	"ClientRoom\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x02 \x01(\rR\tperSecondB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"per_second\x18\x02 \x01(\rR\tperSecond\x12\x18\n" +
+	"\acrowded\x18\x03 \x01(\bR\acrowdedB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_health_proto_rawDescOnce sync.Once

@@ -81,6 +81,7 @@ func (m *ClientRoom) CloneVT() *ClientRoom {
 	r := new(ClientRoom)
 	r.Connections = m.Connections
 	r.PerSecond = m.PerSecond
+	r.Crowded = m.Crowded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -191,6 +192,9 @@ func (this *ClientRoom) EqualVT(that *ClientRoom) bool {
 		return false
 	}
 	if this.PerSecond != that.PerSecond {
+		return false
+	}
+	if this.Crowded != that.Crowded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -419,6 +423,16 @@ func (m *ClientRoom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Crowded {
+		i--
+		if m.Crowded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.PerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PerSecond))
 		i--
@@ -519,6 +533,9 @@ func (m *ClientRoom) SizeVT() (n int) {
 	}
 	if m.PerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PerSecond))
+	}
+	if m.Crowded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1084,6 +1101,26 @@ func (m *ClientRoom) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1666,6 +1703,26 @@ func (m *ClientRoom) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,7 +31,7 @@ type Handshakes struct{ Waiting, Full, Resumed int64 }
 func (l *tlsListener) GiveWay(strain func() Strain) { l.strain = strain }
 
 func (l *tlsListener) Handshakes() Handshakes {
-	return Handshakes{l.waiting.Load(), l.full.Load(), l.resumed.Load()}
+	return Handshakes{l.line.length(), l.full.Load(), l.resumed.Load()}
 }
 
 // queue makes a client's handshake wait in the line. The cluster's own go ahead, or a storm of clients would keep
@@ -41,22 +42,63 @@ func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, nil // This keeps the listener's configuration.
 	}
 	accepted := c.Conn.(*socket)
-	if slices.Contains(hello.SupportedProtos, waitingProtocol) {
-		defer sendSigns(accepted, func() bool { return l.strain() != Slow })()
+	// A client that would be turned away after its handshake is spared that. One of the previous release doesn't say what it is.
+	waits := slices.Contains(hello.SupportedProtos, waitingProtocol)
+	unwelcome := func() bool {
+		return waits && !slices.Contains(hello.SupportedProtos, applyingProtocol) && l.sockets.turnsClientsAway(l.log)
 	}
-	l.waiting.Add(1)
-	defer l.waiting.Add(-1)
+	if unwelcome() {
+		return nil, errTooManyClients
+	}
+	place := l.line.join(time.Now(), cap(l.limiter.slots))
+	if waits {
+		defer sendSigns(accepted, place.expectedWait, func() bool { return l.strain() != Slow })()
+	}
+	defer l.line.left.Add(1)
 	admitted := c.turn.begin(l.limiter, func() bool {
-		if accepted.hungUp() {
+		if accepted.hungUp() || unwelcome() {
 			return false
 		}
 		time.Sleep(l.pace.next(time.Now(), l.strain(), cap(l.limiter.slots)))
 		return true
 	})
 	if !admitted || accepted.hungUp() {
-		return nil, errors.New("the client has stopped waiting")
+		return nil, errors.New("the client has stopped waiting, or the node has filled up")
 	}
 	return nil, nil
+}
+
+var errTooManyClients = errors.New("too many clients")
+
+// line counts the handshakes that have ever joined the queue, and left it.
+type line struct{ joined, left atomic.Int64 }
+
+func (l *line) length() int64 {
+	left := l.left.Load()
+	return l.joined.Load() - left
+}
+
+// place is a handshake's place in the line.
+type place struct {
+	line *line
+	// So many had joined before it, and so many had left, at that time.
+	before, gone int64
+	since        time.Time
+	slots        int
+}
+
+func (l *line) join(now time.Time, slots int) place {
+	gone := l.left.Load()
+	return place{line: l, before: l.joined.Add(1) - 1, gone: gone, since: now, slots: slots}
+}
+
+// expectedWait goes by the speed of the line since the handshake joined it, or at first by the rate at which a crowd begins.
+func (p place) expectedWait(now time.Time) time.Duration {
+	left, each := p.line.left.Load(), time.Second/time.Duration(firstRate*p.slots)
+	if waited := now.Sub(p.since); waited >= signGap(0) && left > p.gone {
+		each = waited / time.Duration(left-p.gone)
+	}
+	return time.Duration(max(p.before-left, 0)) * each
 }
 
 // These rates are handshakes a second, for each of the limiter's slots.

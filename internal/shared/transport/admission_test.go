@@ -87,7 +87,7 @@ func TestSlowNodeSendsNoSignOfLife(t *testing.T) {
 func TestEachSignComesBeforeThePatienceForItEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, client := net.Pipe()
-		stop, overdue := sendSigns(node, func() bool { return true }), time.Now().Add(850*time.Millisecond)
+		stop, overdue := sendSigns(node, func(time.Time) time.Duration { return 0 }, func() bool { return true }), time.Now().Add(850*time.Millisecond)
 		time.AfterFunc(MaxDial, func() {
 			stop()
 			_ = node.Close()
@@ -137,7 +137,7 @@ func TestHandshakeThatWasCutShortIsNoRefusal(t *testing.T) {
 		return halfClosing{must.Get(DialFunc(nil).Dial(ctx, address)).(*net.TCPConn)}, nil
 	}
 	go func() {
-		await(func() bool { return p.waiting.Load() == 1 })
+		await(func() bool { return p.line.length() == 1 })
 		p.sockets.mu.Lock()
 		waiting := p.sockets.unauthenticated.Front().Value.(*socket)
 		p.sockets.mu.Unlock()

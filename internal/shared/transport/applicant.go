@@ -19,6 +19,9 @@ type Applicant struct {
 	Isolated bool // This is as for TLS.
 }
 
+// applyingProtocol says that a handshake needs none of the room for clients. No listener picks it.
+const applyingProtocol = "ledgerlock-applies"
+
 // Dial implements Network, but leaves the role to CheckNode.
 func (a Applicant) Dial(ctx context.Context, address string, _ pki.Role, timeout time.Duration) (Stream, error) {
 	cert, err := pki.ApplicantCertificate(a.Key)
@@ -33,6 +36,7 @@ func (a Applicant) Dial(ctx context.Context, address string, _ pki.Role, timeout
 	}
 	t := TLS{Credentials: &pki.Credentials{Certificate: cert, Key: a.Key, Identity: pki.Identity{Role: pki.Client}}, Isolated: a.Isolated}
 	s, config := &tlsStream{raw: &corked{Conn: raw}}, t.dialConfig(address, nil)
+	config.NextProtos = append(config.NextProtos, applyingProtocol)
 	s.Conn = tls.Client(s.raw, config)
 	deadline, _ := connecting.Deadline()
 	if err = t.handshake(ctx, s, deadline); err != nil {

@@ -44,9 +44,15 @@ func explainHandshake(err error, serverName string) error {
 		return errProxyHeader
 	case isAlert(err, alertUnrecognizedName):
 		return fmt.Errorf("%w: it has no route for the server name %q", ErrBalancer, serverName)
+	case isAlert(err, alertInternalError):
+		return fmt.Errorf("it may have no room for another client: %w", err)
 	}
 	return err
 }
 
-// alertUnrecognizedName is from RFC 6066. No node sends it.
-const alertUnrecognizedName = 112
+const (
+	// alertUnrecognizedName is from RFC 6066. No node sends it.
+	alertUnrecognizedName = 112
+	// alertInternalError is what crypto/tls sends when a listener turns a ClientHello down.
+	alertInternalError = 80
+)

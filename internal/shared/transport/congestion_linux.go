@@ -28,8 +28,14 @@ func suitLink(conn net.Conn) (isDistant bool) {
 // suitAgain is suitLink for a connection that may have closed.
 func suitAgain(conn net.Conn) (isOpen bool) { return control(conn, func(fd int) { suitSocket(fd) }) }
 
+// delayAcks lets a new connection's acknowledgements wait for its answers. Linux begins with a packet for each.
+// A listener passes that on to its connections.
+func delayAcks(socket any) {
+	control(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+}
+
 // control reports whether the connection has an open socket.
-func control(conn net.Conn, do func(fd int)) bool {
+func control(conn any, do func(fd int)) bool {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return false

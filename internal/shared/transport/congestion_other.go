@@ -7,3 +7,5 @@ import "net"
 func suitLink(net.Conn) (isDistant bool) { return false }
 
 func suitAgain(net.Conn) (isOpen bool) { return false }
+
+func delayAcks(any) {}

@@ -16,6 +16,7 @@ type corked struct {
 
 	mu       sync.Mutex // TLS may also write from its Read.
 	gathered *[]byte
+	unsent   []byte // This is the end of the handshake, until the first write.
 }
 
 func (c *corked) Read(p []byte) (int, error) {
@@ -35,6 +36,11 @@ func (c *corked) Write(p []byte) (int, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.unsent != nil {
+		_, err := c.Conn.Write(append(c.unsent, p...))
+		c.unsent = nil
+		return len(p), err
+	}
 	if c.gathered == nil {
 		return c.Conn.Write(p)
 	}
@@ -42,6 +48,14 @@ func (c *corked) Write(p []byte) (int, error) {
 		return len(p), nil
 	}
 	return len(p), c.sendGathered()
+}
+
+// endHandshake sends the end of the handshake, unless a write has.
+func (c *corked) endHandshake() (err error) {
+	if c.unsent != nil {
+		_, err = c.Write(nil)
+	}
+	return err
 }
 
 func (c *corked) sendGathered() (err error) {

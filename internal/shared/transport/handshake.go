@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -40,23 +41,32 @@ func ReportQueued(ctx context.Context, patience time.Duration) {
 	}
 }
 
-// sendSigns writes a sign whenever one is due and wanted. None is written after stop has returned.
-func sendSigns(conn net.Conn, wanted func() bool) (stop func()) {
+// sendSigns writes signs whenever one is due and wanted. None is written after stop has returned.
+// Packets may be what a crowd is short of. So it writes as many at once as ask for the whole of the expected wait,
+// and if that is long it begins at once, which lets the first carry TCP's acknowledgement.
+func sendSigns(conn net.Conn, expectedWait func(now time.Time) time.Duration, wanted func() bool) (stop func()) {
 	var mu sync.Mutex
 	var timer *time.Timer // This is nil once it is stopped.
-	signs := 0
+	signs, first := 0, signGap(0)
+	if expectedWait(time.Now()) > first {
+		first = 0
+	}
 	mu.Lock()
 	defer mu.Unlock()
-	timer = time.AfterFunc(signGap(signs), func() {
+	timer = time.AfterFunc(first, func() {
 		mu.Lock()
 		defer mu.Unlock()
 		if timer == nil {
 			return
 		}
 		if wanted() {
-			_, _ = conn.Write(signOfLife) // The handshake reports a broken connection.
+			n := 1
+			for wait := expectedWait(time.Now()); signGap(signs+n) < min(wait, signGap(signs+n+1)); {
+				n++
+			}
+			_, _ = conn.Write(bytes.Repeat(signOfLife, n)) // The handshake reports a broken connection.
+			signs += n
 		}
-		signs++
 		timer.Reset(signGap(signs))
 	})
 	return func() {
@@ -74,12 +84,15 @@ type handshakeConn struct {
 	// onSign is set while a dialer has received nothing but signs of life, of which signBytes counts the bytes.
 	onSign    func(patience time.Duration)
 	signBytes int
+	// speaksFirst says that this end will write before it waits for the other. The end of its handshake then shares that packet.
+	speaksFirst bool
+	unsent      []byte
 }
 
 func (c *handshakeConn) Read(p []byte) (n int, err error) {
 	c.turn.pause()
 	defer c.turn.resume()
-	for n == 0 && err == nil {
+	for err = c.flush(); n == 0 && err == nil; {
 		n, err = c.Conn.Read(p)
 		n = copy(p, c.skipSigns(p[:n]))
 	}
@@ -103,8 +116,16 @@ func (c *handshakeConn) skipSigns(data []byte) []byte {
 }
 
 func (c *handshakeConn) Write(p []byte) (int, error) {
-	c.turn.pause() // After a write, a handshake reads or ends.
-	return c.Conn.Write(p)
+	c.unsent = append(c.unsent, p...)
+	return len(p), nil
+}
+
+func (c *handshakeConn) flush() (err error) {
+	if len(c.unsent) > 0 {
+		_, err = c.Conn.Write(c.unsent)
+		c.unsent = nil
+	}
+	return err
 }
 
 // shakeHands runs a stream's handshake over c, and leaves the stream on the connection under that.
@@ -114,8 +135,11 @@ func (s *tlsStream) shakeHands(ctx context.Context, c *handshakeConn) error {
 	if err == nil {
 		err = s.HandshakeContext(ctx)
 	}
-	if c.turn.end(); err == nil {
-		s.raw.Conn = c.Conn
+	if c.turn.end(); err != nil || !c.speaksFirst {
+		err = cmp.Or(err, c.flush())
+	}
+	if err == nil {
+		s.raw.Conn, s.raw.unsent = c.Conn, c.unsent
 	}
 	return err
 }

@@ -97,6 +97,22 @@ func (s *sockets) add(conn net.Conn) *socket {
 	return c
 }
 
+func (s *sockets) turnsClientsAway(log *slog.Logger) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.full(log)
+}
+
+// full reports whether another client has to be turned away. The caller holds the lock.
+func (s *sockets) full(log *slog.Logger) bool {
+	full := s.clients >= s.slots
+	if full && time.Since(s.warned) > time.Minute {
+		s.warned = time.Now()
+		log.Warn("turning clients away: raise the limit on open files, or add nodes", "clients", s.clients)
+	}
+	return full
+}
+
 // admit reports whether there is room for a connection that has shown its role.
 func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, key pki.ClientKey, log *slog.Logger) bool {
 	s, role := c.owner, peer.Role
@@ -105,11 +121,7 @@ func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, key pki.Clie
 	if c.closed {
 		return false
 	}
-	if role == pki.Client && s.clients >= s.slots {
-		if time.Since(s.warned) > time.Minute {
-			s.warned = time.Now()
-			log.Warn("turning clients away: raise the limit on open files, or add nodes", "clients", s.clients)
-		}
+	if role == pki.Client && s.full(log) {
 		return false
 	}
 	s.unauthenticated.Remove(c.entry)

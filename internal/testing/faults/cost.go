@@ -13,25 +13,38 @@ import (
 type Effort struct {
 	// Connections have reached a machine. Handshakes counts those on which the appliance has then sent anything.
 	Connections, Handshakes int64
-	CPU                     time.Duration
+	// Of those handshakes, GivenUp ended before the node's answer, and Left after it.
+	GivenUp, Left int64
+	CPU           time.Duration
 }
 
 func (e *Effort) add(other Effort) {
-	*e = Effort{e.Connections + other.Connections, e.Handshakes + other.Handshakes, e.CPU + other.CPU}
+	*e = Effort{e.Connections + other.Connections, e.Handshakes + other.Handshakes, e.GivenUp + other.GivenUp, e.Left + other.Left, e.CPU + other.CPU}
 }
 
 func (e Effort) since(earlier Effort) Effort {
-	return Effort{e.Connections - earlier.Connections, e.Handshakes - earlier.Handshakes, e.CPU - earlier.CPU}
+	e.add(Effort{-earlier.Connections, -earlier.Handshakes, -earlier.GivenUp, -earlier.Left, -earlier.CPU})
+	return e
 }
 
 // effortSoFar is that of this process.
 func effortSoFar() Effort {
 	cpu, _ := host.Usage()
-	return Effort{dialCounts.connections.Load(), dialCounts.handshakes.Load(), cpu}
+	return Effort{dialCounts.connections.Load(), dialCounts.handshakes.Load(), dialCounts.givenUp.Load(), dialCounts.left.Load(), cpu}
 }
 
 // dialCounts are a process's totals for an Effort.
-var dialCounts struct{ connections, handshakes atomic.Int64 }
+var dialCounts struct{ connections, handshakes, givenUp, left atomic.Int64 }
+
+// countEnd counts a connection that has ended after its handshake began.
+func countEnd(received int64) {
+	const mostSigns = 1000 // A node's answer has more bytes than this, and its signs of life fewer.
+	if received > mostSigns {
+		dialCounts.left.Add(1)
+	} else {
+		dialCounts.givenUp.Add(1)
+	}
+}
 
 // nodeStatus describes the nodes that answer.
 func (r *run) nodeStatus() (nodes []admin.NodeStatus) {
@@ -63,8 +76,8 @@ func (r *run) measureCost() (end func(label string, appliances int)) {
 			}
 		}
 		per := func(total int64) float64 { return float64(total) / float64(appliances) }
-		r.note("cost of "+label, "%.2f connections and %.2f handshakes for each of %d; all work took %d nodes %.1f core-seconds, and the load %.1f",
-			per(after.Connections-before.Connections), per(after.Handshakes-before.Handshakes), appliances,
+		r.note("cost of "+label, "%.2f connections and %.2f handshakes (%.2f given up) for each of %d; all work took %d nodes %.1f core-seconds, and the load %.1f",
+			per(after.Connections-before.Connections), per(after.Handshakes-before.Handshakes), per(after.GivenUp-before.GivenUp), appliances,
 			answered, used.Seconds(), (after.CPU - before.CPU).Seconds())
 	}
 }

@@ -43,6 +43,7 @@ type nodeSighting struct {
 	Connections int
 	CPU, Uptime time.Duration
 	Memory      uint64
+	Slow        bool
 }
 
 func sight(start int64, status *admin.Status) sighting {
@@ -50,17 +51,20 @@ func sight(start int64, status *admin.Status) sighting {
 	if status != nil {
 		for _, n := range status.Nodes {
 			if n.Uptime > 0 {
-				s.Nodes[n.Name] = nodeSighting{n.Connections, n.CPU, n.Uptime, n.MemoryBytes}
+				s.Nodes[n.Name] = nodeSighting{n.Connections, n.CPU, n.Uptime, n.MemoryBytes, n.Slow != nil}
 			}
 		}
 	}
 	return s
 }
 
-func (s sighting) connections() (fewest, most int) {
+// connections leaves some nodes out.
+func (s sighting) connections(except map[string]bool) (fewest, most int) {
 	fewest = math.MaxInt
-	for _, n := range s.Nodes {
-		fewest, most = min(fewest, n.Connections), max(most, n.Connections)
+	for name, n := range s.Nodes {
+		if !except[name] {
+			fewest, most = min(fewest, n.Connections), max(most, n.Connections)
+		}
 	}
 	return min(fewest, most), most
 }
@@ -95,7 +99,8 @@ func (d *Drill) describeReturn(c comeback, all sightings, from int64, line func(
 	}
 	per := func(total int64) float64 { return float64(total) / float64(d.Appliances) }
 	line("a head and every verdict", fmt.Sprintf("%.2f%% of %d within %v, %s", per(100*int64(inTime)), d.Appliances, returnGoal, percentiles(waits)))
-	line("for each appliance", fmt.Sprintf("%.2f connections, %.2f handshakes", per(c.Effort.Connections), per(c.Effort.Handshakes)))
+	line("for each appliance", fmt.Sprintf("%.2f connections, %.2f handshakes, of which %.2f ended unanswered and %.2f later",
+		per(c.Effort.Connections), per(c.Effort.Handshakes), per(c.Effort.GivenUp), per(c.Effort.Left)))
 
 	before, meanwhile := all.during(0, from).latest(), all.during(from, from+percentile(waits, 100)+int64(statusEvery))
 	var used time.Duration
@@ -134,19 +139,29 @@ func (d *Drill) describeReturn(c comeback, all sightings, from int64, line func(
 	return err
 }
 
-// spread says when all the nodes of the last status first had about as many connections as each other.
-func (all sightings) spread(from int64) string {
-	all = slices.DeleteFunc(slices.Clone(all), func(s sighting) bool { return s.Failed })
+// spread says when all the nodes of the last status first had about as many connections as each other, between two times.
+// Those that have been slow don't count, since they may have sent their clients away.
+func (all sightings) spread(from, to int64) string {
+	slow := map[string]bool{}
+	for _, s := range all.during(0, to) {
+		for name, n := range s.Nodes {
+			if n.Slow {
+				slow[name] = true
+			}
+		}
+	}
+	all = slices.DeleteFunc(all.during(from, to), func(s sighting) bool { return s.Failed })
 	if len(all) == 0 {
 		return "no status answered"
 	}
 	last := all[len(all)-1]
-	fewest, most := last.connections()
-	text := fmt.Sprintf("%d to %d on %d nodes by the next step", fewest, most, len(last.Nodes))
+	fewest, most := last.connections(nil)
+	text := fmt.Sprintf("%d to %d on %d nodes by the next step; without the %d that have been slow,", fewest, most, len(last.Nodes), len(slow))
 	for _, s := range all {
-		if len(s.Nodes) >= len(last.Nodes) && spreadOut(s.connections()) {
-			return fmt.Sprintf("%s, and spread out after %.0f s", text, time.Duration(s.End-from).Seconds())
+		if len(s.Nodes) >= len(last.Nodes) && spreadOut(s.connections(slow)) {
+			return fmt.Sprintf("%s spread out after %.0f s", text, time.Duration(s.End-from).Seconds())
 		}
 	}
-	return text + ", and not spread out"
+	fewest, most = last.connections(slow)
+	return fmt.Sprintf("%s %d to %d, so not spread out", text, fewest, most)
 }

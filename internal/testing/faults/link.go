@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -122,10 +124,11 @@ func sleep(ctx context.Context, d time.Duration) bool {
 // What was written before Close still arrives, however late: a dead process's requests do too.
 type conn struct {
 	net.Conn
-	link    *link
-	era     int
-	closed  chan struct{}
-	closing sync.Once
+	link     *link
+	era      int
+	closed   chan struct{}
+	closing  sync.Once
+	received atomic.Int64
 
 	mu   sync.Mutex
 	used bool        // something has been written
@@ -184,6 +187,7 @@ func (c *conn) deliver(held chan packet) {
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	c.received.Add(int64(n))
 	state, open := c.link.await(c.closed, func(s linkState) bool { return !s.back.Cut && s.era == c.era })
 	if !open {
 		return 0, net.ErrClosed
@@ -204,10 +208,17 @@ func (c *conn) suffer(w weather, sent time.Time) {
 	time.Sleep(time.Until(sent.Add(w.Delay)))
 }
 
+// SyscallConn lets the library set the socket's options, as it would on an appliance.
+func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.Conn.(syscall.Conn).SyscallConn() }
+
 func (c *conn) Close() error {
-	c.closing.Do(func() { close(c.closed) })
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.closing.Do(func() {
+		if close(c.closed); c.used {
+			countEnd(c.received.Load())
+		}
+	})
 	if c.held == nil {
 		return c.Conn.Close()
 	}

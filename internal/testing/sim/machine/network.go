@@ -101,8 +101,10 @@ func (l *listener) ReserveFiles(int) bool { return true }
 // GiveWay implements transport.Listener. Simulated handshakes cost nothing.
 func (l *listener) GiveWay(func() transport.Strain) {}
 
-// Handshakes implements transport.Listener. It counts none.
-func (l *listener) Handshakes() transport.Handshakes { return transport.Handshakes{} }
+// Handshakes implements transport.Listener. It counts only a crowd that is simulated by its delay, as one for each millisecond.
+func (l *listener) Handshakes() transport.Handshakes {
+	return transport.Handshakes{Waiting: l.process.Machine.HandshakeQueue.Milliseconds()}
+}
 
 func (l *listener) Close() error {
 	w := l.process.world
