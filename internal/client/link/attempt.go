@@ -64,7 +64,15 @@ func (s *search) reached(now time.Duration, a *attempt) (wanted bool) {
 
 // queued says that a dial's node has sent a sign of life, and how soon it will send the next.
 func (s *search) queued(now time.Duration, a *attempt, patience time.Duration) {
-	a.queuedUntil = now + patience + 4*s.timing.roundTrip
+	a.queuedUntil = max(a.queuedUntil, now+patience+4*s.timing.roundTrip)
+}
+
+// timeInQueue is how long a dial that has just connected has waited behind others, up to maxBusy.
+func (a *attempt) timeInQueue(now time.Duration) time.Duration {
+	if a.queuedUntil == 0 {
+		return 0
+	}
+	return min(now-a.startAt, maxBusy)
 }
 
 // ended says that a dial has connected, or else why not, and reports whether it was still wanted. Refused is that of failed.

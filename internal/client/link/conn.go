@@ -46,6 +46,7 @@ type conn struct {
 	pongs     int           // This counts the pongs since the last other reply.
 	took      time.Duration // The last reply took this long.
 	tookAt    time.Duration // The last reply came at this time.
+	stayUntil time.Duration // A refusal before then is no reason to leave.
 	busyUntil time.Duration // The node has said that it is behind, and may be silent until then.
 	gate      gate
 	ping      struct {
@@ -333,7 +334,7 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 func (p *Pool) unserved(c *conn, reply *pb.Reply, now time.Duration) {
 	s := &p.search
 	c.trouble = fmt.Errorf("the node cannot serve: %q", reply.Detail)
-	if c.doubt != nil || s.moves > 0 && now < s.nextMove {
+	if c.doubt != nil || now < c.stayUntil || s.moves > 0 && now < s.nextMove {
 		return
 	}
 	s.nextMove = now + host.Jitter(time.Second<<min(s.moves, 3))

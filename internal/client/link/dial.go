@@ -120,6 +120,7 @@ func (p *Pool) runDial(ctx context.Context, a *attempt) {
 	p.tell(func(now time.Duration) {
 		switch wanted, refused := p.search.ended(now, a, err); {
 		case err == nil && wanted:
+			c.stayUntil = now + a.timeInQueue(now) // Another node would take as long.
 			p.install(c)
 			p.rt.Go(func() { p.read(c) }) // This is for a new stack, since the handshake has grown this one.
 		case err == nil:

@@ -34,6 +34,15 @@ func delayAcks(socket any) {
 	control(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
 }
 
+// isCongested reports whether TCP has had to repeat some of what was sent, or still waits for it to arrive.
+func isCongested(conn net.Conn) (congested bool) {
+	control(conn, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		congested = err == nil && info.Total_retrans+info.Unacked+info.Notsent_bytes > 0
+	})
+	return congested
+}
+
 // control reports whether the connection has an open socket.
 func control(conn any, do func(fd int)) bool {
 	socket, ok := conn.(syscall.Conn)

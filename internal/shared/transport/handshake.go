@@ -41,6 +41,19 @@ func ReportQueued(ctx context.Context, patience time.Duration) {
 	}
 }
 
+// A handshake that has had no answer after congestionCheck gets congestionPatience, if the network is to blame.
+const congestionCheck, congestionPatience = 700 * time.Millisecond, 4 * time.Second
+
+// excuseCongestion keeps a crowd that has filled the network from adding more handshakes to it.
+// The system of a node that hangs still acknowledges at once, so that node is left as soon as ever.
+func excuseCongestion(ctx context.Context, conn net.Conn) *time.Timer {
+	return time.AfterFunc(congestionCheck, func() {
+		if isCongested(conn) {
+			ReportQueued(ctx, congestionPatience)
+		}
+	})
+}
+
 // sendSigns writes signs whenever one is due and wanted. None is written after stop has returned.
 // Packets may be what a crowd is short of. So it writes as many at once as ask for the whole of the expected wait,
 // and if that is long it begins at once, which lets the first carry TCP's acknowledgement.

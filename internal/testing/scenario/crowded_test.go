@@ -55,3 +55,15 @@ func TestStatusComesInTheTimeAskedForAlthoughTimeOutsAreStretched(t *testing.T) 
 	must.Equal(t, len(status.Nodes[0].Replicas) > 0, true)
 	must.Equal(t, status.Nodes[0].Problem, "it has not tested its links in time")
 }
+
+func TestClientStaysAtARefusingNodeForAsLongAsItHadQueued(t *testing.T) {
+	const queue = 3 * time.Second
+	c := newRoomyCluster(t)
+	c.c.HandshakeQueue = queue
+	c.c.part(c.a, c.b)
+	k := c.newLoggedClient(c.NewDisk("state"), "c")
+	put := k.put("v1")
+	c.RunFor(2*queue - moment)
+	must.Equal(t, len(k.addresses), 1)
+	c.ends(put, "v1")
+}
