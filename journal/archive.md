@@ -80,5 +80,21 @@ An accepted loss ends the base at once. Following the unharmed shards in the old
 
 ## Figures
 
+These are of `b7d1a897` on a quiet machine of 32 cores, in turns: `DURATION=20 LOAD_CPUS=12-23 ARCHIVER_CPUS=24-27 benchmarks/archive.sh MODE`. The load is 20,000 commits of 1 KiB a second, on three shards.
+The archive is on tmpfs, and the bucket is `versitygw` on loopback.
+
+| Follower | Commits' p99, ms | Worst lag, s | MB written | Objects | Its memory, MB |
+|---|---|---|---|---|---|
+| None | 12.1, 9.4, 8.0 | | | | |
+| To a directory | 12.2, 10.2, 8.7 | 2.4, 2.2, 1.7 | 748, 726, 724 | 66, 66, 65 | 113, 116, 125 |
+| To a bucket | 11.9, 9.9, 9.2 | 2.6, 1.9, 1.9 | 732, 744, 747 | 63, 64, 64 | 140, 140, 136 |
+| With a new base 5 s after each | 15.1, 10.1, 9.7 | 1.8, 2.4, 2.3 | 1,642, 1,706, 1,937 | 135, 145, 161 | 164, 149, 138 |
+
+A run commits about 492 MB of contents and 60,000 deletions, so the archive takes 1.5 times the contents. A commit has about 400 bytes beside those, so contents under that size take more than twice theirs.
+The host took 13 s of processor time from the first round's three runs with a follower.
+
+**A base misses the 300 MB/s of a backup.** Under that load six bases took 99 to 138 MB/s. A shard gives one page of 1 MiB at a time, since each call needs the position that the last has returned. That is about 40 MB/s for each shard,
+or 28,000 such commits a second, and less from far away. Larger pages were not tried: they would share the link between two nodes with forwarded commits. The next thing to try is a page that names later positions, so that several can be under way.
+
 With `versitygw` stopped for 90 s at 5,000 commits a second, a retention of 5 s for contents and two followers, the writer held 74 MB before, and 78 and 77 MB after 30 and 90 s. Both lags were under 1 s within 10 s of its return,
 399,637 replaced versions came without their contents, and `backup verify` passed. When the writer was killed, the other's lag reached 3.0 s, sampled each second. That is one run.
