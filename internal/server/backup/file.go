@@ -14,6 +14,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -43,10 +44,10 @@ var ErrDamaged = errors.New("it is damaged or cut short")
 var ErrRemade = errors.New("it has remade heads or lacks records, so only a restore or an accepted loss can go on from it")
 
 // Writer writes a file's frames.
-type Writer struct {
-	file  io.Writer
-	frame []byte
-}
+type Writer struct{ file io.Writer }
+
+// frames has the buffers of all Writers. A restore from an archive has a Writer open for each of its shards.
+var frames = sync.Pool{New: func() any { return new([]byte) }}
 
 func begin(file io.Writer, format int, first transport.Outgoing) (*Writer, error) {
 	if _, err := fmt.Fprintf(file, heading, format); err != nil {
@@ -69,14 +70,16 @@ func BeginPart(file io.Writer, part *pb.Part) (*Writer, error) {
 
 // Write adds a frame.
 func (w *Writer) Write(m transport.Outgoing) error {
-	length := 8 + m.SizeVT()
-	w.frame = slices.Grow(w.frame[:0], length)[:length]
-	if _, err := m.MarshalToSizedBufferVT(w.frame[8:]); err != nil {
+	length, buffer := 8+m.SizeVT(), frames.Get().(*[]byte)
+	defer frames.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], length)
+	frame := (*buffer)[:length]
+	if _, err := m.MarshalToSizedBufferVT(frame[8:]); err != nil {
 		return err
 	}
-	binary.BigEndian.PutUint32(w.frame, uint32(length-8))
-	binary.BigEndian.PutUint32(w.frame[4:], crc32.ChecksumIEEE(w.frame[8:]))
-	_, err := w.file.Write(w.frame)
+	binary.BigEndian.PutUint32(frame, uint32(length-8))
+	binary.BigEndian.PutUint32(frame[4:], crc32.ChecksumIEEE(frame[8:]))
+	_, err := w.file.Write(frame)
 	return err
 }
 
