@@ -47,6 +47,17 @@ The goal of 300 MB/s has been seen only for the verification. No run had a quiet
 | The check reuses one decoder of requests | Verifying: 3.4 and 3.6 s of CPU became 3.0 and 3.3 s. |
 | The reader of contents hashes the file, on another goroutine. Before, the other reader hashed it all before the comparison began. | Verifying one part: 0.61, 0.64 and 0.61 s became 0.50, 0.50 and 0.46 s. Three parts on three cores: no change. |
 
+On a quiet machine with 32 cores and one disk, the first three steps together gave these rates for 900 MB, in MB/s. The host took processor time from the third round, in which the old build ran out of time.
+
+| | 3 shards, before | After | 256 shards, before | After |
+|---|---|---|---|---|
+| `backup create`, with its verification | 136, 258, 170 | 297, 289, 142 | 66, 66 | 128, 131, 113 |
+| `backup verify` | 564, 554, 458 | 650, 659, 525 | 1361, 1303 | 1572, 1600, 1471 |
+| `restore` | 355, 321, 257 | 454, 449, 407 | 665, 608 | 970, 960, 970 |
+| The first start | 289, 302, 234 | 355, 273, 272 | 131, 92 | 140, 89, 122 |
+
+Restoring an archive of 256 shards first took 871 MB, since each seed kept a frame's buffer. With one pool it takes 347 MB. Ten times the history of 50,000 objects raised a restore's memory from 91 to 99 MB, or from 224 to 312 MB for an archive.
+
 Tried or considered, and left:
 
 - `GOGC=400` saved a fifth of a verification's time, for twice the memory.
