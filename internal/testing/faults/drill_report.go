@@ -105,7 +105,10 @@ func (d *Drill) describe(t *timeline, back comeback, seen sightings, s Step, unt
 			return fmt.Errorf("%v: %w", s, err)
 		}
 	case s.Act == actStart && len(window.spans) > 0 && len(seen) > 0:
-		line("connections of a node", seen.spread(from, until))
+		line("connections of a node", seen.during(from, until).spread(from, nil))
+		if slow := seen.during(0, until).everSlow(); len(slow) > 0 {
+			line(fmt.Sprint("without the ", len(slow), " once slow"), seen.during(from, until).spread(from, slow))
+		}
 		line("everyone", window.latency(from, until, everyone))
 		line("their slowest second", window.slowestSecond(from, until, everyone))
 	case a.slows:

@@ -139,29 +139,32 @@ func (d *Drill) describeReturn(c comeback, all sightings, from int64, line func(
 	return err
 }
 
-// spread says when all the nodes of the last status first had about as many connections as each other, between two times.
-// Those that have been slow don't count, since they may have sent their clients away.
-func (all sightings) spread(from, to int64) string {
+// everSlow names the nodes that have called themselves slow. They may have sent their clients away.
+func (all sightings) everSlow() map[string]bool {
 	slow := map[string]bool{}
-	for _, s := range all.during(0, to) {
+	for _, s := range all {
 		for name, n := range s.Nodes {
 			if n.Slow {
 				slow[name] = true
 			}
 		}
 	}
-	all = slices.DeleteFunc(all.during(from, to), func(s sighting) bool { return s.Failed })
+	return slow
+}
+
+// spread says when the nodes of the last status, except for some, first had about as many connections as each other.
+func (all sightings) spread(from int64, except map[string]bool) string {
+	all = slices.DeleteFunc(slices.Clone(all), func(s sighting) bool { return s.Failed })
 	if len(all) == 0 {
 		return "no status answered"
 	}
 	last := all[len(all)-1]
-	fewest, most := last.connections(nil)
-	text := fmt.Sprintf("%d to %d on %d nodes by the next step; without the %d that have been slow,", fewest, most, len(last.Nodes), len(slow))
+	fewest, most := last.connections(except)
+	text := fmt.Sprintf("%d to %d by the next step, with %d nodes answering", fewest, most, len(last.Nodes))
 	for _, s := range all {
-		if len(s.Nodes) >= len(last.Nodes) && spreadOut(s.connections(slow)) {
-			return fmt.Sprintf("%s spread out after %.0f s", text, time.Duration(s.End-from).Seconds())
+		if len(s.Nodes) >= len(last.Nodes) && spreadOut(s.connections(except)) {
+			return fmt.Sprintf("%s, and spread out after %.0f s", text, time.Duration(s.End-from).Seconds())
 		}
 	}
-	fewest, most = last.connections(slow)
-	return fmt.Sprintf("%s %d to %d, so not spread out", text, fewest, most)
+	return text + ", and not spread out"
 }
