@@ -45,8 +45,24 @@ A thief with `ca.key` can also pose as a node, and record a join under the owner
 
 A joined client takes the new CA as it renews. An enrolled one does not, since its key may have been stolen with the admin's directory, and the retirement must still end that.
 
+## Figures
+
+`benchmarks/joins`, for 15 s a phase, on a quiet machine with 32 cores. Three nodes and their anchors had 12 of them. Each appliance then connects with its new certificate and reads a head, and another client commits 1,000 times a second. Each cell has three runs.
+
+| Appliances a second | Their p99, ms | The commits' p99, ms | Servers' cores | Log's bytes each |
+|---|--:|--:|--:|--:|
+| None | | 6, 6, 6 | 2.5 to 2.7 | |
+| 1,000 join | 144, 148, 147 | 29, 29, 33 | 5.2 to 5.5 | 42 |
+| 1,000 renew | 119, 118, 123 | 21, 21, 21 | 5.0 to 5.1 | 0 |
+| 2,000 join | 184, 267, 249 | 65, 216, 97 | 7.6 to 7.7 | 39 |
+| 2,000 renew | 156, 151, 150 | 58, 49, 58 | 7.4 to 7.5 | 0 |
+
+At 2,000 a second the commits miss their 50 ms. They share a process with the appliances, and we did not trace which side delays them.
+A join by itself took 24 ms and 197 bytes. Folding a million joins took 4.3 s in `BenchmarkAMillionJoins`. Both are single runs on a busy machine.
+
 ## What went wrong
 
+- A repeated join, and a certificate of an unlisted issuer, were judged by the expiry of the name. That is the latest of all its keys, so after `enroll --joined` an expired key could renew for ten years. A review found it, and each key now has its own.
 - Renewal first checked the former CA's signature, but not its list, which only the listener did. The thief's own client was refused, renewed by itself, and came back under the new CA. The test on real processes found it before it landed.
 - Each round makes a new map, about 30 times a second. A change that names the map's version, such as a quota or a split, then never succeeded from 200 ms away. The control group now counts the versions that only joins have made, and lets such a change pass them.
 - The first test of the last use had three uses and three nodes, so no two joins ever competed, and its broken rule went uncaught.

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 func revokeCommand() *cobra.Command {
@@ -114,7 +116,11 @@ func (c *invocation) holdersOf(paths []string) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	roles := map[string]string{}
+	roles, issuer := map[string]string{}, sync.OnceValues(func() (admin.Issuer, error) {
+		c.timer.Reset(c.timeout)
+		defer c.timer.Stop()
+		return c.Admin().Issuer(c.ctx)
+	})
 	for _, file := range files {
 		found, err := enrolment.CertificateIn(file, p.Credentials.CA)
 		if err != nil {
@@ -123,6 +129,13 @@ func (c *invocation) holdersOf(paths []string) (map[string]string, error) {
 		who := found.Identity
 		if !who.Revocable() {
 			return nil, fmt.Errorf("%s is the certificate of %s, who %w. Nothing has changed", file, who, admin.ErrNotRevocable)
+		}
+		if who.Online != nil {
+			if known, err := issuer(); err != nil {
+				return nil, err
+			} else if id := pki.KeyID(who.Online.Issuer); id != known.Key && !slices.Contains(known.Earlier, id) {
+				return nil, fmt.Errorf("%s is from an issuer that is retired or unknown, so anyone may have made it. Nothing has changed. If you mean %s, revoke it by name", file, who)
+			}
 		}
 		roles[who.Name] = string(who.Role)
 	}

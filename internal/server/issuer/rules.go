@@ -41,7 +41,7 @@ func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.Publ
 	d.id.Expires = f.expiry(d.term)
 	key := pki.ClientKeyFor(public, d.id)
 	if _, repeat := f.Grant(d.ca, key); repeat && !f.Ends(&d.id) {
-		if recorded := f.Lookup(name).Expires; recorded.Before(d.id.Expires) { // Otherwise a repeat would renew, whatever the grace.
+		if recorded := f.RecordedExpiry(d.ca, key); recorded.Before(d.id.Expires) { // Otherwise a repeat would renew, whatever the grace.
 			d.id.Expires = recorded
 		}
 		return d, nil
@@ -94,7 +94,7 @@ func (f *facts) renew(old held) (decision, error) {
 			return decision{}, errNoRecord(old.Identity)
 		}
 		if old.Online = nil; !f.ListsIssuer(online.Issuer) { // Its dates may be forged, so only the register's count.
-			old.Expires = entry.Expires
+			old.Expires = f.RecordedExpiry(online.CA, online.Key)
 		}
 	}
 	switch {

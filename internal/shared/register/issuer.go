@@ -36,6 +36,11 @@ type keyUnderCA struct {
 	ca  int32
 }
 
+type keyRow struct {
+	expires int64
+	grant   int32
+}
+
 func compareKeys(a, b keyUnderCA) int {
 	return cmp.Or(bytes.Compare(a.key[:], b.key[:]), cmp.Compare(a.ca, b.ca))
 }
@@ -81,7 +86,7 @@ func (t *Table) applyIssuance(change *pb.AccessChange) {
 			t.knownGrants[g], t.grants = int32(len(t.grants)), append(t.grants, g)
 		}
 		for _, key := range c.Keys {
-			t.keys.ReplaceOrInsert(t.under(c.Ca, pki.ClientKey(key)), t.knownGrants[g])
+			t.keys.ReplaceOrInsert(t.under(c.Ca, pki.ClientKey(key)), keyRow{c.Terms.Expires, t.knownGrants[g]})
 		}
 		if c.Joins {
 			t.updateToken(c.Token, func(r *tokenRow) { r.used += uint64(len(c.Keys)) })
@@ -95,10 +100,16 @@ func (t *Table) under(ca []byte, key pki.ClientKey) keyUnderCA {
 
 // Grant returns the terms of a key that is recorded under a CA.
 func (t *Table) Grant(ca ed25519.PublicKey, key pki.ClientKey) (_ Grant, found bool) {
-	if _, i, found := t.keys.Get(t.under(ca, key)); found {
-		return t.grants[i], true
+	if _, r, found := t.keys.Get(t.under(ca, key)); found {
+		return t.grants[r.grant], true
 	}
 	return Grant{}, false
+}
+
+// RecordedExpiry is that of the certificate with which a key was recorded. Its name's entry may have a later one, of another key.
+func (t *Table) RecordedExpiry(ca ed25519.PublicKey, key pki.ClientKey) time.Time {
+	_, r, _ := t.keys.Get(t.under(ca, key))
+	return unixTime(r.expires)
 }
 
 // Used is how many names have joined with a token.

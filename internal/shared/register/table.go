@@ -27,8 +27,8 @@ type Table struct {
 	tokens *btreemap.BTreeMap[string, tokenRow] // These are keyed by ID.
 
 	issuance
-	keys        *btreemap.BTreeMap[keyUnderCA, int32] // Each has the index of its grant.
-	knownGrants map[Grant]int32                       // This finds that index. A snapshot has none.
+	keys        *btreemap.BTreeMap[keyUnderCA, keyRow]
+	knownGrants map[Grant]int32 // This finds a grant's index. A snapshot has none.
 }
 
 // row is an Entry without pointers, since a node holds millions.
@@ -45,7 +45,7 @@ func NewTable() *Table {
 	return &Table{
 		rows: btreemap.New[string, row](degree, strings.Compare), rights: []*pb.Enrolment{nil}, known: map[string]uint32{},
 		stems: btreemap.New[string, struct{}](degree, strings.Compare), tokens: btreemap.New[string, tokenRow](degree, strings.Compare),
-		keys: btreemap.New[keyUnderCA, int32](degree, compareKeys), knownGrants: map[Grant]int32{},
+		keys: btreemap.New[keyUnderCA, keyRow](degree, compareKeys), knownGrants: map[Grant]int32{},
 	}
 }
 
