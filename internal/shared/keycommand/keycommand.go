@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -113,11 +114,19 @@ func (c call) run() (string, error) {
 	case len(output) > maxOutput:
 		return "", fmt.Errorf("printed over %d bytes", maxOutput)
 	case err != nil && !errors.Is(err, exec.ErrWaitDelay): // A command such as gpg may leave a daemon behind.
-		return "", fmt.Errorf("failed (%w): %.500q", err, bytes.TrimSpace(complaint))
+		return "", fmt.Errorf("failed (%w): %.500q", err, withoutKeys(complaint))
 	case len(output) == 0:
-		return "", fmt.Errorf("printed nothing: %.500q", bytes.TrimSpace(complaint))
+		return "", fmt.Errorf("printed nothing: %.500q", withoutKeys(complaint))
 	}
 	return string(output), nil
+}
+
+// keyLike matches a root key in hexadecimal, the line of a CA's key in PEM, and the lines of either in base64.
+var keyLike = regexp.MustCompile(`([A-Za-z0-9+/]{64,}\r?\n?)+[A-Za-z0-9+/=]*`)
+
+// withoutKeys makes what a command has said fit for a log. One that fails may quote its input, or its result.
+func withoutKeys(complaint []byte) []byte {
+	return keyLike.ReplaceAll(bytes.TrimSpace(complaint), []byte("[hidden]"))
 }
 
 // boundedBuffer fails once it holds more than maxOutput.

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-const key = "a secret key"
+const key = "8f2d41c07be9356a8f2d41c07be9356a8f2d41c07be9356a8f2d41c07be9356a"
 
 func name(t *testing.T, encrypt, decrypt string) {
 	t.Setenv(EncryptVariable, encrypt)
@@ -39,6 +39,9 @@ func TestNoKeyIsWrittenThatIsPlainOrLost(t *testing.T) {
 		{"base64", "echo another key", "does not give back"},
 		{"true", "base64 -d", "printed nothing"},
 		{"base64; echo no right >&2; exit 3", "base64 -d", `exit status 3): "no right"`},
+		{`echo "bad input: $(cat)" >&2; exit 2`, "base64 -d", "bad input"},
+		{"base64", "base64 -d >&2", "printed nothing"},
+		{"base64", "set -x; key=$(base64 -d); false", "exit status 1"},
 		{"yes", "base64 -d", "printed over"},
 		{"base64", "no-such-program", "not found"},
 	} {
