@@ -151,8 +151,8 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	}
 	c.lacks, c.lastKept = others != nil && others.lacks, store.LastKept(values, nil)
 	saved.Holes, saved.HasMissing = p.holes, hasMissing
-	saved.Log.LastTerm, saved.Unread = term, append(saved.Unread, others.unread()...)
-	return saved, nil
+	saved.Log.LastTerm, saved.Unread = term, slices.Concat(saved.Unread, others.unread(), p.unread())
+	return markPassedOver(c.dir, c.name, saved, p.passedOver, func() { c.Progress(fmt.Sprintf("shard %d: marking its damaged contents", part.Shard.Id)) })
 }
 
 // saveNothing writes the file of a shard of which nothing could be read.

@@ -29,8 +29,30 @@ func (s *stream) scavenge(ctx context.Context, frame *pb.Transfer, thinned []*pb
 	}
 	if hole != nil {
 		s.holes = s.holes.With(hole)
+	} else {
+		s.passedOver = s.passedOver.With(&pb.Hole{From: s.reached.GetContents(), To: reached.Contents})
 	}
 	return s.resumeAfter(ctx, frame, rows, reached)
+}
+
+// markPassedOver writes a part again if it has a receipt whose contents were passed over in some ranges.
+func markPassedOver(dir backup.Place, name string, part *pb.Part, ranges store.Holes, progress func()) (*pb.Part, error) {
+	if len(ranges) == 0 {
+		return part, nil
+	}
+	passed := store.NewPassedOver(ranges)
+	err := eachFrame(dir, name, func(frame *pb.Transfer) error {
+		progress()
+		return passed.Note(frame)
+	})
+	if err != nil || !passed.Finish() {
+		return part, err
+	}
+	return rewrite(dir, name, part, func(frame *pb.Transfer) error {
+		progress()
+		passed.Edit(frame)
+		return nil
+	})
 }
 
 // bridge writes a part that has holes again, with its chains closed. It ends the log before the first entry that a hole might have decided otherwise.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -55,8 +56,10 @@ type stream struct {
 	reached *pb.Progress
 	stuck   bool // The source has stopped at damage.
 	// If scavenges is set, a copy also gets past records that no lender has, and leaves holes.
-	scavenges bool
-	holes     store.Holes
+	scavenges  bool
+	holes      store.Holes
+	passedOver store.Holes // It may have left out contents in these ranges.
+	silent     []offer     // These copies have failed to send a frame.
 	// If heads is set, a copy gets past damaged heads. Rest is then what is left to pass on.
 	heads *remaking
 	rest  []*pb.Transfer_Row
@@ -136,15 +139,29 @@ func (s *stream) askForFrame(ctx context.Context, from offer, scavenge bool) (*p
 	p, log, err := s.ask(ctx, from.node, &pb.TransferRequest{
 		Promise: committedTo(s.request.Promise.Shard, 0), Aside: from.Aside, PastDamage: true, Scavenge: scavenge, Progress: store.ToBorrow(s.reached, s.log.StoreIndex),
 	})
-	if err != nil {
-		return nil, nil
-	}
-	defer p.close()
 	frame := new(pb.Transfer)
-	if p.receive(frame) != nil {
-		return nil, nil
+	if err == nil {
+		defer p.close()
+		err = p.receive(frame)
 	}
-	return frame, log
+	if err == nil {
+		return frame, log
+	}
+	if from.Unreadable == "" && !slices.Contains(s.silent, from) {
+		s.silent = append(s.silent, from)
+	}
+	return nil, nil
+}
+
+// unread names the copies that may have what the stream has gone without.
+func (s *stream) unread() (lines []string) {
+	if len(s.holes)+len(s.passedOver) == 0 {
+		return nil
+	}
+	for _, o := range s.silent {
+		lines = append(lines, fmt.Sprintf("%s did not answer when it was asked for what is damaged", o))
+	}
+	return lines
 }
 
 // resumeAfter gives a frame the rows of other copies, and has the source go on after those.

@@ -15,5 +15,5 @@
 //	Pebble     db, memtables, buffer, compaction, full, blockcheck, sector, manifest, manifestcopy, mended, unlisted
 //	Damage     scrub, mend, lost, dropped, noted, hidden, aside, readonly
 //	Rebuilding lending, borrow, remake, patch, correct, correct_records
-//	Backups    check, excerpt, scavenge, bridge, refill, holes
+//	Backups    check, excerpt, scavenge, passed_over, bridge, refill, holes
 package store
