@@ -62,6 +62,7 @@ func TestTwoDeadAnchorsOfFiveAreReplaced(t *testing.T) {
 	eventually(t, "the second is replaced", func() bool { return c.admin().spawn("anchor", "replace", "anchor-2").code() == ok })
 	check(t, c.Restart("anchor-2"))
 	c.flawless()
+	c.admin().run(ok, "log", "--admin").says("admin  moved  anchor-1", "admin  replaced_anchor  anchor-1", "admin  replaced_anchor  anchor-2")
 }
 
 func TestInitSaysWhatThreeAnchorsCannotSurvive(t *testing.T) {

@@ -22,5 +22,5 @@ So changes with only acts are not anchored. The price is that a restore can't te
 Entries for the register are appended without reading the log, so a call that is sent twice is there twice. A row for each call's hash would have doubled the rows. The reader leaves copies out instead, and so always reads from the start.
 A million revoked names took 200 changes, and 3.2 s to list, in one run on three cores of a busy machine.
 
-Three things happen outside the control group: a resume, the retirement of a CA, and the replacement of an anchor at its address. They are reported afterwards, and marked so.
+Four things leave no trace in the control group's state: a resume, the retirement of a CA, the replacement of an anchor at its address, and an admin's acknowledgement of a loss for some names. They are reported afterwards, and marked so.
 For a resume the node does that, from a file, since the command may have ended before the group serves.

@@ -47,6 +47,7 @@ func TestEachActIsListedOnceHoweverOftenItIsSent(t *testing.T) {
 		{Change: &pb.MapChange{Split: 1}},
 		{Change: &pb.MapChange{Split: 7}}, // This is refused.
 		{Change: &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: "x", Address: "x"}}}},
+		{Change: &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: "x", Address: "elsewhere"}}}},
 		{Change: &pb.MapChange{AddNode: &pb.NodeInfo{Name: "y", Address: "y", Anchors: []string{"x"}}}},
 		{Change: &pb.MapChange{RemoveNode: "y"}},
 		{Change: &pb.MapChange{RemoveAnchors: []string{"x"}}},
@@ -57,7 +58,7 @@ func TestEachActIsListedOnceHoweverOftenItIsSent(t *testing.T) {
 		g.apply(call)
 	}
 	must.Equal(t, g.events(t), "alice enrolled a; alice revoked a; alice enrolled a; alice revoked a; alice set_quota a; alice set_quota a; alice set_quota a; "+
-		"alice rotated_keys 2; alice set_retention; alice split_shard 1; alice added_anchor x; alice added_node y; alice removed_node y; alice removed_anchor x; "+
+		"alice rotated_keys 2; alice set_retention; alice split_shard 1; alice added_anchor x; alice moved x; alice added_node y; alice removed_node y; alice removed_anchor x; "+
 		"alice changed_map unforeseen; alice resumed token")
 }
 

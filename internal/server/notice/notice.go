@@ -158,9 +158,28 @@ func (n *Names) Acknowledge(c *frontend.Call) {
 		case answer.Pending != "" && (call.Epoch > max(answer.Latest, n.Excused()) || n.Map().Settings.Provisional):
 			c.Unavailable("%s", answer.Pending)
 		default:
-			c.Answer(&pb.Reply{Acknowledged: &pb.Acknowledged{Latest: answer.Latest, Unknown: n.unregistered(call.Names)}})
+			n.report(c, &pb.Acknowledged{Latest: answer.Latest, Unknown: n.unregistered(call.Names)})
 		}
 	}})
+}
+
+// report answers an Acknowledge. If an admin has made it for other names, the admin log is told first.
+func (n *Names) report(c *frontend.Call, answer *pb.Acknowledged) {
+	call := c.Request.GetAcknowledge()
+	epoch := min(call.Epoch, answer.Latest)
+	if len(call.Names) == 0 || epoch == 0 {
+		c.Answer(&pb.Reply{Acknowledged: answer})
+		return
+	}
+	act := pb.NewAct("acknowledged_for", strings.Join(call.Names, ","), "epoch", epoch)
+	record, _ := (&pb.AccessChange{ReportedActs: []*pb.Act{act}}).MarshalVT() // The message has no field that can fail to encode.
+	n.ask(control.Request(&pb.ControlCall{Author: strings.Clone(c.Request.Caller), Record: record}), func(reply *pb.Reply) {
+		if reply.Status == pb.Reply_OK {
+			c.Answer(&pb.Reply{Acknowledged: answer})
+		} else {
+			c.Answer(retryLater(pb.Reply_UNAVAILABLE, "the admin log has yet to list the acknowledgement: "+reply.Detail))
+		}
+	})
 }
 
 func (n *Names) unregistered(names []string) (unknown []string) {

@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/admin"
@@ -32,4 +34,23 @@ func TestEachResumeIsListedOnceEvenIfItsNodeIsRestarted(t *testing.T) {
 		}
 	})
 	must.Equal(t, listed, "admin resumed; admin resumed; ")
+}
+
+func TestALossAndWhatFollowsItAreListed(t *testing.T) {
+	c := newCluster(t, controlOnA, tellingNames)
+	k, _ := c.lose()
+	k.acknowledge(k.loss())
+	var listed []string
+	c.asAdmin(func(ctx context.Context, client *admin.Client) {
+		for range 2 {
+			must.Get(client.AcknowledgeLossFor(ctx, []string{"one", "two"}, nil))
+		}
+		must.Get(client.AcknowledgeLossForAll(ctx))
+		for e, err := range client.Log(ctx, admin.LogQuery{}) {
+			must.Do(err)
+			listed = append(listed, strings.TrimSpace(e.Author+" "+e.Action+" "+e.Subject))
+		}
+	})
+	listed = slices.DeleteFunc(listed, func(line string) bool { return strings.Contains(line, "saw_unregistered") })
+	must.Equal(t, strings.Join(listed, "; "), "admin accepted_loss 1; admin released_shard 2; admin acknowledged_for one,two; admin acknowledged_for_all")
 }
