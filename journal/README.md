@@ -488,6 +488,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-stops-at-log-damage-unflagged](bugs/salvage-stops-at-log-damage-unflagged.md): A salvage stopped at damage in a log, and called itself intact.
 - [salvage-takes-given-up-epoch](bugs/salvage-takes-given-up-epoch.md): A salvage went by one node's old map, and took an epoch that had been given up.
 - [salvage-trusts-folder-map](bugs/salvage-trusts-folder-map.md): One flipped bit in the last disk's saved map cost a salvage a shard, or everything.
+- [scavenged-contents-read-as-dropped](bugs/scavenged-contents-read-as-dropped.md): Contents that a salvage passed over could read as dropped.
 - [second-ca-rotate-makes-no-ca](bugs/second-ca-rotate-makes-no-ca.md): A second `keys ca rotate` exited 0 with no new CA.
 - [second-loss-prefers-dead-epoch](bugs/second-loss-prefers-dead-epoch.md): At a second loss, a backup of the dead epoch looked best.
 - [second-move-after-wipe](bugs/second-move-after-wipe.md): A second `move` of a node with an empty disk was never recorded.

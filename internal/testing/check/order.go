@@ -103,11 +103,12 @@ func (c *checker) noteKey(receipt *Event) {
 // keyOrder checks, across objects, that a shard never returns to a generation that it has left.
 func (c *checker) keyOrder() {
 	keys := slices.SortedFunc(maps.Keys(c.keys), func(a, b shardKey) int {
-		return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.shard, b.shard), cmp.Compare(a.key, b.key))
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.key, b.key))
 	})
 	for i := 1; i < len(keys); i++ {
 		older, newer := c.keys[keys[i-1]], c.keys[keys[i]]
-		if keys[i-1].epoch == keys[i].epoch && keys[i-1].shard == keys[i].shard && older.last.Index > newer.first.Index {
+		returned := keys[i-1].key > keys[i].key || keys[i-1].epoch == keys[i].epoch && older.last.Index > newer.first.Index
+		if returned && keys[i-1].shard == keys[i].shard {
 			c.broke(ActiveKey, "a shard committed under a generation that it had left", &older.last, &newer.first)
 		}
 	}

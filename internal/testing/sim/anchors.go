@@ -16,7 +16,7 @@ type anchorSet struct {
 // forgetting is what an anchor has cost its set's budget.
 type forgetting struct {
 	newest *program // once it has been replaced
-	// returnedUnder is set if the place was given back to an old program. That has no new folder from which to learn of the move.
+	// returnedUnder is set while the map has yet to give the place back to an old program. That has no new folder from which to learn of the move.
 	returnedUnder *pb.AnchorSet
 	// owed are the nodes that have not written to it since it was trusted on a disk that may have forgotten something.
 	// At level 2 a warm life in its place clears them all.

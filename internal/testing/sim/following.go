@@ -17,6 +17,8 @@ type follower struct {
 	object   string
 	at       ledgerlock.Head
 	contents []byte // These are that version's, or nil.
+	// damaged is set while its last watch has ended on the next version's damaged contents.
+	damaged bool
 }
 
 // startFollowers starts some, or none. The result requires them to hear of one more commit, and ends them.
@@ -37,7 +39,11 @@ func (s *sim) startFollowers(c *caller) (finish func()) {
 				head, err := c.Head(ctx, f.object)
 				for err == nil && f.at.Version < head.Version && host.Sleep(ctx, c.process, s.election) {
 				}
-				if f.at.Version < head.Version && c.process.Context().Err() == nil {
+				switch {
+				case f.at.Version >= head.Version || c.process.Context().Err() != nil:
+				case f.damaged:
+					s.blockedWatches = append(s.blockedWatches, *f)
+				default:
 					s.failf("a watch on %s is stuck at version %d of %s, whose head is %d", c.process.Machine.Name, f.at.Version, f.object, head.Version)
 				}
 			})
@@ -56,11 +62,12 @@ func (s *sim) follow(alive context.Context, c *caller, f *follower) {
 		}
 		err := c.Watch(ctx, f.object, f.at, skips, func(v ledgerlock.Value, dropped error) bool {
 			s.judge(c, dropped)
-			f.at, f.contents = v.Head(), v.Contents
+			f.at, f.contents, f.damaged = v.Head(), v.Contents, false
 			s.counts["versions watched"]++
 			return s.calm || s.Chance(0.9) || host.Sleep(ctx, c.process, s.elections(0.1, 4))
 		}, pick(s, options, append(options, ledgerlock.WithDifferences(s.mayCorrupt(f.contents))))...)
 		withdraw()
+		f.damaged = errors.Is(err, ledgerlock.ErrDamaged)
 		if errors.Is(err, check.ErrOutOfOrder) || errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped) {
 			s.failf("%s: %w", c.process.Machine.Name, err)
 		}

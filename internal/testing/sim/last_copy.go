@@ -48,3 +48,34 @@ func (s *sim) auditReturningDisks(c *caller, object string, audit func() error) 
 	}
 	return err
 }
+
+// unblockWatches takes each watch that has been stuck on damaged contents since the faults ended. A read of that version must fail
+// too, so the run counts as one that needed a disk back. The same watch must then reach the head with one of those disks.
+func (s *sim) unblockWatches(c *caller) {
+	for _, f := range s.blockedWatches {
+		c.within(progressBound, func(ctx context.Context) {
+			if _, err := c.library.GetVersion(ctx, f.object, f.at.Version+1); !errors.Is(err, ledgerlock.ErrDamaged) {
+				s.failf("a watch calls version %d of %s damaged, and a read gives: %v", f.at.Version+1, f.object, err)
+			}
+		})
+	}
+	for _, f := range s.blockedWatches {
+		s.counts[lastCopyTaken] = 1
+		if err := s.auditReturningDisks(c, f.object, func() error { return s.watchToHead(c, f) }); err != nil {
+			s.failf("a watch is stuck at version %d of %s: %w", f.at.Version, f.object, err)
+		}
+	}
+}
+
+func (s *sim) watchToHead(c *caller, f follower) (err error) {
+	c.within(2*progressBound, func(ctx context.Context) {
+		var head ledgerlock.Head
+		if head, err = c.Head(ctx, f.object); err == nil {
+			err = c.Watch(ctx, f.object, f.at, false, func(v ledgerlock.Value, dropped error) bool {
+				s.judge(c, dropped)
+				return v.Head().Version < head.Version
+			})
+		}
+	})
+	return err
+}

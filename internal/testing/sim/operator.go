@@ -169,6 +169,7 @@ func (s *sim) settle(c *caller) bool {
 		}
 		tasks.Wait()
 	})
+	s.unblockWatches(c)
 	audited := ledgerlock.Version(3)
 	if s.readsAll {
 		audited = math.MaxUint64

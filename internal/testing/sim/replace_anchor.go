@@ -99,5 +99,6 @@ func (a reshaper) putInPlace(p *program, values []*pb.Value) {
 	if !a.change(&pb.MapChange{Values: values, Anchors: []*pb.AnchorInfo{{Name: m.Name, Address: p.listensAt()}}}) {
 		s.failf("%s was not replaced", m.Name)
 	}
+	m.returnedUnder = nil // From here on a real admin goes to that address too, and gives no help.
 	s.note("reshape: anchor replaced")
 }

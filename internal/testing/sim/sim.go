@@ -60,6 +60,8 @@ type sim struct {
 	disaster
 	decay
 	watchers
+
+	blockedWatches []follower // These have ended on damaged contents.
 }
 
 // Run runs one seed, and fails the test if a rule or a promise breaks. Logs go to out, unless that is nil.
