@@ -339,6 +339,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [line-takes-intent-of-line-with-id](bugs/line-takes-intent-of-line-with-id.md): A line took the intent of another that had its own ID.
 - [list-rerun-revives-narrowed-profile](bugs/list-rerun-revives-narrowed-profile.md): Running `enroll --list` again revived a profile that narrowing had ended.
 - [load-blamed-a-stalled-clients-closure](bugs/load-blamed-a-stalled-clients-closure.md): The tests' load took a stalled client's closure for a fault.
+- [loss-from-archive-empties-split-range](bugs/loss-from-archive-empties-split-range.md): Accepting a loss from an archive could empty half of a shard.
 - [loss-names-wrong-kept](bugs/loss-names-wrong-kept.md): A signed loss said that lost versions had come through.
 - [loss-test-counts-a-later-segment](bugs/loss-test-counts-a-later-segment.md): The test of accepting a loss counted a segment that no store points into.
 - [lost-contents-stop-all-scrub-repairs](bugs/lost-contents-stop-all-scrub-repairs.md): One unreadable version kept the scrub from ever repairing a store.

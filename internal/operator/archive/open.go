@@ -89,6 +89,22 @@ func OpenAt(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA
 	return s.open(ctx, rt, t)
 }
 
+// LastBeforeSplit returns the last segment at which the base is ready, and has a range of hashes in one part. It returns nothing if there is none.
+func (b *Base) LastBeforeSplit(ctx context.Context, first, last uint64) (name string, _ error) {
+	for low, high := b.tip.ReadyIn, b.tip.Number; low <= high; {
+		t, err := b.tipAt(ctx, b.tip.base(), low+(high-low)/2)
+		if err != nil {
+			return "", err
+		}
+		if rangeAt(t.state, first) == rangeAt(t.state, last) {
+			name, low = t.name(), t.Number+1
+		} else {
+			high = t.Number - 1
+		}
+	}
+	return name, nil
+}
+
 // explain names the store in an error. If that is damage, it also looks for a segment to fall back on.
 func (s source) explain(ctx context.Context, err error) error {
 	if damage, ok := errors.AsType[*DamagedError](err); ok {

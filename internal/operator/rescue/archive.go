@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
@@ -24,6 +26,16 @@ func (a *Archive) Load() (*pb.Backup, error) { return a.Backup, nil }
 func (a *Archive) VerifyAccess(*pb.Backup) error { return nil }
 
 func (a *Archive) access(*pb.Backup) ([][]byte, error) { return a.changes, nil }
+
+func (a *Archive) errUncovered(ctx context.Context, shard *pb.ShardInfo) error {
+	split := fmt.Errorf("the archive has a split of shard %d that the cluster has not finished, or has forgotten, and one shard can't go on from two logs. "+
+		"To keep all that the archive has, restore the whole cluster", shard.Id)
+	name, err := a.LastBeforeSplit(ctx, shard.First, shard.Last)
+	if name == "" {
+		return errors.Join(split, err)
+	}
+	return fmt.Errorf("%w. To give up what followed the split, add: --up-to %s", split, name)
+}
 
 func (a *Archive) frames(ctx context.Context, part *pb.Part, visit Visitor) error {
 	_, err := a.Verify(ctx, Pass{Parts: []*pb.Part{part}, visitors: []Visitor{visit}})
@@ -74,7 +86,7 @@ func (a *Archive) Verify(ctx context.Context, p Pass) ([]Census, error) {
 		if err := part.visit(part.header, &pb.Transfer{End: true}); err != nil {
 			return nil, err
 		}
-		p.Parts[i].Bytes, censuses = part.bytes, append(censuses, Census{Census: part.counter.Census})
+		p.Parts[i].Bytes, censuses = part.bytes, append(censuses, Census{Census: part.counter.Census, onlyOwnRange: true})
 	}
 	return censuses, nil
 }

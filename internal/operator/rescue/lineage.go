@@ -56,6 +56,9 @@ func partFor(b *pb.Backup, shard *pb.ShardInfo) (nearest *pb.Part) {
 
 // holds reports whether a part has the rows of a shard's range. A parent has its child's until the split has ended.
 func (c *Census) holds(part *pb.Part, shard *pb.ShardInfo) bool {
+	if c.onlyOwnRange {
+		return part.Shard.First <= shard.First && shard.Last <= part.Shard.Last
+	}
 	last := min(part.LogOf().AsMade().Last, store.LastKept(c.Values, c.endedSplits))
 	for _, child := range c.endedSplits {
 		if first, logged := c.loggedSplits[child]; logged {

@@ -104,7 +104,7 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		p.Census = censuses[0]
 	}
 	if !p.Census.holds(p.Part, target) {
-		return nil, errUncovered(target)
+		return nil, p.source.errUncovered(ctx, target)
 	}
 	if p.Begun && v.shard(newShard.Id).GetServing() {
 		return p, nil

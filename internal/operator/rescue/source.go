@@ -22,6 +22,8 @@ type Source interface {
 	frames(ctx context.Context, part *pb.Part, visit Visitor) error
 	// access returns as much of the access log as is sound. Verify must have been called.
 	access(b *pb.Backup) ([][]byte, error)
+	// errUncovered says that no one part has all of a shard's range.
+	errUncovered(ctx context.Context, shard *pb.ShardInfo) error
 }
 
 // Visitor takes the frames of one part in order, each with the part's first frame. It may change their rows' values, and keeps no row.
@@ -57,6 +59,10 @@ func (s backupSource) VerifyAccess(b *pb.Backup) error {
 }
 
 func (s backupSource) access(b *pb.Backup) ([][]byte, error) { return soundAccess(s.place, b) }
+
+func (s backupSource) errUncovered(_ context.Context, shard *pb.ShardInfo) error {
+	return errUncovered(shard)
+}
 
 func (s backupSource) frames(_ context.Context, part *pb.Part, visit Visitor) error {
 	name := backup.PartName(part.Shard.Id)

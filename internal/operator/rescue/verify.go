@@ -55,6 +55,8 @@ type Census struct {
 	endedAt      map[uint32]uint64 // This is the first of those entries that ends each child's split.
 	// expected has what each logged commit expects, until they have been counted.
 	expected []objectVersion
+	// onlyOwnRange is set for an archive's part, which unlike a parent's store has no rows of a child's range.
+	onlyOwnRange bool
 }
 
 type objectVersion struct {

@@ -1,0 +1,51 @@
+package scenario
+
+import (
+	"context"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// acceptLoss has shard 1 go on from the archive, up to a segment.
+func (v *vault) acceptLoss(upTo string) error {
+	return v.cluster.newDesk().run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
+		plan, err := admin.Assess(ctx, 1, &rescue.Archive{Base: must.Get(archive.OpenAt(ctx, p, v.store, v.cluster.issuer.CA, upTo))})
+		if err == nil {
+			_, err = admin.Accept(ctx, plan)
+		}
+		return err
+	})
+}
+
+// The archive has a split that the cluster has forgotten. Unlike a parent's store, its part of the parent has nothing of the child.
+func TestALossIsNotAcceptedFromHalfOfAnArchivedRange(t *testing.T) {
+	c := newChronicle(t, controlOnA)
+	v, rollBack := c.newVault(), c.saveForFalseWord()
+	a := v.follow(keepAll)
+	for i := range 6 {
+		c.put(i)
+		c.RunFor(shortLag)
+	}
+	k := c.newClient()
+	head := func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(0)) }
+	get(k, head)
+	c.change(&pb.MapChange{Split: 1})
+	c.RunFor(3 * time.Minute)
+	a.Kill()
+	rollBack()
+	_, err := begin(k, head).wait()
+	must.Fail(t, err, "rolled back")
+
+	err = v.acceptLoss(v.read().Name)
+	must.Fail(t, err, "--up-to")
+	must.Do(v.acceptLoss(regexp.MustCompile(`epoch-\S+`).FindString(err.Error())))
+	c.lacksExactly(nil)
+}
