@@ -26,7 +26,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-const vectorsFile = "docs/protocol-vectors.json"
+const vectorsFile = "docs/internals/protocol-vectors.json"
 
 var updateVectors = flag.Bool("update-vectors", false, "rewrite "+vectorsFile+", which is a change of format")
 

@@ -36,7 +36,7 @@ At 110,000/s, one run each. Receiving took 3.4 µs without any of them.
 | Frames that are not zeroed | 3.6 µs |
 | `O_DSYNC` for the log, in place of `fdatasync` | In a loop, 160 to 211 µs a write against 203 to 289. In the nodes, 4.27 and 4.41 cores against 4.33 and 4.66, and the same idle commit. At a thousand writes a second it is worth about 0.3 µs a commit. |
 
-`O_DSYNC` is as durable on Linux. But direct writes survive our [power cuts](../docs/testing.md#power-loss) with no sync at all, so that test could not tell if it weren't, and macOS would need the sync anyway. We kept the explicit one.
+`O_DSYNC` is as durable on Linux. But direct writes survive our [power cuts](../docs/internals/testing.md#power-loss) with no sync at all, so that test could not tell if it weren't, and macOS would need the sync anyway. We kept the explicit one.
 
 ## What we weighed, and left
 

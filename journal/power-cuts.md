@@ -1,6 +1,6 @@
 # Power cuts on real machines
 
-These runs were made before the first release. [docs/testing.md](../docs/testing.md#power-loss) has the method.
+These runs were made before the first release. [docs/internals/testing.md](../docs/internals/testing.md#power-loss) has the method.
 
 Three nodes, three anchors and the load ran on seven VMs whose power cuts drop unsynced writes, with keys rotating every 5 s.
 Direct I/O survives such a cut even with no sync, so two altered builds (`go build -overlay`) show that the syncs themselves matter.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The author of a specification fills its gaps from memory of the code. So a second model, which was given only docs/protocol.md, the vectors and the .proto files, wrote `clients/typescript` and reported whatever it had to guess.
+The author of a specification fills its gaps from memory of the code. So a second model, which was given only docs/internals/protocol.md, the vectors and the .proto files, wrote `clients/typescript` and reported whatever it had to guess.
 
 ## What it found
 

@@ -65,7 +65,7 @@ func TestARuleFindsItsTextInAFileAPackageOrAnywhere(t *testing.T) {
 }
 
 func TestGuaranteesNameFilesAndTestsThatExist(t *testing.T) {
-	page := string(must.Get(os.ReadFile(filepath.Join(root, "docs", "guarantees.md"))))
+	page := string(must.Get(os.ReadFile(filepath.Join(root, "docs", "internals", "promises.md"))))
 	for _, m := range regexp.MustCompile("`([a-z0-9]+)\\.(Test\\w+)`").FindAllStringSubmatch(page, -1) {
 		if pkg, test := m[1], m[2]; !hasTest("internal/*/"+pkg, test) && !hasTest(strings.TrimPrefix(pkg, "ledgerlock"), test) {
 			t.Errorf("there is no test %s", m[0])

@@ -1,4 +1,4 @@
-// Every vector in docs/protocol-vectors.json.
+// Every vector in docs/internals/protocol-vectors.json.
 import assert from "node:assert/strict";
 import crypto, { X509Certificate } from "node:crypto";
 import fs, { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
@@ -47,7 +47,7 @@ interface Vectors {
   bad_verdicts: Strings<"json" | "flaw">[];
 }
 
-const vectors = JSON.parse(readFileSync(new URL("../../../../docs/protocol-vectors.json", import.meta.url), "utf8")) as Vectors;
+const vectors = JSON.parse(readFileSync(new URL("../../../../docs/internals/protocol-vectors.json", import.meta.url), "utf8")) as Vectors;
 const { ca } = vectors.certificates;
 const trust = new Trust(ca);
 const bytes = (text: string): Buffer => Buffer.from(text, "hex");
