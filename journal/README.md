@@ -72,6 +72,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [admitting-handshakes](admitting-handshakes.md): The pace of handshakes, and the figures of the storms.
 - [resuming-tls](resuming-tls.md): What resumption and remembered certificates gain.
 - [spreading-connections](spreading-connections.md): Evening out connections after a site returns.
+- [following-a-prefix](following-a-prefix.md): Waiting at no cost, exposing a rollback, and what a follower may know.
 
 ## Overload and slow machines
 
@@ -118,6 +119,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [ending-a-cluster](ending-a-cluster.md): A restore retires the old anchors, and takes its date once.
 - [heads-from-records](heads-from-records.md): Heads as a cache of the records, and which repairs went.
 - [parallel-backups](parallel-backups.md): Backups and restores that take shards side by side.
+- [archive](archive.md): One signed chain of pages, and what can be hidden from it.
+- [buckets](buckets.md): Objects that are only created, and writes whose replies were lost.
+- [restoring-an-archive](restoring-an-archive.md): What the admin is told, and what the test of a total loss found.
+- [what-a-salvage-reads](what-a-salvage-reads.md): Every place in which a salvage looks for data.
 
 ## Changing and running a cluster
 
@@ -140,6 +145,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [halt-detail](halt-detail.md): What a halted shard tells whom.
 - [access-log](access-log.md): The register as one chain of numbered changes, for a million names.
 - [keys-from-a-command](keys-from-a-command.md): Keeping the root keys and the CA's key off every disk.
+- [admin-log](admin-log.md): Why the admin log is the access log.
+- [keys-in-a-tpm](keys-in-a-tpm.md): P-256 keys, and how the agent keeps one in a TPM.
+- [joining](joining.md): Tokens, the online issuer, and renewals that don't grow the access log.
 
 ## Fleets
 
@@ -152,6 +160,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [audit](audit.md): Auditing with evidence that doesn't come from the receipt.
 - [rollout-plan](rollout-plan.md): A rollout as one stored plan.
 - [differences](differences.md): Sending an agent only what has changed, and a cheaper report.
+- [going-back](going-back.md): A new version is on trial, and the agent goes back by itself.
+- [last-contact](last-contact.md): Nodes record each agent's last contact, and tell clones from reconnects.
+- [absent-appliances](absent-appliances.md): Waves record who was off, need one success each, and can be watched.
+- [revert-speed](revert-speed.md): Reverting a million objects with two calls each.
 
 ## Testing
 
