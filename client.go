@@ -70,6 +70,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 		s.Place = link.Here()
 	}
 	c.pool.RunsAt(s.Place)
+	c.pool.WatchesAs(s.Agent)
 	if renewing != nil {
 		renewing.Pool = c.pool
 		c.renewer = renewal.New(*renewing)

@@ -15,7 +15,11 @@ Just before each batch of commits, a run asks the nodes, and stores a numbered r
 | B finds it off, and stalls. It returns, A cuts it off, and B then stores its finding. | A stores a record even if all are online. Each number is created once, so B loses, and asks again. |
 | A run records it as off, and is killed. It returns before the next run. | A later record stands over an earlier one. Each count also records those that have returned, which then owe a report. |
 
-An appliance that returns and is cut off while no run is looking stays `off`, unless it uses `--confirm-within`, whose report comes first. Telling that from its last contact would compare clocks, and would change with a node's restart.
+The record has a stamp of each absent agent's last contact, so any later run can tell that it has been back, without comparing clocks. If a node restarts before any run has looked, that is forgotten, and only `--confirm-within` shows it. See [the bug](bugs/returned-appliance-stays-off.md).
+
+For ten minutes after a node's restart, the nodes can't say that an agent is off, since it may only have yet to notice. At first a wave counted all of those as silent, so every restart stopped rollouts.
+But a wave asks only whether the change can have harmed it, and one without a connection can't get the change. So it is excused, provided that its report says that it names itself in each watch.
+Waiting out the ten minutes would have been as safe, and as slow. Excusing earlier agents too would have excused a third of such a fleet after each restart, with no sure sight of their return.
 
 | Not chosen | Why |
 |---|---|

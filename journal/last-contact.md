@@ -15,7 +15,8 @@ A node already kept the time of each connection's last request, and a heartbeat 
 | Any watch on the configuration | It covers agents without `--report`. | An admin's `watch` passes for the appliance, and a node holds up to a million watches. |
 | **A watch on the report's marker, by a writer of it** | Agents have made that watch since before this design. It names one agent, and the usual rights cover it. | An agent without `--report` has no contact. Neither has one that can't start its watch, until it can. |
 
-So a node does its work when an agent connects and when it leaves. A connection's state grew by one pointer.
+That watch may come [too late](bugs/returned-appliance-stays-off.md), so new agents also name their marker in every other watch.
+A node does its work when an agent connects and when it leaves. A connection's state grew by one pointer.
 
 A client pings only when its node has been silent, so a notice of a key rotation puts its heartbeat off. The first version missed that, and would have called such an agent off. The node now counts from its last notice too.
 New agents name their heartbeat in the watch. For the others the node allows the ten minutes within which every release pings.

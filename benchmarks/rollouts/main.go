@@ -30,6 +30,7 @@ var (
 	brief   = flag.Bool("brief", false, "leave out the diff and show, and stop after the first revert, which takes half the disk")
 	reports = flag.Bool("reports", true, "give each appliance a report")
 	online  = flag.Int("online", 60000, "with -reports, the most `agents` that are connected")
+	waves   = flag.String("waves", "", "time only a rollout in these `waves`, which the connected agents apply while the others are off")
 )
 
 type rig struct {
@@ -54,13 +55,19 @@ func main() {
 	must.Do(os.MkdirAll(filepath.Join(r.dir, "out", "site"), 0o700))
 	for i := range *objects {
 		names = append(names, fmt.Sprintf("site/%05d", i))
-		must.Do(os.WriteFile(filepath.Join(r.dir, "out", names[i]), text(), 0o600))
 	}
 	must.Do(os.WriteFile(filepath.Join(r.dir, "one"), text(), 0o600))
 	must.Do(os.WriteFile(filepath.Join(r.dir, "names"), []byte(strings.Join(names, "\n")), 0o600))
 	must.Do(os.WriteFile(filepath.Join(r.dir, "canaries"), []byte(strings.Join(names[:*objects/100], "\n")), 0o600))
 
 	r.time("rollout, creating", "committed", *objects, "rollout one --objects names --create --id", newID())
+	if *waves != "" {
+		r.timeWaves(ctx, names[:min(*online, *objects)], newID)
+		return
+	}
+	for _, name := range names {
+		must.Do(os.WriteFile(filepath.Join(r.dir, "out", name), text(), 0o600))
+	}
 	r.time("audit", "versions", *objects, "audit site/")
 	if !*brief {
 		r.time("--dry-run --diff", "unsent", *objects, "rollout --from out --dry-run --diff --id", newID())
@@ -92,6 +99,15 @@ func main() {
 	id = newID()
 	r.time("rollout of one file", "committed", *objects, "rollout one --id", id)
 	r.time("its revert", "reverted", *objects, "rollouts revert", id, "--id", newID())
+}
+
+func (r rig) timeWaves(ctx context.Context, connected []string, newID func() ledgerlock.ID) {
+	r.report(ctx, newID())
+	defer r.connect(ctx, connected)()
+	r.time("fleet status", "online", len(connected), "fleet status site/")
+	wait := r.applyNext(ctx, connected)
+	r.time("rollout in waves", "committed", *objects, "rollout one --waves", *waves, "--id", newID())
+	wait()
 }
 
 // text returns 1 KiB in 16 lines, which differ from those of any other call, and compress little.

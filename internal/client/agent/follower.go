@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
@@ -59,6 +60,9 @@ func (f *follower) newClient() error {
 		s.Told = f.toldOf
 		s.Uncompressed = f.Uncompressed
 		s.OnRenewal = f.noteRenewal
+		if f.Report != "" {
+			s.Agent = fleet.ReportMarker(f.Report, f.Object)
+		}
 	})
 	if err != nil {
 		return err

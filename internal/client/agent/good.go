@@ -43,9 +43,9 @@ func (a *agent) chooseGood(ctx context.Context, next entry) (*entry, []byte, err
 func (a *agent) lastGood(ctx context.Context, next entry) (*entry, []byte, error) {
 	r, anything := a.record, a.ConfirmWithin > 0
 	switch {
-	case r.Good != nil:
+	case r.Good != nil && a.contents != nil:
 		return r.Good, a.good, nil
-	case !anything && (a.Hook == "" || r.onTrial()):
+	case r.Good == nil && !anything && (a.Hook == "" || r.onTrial()):
 		return nil, nil, nil
 	case a.contents != nil && (r.Version.Version > 0 || !a.placed):
 		return &r.entry, a.contents, nil
@@ -54,17 +54,21 @@ func (a *agent) lastGood(ctx context.Context, next entry) (*entry, []byte, error
 	if err != nil {
 		return nil, nil, a.failed(next.Version, "write", err)
 	}
-	if r.Version.Version > 0 {
-		inFile := sum
-		if len(found) == 0 || sum == next.Contents {
-			inFile = ledgerlock.Hash{}
+	inFile := sum
+	if len(found) == 0 || sum == next.Contents || r.Good != nil && sum == r.Replaces {
+		inFile = ledgerlock.Hash{}
+	}
+	if r.Good != nil {
+		if later, err := a.laterInFile(ctx, inFile, next.Version.Version-1); err != nil || later == 0 {
+			return a.record.Good, a.good, err // A loss may have taken it during the wait.
 		}
+	} else if r.Version.Version > 0 {
 		if contents, _, err := a.recall(ctx, inFile, next.Version.Version-1); err != nil || contents != nil {
 			return &r.entry, contents, err
 		}
 	}
 	// A trial with no good version may have begun on a file that holds a lost one.
-	if sum == next.Contents || len(found) > ledgerlock.MaxContents || len(found) == 0 && !anything || len(found) > 0 && r.onTrial() {
+	if sum == next.Contents || len(found) > ledgerlock.MaxContents || len(found) == 0 && !anything || len(found) > 0 && r.onTrial() && r.Good == nil {
 		return nil, nil, nil
 	}
 	return &entry{Version{Object: a.Object, File: a.File, Epoch: r.Epoch}, sum}, found, nil
@@ -90,31 +94,41 @@ func (a *agent) recallKept(ctx context.Context) error {
 	return nil
 }
 
-// recall gets the contents of the record's version. It says why not if they are gone, or if the file may hold a later version, up to last,
-// as it does when the record is from a snapshot. inFile is the file's SHA-256, or zero if that does not matter.
+// recall gets the contents of the record's version. It says why not if they are gone, or if the file may hold a later version.
 func (a *agent) recall(ctx context.Context, inFile ledgerlock.Hash, last ledgerlock.Version) (contents []byte, why string, _ error) {
-	v := a.record.Version
-	if a.record.wentBack() {
-		contents = a.good
+	if later, err := a.laterInFile(ctx, inFile, last); err != nil || later > 0 {
+		return nil, fmt.Sprintf("it may hold version %d", later), err
 	}
+	if a.record.wentBack() && a.good != nil {
+		return a.good, "", nil
+	}
+	v := a.record.Version
 	if err := a.await(ctx, fetchTimeout, func(ctx context.Context) error {
-		for later := v.Version + 1; later <= last && !inFile.IsZero(); later++ {
-			if o, err := a.source.fetch(ctx, later); err != nil || later > v.Version+maxLater || !o.deleted && sha256.Sum256(o.contents) == inFile {
-				contents, why = nil, fmt.Sprintf("it may hold version %d", later)
-				return ctx.Err()
-			}
-		}
-		if contents == nil {
-			why = "the cluster no longer has " + v.name()
-			if o, err := a.source.fetch(ctx, v.Version); err == nil && o.Head == v.Head {
-				contents = o.contents
-			}
+		if o, err := a.source.fetch(ctx, v.Version); err == nil && o.Head == v.Head {
+			contents = o.contents
 		}
 		return ctx.Err()
 	}); err != nil {
 		return nil, "", fmt.Errorf("cannot fetch %s: %w", v.name(), err)
 	}
-	return contents, why, nil
+	return contents, "the cluster no longer has " + v.name(), nil
+}
+
+// laterInFile returns a version after the record's, up to last, that the file may hold, as it does when the record is from a snapshot.
+// It returns 0 if there is none. inFile is the file's SHA-256, or zero if that does not matter.
+func (a *agent) laterInFile(ctx context.Context, inFile ledgerlock.Hash, last ledgerlock.Version) (found ledgerlock.Version, _ error) {
+	own := a.record.Version
+	if err := a.await(ctx, fetchTimeout, func(ctx context.Context) error {
+		for later := own.Version + 1; later <= last && !inFile.IsZero() && found == 0; later++ {
+			if o, err := a.source.fetch(ctx, later); err != nil || later > own.Version+maxLater || !o.deleted && sha256.Sum256(o.contents) == inFile {
+				found = later
+			}
+		}
+		return ctx.Err()
+	}); err != nil {
+		return 0, fmt.Errorf("cannot fetch the versions after %s: %w", own.name(), err)
+	}
+	return found, nil
 }
 
 // mayBeLost reports whether a loss may have taken the good version of a trial, whose own version is from an epoch.

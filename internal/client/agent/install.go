@@ -113,16 +113,26 @@ func (a *agent) save() error {
 
 // failed reports the failure of a step, and returns it.
 func (a *agent) failed(v Version, step string, err error) error {
-	a.reporter.tell(failure(v, step, describe(err)))
+	a.tell(failure(v, step, describe(err)))
 	return err
+}
+
+// tell reports an outcome that may take the place of a success which the cluster has yet to hear of.
+func (a *agent) tell(o fleet.Outcome) {
+	if r := &a.record; r.Good != nil {
+		o.LastApplied = r.Good.Version.Version
+	} else if !r.onTrial() {
+		o.LastApplied = r.Version.Version
+	}
+	a.reporter.tell(o)
 }
 
 // announce reports what the record says, so that a restart loses no outcome.
 func (a *agent) announce() {
 	r := &a.record
 	if a.held {
-		if a.reporter.tell(outcome(r.Version, fleet.Held)); a.head != nil && !r.rejects(a.head.Version) {
-			a.reporter.tell(outcome(a.head.Version, fleet.Held))
+		if a.tell(outcome(r.Version, fleet.Held)); a.head != nil && !r.rejects(a.head.Version) {
+			a.tell(outcome(a.head.Version, fleet.Held))
 		}
 		return
 	}

@@ -196,6 +196,7 @@ func (r *reporter) add(ctx context.Context, client *ledgerlock.Client, outcomes 
 func (r *reporter) extend(contents []byte, outcomes []fleet.Outcome) (_ []byte, err error) {
 	err = errNoNews
 	for _, o := range outcomes {
+		o.NamesWatches = true
 		if next := fleet.AddToReport(contents, r.Object, o); next != nil {
 			contents, err = next, nil
 		}

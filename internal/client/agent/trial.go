@@ -86,12 +86,8 @@ func (a *agent) confirm(ctx context.Context, limit time.Duration) {
 	}
 	r.Waits++
 	a.saveOrNote()
-	var delay time.Duration
-	if a.hooked {
-		delay = settleTime
-	}
-	err := a.reach(ctx, delay, limit)
-	if a.lookAfterFile(); a.held { // The file must still be the one on trial.
+	err := a.reach(ctx, settleTime, limit) // An earlier process may have run the hook a moment ago.
+	if a.lookAfterFile(); a.held {         // The file must still be the one on trial.
 		r.Waits--
 		return
 	}

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -258,4 +260,46 @@ func TestAHeldFileIsLeftAloneEvenDuringATrial(t *testing.T) {
 		s.run(time.Minute)
 		s.ends("newer", "newer", "3 applied")
 	})
+}
+
+func TestARestartJustAfterTheHookConfirmsNothingEarly(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("good")
+		s.commit("cuts soon")
+		s.run(time.Second)
+		s.run(time.Minute)
+		s.ends("good", "good, cuts soon, good", "2 failed confirm, back to 1")
+	})
+}
+
+func TestARecordFromAnEarlierTrialDoesNotUndoLaterVersions(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("one")
+		s.commit("two")
+		s.run(2 * time.Second)
+		restore := s.snapshot("state")
+		s.apply("three", "four")
+		restore()
+		s.hooks = nil
+		s.apply("fails")
+		s.ends("four", "fails, fails, fails, four", "5 failed hook, back to 0")
+	})
+}
+
+func TestAHeldAgentReportsWhatItLastApplied(t *testing.T) {
+	for _, offline := range []time.Duration{0, 40 * time.Second} {
+		atSite(t, 0, func(s *site) {
+			s.apply("one")
+			s.duringHook(func() { s.outage(offline) })
+			s.apply("two")
+			s.byHand(Hold(s.path()))
+			for range 10 {
+				s.apply("newer")
+				s.expect("the last applied version", fleet.LastApplied(fleet.ParseReport(s.report, "config")), ledgerlock.Version(2))
+			}
+			must.Get(Release(s.path()))
+			s.run(time.Minute)
+			s.expect("the last applied version", fleet.LastApplied(fleet.ParseReport(s.report, "config")), ledgerlock.Version(12))
+		})
+	}
 }

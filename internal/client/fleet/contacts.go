@@ -33,8 +33,9 @@ type Contact struct {
 	// Clones has two places in which the agent, or its name, runs at once. It is otherwise empty.
 	Clones []Place `json:"clones,omitzero"`
 
-	heard   time.Duration // The last contact was no earlier than this time of the runtime.
-	leaving bool          // The presence is Unknown only because the agent's connection has just ended.
+	heard time.Duration       // The last contact was no earlier than this time of the runtime.
+	stamp uint32              // This differs for each contact. It is 0 if the last is not known.
+	found pb.Contact_Presence // This tells the kinds of Unknown apart.
 }
 
 // Place is where one of a name's connections comes from.
@@ -90,14 +91,13 @@ func (q *inquiry) fill(ctx context.Context, call *pb.ContactsCall, contacts []Co
 }
 
 func contactOf(m *pb.Contact, asked time.Duration, now time.Time) Contact {
-	c := Contact{Presence: Unknown, Detail: m.Detail, Name: m.Last.GetName(), Address: m.Last.GetAddress()}
+	c := Contact{Presence: Unknown, Detail: m.Detail, Name: m.Last.GetName(), Address: m.Last.GetAddress(), stamp: m.Last.GetStamp(), found: m.Presence}
 	switch m.Presence {
 	case pb.Contact_ONLINE:
 		c.Presence = Online
 	case pb.Contact_OFF:
 		c.Presence = Off
 	default:
-		c.leaving = m.Presence == pb.Contact_LEAVING
 	}
 	if m.Last != nil {
 		ago := time.Duration(m.Last.HeardAgoMs) * time.Millisecond

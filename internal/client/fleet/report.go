@@ -54,6 +54,11 @@ type Outcome struct {
 	RolledBack bool `json:"rolled_back,omitzero"`
 	// BackTo is that good version. It is 0 for what the file held before its first version.
 	BackTo proof.Version `json:"back_to,omitzero"`
+	// LastApplied is the last version that has succeeded. A report has it only in its own Outcome, and only if no outcome shows that version,
+	// as when it is now Held, or eight later ones have failed their checks.
+	LastApplied proof.Version `json:"last_applied,omitzero"`
+	// NamesWatches means that the agent names itself in each watch, so that it gets no version unseen. Only a report's own Outcome has it.
+	NamesWatches bool `json:"names_watches,omitzero"`
 }
 
 func (o Outcome) repeats(earlier Outcome) bool {
@@ -79,6 +84,21 @@ func ParseReport(contents []byte, object string) []Outcome {
 	return append([]Outcome{r.Outcome}, r.Earlier...)
 }
 
+// LastApplied returns the last version that an agent has applied or gone back to, or 0 if its report has none.
+func LastApplied(outcomes []Outcome) proof.Version {
+	for _, o := range outcomes {
+		switch {
+		case o.LastApplied != 0:
+			return o.LastApplied
+		case o.Status == Applied:
+			return o.Version
+		case o.RolledBack:
+			return o.BackTo
+		}
+	}
+	return 0
+}
+
 // ReportedObject returns the object that some contents report on, or "" if they are no report.
 func ReportedObject(contents []byte) string {
 	var r AgentReport
@@ -94,6 +114,10 @@ func AddToReport(contents []byte, object string, news Outcome) []byte {
 	if slices.ContainsFunc(all, news.repeats) {
 		return nil
 	}
+	applied, namesWatches := cmp.Or(news.LastApplied, LastApplied(all)), news.NamesWatches
+	if news.LastApplied, news.NamesWatches = 0, false; len(all) > 0 {
+		all[0].LastApplied, all[0].NamesWatches = 0, false
+	}
 	all = slices.Insert(slices.DeleteFunc(all, func(o Outcome) bool { return o.Hash == news.Hash }), 0, news)
 	slices.SortStableFunc(all, func(a, b Outcome) int {
 		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Version, a.Version))
@@ -105,6 +129,10 @@ func AddToReport(contents []byte, object string, news Outcome) []byte {
 		}
 		all = slices.Delete(all, oldest, oldest+1)
 	}
+	if news.Status != Applied && !news.RolledBack && LastApplied(all) != applied {
+		all[0].LastApplied = applied
+	}
+	all[0].NamesWatches = namesWatches
 	next, _ := json.Marshal(AgentReport{reportFormat, object, all[0], all[1:]}) // It has no field that can fail.
 	return append(next, '\n')
 }

@@ -3,9 +3,13 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
 	"slices"
 	"strconv"
 	"strings"
+	"unique"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -19,11 +23,35 @@ type listedReport struct {
 	name  string
 	// These are the heads of the report and of its marker. The first is 0 if the agent has yet to report.
 	version, marker proof.Version
+	// read is what a tally has last read there. Most readings are alike, so a million take little room.
+	read unique.Handle[reading]
 }
 
-// listReports lists all that the profile may read, since a report may have any name.
-// It passes on each ordinary object that is no report, in order.
-func (f Fleet) listReports(ctx context.Context, other func(Head)) (index reportIndex, err error) {
+func aboutOf(object string) uint64 {
+	sum := sha256.Sum256([]byte(object))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// key is reportOn.key, without the work of making the marker's name.
+func (r listedReport) key() nameKey {
+	name := append(append(make([]byte, 0, proof.MaxObjectName), r.name...), reportMark...)
+	sum := sha256.Sum256(hex.AppendEncode(name, binary.BigEndian.AppendUint64(make([]byte, 0, keyBytes), r.about)))
+	return nameKey(sum[:])
+}
+
+// listReports lists all that the profile may read, since a report may have any name. It passes on each ordinary object that is no report, in order.
+// It brings an earlier index up to date in place, so that a large one is not held twice. After an error it has done only some of that.
+func (f Fleet) listReports(ctx context.Context, index reportIndex, other func(Head)) (reportIndex, error) {
+	var added reportIndex
+	seen := make([]bool, len(index))
+	note := func(about uint64, name string, version, marker proof.Version) {
+		r := listedReport{about: about, name: name, version: version, marker: marker}
+		if i, found := slices.BinarySearchFunc(index, r, compareReports); found {
+			index[i].version, index[i].marker, seen[i] = version, marker, true
+		} else {
+			added = append(added, r)
+		}
+	}
 	var last Head // This is the last ordinary object. A marker comes right after its report.
 	isReport := false
 	passLast := func() {
@@ -31,7 +59,7 @@ func (f Fleet) listReports(ctx context.Context, other func(Head)) (index reportI
 			other(last)
 		}
 	}
-	err = f.list(ctx, "", func(head Head) {
+	err := f.list(ctx, "", func(head Head) {
 		if !proof.IsRolloutRecord(head.Object) {
 			passLast()
 			last, isReport = head, false
@@ -41,26 +69,42 @@ func (f Fleet) listReports(ctx context.Context, other func(Head)) (index reportI
 		switch about, err := strconv.ParseUint(key, 16, 64); {
 		case err != nil:
 		case report != last.Object:
-			index = append(index, listedReport{about, strings.Clone(report), 0, head.Version})
+			note(about, strings.Clone(report), 0, head.Version)
 		case last.Deleted:
 			isReport = true
 		default:
-			index, isReport = append(index, listedReport{about, last.Object, last.Version, head.Version}), true
+			isReport = true
+			note(about, last.Object, last.Version, head.Version)
 		}
 	})
-	passLast()
-	slices.SortFunc(index, func(a, b listedReport) int {
-		if a.about != b.about {
-			return cmp.Compare(a.about, b.about)
+	if passLast(); err != nil {
+		return index, err
+	}
+	kept := index[:0]
+	for i, r := range index {
+		if seen[i] {
+			kept = append(kept, r)
 		}
-		return strings.Compare(a.name, b.name)
-	})
-	return index, err
+	}
+	if len(kept) == 0 {
+		kept = added
+	} else {
+		kept = append(kept, added...)
+	}
+	slices.SortFunc(kept, compareReports)
+	return kept, nil
+}
+
+func compareReports(a, b listedReport) int {
+	if a.about != b.about {
+		return cmp.Compare(a.about, b.about)
+	}
+	return strings.Compare(a.name, b.name)
 }
 
 // on returns the reports that claim to be about an object.
 func (index reportIndex) on(object string) []listedReport {
-	about, _ := strconv.ParseUint(reportKey(object), 16, 64) // A key has 16 hexadecimal digits.
+	about := aboutOf(object)
 	start, _ := slices.BinarySearchFunc(index, about, func(r listedReport, about uint64) int { return cmp.Compare(r.about, about) })
 	end := start
 	for end < len(index) && index[end].about == about {

@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -52,4 +53,18 @@ func TestWaveSizes(t *testing.T) {
 		}
 		must.Equal(t, fmt.Sprint(sizes), want)
 	}
+}
+
+func TestAReportKeepsTheLastAppliedVersionWhenItsOutcomeGoes(t *testing.T) {
+	var report []byte
+	add := func(version proof.Version, status State) proof.Version {
+		report = AddToReport(report, "config", Outcome{Status: status, Version: version, Hash: proof.Hash{byte(version)}, ID: proof.NewID(time.Now())})
+		return LastApplied(ParseReport(report, "config"))
+	}
+	must.Equal(t, add(1, Applied), 1)
+	must.Equal(t, add(2, Applied), 2)
+	for version := range proof.Version(2 * maxOutcomes) {
+		must.Equal(t, add(2+version, Failed), 2)
+	}
+	must.Equal(t, add(99, Applied), 99)
 }

@@ -281,7 +281,7 @@ func (r *run) report(t target, a Answer, sent bool) {
 			c.Earlier++
 		}
 		if len(r.Waves) > 0 {
-			r.committed = append(r.committed, commit{t.Object, a.Version, a.Hash})
+			r.committed = append(r.committed, commit{t.Object, a.Version, shortHash(a.Hash[:])})
 		}
 	case Closed:
 		c.Closed++

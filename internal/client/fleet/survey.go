@@ -68,7 +68,7 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 	}
 	var heads [][]wanted
 	total := 0
-	listed, err := f.listReports(ctx, func(h Head) {
+	listed, err := f.listReports(ctx, nil, func(h Head) {
 		if h.Deleted || !strings.HasPrefix(h.Object, q.Prefix) || !Matches(q.Match, h.Object) {
 			return
 		}
@@ -145,7 +145,7 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appl
 	if !genuine || err != nil {
 		return row, err
 	}
-	switch row.Applied = running(outcomes); {
+	switch row.Applied = LastApplied(outcomes); {
 	case len(outcomes) == 0:
 		row.State = Unreported
 	case onHead < 0:
@@ -158,16 +158,4 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appl
 		row.State, row.Error = Unknown, "this release does not know the status in the report"
 	}
 	return row, nil
-}
-
-// running returns the last version that an agent has applied or gone back to, or 0 if its report has none.
-func running(outcomes []Outcome) proof.Version {
-	for _, o := range outcomes {
-		if o.Status == Applied {
-			return o.Version
-		} else if o.RolledBack {
-			return o.BackTo
-		}
-	}
-	return 0
 }

@@ -27,23 +27,22 @@ const (
 type tally struct {
 	Fleet
 	log *waveLog
-	// known is keyed by the agents' markers. Most readings are alike, so a million take little room.
-	known map[nameKey]unique.Handle[reading]
 }
 
 // commit is a version that the rollout has made.
 type commit struct {
 	object  string
 	version proof.Version
-	hash    proof.Hash
+	hash    shortHash
 }
 
-func (s Status) commit() commit { return commit{s.Object, s.Version, s.hash} }
+func (s Status) commit() commit { return commit{s.Object, s.Version, shortHash(s.hash[:])} }
 
 // reportOn is a report object, and a configuration that it is about. So it stands for one agent.
 type reportOn struct{ report, object string }
 
 func (r reportOn) markerName() string { return ReportMarker(r.report, r.object) }
+func (r reportOn) key() nameKey       { return keyOfName(r.markerName()) }
 
 // reading is what one version of a report says about the rollout's version.
 type reading struct {
@@ -56,6 +55,8 @@ type reading struct {
 	passed bool
 	// lagging is set if the report or its marker proves that an agent follows the object, and has yet to come to the version.
 	lagging bool
+	// namesWatches is as in an Outcome.
+	namesWatches bool
 }
 
 // edition is all that a reading depends on.
@@ -70,7 +71,7 @@ type edition struct {
 type source struct {
 	reportOn
 	edition
-	key     nameKey // This is that of its marker.
+	listed  *listedReport
 	absence absence
 	about   *commit
 }
@@ -88,21 +89,19 @@ const (
 	agentFailed
 )
 
-func (f Fleet) newTally(log *waveLog) *tally {
-	return &tally{f, log, map[nameKey]unique.Handle[reading]{}}
-}
+func (f Fleet) newTally(log *waveLog) *tally { return &tally{f, log} }
 
 // said returns the last reading of a source, or the zero one.
-func (t *tally) said(s source) reading {
-	if known, ok := t.known[s.key]; ok {
-		return known.Value()
+func (s source) said() reading {
+	if read := s.listed.read; read != (unique.Handle[reading]{}) {
+		return read.Value()
 	}
 	return reading{}
 }
 
 // readChanged reads the reports on some commits, unless they are as they were last time.
 func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []commit, tick func(done int)) error {
-	changed := filter(t.sourcesOf(listed, commits), func(s source) bool { return t.said(s).of != s.edition })
+	changed := filter(t.sourcesOf(listed, commits), func(s source) bool { return s.said().of != s.edition })
 	for _, batch := range batches(changed, batchSize) {
 		readings, sweep := make([]reading, len(batch)), t.contentsSweep(tick)
 		err := sweep.run(ctx, len(batch), func(ctx context.Context, i int) (err error) {
@@ -115,7 +114,7 @@ func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []c
 			return err
 		}
 		for i, s := range batch {
-			t.known[s.key] = unique.Make(readings[i])
+			s.listed.read = unique.Make(readings[i])
 		}
 	}
 	return nil
@@ -125,7 +124,7 @@ func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []c
 func (t *tally) statusOf(listed reportIndex, c commit) Status {
 	status := Status{Object: c.object, State: Committed, Version: c.version, Report: Silent}
 	for s := range t.sourcesOf(listed, []commit{c}) {
-		said := t.said(s)
+		said := s.said()
 		if weight, report, silence := weigh(said, s.absence); weight > status.weight {
 			status.weight, status.Report, status.Silence = weight, report, silence
 			status.ReportObject, status.Error, status.RolledBack = s.report, said.failure, said.rolledBack
@@ -151,9 +150,9 @@ func weigh(said reading, absent absence) (weight, State, Silence) {
 		return agentPassed, Silent, ""
 	case !said.lagging:
 		return noAgent, Silent, ""
-	case absent == offBefore:
+	case absent == offBefore, absent == disconnectedBefore && said.namesWatches:
 		return agentOff, Off, ""
-	case absent == unknownBefore:
+	case absent == unknownBefore, absent == disconnectedBefore:
 		return agentAwaited, Silent, MaybeOff
 	}
 	return agentAwaited, Silent, ""
@@ -164,11 +163,9 @@ func (t *tally) sourcesOf(listed reportIndex, commits []commit) iter.Seq[source]
 	return func(yield func(source) bool) {
 		for i, c := range commits {
 			reports := listed.on(c.object)
-			for _, r := range reports {
-				agent := reportOn{r.name, c.object}
-				key := keyOfName(agent.markerName())
-				absent := t.log.absences[key]
-				if !yield(source{agent, edition{r.version, r.marker, len(reports) > 1 || absent != inTouch}, key, absent, &commits[i]}) {
+			for j, r := range reports {
+				agent, absent := reportOn{r.name, c.object}, t.log.absences[r.key()].Absence
+				if !yield(source{agent, edition{r.version, r.marker, len(reports) > 1 || absent != inTouch}, &reports[j], absent, &commits[i]}) {
 					return
 				}
 			}
@@ -183,7 +180,7 @@ func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, erro
 		return reading{}, err
 	}
 	for i, o := range outcomes {
-		if o.Hash == s.about.hash && (o.Status != Confirming || i == 0) { // A later version may have overtaken one that was never confirmed.
+		if shortHash(o.Hash[:]) == s.about.hash && (o.Status != Confirming || i == 0) { // A later version may have overtaken one that was never confirmed.
 			return reading{status: State(Clip(string(o.Status))), failure: Clip(o.Error), rolledBack: o.RolledBack && o.Status == Failed}, nil
 		}
 	}
@@ -198,7 +195,7 @@ func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, erro
 		if genuine, err := t.isGenuine(ctx, s.object, o, s.about.version); err != nil {
 			return reading{}, err
 		} else if genuine {
-			return reading{passed: o.Version > s.about.version, lagging: o.Version <= s.about.version}, nil
+			return reading{passed: o.Version > s.about.version, lagging: o.Version <= s.about.version, namesWatches: o.NamesWatches}, nil
 		}
 	}
 	if !s.needsProof {

@@ -2,8 +2,11 @@ package fleet
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // This file asks the nodes who is in touch: before a wave's commits, after them, and once the wave has been watched.
@@ -15,12 +18,48 @@ const (
 	watchPoll = time.Second
 )
 
-func (w *waves) contactsOf(ctx context.Context, agents []reportOn) ([]Contact, error) {
-	markers := make([]string, len(agents))
-	for i, agent := range agents {
-		markers[i] = agent.markerName()
+// eachContact asks the nodes about agents, a batch at a time, and passes on the answers in order.
+func (w *waves) eachContact(ctx context.Context, agents iter.Seq[reportOn], each func(reportOn, Contact)) error {
+	nodes := &inquiry{Fleet: w.Fleet}
+	for _, batch := range batches(agents, batchSize) {
+		markers := make([]string, len(batch))
+		for i, agent := range batch {
+			markers[i] = agent.markerName()
+		}
+		contacts, err := nodes.contacts(ctx, markers)
+		if err != nil {
+			return err
+		}
+		for i, agent := range batch {
+			each(agent, contacts[i])
+		}
 	}
-	return (&inquiry{Fleet: w.Fleet}).contacts(ctx, markers)
+	return nil
+}
+
+func (w *waves) contactsOf(ctx context.Context, agents []reportOn) ([]Contact, error) {
+	contacts := make([]Contact, 0, len(agents))
+	err := w.eachContact(ctx, slices.Values(agents), func(_ reportOn, c Contact) { contacts = append(contacts, c) })
+	return contacts, err
+}
+
+// before returns what is to be recorded of an agent before its commit.
+func (c Contact) before() absentee {
+	switch c.found {
+	case pb.Contact_ONLINE:
+		return absentee{}
+	case pb.Contact_OFF:
+		return absentee{offBefore, c.stamp}
+	case pb.Contact_DISCONNECTED:
+		return absentee{Absence: disconnectedBefore}
+	default:
+		return absentee{Absence: unknownBefore}
+	}
+}
+
+// showsReturn reports whether an agent has been in touch since its absence was recorded, even if the change has then cut it off.
+func (c Contact) showsReturn(a absentee) bool {
+	return c.Presence == Online || a.Absence.mayExcuse() && c.stamp != 0 && c.stamp != a.Stamp
 }
 
 // enter records that some objects join the wave, and which of their agents are off. It comes just before their commits.
@@ -40,7 +79,7 @@ func (w *waves) enter(ctx context.Context, batch []target) error {
 	return w.log.add(ctx, func() (waveRecord, error) {
 		contacts, err := w.contactsOf(ctx, agents)
 		// In a large fleet somebody is always leaving, so only the start of a wave waits to see where they have gone.
-		if err == nil && w.entered != w.wave && slices.ContainsFunc(contacts, func(c Contact) bool { return c.leaving }) {
+		if err == nil && w.entered != w.wave && slices.ContainsFunc(contacts, func(c Contact) bool { return c.found == pb.Contact_LEAVING }) {
 			if err = w.pause(ctx, moveTime); err == nil {
 				contacts, err = w.contactsOf(ctx, agents)
 			}
@@ -55,11 +94,10 @@ func (w *waves) enter(ctx context.Context, batch []target) error {
 
 // absencesBefore returns what the contacts add to the records. Another run may have committed to an object meanwhile,
 // and so have cut its agent off. So an absence counts only if the ID still has no verdict there, now that the nodes have answered.
-func (w *waves) absencesBefore(ctx context.Context, agents []reportOn, contacts []Contact) (map[nameKey]absence, error) {
-	absenceOf := map[State]absence{Online: inTouch, Off: offBefore, Unknown: unknownBefore}
+func (w *waves) absencesBefore(ctx context.Context, agents []reportOn, contacts []Contact) (map[nameKey]absentee, error) {
 	var changed []int
 	for i, agent := range agents {
-		if absenceOf[contacts[i].Presence] != w.log.absenceOf(agent) {
+		if contacts[i].before() != w.log.absences[agent.key()] {
 			changed = append(changed, i)
 		}
 	}
@@ -69,37 +107,36 @@ func (w *waves) absencesBefore(ctx context.Context, agents []reportOn, contacts 
 		pending[n] = err == nil && a.State == Unknown
 		return fatal(err)
 	})
-	news := map[nameKey]absence{}
+	news := map[nameKey]absentee{}
 	for n, i := range changed {
 		if pending[n] || contacts[i].Presence == Online {
-			news[keyOfName(agents[i].markerName())] = absenceOf[contacts[i].Presence]
+			news[agents[i].key()] = contacts[i].before()
 		}
 	}
 	return news, err
 }
 
-// noteReturns records which absent agents are back. From then on they owe a report, like any other.
+// noteReturns records which absent agents have been back. From then on they owe a report, like any other.
 func (w *waves) noteReturns(ctx context.Context) error {
 	return w.log.add(ctx, func() (waveRecord, error) {
-		absent := w.agentsWith(func(s source) bool { return s.absence != inTouch })
-		contacts, err := w.contactsOf(ctx, absent)
-		back := map[nameKey]absence{}
-		for i, c := range contacts {
-			if c.Presence == Online {
-				back[keyOfName(absent[i].markerName())] = inTouch
+		back := map[nameKey]absentee{}
+		err := w.eachContact(ctx, w.agentsWith(func(s source) bool { return s.absence != inTouch }), func(agent reportOn, c Contact) {
+			if key := agent.key(); c.showsReturn(w.log.absences[key]) {
+				back[key] = absentee{}
 			}
-		}
+		})
 		return waveRecord{Agents: back}, err
 	})
 }
 
-func (w *waves) agentsWith(condition func(source) bool) (agents []reportOn) {
-	for s := range w.tally.sourcesOf(w.listed, w.committed) {
-		if condition(s) {
-			agents = append(agents, s.reportOn)
+func (w *waves) agentsWith(condition func(source) bool) iter.Seq[reportOn] {
+	return func(yield func(reportOn) bool) {
+		for s := range w.tally.sourcesOf(w.listed, w.committed) {
+			if condition(s) && !yield(s.reportOn) {
+				return
+			}
 		}
 	}
-	return agents
 }
 
 // watch goes on counting for the wave's time, so that a late failure stops the rollout.
@@ -115,12 +152,12 @@ func (w *waves) watch(ctx context.Context) error {
 		}
 	}
 	c.Watched = w.Watch
-	unheard := w.agentsWith(func(s source) bool { return w.inWave(s.object) && w.tally.said(s).status == Applied })
+	unheard := slices.Collect(w.agentsWith(func(s source) bool { return w.inWave(s.object) && s.said().status == Applied }))
 	return w.log.add(ctx, func() (r waveRecord, err error) {
 		unheard, err = w.awaitHeartbeats(ctx, unheard, end)
-		r.Agents = map[nameKey]absence{}
+		r.Agents = map[nameKey]absentee{}
 		for _, agent := range unheard {
-			r.Agents[keyOfName(agent.markerName())] = lostInWatch
+			r.Agents[agent.key()] = absentee{Absence: lostInWatch}
 		}
 		return r, err
 	})
@@ -130,19 +167,15 @@ func (w *waves) watch(ctx context.Context) error {
 // a word counts as online until its heartbeat is overdue, so this waits for that heartbeat.
 func (w *waves) awaitHeartbeats(ctx context.Context, agents []reportOn, after time.Duration) ([]reportOn, error) {
 	for {
-		contacts, err := w.contactsOf(ctx, agents)
-		if err != nil {
-			return nil, err
-		}
-		var unheard []reportOn
+		unheard := agents[:0]
 		patient, mayCome := w.IdleTimeout == 0 || w.Runtime.Elapsed() < after+w.IdleTimeout, false
-		for i, c := range contacts {
+		err := w.eachContact(ctx, slices.Values(agents), func(agent reportOn, c Contact) {
 			if c.LastContact.IsZero() || c.heard < after {
-				unheard, mayCome = append(unheard, agents[i]), mayCome || c.Presence == Online || c.Presence == Unknown && patient
+				unheard, mayCome = append(unheard, agent), mayCome || c.Presence == Online || c.Presence == Unknown && patient
 			}
-		}
-		if agents = unheard; !mayCome {
-			return unheard, nil
+		})
+		if agents = unheard; err != nil || !mayCome {
+			return unheard, err
 		}
 		if err := w.countAfter(ctx, max(watchPoll, w.countTook)); err != nil {
 			return nil, err

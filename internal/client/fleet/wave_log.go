@@ -23,20 +23,33 @@ const (
 	// waveRecordMark follows a plan's name in that of a record, before its number.
 	waveRecordMark = "w"
 	// maxKeys bounds the objects of a record, and its agents, so that it fits an object.
-	maxKeys = 16 << 10
+	maxKeys = 12 << 10
 )
 
 // absence is what the records say of an agent's contact with the cluster.
-type absence string
+type absence uint8
 
+// The records hold these numbers.
 const (
-	inTouch absence = ""
+	inTouch absence = iota
 	// The agent was off just before its object was committed to, or the nodes could not say.
-	offBefore     absence = "off"
-	unknownBefore absence = "unknown"
+	offBefore
+	unknownBefore
 	// The agent had applied the version, and was not heard from once its wave had been watched.
-	lostInWatch absence = "lost"
+	lostInWatch
+	// No node had a connection of the agent just before its commit, but one had restarted too recently to say that it was off.
+	// The change can't harm it until it returns, so it counts as off if that return is sure to be seen.
+	disconnectedBefore
 )
+
+func (a absence) mayExcuse() bool { return a == offBefore || a == disconnectedBefore }
+
+// absentee is what is recorded of one agent.
+type absentee struct {
+	Absence absence `json:"is,omitzero"`
+	// Stamp is that of the last contact of an agent that may be excused, or 0 if that was not known. Any other shows that it has been back.
+	Stamp uint32 `json:"stamp,omitzero"`
+}
 
 // nameKey stands for the name of an object or a marker.
 type nameKey [12]byte
@@ -66,7 +79,7 @@ type waveRecord struct {
 	// Watched means that the wave has been watched for its time, and has passed.
 	Watched bool `json:"watched,omitzero"`
 	// Agents has the markers of those whose absence differs from what earlier records say.
-	Agents map[nameKey]absence `json:"agents,omitzero"`
+	Agents map[nameKey]absentee `json:"agents,omitzero"`
 }
 
 // waveLog is what a plan's records add up to.
@@ -79,21 +92,17 @@ type waveLog struct {
 
 	waveOf   map[nameKey]int32
 	watched  map[int]bool
-	absences map[nameKey]absence
+	absences map[nameKey]absentee
 }
 
 func (f Fleet) newWaveLog(p *plan) *waveLog {
 	return &waveLog{
 		Fleet: f, plan: p, unwritable: p.name == "" || !f.Identity.CanWrite(p.name),
-		waveOf: map[nameKey]int32{}, watched: map[int]bool{}, absences: map[nameKey]absence{},
+		waveOf: map[nameKey]int32{}, watched: map[int]bool{}, absences: map[nameKey]absentee{},
 	}
 }
 
 func (l *waveLog) nextName() string { return l.plan.name + waveRecordMark + strconv.Itoa(l.next) }
-
-func (l *waveLog) absenceOf(agent reportOn) absence {
-	return l.absences[keyOfName(agent.markerName())]
-}
 
 func (l *waveLog) apply(r waveRecord) {
 	for _, object := range r.Objects {
@@ -103,7 +112,7 @@ func (l *waveLog) apply(r waveRecord) {
 		l.watched[r.Wave] = r.Watched
 	}
 	for agent, absent := range r.Agents {
-		if l.absences[agent] = absent; absent == inTouch {
+		if l.absences[agent] = absent; absent.Absence == inTouch {
 			delete(l.absences, agent)
 		}
 	}
@@ -119,6 +128,7 @@ func (l *waveLog) readOn(ctx context.Context) error {
 		switch {
 		case errors.Is(err, link.ErrTooOld), errors.Is(err, link.ErrRolledBack):
 			l.unwritable = true
+			excuseNobody(l.absences) // A loss may have taken later records.
 			return nil
 		case err != nil:
 			return fmt.Errorf("reading the record of the waves: %w", err)
@@ -143,10 +153,10 @@ func (l *waveLog) readNext(ctx context.Context) error {
 	return nil
 }
 
-func excuseNobody(absences map[nameKey]absence) {
+func excuseNobody(absences map[nameKey]absentee) {
 	for agent, absent := range absences {
-		if absent == offBefore {
-			absences[agent] = unknownBefore
+		if absent.Absence.mayExcuse() {
+			absences[agent] = absentee{Absence: unknownBefore}
 		}
 	}
 }
@@ -178,7 +188,7 @@ func (l *waveLog) add(ctx context.Context, observe func() (waveRecord, error)) e
 func (l *waveLog) store(ctx context.Context, r waveRecord) (bool, error) {
 	agents := slices.SortedFunc(maps.Keys(r.Agents), func(a, b nameKey) int { return bytes.Compare(a[:], b[:]) })
 	for len(r.Objects)+len(agents) > 0 || r.Watched {
-		part := waveRecord{host.Random(), r.Wave, r.Objects[:min(len(r.Objects), maxKeys)], r.Watched, map[nameKey]absence{}}
+		part := waveRecord{host.Random(), r.Wave, r.Objects[:min(len(r.Objects), maxKeys)], r.Watched, map[nameKey]absentee{}}
 		for _, agent := range agents[:min(len(agents), maxKeys)] {
 			part.Agents[agent] = r.Agents[agent]
 		}

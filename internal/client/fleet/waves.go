@@ -18,7 +18,7 @@ import (
 // the record of who was off (wave_log.go). So a run on any machine takes up the same wave, and stops for the same reasons.
 
 const (
-	// minPoll is the least pause between two counts of the reports. A count that took longer sets the pause.
+	// minPoll is the least pause between two counts of the reports. A listing that took longer sets the pause.
 	minPoll = 200 * time.Millisecond
 	// checkEvery is how long a wave with a rate commits before it looks for failures.
 	checkEvery = 5 * time.Second
@@ -66,6 +66,7 @@ type waves struct {
 	deleted   map[string]bool
 	awaited   int // This counts the committed objects whose reports are still to come.
 	countTook time.Duration
+	pollTook  time.Duration // This is the part of countTook that a count takes even if no report has changed.
 }
 
 func (r *run) commitInWaves(ctx context.Context) error {
@@ -210,7 +211,7 @@ func (w *waves) await(ctx context.Context) error {
 func (w *waves) awaitReports(ctx context.Context) error {
 	c := &w.counts
 	most := math.MinInt
-	for heard, pause := w.Runtime.Elapsed(), time.Duration(0); ; pause = max(minPoll, w.countTook) {
+	for heard, pause := w.Runtime.Elapsed(), time.Duration(0); ; pause = max(minPoll, w.pollTook) {
 		if err := w.countAfter(ctx, pause); err != nil {
 			return err
 		}
@@ -266,7 +267,7 @@ func (w *waves) countAfter(ctx context.Context, pause time.Duration) error {
 func (w *waves) count(ctx context.Context) error {
 	began, deleted := w.Runtime.Elapsed(), map[string]bool{}
 	slices.SortFunc(w.committed, func(a, b commit) int { return strings.Compare(a.object, b.object) })
-	listed, err := w.listReports(ctx, func(head Head) {
+	listed, err := w.listReports(ctx, w.listed, func(head Head) {
 		if head.Deleted {
 			deleted[head.Object] = true
 		}
@@ -275,7 +276,7 @@ func (w *waves) count(ctx context.Context) error {
 		w.listed, w.deleted = listed, deleted
 		err = w.noteReturns(ctx)
 	}
-	if err == nil {
+	if w.pollTook = w.Runtime.Elapsed() - began; err == nil {
 		err = w.tally.readChanged(ctx, w.listed, w.committed, nil)
 	}
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 var errNoConnection = errors.New("there is no connection")
@@ -19,8 +18,8 @@ var errNoConnection = errors.New("there is no connection")
 // The node is pinged only after it has been silent for about a heartbeat, however many calls it holds.
 // It follows the main connection to another node, if that moves. An error means that no reply will come.
 func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {
-	if watch := request.GetWatch(); watch != nil && proof.IsReportMarker(request.Object) {
-		watch.HeartbeatMs = uint32(min(heartbeat, outOfTouch).Milliseconds())
+	if watch := request.GetWatch(); watch != nil && p.agent != "" {
+		watch.Agent, watch.HeartbeatMs = p.agent, uint32(min(heartbeat, outOfTouch).Milliseconds())
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

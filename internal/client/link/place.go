@@ -27,3 +27,6 @@ func shortDigest(data []byte) uint64 {
 
 // RunsAt has the pool tell each node its place, which may be nil. It comes before the first call.
 func (p *Pool) RunsAt(place *pb.Place) { p.place = place }
+
+// WatchesAs has each watch name an agent, so that a node has seen the agent before it sends it a version. It comes before the first call.
+func (p *Pool) WatchesAs(marker string) { p.agent = marker }

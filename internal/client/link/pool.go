@@ -30,6 +30,7 @@ type Pool struct {
 	memory   Memory     // This may be nil.
 	homes    HomeMemory // This may be nil.
 	place    *pb.Place  // This may be nil.
+	agent    string     // This is as in a pb.Watch, and may be empty.
 	homeKey  string
 	proofs   Proofs  // This may be nil.
 	renewer  Renewer // This may be nil.

@@ -41,6 +41,8 @@ type Client struct {
 	Isolated bool
 	// Place is where the client says that it runs. A simulated client says nothing by default.
 	Place *pb.Place
+	// Agent is the marker of the report of the agent whose client this is, or empty.
+	Agent string
 	// Home replaces the state directory's memory of the node to dial first.
 	Home link.HomeMemory
 	// OnState is given the state directory, before its first use.

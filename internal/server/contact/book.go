@@ -1,6 +1,6 @@
 // Package contact knows when the cluster last heard from each agent.
 //
-// An agent watches the marker of its report, so its node records which connection is whose (book.go). The time of a
+// An agent names the marker of its report in each watch, so its node records which connection is whose (book.go). The time of a
 // connection's last request is one that package access keeps anyway, so neither a commit nor a heartbeat does any work here.
 // Nothing is written to a disk. A node that is asked puts the question to every node (inquiry.go), and says that an
 // agent is off only if all of them answer, and none can have forgotten it (judge.go).
@@ -11,6 +11,7 @@ package contact
 import (
 	"cmp"
 	"crypto/sha256"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -96,12 +97,14 @@ func (b *Book) FollowMap(old, latest *pb.ClusterMap) {
 	}
 }
 
-// NoteWatch records that a connection is an agent's, if it watches a marker that it may write. The call has been admitted.
+// NoteWatch records that a connection is an agent's, if it names or watches a marker that it may write. The call has been admitted.
+// The agents of earlier releases only watch theirs, and may get a version before they do.
 func (b *Book) NoteWatch(c *access.Client, request *pb.Request) {
-	if !proof.IsReportMarker(request.Object) || !c.Who.CanWrite(request.Object) {
+	marker := cmp.Or(request.GetWatch().GetAgent(), request.Object)
+	if !proof.IsReportMarker(marker) || !c.Who.CanWrite(marker) {
 		return
 	}
-	key := keyOf(request.Object)
+	key := keyOf(marker)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if agents := b.conns[c].agents; len(agents) < maxAgentsOfConn && !slices.Contains(agents, key) {
@@ -198,6 +201,7 @@ func (b *Book) describe(index int, v visit) *pb.Sighting {
 	s := &pb.Sighting{
 		Index: uint32(index), Presence: pb.Contact_OFF, Name: v.name, Place: &pb.Place{Machine: v.Machine, Process: v.Process},
 		OpenedAgoMs: millis(now - v.Opened), HeardAgoMs: millis(now - v.heard), OverdueAfterMs: millis(overdue), ReadLate: b.MayBeStale(v.heard),
+		Stamp: uint32(v.heard%math.MaxUint32) + 1,
 	}
 	if v.Address != nil {
 		s.Address = v.Address.String()

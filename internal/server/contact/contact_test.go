@@ -63,7 +63,7 @@ func TestAForgottenAgentIsNotOff(t *testing.T) {
 	}
 	must.Equal(t, fmt.Sprint(len(r.conns), len(r.agents), len(r.departed)+len(r.departedEarlier)), "0 0 3")
 	must.Equal(t, r.presenceAfter(moveTime, 8), pb.Contact_OFF)
-	must.Equal(t, r.presenceAfter(0, 0), pb.Contact_UNKNOWN)
+	must.Equal(t, r.presenceAfter(0, 0), pb.Contact_DISCONNECTED)
 }
 
 func TestANodeThatLeavesTakesItsRecordAlong(t *testing.T) {
@@ -72,7 +72,7 @@ func TestANodeThatLeavesTakesItsRecordAlong(t *testing.T) {
 	r.FollowMap(two, two.CloneVT())
 	must.Equal(t, r.presenceAfter(0, 0), pb.Contact_OFF)
 	r.FollowMap(two, one)
-	must.Equal(t, r.presenceAfter(time.Minute, 0), pb.Contact_UNKNOWN)
+	must.Equal(t, r.presenceAfter(time.Minute, 0), pb.Contact_DISCONNECTED)
 }
 
 func TestAConnectionStandsForFewAgents(t *testing.T) {
@@ -86,7 +86,8 @@ func TestAConnectionStandsForFewAgents(t *testing.T) {
 
 func TestASightingFromBeforeARestartSettlesNothing(t *testing.T) {
 	old := []*pb.Sighting{{Presence: pb.Contact_OFF, HeardAgoMs: 500_000, OverdueAfterMs: 80_000}}
-	must.Equal(t, judge(old, coverage{completeForMs: 70_000}).Presence, pb.Contact_UNKNOWN)
+	must.Equal(t, judge(old, coverage{completeForMs: 70_000}).Presence, pb.Contact_DISCONNECTED)
+	must.Equal(t, judge(old, coverage{completeForMs: 1000}).Presence, pb.Contact_LEAVING)
 	later := judge(old, coverage{completeForMs: 90_000})
 	must.Equal(t, later.Presence == pb.Contact_OFF && later.Last == nil, true)
 }

@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -33,6 +34,10 @@ func judge(sightings []*pb.Sighting, all coverage) *pb.Contact {
 		}
 		leaving, paused = leaving || s.Presence == pb.Contact_LEAVING, paused || s.Presence == pb.Contact_UNKNOWN
 	}
+	overdueMs := cmp.Or(last.GetOverdueAfterMs(), millis(overdueAfter(0)))
+	if last.GetHeardAgoMs() > all.completeForMs { // A later contact may have been forgotten.
+		last = nil
+	}
 	switch {
 	case online != nil:
 		return &pb.Contact{Presence: pb.Contact_ONLINE, Last: online}
@@ -42,16 +47,15 @@ func judge(sightings []*pb.Sighting, all coverage) *pb.Contact {
 		return &pb.Contact{Detail: "its node has been paused"}
 	case leaving:
 		return &pb.Contact{Presence: pb.Contact_LEAVING, Detail: "its connection has only just ended", Last: last}
-	case last != nil && last.HeardAgoMs <= all.completeForMs:
+	case last != nil:
 		return &pb.Contact{Presence: pb.Contact_OFF, Last: last}
 	}
 	span := (time.Duration(all.completeForMs) * time.Millisecond).Truncate(time.Second)
-	c, overdueMs := &pb.Contact{Detail: fmt.Sprintf("none in the %s that %s can answer for", span, all.shortest)}, millis(overdueAfter(0))
-	if last != nil {
-		overdueMs = last.OverdueAfterMs
-	}
+	c := &pb.Contact{Presence: pb.Contact_LEAVING, Detail: fmt.Sprintf("none in the %s that %s can answer for", span, all.shortest)}
 	if all.completeForMs > overdueMs {
 		c.Presence = pb.Contact_OFF
+	} else if all.completeForMs >= millis(moveTime) {
+		c.Presence = pb.Contact_DISCONNECTED
 	}
 	return c
 }

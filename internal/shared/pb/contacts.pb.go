@@ -26,10 +26,11 @@ const (
 type Contact_Presence int32
 
 const (
-	Contact_UNKNOWN Contact_Presence = 0
-	Contact_ONLINE  Contact_Presence = 1 // it has a connection, on which no heartbeat is overdue
-	Contact_OFF     Contact_Presence = 2
-	Contact_LEAVING Contact_Presence = 3 // its connection has only just ended, so it may be on its way to another node
+	Contact_UNKNOWN      Contact_Presence = 0
+	Contact_ONLINE       Contact_Presence = 1 // it has a connection, on which no heartbeat is overdue
+	Contact_OFF          Contact_Presence = 2
+	Contact_LEAVING      Contact_Presence = 3 // its connection has only just ended, so it may be on its way to another node
+	Contact_DISCONNECTED Contact_Presence = 4 // no node has a connection of it, but one has forgotten its agents too recently to say that it is off
 )
 
 // Enum value maps for Contact_Presence.
@@ -39,12 +40,14 @@ var (
 		1: "ONLINE",
 		2: "OFF",
 		3: "LEAVING",
+		4: "DISCONNECTED",
 	}
 	Contact_Presence_value = map[string]int32{
-		"UNKNOWN": 0,
-		"ONLINE":  1,
-		"OFF":     2,
-		"LEAVING": 3,
+		"UNKNOWN":      0,
+		"ONLINE":       1,
+		"OFF":          2,
+		"LEAVING":      3,
+		"DISCONNECTED": 4,
 	}
 )
 
@@ -315,6 +318,7 @@ type Sighting struct {
 	HeardAgoMs     uint64                 `protobuf:"varint,7,opt,name=heard_ago_ms,json=heardAgoMs,proto3" json:"heard_ago_ms,omitempty"`
 	OverdueAfterMs uint64                 `protobuf:"varint,8,opt,name=overdue_after_ms,json=overdueAfterMs,proto3" json:"overdue_after_ms,omitempty"` // the longest that the client stays silent while it is in touch
 	ReadLate       bool                   `protobuf:"varint,9,opt,name=read_late,json=readLate,proto3" json:"read_late,omitempty"`                     // its last request may have waited through a pause of the node
+	Stamp          uint32                 `protobuf:"fixed32,10,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // differs after each request, and is never 0
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -410,6 +414,13 @@ func (x *Sighting) GetReadLate() bool {
 		return x.ReadLate
 	}
 	return false
+}
+
+func (x *Sighting) GetStamp() uint32 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // SightingsCall asks one node about agents, or about the open connections of names.
@@ -534,18 +545,19 @@ const file_contacts_proto_rawDesc = "" +
 	"\x06agents\x18\x01 \x03(\v2\x13.ledgerlock.ContactR\x06agents\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x02 \x03(\rR\n" +
-	"unanswered\"\xee\x01\n" +
+	"unanswered\"\x80\x02\n" +
 	"\aContact\x128\n" +
 	"\bpresence\x18\x01 \x01(\x0e2\x1c.ledgerlock.Contact.PresenceR\bpresence\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12(\n" +
 	"\x04last\x18\x03 \x01(\v2\x14.ledgerlock.SightingR\x04last\x12,\n" +
-	"\x06clones\x18\x04 \x03(\v2\x14.ledgerlock.SightingR\x06clones\"9\n" +
+	"\x06clones\x18\x04 \x03(\v2\x14.ledgerlock.SightingR\x06clones\"K\n" +
 	"\bPresence\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\n" +
 	"\n" +
 	"\x06ONLINE\x10\x01\x12\a\n" +
 	"\x03OFF\x10\x02\x12\v\n" +
-	"\aLEAVING\x10\x03\"\xbe\x02\n" +
+	"\aLEAVING\x10\x03\x12\x10\n" +
+	"\fDISCONNECTED\x10\x04\"\xd4\x02\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x128\n" +
 	"\bpresence\x18\x02 \x01(\x0e2\x1c.ledgerlock.Contact.PresenceR\bpresence\x12\x12\n" +
@@ -556,7 +568,9 @@ const file_contacts_proto_rawDesc = "" +
 	"\fheard_ago_ms\x18\a \x01(\x04R\n" +
 	"heardAgoMs\x12(\n" +
 	"\x10overdue_after_ms\x18\b \x01(\x04R\x0eoverdueAfterMs\x12\x1b\n" +
-	"\tread_late\x18\t \x01(\bR\breadLate\"=\n" +
+	"\tread_late\x18\t \x01(\bR\breadLate\x12\x14\n" +
+	"\x05stamp\x18\n" +
+	" \x01(\aR\x05stamp\"=\n" +
 	"\rSightingsCall\x12\x16\n" +
 	"\x06agents\x18\x01 \x01(\fR\x06agents\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"g\n" +

@@ -191,7 +191,8 @@ type Watch struct {
 	Authors         bool                   `protobuf:"varint,5,opt,name=authors,proto3" json:"authors,omitempty"`                                        // as in a Read
 	TakesCompressed bool                   `protobuf:"varint,6,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"` // as in a Read
 	IsBase          bool                   `protobuf:"varint,7,opt,name=is_base,json=isBase,proto3" json:"is_base,omitempty"`                            // the given head is a base, as in a Read
-	HeartbeatMs     uint32                 `protobuf:"varint,710,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`           // on the marker of a report: the longest that its agent stays silent
+	HeartbeatMs     uint32                 `protobuf:"varint,710,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`           // with agent: the longest that the agent stays silent
+	Agent           string                 `protobuf:"bytes,711,opt,name=agent,proto3" json:"agent,omitempty"`                                           // the marker of the report of the agent that watches
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -280,6 +281,13 @@ func (x *Watch) GetHeartbeatMs() uint32 {
 		return x.HeartbeatMs
 	}
 	return 0
+}
+
+func (x *Watch) GetAgent() string {
+	if x != nil {
+		return x.Agent
+	}
+	return ""
 }
 
 // Unwatch withdraws the Watch that was sent on this connection with the same tag. It has no answer.
@@ -626,7 +634,7 @@ const file_watch_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06writer\x18\x04 \x01(\x04R\x06writer\x12\x19\n" +
-	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xeb\x01\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\x82\x02\n" +
 	"\x05Watch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +
@@ -635,7 +643,8 @@ const file_watch_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12)\n" +
 	"\x10takes_compressed\x18\x06 \x01(\bR\x0ftakesCompressed\x12\x17\n" +
 	"\ais_base\x18\a \x01(\bR\x06isBase\x12\"\n" +
-	"\fheartbeat_ms\x18\xc6\x05 \x01(\rR\vheartbeatMs\"\t\n" +
+	"\fheartbeat_ms\x18\xc6\x05 \x01(\rR\vheartbeatMs\x12\x15\n" +
+	"\x05agent\x18\xc7\x05 \x01(\tR\x05agent\"\t\n" +
 	"\aUnwatch\"\xf1\x01\n" +
 	"\x06Follow\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12-\n" +

@@ -35,8 +35,49 @@ func TestAWaveThatNobodyHasAppliedDoesNotPass(t *testing.T) {
 
 func TestAWaveExcusesNobodyOfWhomTheNodesCannotSay(t *testing.T) {
 	f := newFleetRig(t, rollouts.Applies, rollouts.IsOff, rollouts.Applies)
+	resume := f.nodes[2].process.Pause()
+	f.RunFor(overdue)
+	f.plan.Patience = 30 * time.Second // Each question waits for that node.
+	f.runs(ledgerlock.StoppedSilent, "applied silent:maybe_off pending")
+	resume()
+	f.RunFor(overdue)
+	f.runs(ledgerlock.StoppedSilent, "applied silent:maybe_off pending")
+}
+
+func TestARestartOfTheNodesMakesNoAbsentApplianceSilent(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.IsOff, rollouts.Applies)
+	each(f.nodes, (*server).restart)
+	f.runs("", "applied off applied")
+}
+
+func TestARestartOfTheNodesExcusesNoAgentOfAnEarlierRelease(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.IsOff, rollouts.Applies)
+	f.earlier = true
+	agent := f.startAgent(1, rollouts.IsOff)
+	f.RunFor(time.Second)
+	agent.Kill()
 	each(f.nodes, (*server).restart)
 	f.runs(ledgerlock.StoppedSilent, "applied silent:maybe_off pending")
+}
+
+func TestAnApplianceThatNoticesARestartLateIsNotExcusedOnceItIsCutOff(t *testing.T) {
+	f := newFleetRig(t, rollouts.IsOff, rollouts.IsCutOff, rollouts.Applies)
+	resume := f.agents[1].Pause()
+	each(f.nodes, (*server).restart)
+	f.runs(ledgerlock.StoppedUnproven, "off off pending")
+	resume()
+	f.startAgent(0, rollouts.Applies)
+	f.RunFor(2 * overdue)
+	f.runs(ledgerlock.StoppedSilent, "applied silent pending")
+}
+
+func TestAnApplianceThatReturnsAndIsCutOffBetweenTwoRunsIsSilent(t *testing.T) {
+	f := newFleetRig(t, rollouts.IsOff, rollouts.IsOff, rollouts.Applies)
+	f.runs(ledgerlock.StoppedUnproven, "off off pending")
+	f.startAgent(0, rollouts.Applies)
+	f.startAgent(1, rollouts.IsCutOff)
+	f.RunFor(2 * overdue)
+	f.runs(ledgerlock.StoppedSilent, "applied silent pending")
 }
 
 func TestAProfileThatCannotRecordAWaveExcusesNobody(t *testing.T) {

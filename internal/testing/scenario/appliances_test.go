@@ -28,6 +28,8 @@ type fleetRig struct {
 	plan   ledgerlock.Rollout
 	agents []*machine.Process
 	places uint64
+	// earlier makes the agents that start from now on leave their names out of their watches, as earlier releases do.
+	earlier bool
 }
 
 func configOf(i int) string { return fmt.Sprintf("fleet/a%d/config", i) }
@@ -72,11 +74,15 @@ func (f *fleetRig) startAgentAt(place *pb.Place, i int, reportName string, fate 
 	id, m := applianceNumber(i), f.NewMachine(fmt.Sprint("appliance", i))
 	profile, disk := &ledgerlock.Profile{Credentials: f.issue(id), Addresses: []string{"a", "b", "c"}}, f.NewDisk("state")
 	config, report := configOf(i), fmt.Sprintf("fleet/a%d/%s", i, reportName)
+	named := !f.earlier
 	cutOff := func() { each(f.nodes, func(s *server) { f.Part(m, s.Machine) }) }
 	return m.Start(id, func(p *machine.Process) {
 		var markerContents setup.MarkerContents
 		k := must.Get(ledgerlock.New(profile, func(s *setup.Client) {
 			s.Runtime, s.Network, s.Dir, s.Place, s.OnMarkers = p, p, p.Dir(disk), place, func(m setup.MarkerContents) { markerContents = m }
+			if named {
+				s.Agent = fleet.ReportMarker(report, config)
+			}
 		}))
 		ctx, marker, heartbeat := p.Context(), fleet.ReportMarker(report, config), ledgerlock.WithHeartbeat(time.Second)
 		must.Get(k.Put(ctx, marker, must.Get(markerContents(ctx, report, config))))
@@ -84,7 +90,7 @@ func (f *fleetRig) startAgentAt(place *pb.Place, i int, reportName string, fate 
 		var reported []byte
 		for value, err := range k.Watch(ctx, config, ledgerlock.Head{}, ledgerlock.OnlyNewest(), heartbeat) {
 			tell := func(o fleet.Outcome) {
-				o.Version, o.Hash, o.ID = value.Head().Version, value.Head().Hash, value.Verdict.ID
+				o.Version, o.Hash, o.ID, o.NamesWatches = value.Head().Version, value.Head().Hash, value.Verdict.ID, named
 				reported = fleet.AddToReport(reported, config, o)
 				must.Get(k.Put(ctx, report, reported))
 			}
