@@ -46,6 +46,16 @@ func (r *records) loadCopy(good entry, file fs.FileInfo) []byte {
 	return nil
 }
 
+// ownsCopy reports whether the copy has an entry's contents, and lies where no other user can exchange it.
+func (r *records) ownsCopy(good entry) bool {
+	for _, path := range []string{r.path, filepath.Dir(r.path), filepath.Dir(filepath.Dir(r.path))} {
+		if info, err := os.Stat(path); err != nil || host.OwnerOf(info) != os.Geteuid() {
+			return false
+		}
+	}
+	return r.loadCopy(good, nil) != nil
+}
+
 func (r *records) removeCopy(dir host.Dir) (err error) {
 	for _, name := range []string{copyName, copyName + ".tmp"} {
 		if exists(filepath.Join(r.path, name)) {

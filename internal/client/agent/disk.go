@@ -3,16 +3,20 @@ package agent
 import (
 	"errors"
 	"io/fs"
+	"os"
+	"path/filepath"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // disk makes every change that must outlast a power cut, so that a test can cut the power during each.
-// Both changes are atomic, and are durable once they return.
+// Each is atomic, and is durable once it returns.
 type disk interface {
 	replace(dir host.Dir, name, temporary string, fill func(host.File) error) error
 	// remove succeeds if there is no such file.
 	remove(dir host.Dir, name string) error
+	// move gives a file of another directory a name in this one.
+	move(from string, dir host.Dir, name string) error
 	sync(dir host.Dir) error
 }
 
@@ -22,6 +26,13 @@ func (realDisk) sync(dir host.Dir) error { return dir.SyncDir() }
 
 func (realDisk) replace(dir host.Dir, name, temporary string, fill func(host.File) error) error {
 	return host.Replace(dir, name, temporary, fill)
+}
+
+func (d realDisk) move(from string, dir host.Dir, name string) error {
+	if err := os.Rename(from, filepath.Join(dir.String(), name)); err != nil {
+		return err
+	}
+	return d.sync(dir)
 }
 
 func (d realDisk) remove(dir host.Dir, name string) error {

@@ -173,3 +173,21 @@ func (t *target) replace(contents []byte, reached func(step string)) error {
 	}
 	return err
 }
+
+// replaceWith is replace for a disk that is full. It moves another file of that disk into place.
+func (t *target) replaceWith(path string) error {
+	f, err := host.DirAt(filepath.Dir(path)).Open(filepath.Base(path))
+	if err != nil {
+		return err
+	}
+	if t.access != nil {
+		err = t.access.Apply(f)
+	}
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err = t.disk.move(path, host.DirAt(filepath.Dir(t.path)), filepath.Base(t.path)); err == nil {
+		t.seen, err = os.Stat(t.path)
+	}
+	return err
+}

@@ -57,7 +57,7 @@ func (f *follower) newClient() error {
 	client, err := ledgerlock.New(f.Profile, ledgerlock.WithStateDir(f.proofs), func(s *setup.Client) {
 		s.OnMarkers = func(m setup.MarkerContents) { marker = m }
 		s.OnState = func(d *intent.Directory) { f.state.Store(d) }
-		s.Told = f.toldOf
+		s.Told, s.Intents = f.toldOf, noIntents{}
 		s.Uncompressed = f.Uncompressed
 		s.OnRenewal = f.noteRenewal
 		if f.Report != "" {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // lookAfterFile takes the first two steps, if they are needed. It is also called while a check or a hook runs, and during each wait.
@@ -52,7 +53,10 @@ func (a *agent) place() error {
 	}
 	a.placed, r.Replaces = false, found
 	r.fileChanged()
-	if err := a.save(); err != nil {
+	if err := a.save(); err != nil && !r.wentBack() { // Going back can't wait for room. The last record names the good contents too.
+		if r.Good != nil && found == r.Contents && found != r.Good.Contents {
+			r.Runs, a.hookFailure = r.Runs+1, fmt.Errorf("cannot record the hook's run for %s: %w", r.name(), err)
+		}
 		return err
 	}
 	a.step("recorded")
@@ -60,6 +64,9 @@ func (a *agent) place() error {
 		err = a.target.remove()
 	} else {
 		err = a.target.replace(a.contents, a.step)
+	}
+	if host.NoRoom(err) && r.wentBack() && a.records.ownsCopy(r.entry) {
+		err = a.target.replaceWith(a.records.copyFile())
 	}
 	if err != nil {
 		return err

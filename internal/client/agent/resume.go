@@ -30,7 +30,9 @@ func (a *agent) resume(cluster string) (unexplained ledgerlock.Hash, _ error) {
 		return unexplained, err
 	}
 	if a.record = r; r.copied() != nil {
-		a.good = a.records.loadCopy(*r.copied(), a.target.seen)
+		if a.good = a.records.loadCopy(*r.copied(), a.target.seen); sum == r.copied().Contents { // The copy may have become the file.
+			a.good = found
+		}
 	}
 	switch {
 	case sum == r.Contents || r.Done && r.Version.Version == 0:

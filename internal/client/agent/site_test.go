@@ -72,7 +72,7 @@ const (
 
 func newSite(t *testing.T) *site {
 	s := &site{t: t, root: must.Get(filepath.EvalSymlinks(t.TempDir())), epoch: 1, runs: map[string]int{}, onCut: func() {}, onHook: func() {}}
-	s.disk = volatileDisk{map[string]*volatileDir{}, s.moment}
+	s.disk = volatileDisk{dirs: map[string]*volatileDir{}, moment: s.moment}
 	must.Do(os.Mkdir(s.root+"/etc", 0o700))
 	must.Do(os.MkdirAll(fmt.Sprintf("%s/state/agent/%.12x", s.root, sha256.Sum256([]byte(s.path()))), 0o700))
 	return s

@@ -28,14 +28,15 @@ type trial struct {
 }
 
 // runCountedHook runs the hook. In a trial the run is on record as failed until it has succeeded.
+// One that can't be recorded has failed too, since the version may have filled the disk.
 func (a *agent) runCountedHook() error {
 	r := &a.record
 	before := r.Runs
 	if r.Good != nil {
 		r.Runs++
 		if err := a.save(); err != nil {
-			r.Runs = before
-			return fmt.Errorf("cannot record the hook's run for %s: %w", r.name(), err)
+			a.hookFailure = fmt.Errorf("cannot record the hook's run for %s: %w", r.name(), err)
+			return a.hookFailure
 		}
 	}
 	err := a.runHook(r.Version)

@@ -303,3 +303,27 @@ func TestAHeldAgentReportsWhatItLastApplied(t *testing.T) {
 		})
 	}
 }
+
+func TestAVersionThatFillsTheDiskIsTakenBack(t *testing.T) {
+	for bad, report := range map[string]string{"fails": "2 failed hook, back to 1", "cuts": "2 failed confirm, back to 1"} {
+		for _, restarts := range []bool{false, true} {
+			atSite(t, within, func(s *site) {
+				s.apply("good")
+				must.Do(os.Chmod(s.path(), 0o640))
+				s.duringHook(func() { s.disk.full = true })
+				if s.commit(bad); restarts {
+					s.run(500 * time.Millisecond)
+					report = "2 failed hook, back to 1" // Its success could not be recorded.
+				}
+				s.run(time.Minute)
+				s.ends("good", "good, "+bad+", good", report)
+				s.expect("the mode", must.Get(os.Stat(s.path())).Mode(), os.FileMode(0o640))
+				s.run(time.Minute)
+				s.expect("the file", s.file(), "good")
+				s.disk.full = false
+				s.apply("mended")
+				s.ends("mended", "mended", "3 applied")
+			})
+		}
+	}
+}

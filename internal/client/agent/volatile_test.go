@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -15,6 +16,7 @@ import (
 type volatileDisk struct {
 	dirs   map[string]*volatileDir
 	moment func(name string) // This is called before each operation, and after each sync.
+	full   bool
 }
 
 type volatileDir struct {
@@ -42,6 +44,9 @@ func (d *volatileDisk) track(dir host.Dir) *volatileDir {
 }
 
 func (d *volatileDisk) replace(dir host.Dir, name, temporary string, fill func(host.File) error) error {
+	if d.full {
+		return syscall.ENOSPC
+	}
 	var open host.File
 	defer func() {
 		if open != nil {
@@ -53,6 +58,14 @@ func (d *volatileDisk) replace(dir host.Dir, name, temporary string, fill func(h
 		d.moment("write " + temporary)
 		return fill(open)
 	})
+}
+
+func (d *volatileDisk) move(from string, dir host.Dir, name string) error {
+	source, to := d.track(host.DirAt(filepath.Dir(from))), d.track(dir)
+	d.moment("move to " + name)
+	to.names[name] = source.names[filepath.Base(from)]
+	delete(source.names, filepath.Base(from))
+	return realDisk{}.move(from, to, name)
 }
 
 func (d *volatileDisk) remove(dir host.Dir, name string) error {
