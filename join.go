@@ -16,8 +16,8 @@ import (
 // Join gets the profile of a new name, by a token from `ledgerlock token create`. The key is Ed25519 or P-256.
 // Addresses, if there are any, replace the token's. Of the options, only [WithDialer] counts.
 //
-// Store the key durably first. After an error other than [ErrDenied] the name may have joined, and only this key can then have it.
-// Calling Join again with that key is safe, and takes no second use of the token.
+// Store the key durably first. After any error the name may have joined, and only this key can then have it.
+// Calling Join again with that key is safe, and takes no second use. If the token has been revoked, use another with the same rights.
 //
 // The profile's Marshal method includes the key. For one that can't be exported, set KeyFile to any text first, and use [LoadProfileWithKey].
 func Join(ctx context.Context, token, name string, key crypto.Signer, addresses []string, opts ...Option) (*Profile, error) {

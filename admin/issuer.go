@@ -6,22 +6,27 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // Issuer describes the online issuer, which certifies the clients that join or renew.
 type Issuer struct {
-	// Key is the ID of its newest key. It is empty, and no client renews, until an admin has made a token or set the grace.
+	// Key is the ID of its newest key. It is empty until an admin has made a token, set the grace or allowed renewals.
 	Key string `json:"key"`
 	// Earlier are the IDs of the other keys whose certificates count.
 	Earlier []string `json:"earlier_keys"`
 	// GraceSeconds is how long after its expiry a certificate may be renewed.
 	GraceSeconds int64 `json:"grace_seconds"`
+	// Allowed are the patterns of the names of the enrolled clients that may renew by themselves.
+	Allowed []string `json:"allowed"`
 }
 
 func issuerOf(reply *pb.AccessReply) Issuer {
 	i := Issuer{Earlier: []string{}, GraceSeconds: reply.GetIssuer().GetGrace().GetMs() / 1000}
+	i.Allowed = append([]string{}, reply.GetIssuer().GetRenewers().GetPatterns()...)
 	for _, key := range reply.GetIssuer().GetKeys() {
 		if i.Key != "" {
 			i.Earlier = append(i.Earlier, i.Key)
@@ -52,6 +57,20 @@ func (c *Client) SetGrace(ctx context.Context, grace time.Duration) (Issuer, err
 	for err == nil && (reply.Issuer.GetGrace().GetMs() != grace.Milliseconds() || newestKey(reply) == nil) {
 		next := &pb.Grace{Ms: grace.Milliseconds(), Revision: reply.Issuer.GetGrace().GetRevision() + 1}
 		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Grace{Grace: next}})
+	}
+	return issuerOf(reply), err
+}
+
+// AllowRenewal lets the enrolled clients whose names match some patterns renew by themselves, and no other enrolled ones.
+// Their access then ends only with a revocation. The patterns are as for [path.Match]. It starts the online issuer if need be.
+func (c *Client) AllowRenewal(ctx context.Context, patterns []string) (Issuer, error) {
+	if err := register.CheckRenewers(patterns); err != nil {
+		return Issuer{}, fmt.Errorf("%w: %w", link.ErrInvalid, err)
+	}
+	reply, err := c.askIssuer(ctx, new(pb.AccessCall))
+	for err == nil && !slices.Equal(reply.Issuer.GetRenewers().GetPatterns(), patterns) {
+		next := &pb.Renewers{Patterns: patterns, Revision: reply.Issuer.GetRenewers().GetRevision() + 1}
+		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Renewers{Renewers: next}})
 	}
 	return issuerOf(reply), err
 }

@@ -83,15 +83,3 @@ func TestAnAgentKeepsItsKeyInATPM(t *testing.T) {
 	a.reported("1 applied")
 	agent.terminate()
 }
-
-func TestAnApplianceJoinsAndRenewsWithAKeyInATPM(t *testing.T) {
-	t.Parallel()
-	socket := newTPMSocket(t)
-	socket.start(t.TempDir())
-	a1 := start(t, local.Options{Nodes: 1}).admin().makesToken().joins("a1", "--key-type", "tpm:"+socket.path)
-	a1.run(ok, "renew", "--self")
-	a1.commits("fleet/a1/x")
-	if strings.Contains(textOf(a1.profile), "PRIVATE KEY") {
-		t.Error("the profile has a private key")
-	}
-}

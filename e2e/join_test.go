@@ -150,6 +150,7 @@ func TestJoinedAppliancesOutliveTheRootKeyTheIssuerTheCAAndTheCluster(t *testing
 	token, stolen := first.makesToken("--uses", "9"), thief.makesToken("--uses", "9")
 	a1, off, intruder := token.joins("a1"), token.joins("off"), stolen.joins("intruder")
 	enrolled := first.enroll("enrolled", "--write", "enrolled/")
+	first.run(ok, "issuer", "allow", "enrolled")
 	a1.commits("fleet/a1/x")
 	a1.spawn("watch", "fleet/a1/x").willSay("version 1")
 	renewsAfter := func(what string, change func()) {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -45,8 +46,8 @@ func TestEnrolledClientsRenewWithTheRegistersRights(t *testing.T) {
 	t.Parallel()
 	first := start(t, local.Options{Nodes: 1}).admin()
 	a1 := first.enroll("a1", "--read", "a1/")
-	a1.run(failed, "renew", "--self").says("renews no certificates until")
 	token := first.makesToken("--uses", "2")
+	first.run(ok, "issuer", "allow", "*")
 	enrolled := a1.ownCredentials().Certificate
 	first.enroll("a1", "--write", "a1/")
 	a1.run(ok, "renew", "--self")
@@ -67,6 +68,30 @@ func TestEnrolledClientsRenewWithTheRegistersRights(t *testing.T) {
 	joined.run(ok, "renew", "--self")
 	joined.commits("fleet/other")
 	first.run(failed, "renew", joined.profile).says("online issuer")
+}
+
+func TestAnEnrolledClientRenewsOnlyWhileAnAdminAllowsIt(t *testing.T) {
+	t.Parallel()
+	first := start(t, local.Options{Nodes: 1}).admin()
+	contractor, store := first.enroll("contractor", "--write", "c/", "--valid-for", "2s"), first.enroll("store-1", "--write", "s/")
+	first.makesToken()
+	first.run(ok, "issuer", "grace", "1h")
+	store.run(failed, "renew", "--self").says("issuer allow")
+
+	first.run(usage, "issuer", "allow")
+	first.run(failed, "issuer", "allow", "store-[").says("no pattern")
+	first.run(ok, "issuer", "allow", "store-*").says(`["store-*"]`)
+	first.run(ok, "log", "--admin").says("allowed_renewal", "store-*")
+	store.run(ok, "renew", "--self")
+	store.failsWith("denied", "issuer", "allow", "*")
+	outlive(contractor.ownCredentials().Identity.Expires)
+	if _, err := newClient(t, must(ledgerlock.LoadProfile(contractor.profile))).Head(patient(t), "c/x"); !errors.Is(err, ledgerlock.ErrDenied) {
+		t.Errorf("a client whose time is up got %v", err)
+	}
+
+	first.run(ok, "issuer", "allow", "--none")
+	store.run(failed, "renew", "--self").says("issuer allow")
+	store.commits("s/x")
 }
 
 func TestAProfileThatCannotBeWrittenRenewsIntoTheStateDirectory(t *testing.T) {

@@ -309,9 +309,11 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [first-narrow-run-says-moved](bugs/first-narrow-run-says-moved.md): `--create` under a narrow prefix could never make a deleted object again.
 - [first-release-rollout-hotfix-overwritten](bugs/first-release-rollout-hotfix-overwritten.md): A rollout that the first release began elsewhere could overwrite a hotfix.
 - [flipped-bit-on-half-full-disk](bugs/flipped-bit-on-half-full-disk.md): On disks that were over half full, the scrub's findings stopped the shard.
+- [forged-join-outlives-ca](bugs/forged-join-outlives-ca.md): A thief's client could outlive the replacement of a stolen CA.
 - [full-disk-cuts-mark-and-proofs](bugs/full-disk-cuts-mark-and-proofs.md): On a full disk, a client cut its marks and newest proofs off its log.
 - [full-disk-ends-node](bugs/full-disk-ends-node.md): A store's write that found no space ended the node.
 - [full-disk-first-read-fails](bugs/full-disk-first-read-fails.md): On a full disk, reads failed if the state directory did not exist.
+- [full-disk-strands-appliance](bugs/full-disk-strands-appliance.md): A version that filled the disk was never taken back.
 - [full-followers-refuse-new-leader](bugs/full-followers-refuse-new-leader.md): With two nearly full disks, a new leader left its shard with no service.
 - [full-revocations-block-anchor-replace](bugs/full-revocations-block-anchor-replace.md): Once the revocations were full, a dead anchor could not be replaced.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
@@ -356,6 +358,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [loss-test-counts-a-later-segment](bugs/loss-test-counts-a-later-segment.md): The test of accepting a loss counted a segment that no store points into.
 - [lost-contents-stop-all-scrub-repairs](bugs/lost-contents-stop-all-scrub-repairs.md): One unreadable version kept the scrub from ever repairing a store.
 - [lost-split-child-cannot-be-accepted](bugs/lost-split-child-cannot-be-accepted.md): The loss of a split's child could not be accepted while the map called it unborn.
+- [lost-wave-record-excuses-appliance](bugs/lost-wave-record-excuses-appliance.md): A lost record of a wave excused an appliance that had returned.
 - [manifest-bit-deletes-tables](bugs/manifest-bit-deletes-tables.md): One flipped bit in a manifest made a node delete the store's tables.
 - [manifest-cut-between-records](bugs/manifest-cut-between-records.md): A manifest that was cut between two records, or deleted, ignored its copy.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
@@ -440,6 +443,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [resealed-attempt-waits-for-itself](bugs/resealed-attempt-waits-for-itself.md): After a rotation, a large commit on a thin link waited for its own next attempt.
 - [resolve-closes-misspelt-object](bugs/resolve-closes-misspelt-object.md): The library's Resolve gave a signed "closed" for a misspelt object.
 - [resolve-scans-every-head](bugs/resolve-scans-every-head.md): Each Resolve searched all heads while it held the state directory.
+- [restart-confirms-change-early](bugs/restart-confirms-change-early.md): An agent that restarted just after its hook confirmed a change that cut it off.
 - [restart-resets-key-deadline](bugs/restart-resets-key-deadline.md): A restart let a shard with long overdue keys commit again.
 - [restarts-stop-key-rotation](bugs/restarts-stop-key-rotation.md): Keys never rotate while every node restarts often.
 - [restore-ignores-topology-retention](bugs/restore-ignores-topology-retention.md): `restore` ignored the settings in its topology file.
@@ -451,9 +455,11 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restored-cluster-waits-for-quick-disks](bugs/restored-cluster-waits-for-quick-disks.md): A restored cluster does not begin to serve while its disks are very slow.
 - [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
 - [restored-state-revives-told-intent](bugs/restored-state-revives-told-intent.md): A restored state directory revives an intent that has been told.
+- [restored-trial-undoes-later-versions](bugs/restored-trial-undoes-later-versions.md): A record from a snapshot made an agent go back too far.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.
 - [retried-id-slows-its-shard](bugs/retried-id-slows-its-shard.md): Many attempts of one ID slowed the whole shard, and its restart.
+- [returned-appliance-stays-off](bugs/returned-appliance-stays-off.md): An appliance that returned and was cut off still counted as off.
 - [returned-log-loses-last-copy](bugs/returned-log-loses-last-copy.md): A node deleted the last copy of contents from a log that was put back.
 - [revert-never-ends-over-damage](bugs/revert-never-ends-over-damage.md): A revert over damaged contents asked to be run again, for ever.
 - [revert-says-replaced-version-stays](bugs/revert-says-replaced-version-stays.md): A repeated revert said that the rollout's version stayed, after it had been replaced.
@@ -543,6 +549,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [status-blames-healthy-nodes](bugs/status-blames-healthy-nodes.md): With one node shut out for its release, status blamed the others or exited 0.
 - [status-forgets-the-moved-nodes](bugs/status-forgets-the-moved-nodes.md): An admin lost the cluster during a move of one node at a time.
 - [status-misses-expired-node-certificates](bugs/status-misses-expired-node-certificates.md): `status --strict` passed with every node's certificate expired.
+- [status-shows-wrong-applied-version](bugs/status-shows-wrong-applied-version.md): `fleet status` gave an earlier applied version, or none.
 - [stopped-rollout-rerun-without-waves](bugs/stopped-rollout-rerun-without-waves.md): A stopped rollout went to the whole fleet when it was run again without waves.
 - [stored-junk-field-breaks-other-clients](bugs/stored-junk-field-breaks-other-clients.md): A commit with invalid protobuf was stored, and other clients could not read it.
 - [storeless-child-is-empty](bugs/storeless-child-is-empty.md): A salvage gave a child without stores an empty part.
@@ -550,6 +557,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [tests-made-looser](bugs/tests-made-looser.md): Several tests had been made looser.
 - [tests-trusted-a-single-status](bugs/tests-trusted-a-single-status.md): Tests relied on a single status.
 - [thin-leader-holds-its-shards](bugs/thin-leader-holds-its-shards.md): A leader with a thin uplink stopped its shard for a minute.
+- [token-ends-expiry-of-enrolled-clients](bugs/token-ends-expiry-of-enrolled-clients.md): Making a token let every enrolled client renew for ever.
 - [told-intent-swallows-later-change](bugs/told-intent-swallows-later-change.md): A verdict that `lookup` or an exit code had told answered a later change.
 - [too-old-id-is-error-above-64k](bugs/too-old-id-is-error-above-64k.md): A too-old ID was an error for large contents.
 - [turn-lapses-in-the-log](bugs/turn-lapses-in-the-log.md): On slow disks, a distant writer of a busy object lost every attempt.

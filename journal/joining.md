@@ -28,7 +28,9 @@ We built only the chosen options. The others were weighed on paper.
 | Is each renewal recorded? | Yes | A million names take 18 MB a time, or about 650 MB in five years with certificates of 90 days. Every restore would find changes missing. |
 | | **Only a key's first, and one with other rights, term or CA** | Chosen. The price is that `clients` can't show these expiries. |
 | Do enrolled clients renew at once after an upgrade? | Yes | A profile that was made to last an hour would last for ever. |
-| | **From the first token or grace on** | Chosen, with `enroll --no-renewal`. |
+| | From the first token or grace on | Built first. Making a token for appliances then gave a contractor's week no end. |
+| | Only if the certificate says so | Every appliance that is already in the field would need a new profile. |
+| | **Those that `issuer allow` names** | Chosen, with `enroll --no-renewal` for exceptions. |
 | Where does a renewed certificate go? | In place of the old one | A program of the previous release could no longer load a profile that it shares. |
 | | **After the CA's, in the same field** | Chosen. That release reads the first block only. A read-only profile's goes into the state directory. |
 
@@ -41,7 +43,7 @@ We built only the chosen options. The others were weighed on paper.
 ## Replacing the CA
 
 The new CA lists clients from the admin's own notes, which can't have a joined key. So the admin notes its tokens, and the keys come from the log. A thief who is an admin can make tokens, but can't use the owner's.
-A thief with `ca.key` can also pose as a node, and record a join under the owner's token. Keeping each token's signature and each whole key would let the rotation check them, at about three times the bytes. We did not build that.
+A thief with `ca.key` can also pose as a node, and record a join under the owner's token. So each join keeps the token's signature and the whole key, which [the rotation checks](bugs/forged-join-outlives-ca.md). That adds 110 bytes to a join, or 158 with P-256.
 
 A joined client takes the new CA as it renews. An enrolled one does not, since its key may have been stolen with the admin's directory, and the retirement must still end that.
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -11,7 +12,7 @@ import (
 )
 
 func issuerCommand() *cobra.Command {
-	status := issuerCall(&cobra.Command{Use: "status", Short: "Show its keys, and the grace", Args: arguments()},
+	status := issuerCall(&cobra.Command{Use: "status", Short: "Show its keys, the grace, and who may renew", Args: arguments()},
 		func(c *invocation, _ []string) (admin.Issuer, error) { return c.Admin().Issuer(c.ctx) })
 	grace := issuerCall(&cobra.Command{
 		Use:   "grace DURATION",
@@ -42,10 +43,31 @@ may be forged, the grace then counts from the expiry of the certificate with whi
 		issuer, err := c.Admin().RetireIssuers(c.ctx)
 		return issuer, c.syncRegisterAfterChange(err)
 	})
-	cmd := parentCommand("issuer", "Look after the online issuer, by which clients join and renew", status, grace, replace, retire)
+	cmd := parentCommand("issuer", "Look after the online issuer, by which clients join and renew", status, grace, allowCommand(), replace, retire)
 	cmd.Long = `The online issuer certifies the clients that join or renew. The cluster makes its key, and never needs ca.key for it.
-It starts with the first token, or the first grace. From then on the agent, the library and the commands renew by themselves.`
+Clients that have joined renew by themselves. Enrolled ones do so only once "issuer allow" has named them.`
 	return cmd
+}
+
+func allowCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "allow PATTERN...",
+		Short: "Say which enrolled clients may renew by themselves",
+		Long: `Let the enrolled clients whose whole names match a pattern, such as 'store-*', renew by themselves. Their access then
+ends only when you revoke them. * and ? match anything but /. The patterns replace the earlier ones, and at first there
+are none. Clients that have joined always renew, and those enrolled with --no-renewal never do.`,
+	}
+	none := cmd.Flags().Bool("none", false, "let no enrolled client renew by itself")
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if *none != (len(args) == 0) {
+			return errors.New("give either patterns or --none")
+		}
+		return nil
+	}
+	return issuerCall(cmd, func(c *invocation, args []string) (admin.Issuer, error) {
+		issuer, err := c.Admin().AllowRenewal(c.ctx, args)
+		return issuer, c.syncRegisterAfterChange(err)
+	})
 }
 
 // issuerCall completes a command that prints the issuer's state after a call.
@@ -65,11 +87,16 @@ func issuerCall(cmd *cobra.Command, call func(*invocation, []string) (admin.Issu
 
 func describeIssuer(i admin.Issuer) string {
 	if i.Key == "" {
-		return "There is no online issuer, so no client renews by itself. The first token or grace starts one."
+		return "There is no online issuer, so no client renews by itself. The first token starts one."
 	}
 	text := fmt.Sprintf("The online issuer has the key %s.", i.Key)
 	if len(i.Earlier) > 0 {
 		text += fmt.Sprintf(" The certificates of its earlier keys still count: %s.", strings.Join(i.Earlier, ", "))
+	}
+	if len(i.Allowed) > 0 {
+		text += fmt.Sprintf("\nIt renews for the clients that have joined, and for enrolled ones that match %q.", i.Allowed)
+	} else {
+		text += "\nIt renews only for the clients that have joined."
 	}
 	switch grace := time.Duration(i.GraceSeconds) * time.Second; {
 	case grace == 0:

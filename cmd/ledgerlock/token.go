@@ -77,7 +77,7 @@ func (c *invocation) createToken(terms admin.TokenTerms) error {
 	c.noteAccess()
 	note(c.cmd, "token %s lets %s join until %s. Keep it secret: it is not shown again", token.ID, plural(int(min(token.Uses, 1<<31-1)), "name"), date(token.Expires))
 	if before.Key == "" {
-		note(c.cmd, "every client now renews its certificate by itself, unless it was enrolled with --no-renewal. "+
+		note(c.cmd, "those that join renew their certificates by themselves. "+
 			"To let one that was off past its expiry come back, run: ledgerlock issuer grace 90d")
 	}
 	token.Admin = p.Credentials.Identity.Name

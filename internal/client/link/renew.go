@@ -50,7 +50,7 @@ func (p *Pool) renewAfter(c *conn, err error) error {
 	case failure == nil:
 		return errRenewed
 	case final:
-		return fmt.Errorf("%w; %s", err, failure.Error())
+		return fmt.Errorf("%w; %w", err, failure)
 	default:
 		return errors.New("the node refuses this profile's certificate, and the client " + failure.Error())
 	}

@@ -40,7 +40,7 @@ func (r *CARotation) ownClients(ctx context.Context, pool *link.Pool, o RotateOp
 	if err != nil {
 		return nil, nil, err
 	}
-	if own = slices.Concat(noted, given, online.joined); !o.Force {
+	if own = slices.Concat(noted, given, online.joined()); !o.Force {
 		err = checkListed(ctx, pool, own, online.newest)
 	}
 	return own, append(tokens, o.Tokens...), err
@@ -119,5 +119,5 @@ func (r *CARotation) ListMoreClients(ctx context.Context, o RotateOptions) error
 	if err != nil {
 		return err
 	}
-	return errors.Join(listClients(ctx, pool, issuer, append(clients, online.joined...)), r.noteTokens(ctx, o.Tokens))
+	return errors.Join(listClients(ctx, pool, issuer, append(clients, online.joined()...)), r.noteTokens(ctx, o.Tokens))
 }

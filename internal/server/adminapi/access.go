@@ -23,7 +23,7 @@ func (a *API) serveAccess(c *frontend.Call, call *pb.AccessCall) {
 		change.Record, _ = given.MarshalVT() // The message has no field that can fail to encode.
 	case *pb.AccessCall_Confirm:
 		change.Confirm = &call.Confirm
-	case *pb.AccessCall_CreateToken, *pb.AccessCall_RevokeToken, *pb.AccessCall_ReplaceIssuer, *pb.AccessCall_RetireIssuersBefore, *pb.AccessCall_Grace:
+	case *pb.AccessCall_CreateToken, *pb.AccessCall_RevokeToken, *pb.AccessCall_ReplaceIssuer, *pb.AccessCall_RetireIssuersBefore, *pb.AccessCall_Grace, *pb.AccessCall_Renewers:
 		a.changeAccess(c, change, func() { a.changeIssuer(c, c.Request.GetAccess()) })
 		return
 	}

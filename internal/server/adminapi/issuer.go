@@ -75,6 +75,13 @@ func issuerRecord(t *register.Table, call *pb.AccessCall, admin pki.Identity) (*
 		if call.Grace.GetRevision() > t.Issuer().Grace.GetRevision() {
 			record.Grace = call.Grace
 		}
+	case *pb.AccessCall_Renewers:
+		if err := register.CheckRenewers(call.Renewers.GetPatterns()); err != nil {
+			return nil, err
+		}
+		if call.Renewers.GetRevision() > t.Issuer().Renewers.GetRevision() {
+			record.Renewers = call.Renewers
+		}
 	}
 	return record, nil
 }

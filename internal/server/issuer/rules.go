@@ -3,7 +3,6 @@ package issuer
 import (
 	"crypto"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,7 +24,7 @@ type decision struct {
 }
 
 // join decides an application that has the signature of a token.
-func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.PublicKey) (decision, error) {
+func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.PublicKey, signature []byte) (decision, error) {
 	id := pki.KeyID(tokenKey)
 	state := f.Token(id)
 	token := state.GetToken()
@@ -59,6 +58,7 @@ func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.Publ
 		return decision{}, fmt.Errorf("token %s has no use left, of %d", id, token.Uses)
 	}
 	d.record, d.usesLeft = register.Certifying(d.id, key, d.ca, register.Grant{Term: d.term, Token: id}, id), token.Uses-state.Used
+	d.record.Consents = [][]byte{pki.Consent(signature, public)}
 	// The control group checks the prefixes again, and must know which of them hold the name.
 	terms := d.record.Terms
 	d.record.Joins, terms.Read, terms.Write, terms.Follow = true, token.Rights.Read, token.Rights.Write, token.Rights.Follow
@@ -104,8 +104,8 @@ func (f *facts) renew(old held) (decision, error) {
 		return decision{}, fmt.Errorf("%s has been revoked", old.Identity)
 	case old.NoRenewal:
 		return decision{}, fmt.Errorf("%s was enrolled with --no-renewal", old.Identity)
-	case f.key == nil:
-		return decision{}, errors.New("this cluster renews no certificates until an admin has run ledgerlock issuer grace, or made a token")
+	case grant.Token == "" && !f.LetsRenew(old.Name):
+		return decision{}, fmt.Errorf("%s was enrolled, and renews by itself only once an admin has named it in ledgerlock issuer allow", old.Identity)
 	case entry.Role == "" && !old.Recorded: // Recording its rights could end a wider certificate of the name.
 		return decision{}, fmt.Errorf("the register has no rights for %s: enroll the name again", old.Identity)
 	case f.now.After(old.Expires.Add(f.Grace())):

@@ -29,7 +29,7 @@ func newDesk() *desk {
 	now := time.Unix(2e9, 0)
 	d := &desk{facts{Table: register.NewTable(), machines: new(pb.ClusterMap), now: now, key: newKey()}, must.Get(pki.NewIssuer(now)), newKey()}
 	d.own = must.Get(d.ca.Issue(pki.Identity{Role: pki.Node, Name: "n"}, now))
-	d.Apply(&pb.AccessChange{Issuer: publicOf(d.key), Token: &pb.Token{
+	d.Apply(&pb.AccessChange{Issuer: publicOf(d.key), Renewers: &pb.Renewers{Patterns: []string{"*"}, Revision: 1}, Token: &pb.Token{
 		Key: publicOf(d.token), Ca: d.ca.CA.Key(), Rights: register.Template(pki.Identity{Write: []string{"fleet/{name}/"}}),
 		Uses: 9, ExpiresMs: now.Add(time.Hour).UnixMilli(), TermMs: time.Hour.Milliseconds(),
 	}})

@@ -91,7 +91,7 @@ func ruleFor(own *pki.Credentials, public crypto.PublicKey, a *pb.Application) (
 		if !pki.SignedJoin(a.Token, own.CA.Key(), a.Name, public, a.Signature) {
 			return nil, errors.New("the token has not signed for this cluster, name and key")
 		}
-		return func(f *facts) (decision, error) { return f.join(a.Name, public, a.Token) }, register.CheckJoinedName(a.Name)
+		return func(f *facts) (decision, error) { return f.join(a.Name, public, a.Token, a.Signature) }, register.CheckJoinedName(a.Name)
 	}
 	cert, err := x509.ParseCertificate(a.Certificate)
 	if err != nil {

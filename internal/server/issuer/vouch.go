@@ -38,6 +38,11 @@ func checkIssued(t *register.Table, who pki.Identity) error {
 	return nil
 }
 
+// Renews reports whether it is worth a client's while to ask for a renewal.
+func (s *Service) Renews(who *pki.Identity) bool {
+	return who.Online != nil || s.Access.View().Table.LetsRenew(who.Name)
+}
+
 // Outdated reports whether a client should renew early, because that would give it a newer issuer or CA.
 func (s *Service) Outdated(who *pki.Identity) bool {
 	if who.Online == nil {

@@ -27,7 +27,7 @@ func (n *node) accept(stream transport.Stream) {
 	}
 	greeting := &pb.Hello{
 		TimeMs: n.time.TimeFor(&who), EarliestMs: n.shards.Earliest(), Nodes: n.clients.NodeList(), Address: n.Map().Node(n.ID).GetAddress(),
-		ReportsProgress: true, Renews: n.Access.View().Table.NewestIssuer() != nil, Renew: n.issuer.Outdated(&who),
+		ReportsProgress: true, Renews: n.issuer.Renews(&who), Renew: n.issuer.Outdated(&who),
 	}
 	conn := transport.NewConn(n.Runtime, stream, greeting)
 	c := n.clients.Add(conn, who, greeting)

@@ -115,6 +115,9 @@ var descriptions = map[string]func(*Reader, *pb.AccessChange){
 	"revoked_tokens": func(r *Reader, c *pb.AccessChange) { r.addEach("revoked_token", c.RevokedTokens) },
 	"issuer":         func(r *Reader, c *pb.AccessChange) { r.add("made_issuer", pki.KeyID(c.Issuer)) },
 	"grace":          func(r *Reader, c *pb.AccessChange) { r.add("set_grace", "", "grace", span(c.Grace.Ms)) },
+	"renewers": func(r *Reader, c *pb.AccessChange) {
+		r.add("allowed_renewal", "", "names", fmt.Sprintf("%q", c.Renewers.Patterns))
+	},
 	"retired_issuers": func(r *Reader, c *pb.AccessChange) {
 		for _, key := range c.RetiredIssuers {
 			r.add("retired_issuer", pki.KeyID(key))

@@ -102,6 +102,7 @@ type AccessChange struct {
 	Issuer         []byte                      `protobuf:"bytes,663,opt,name=issuer,proto3" json:"issuer,omitempty"` // the online issuer's new public key
 	RetiredIssuers [][]byte                    `protobuf:"bytes,664,rep,name=retired_issuers,json=retiredIssuers,proto3" json:"retired_issuers,omitempty"`
 	Grace          *Grace                      `protobuf:"bytes,665,opt,name=grace,proto3" json:"grace,omitempty"`
+	Renewers       *Renewers                   `protobuf:"bytes,666,opt,name=renewers,proto3" json:"renewers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -283,6 +284,13 @@ func (x *AccessChange) GetGrace() *Grace {
 	return nil
 }
 
+func (x *AccessChange) GetRenewers() *Renewers {
+	if x != nil {
+		return x.Renewers
+	}
+	return nil
+}
+
 // Act is something done to the cluster, for the admin log alone. See internal/shared/adminlog.
 type Act struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -361,6 +369,7 @@ type AccessCall struct {
 	//	*AccessCall_ReplaceIssuer
 	//	*AccessCall_RetireIssuersBefore
 	//	*AccessCall_Grace
+	//	*AccessCall_Renewers
 	Call          isAccessCall_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -511,6 +520,15 @@ func (x *AccessCall) GetGrace() *Grace {
 	return nil
 }
 
+func (x *AccessCall) GetRenewers() *Renewers {
+	if x != nil {
+		if x, ok := x.Call.(*AccessCall_Renewers); ok {
+			return x.Renewers
+		}
+	}
+	return nil
+}
+
 type isAccessCall_Call interface {
 	isAccessCall_Call()
 }
@@ -563,6 +581,10 @@ type AccessCall_Grace struct {
 	Grace *Grace `protobuf:"bytes,665,opt,name=grace,proto3,oneof"`
 }
 
+type AccessCall_Renewers struct {
+	Renewers *Renewers `protobuf:"bytes,666,opt,name=renewers,proto3,oneof"`
+}
+
 func (*AccessCall_LookUp) isAccessCall_Call() {}
 
 func (*AccessCall_Page_) isAccessCall_Call() {}
@@ -586,6 +608,8 @@ func (*AccessCall_ReplaceIssuer) isAccessCall_Call() {}
 func (*AccessCall_RetireIssuersBefore) isAccessCall_Call() {}
 
 func (*AccessCall_Grace) isAccessCall_Call() {}
+
+func (*AccessCall_Renewers) isAccessCall_Call() {}
 
 type AccessReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1030,7 +1054,7 @@ const file_access_proto_rawDesc = "" +
 	"\n" +
 	"\faccess.proto\x12\n" +
 	"ledgerlock\x1a\rcluster.proto\x1a\n" +
-	"join.proto\x1a\x0eregister.proto\"\x83\n" +
+	"join.proto\x1a\x0eregister.proto\"\xb6\n" +
 	"\n" +
 	"\fAccessChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
@@ -1058,7 +1082,8 @@ const file_access_proto_rawDesc = "" +
 	"\tcertified\x18\x96\x05 \x03(\v2\x15.ledgerlock.CertifiedR\tcertified\x12\x17\n" +
 	"\x06issuer\x18\x97\x05 \x01(\fR\x06issuer\x12(\n" +
 	"\x0fretired_issuers\x18\x98\x05 \x03(\fR\x0eretiredIssuers\x12(\n" +
-	"\x05grace\x18\x99\x05 \x01(\v2\x11.ledgerlock.GraceR\x05grace\x1aR\n" +
+	"\x05grace\x18\x99\x05 \x01(\v2\x11.ledgerlock.GraceR\x05grace\x121\n" +
+	"\brenewers\x18\x9a\x05 \x01(\v2\x14.ledgerlock.RenewersR\brenewers\x1aR\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
@@ -1084,7 +1109,7 @@ const file_access_proto_rawDesc = "" +
 	"\x03Act\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12+\n" +
-	"\adetails\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\adetails\"\xeb\x05\n" +
+	"\adetails\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\adetails\"\xa0\x06\n" +
 	"\n" +
 	"AccessCall\x127\n" +
 	"\alook_up\x18\x01 \x01(\v2\x1c.ledgerlock.AccessCall.NamesH\x00R\x06lookUp\x121\n" +
@@ -1098,7 +1123,8 @@ const file_access_proto_rawDesc = "" +
 	"\ftokens_after\x18\x96\x05 \x01(\tH\x00R\vtokensAfter\x12(\n" +
 	"\x0ereplace_issuer\x18\x97\x05 \x01(\fH\x00R\rreplaceIssuer\x125\n" +
 	"\x15retire_issuers_before\x18\x98\x05 \x01(\fH\x00R\x13retireIssuersBefore\x12*\n" +
-	"\x05grace\x18\x99\x05 \x01(\v2\x11.ledgerlock.GraceH\x00R\x05grace\x1a\x1d\n" +
+	"\x05grace\x18\x99\x05 \x01(\v2\x11.ledgerlock.GraceH\x00R\x05grace\x123\n" +
+	"\brenewers\x18\x9a\x05 \x01(\v2\x14.ledgerlock.RenewersH\x00R\brenewers\x1a\x1d\n" +
 	"\x05Names\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x1aW\n" +
 	"\x04Page\x12\x16\n" +
@@ -1152,9 +1178,10 @@ var file_access_proto_goTypes = []any{
 	(*Token)(nil),                      // 14: ledgerlock.Token
 	(*Certified)(nil),                  // 15: ledgerlock.Certified
 	(*Grace)(nil),                      // 16: ledgerlock.Grace
-	(*AccessState)(nil),                // 17: ledgerlock.AccessState
-	(*TokenState)(nil),                 // 18: ledgerlock.TokenState
-	(*IssuerState)(nil),                // 19: ledgerlock.IssuerState
+	(*Renewers)(nil),                   // 17: ledgerlock.Renewers
+	(*AccessState)(nil),                // 18: ledgerlock.AccessState
+	(*TokenState)(nil),                 // 19: ledgerlock.TokenState
+	(*IssuerState)(nil),                // 20: ledgerlock.IssuerState
 }
 var file_access_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.AccessChange.event:type_name -> ledgerlock.AccessChange.Event
@@ -1169,22 +1196,24 @@ var file_access_proto_depIdxs = []int32{
 	14, // 9: ledgerlock.AccessChange.token:type_name -> ledgerlock.Token
 	15, // 10: ledgerlock.AccessChange.certified:type_name -> ledgerlock.Certified
 	16, // 11: ledgerlock.AccessChange.grace:type_name -> ledgerlock.Grace
-	12, // 12: ledgerlock.Act.details:type_name -> ledgerlock.Value
-	8,  // 13: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
-	9,  // 14: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
-	10, // 15: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
-	1,  // 16: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
-	14, // 17: ledgerlock.AccessCall.create_token:type_name -> ledgerlock.Token
-	16, // 18: ledgerlock.AccessCall.grace:type_name -> ledgerlock.Grace
-	17, // 19: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
-	1,  // 20: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
-	18, // 21: ledgerlock.AccessReply.tokens:type_name -> ledgerlock.TokenState
-	19, // 22: ledgerlock.AccessReply.issuer:type_name -> ledgerlock.IssuerState
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 12: ledgerlock.AccessChange.renewers:type_name -> ledgerlock.Renewers
+	12, // 13: ledgerlock.Act.details:type_name -> ledgerlock.Value
+	8,  // 14: ledgerlock.AccessCall.look_up:type_name -> ledgerlock.AccessCall.Names
+	9,  // 15: ledgerlock.AccessCall.page:type_name -> ledgerlock.AccessCall.Page
+	10, // 16: ledgerlock.AccessCall.changes:type_name -> ledgerlock.AccessCall.Changes
+	1,  // 17: ledgerlock.AccessCall.record:type_name -> ledgerlock.AccessChange
+	14, // 18: ledgerlock.AccessCall.create_token:type_name -> ledgerlock.Token
+	16, // 19: ledgerlock.AccessCall.grace:type_name -> ledgerlock.Grace
+	17, // 20: ledgerlock.AccessCall.renewers:type_name -> ledgerlock.Renewers
+	18, // 21: ledgerlock.AccessReply.state:type_name -> ledgerlock.AccessState
+	1,  // 22: ledgerlock.AccessReply.entries:type_name -> ledgerlock.AccessChange
+	19, // 23: ledgerlock.AccessReply.tokens:type_name -> ledgerlock.TokenState
+	20, // 24: ledgerlock.AccessReply.issuer:type_name -> ledgerlock.IssuerState
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_access_proto_init() }
@@ -1208,6 +1237,7 @@ func file_access_proto_init() {
 		(*AccessCall_ReplaceIssuer)(nil),
 		(*AccessCall_RetireIssuersBefore)(nil),
 		(*AccessCall_Grace)(nil),
+		(*AccessCall_Renewers)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

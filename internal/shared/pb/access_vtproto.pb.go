@@ -108,6 +108,7 @@ func (m *AccessChange) CloneVT() *AccessChange {
 	r.FormerClients = m.FormerClients.CloneVT()
 	r.Token = m.Token.CloneVT()
 	r.Grace = m.Grace.CloneVT()
+	r.Renewers = m.Renewers.CloneVT()
 	if rhs := m.Previous; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -408,6 +409,15 @@ func (m *AccessCall_Grace) CloneVT() isAccessCall_Call {
 	return r
 }
 
+func (m *AccessCall_Renewers) CloneVT() isAccessCall_Call {
+	if m == nil {
+		return (*AccessCall_Renewers)(nil)
+	}
+	r := new(AccessCall_Renewers)
+	r.Renewers = m.Renewers.CloneVT()
+	return r
+}
+
 func (m *AccessReply) CloneVT() *AccessReply {
 	if m == nil {
 		return (*AccessReply)(nil)
@@ -700,6 +710,9 @@ func (this *AccessChange) EqualVT(that *AccessChange) bool {
 		}
 	}
 	if !this.Grace.EqualVT(that.Grace) {
+		return false
+	}
+	if !this.Renewers.EqualVT(that.Renewers) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1101,6 +1114,31 @@ func (this *AccessCall_Grace) EqualVT(thatIface isAccessCall_Call) bool {
 	return true
 }
 
+func (this *AccessCall_Renewers) EqualVT(thatIface isAccessCall_Call) bool {
+	that, ok := thatIface.(*AccessCall_Renewers)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Renewers, that.Renewers; p != q {
+		if p == nil {
+			p = &Renewers{}
+		}
+		if q == nil {
+			q = &Renewers{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *AccessReply) EqualVT(that *AccessReply) bool {
 	if this == that {
 		return true
@@ -1354,6 +1392,18 @@ func (m *AccessChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Renewers != nil {
+		size, err := m.Renewers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Grace != nil {
 		size, err := m.Grace.MarshalToSizedBufferVT(dAtA[:i])
@@ -2050,6 +2100,33 @@ func (m *AccessCall_Grace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *AccessCall_Renewers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AccessCall_Renewers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Renewers != nil {
+		size, err := m.Renewers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xd2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *AccessReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2329,6 +2406,10 @@ func (m *AccessChange) SizeVT() (n int) {
 		l = m.Grace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Renewers != nil {
+		l = m.Renewers.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2560,6 +2641,20 @@ func (m *AccessCall_Grace) SizeVT() (n int) {
 	_ = l
 	if m.Grace != nil {
 		l = m.Grace.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *AccessCall_Renewers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Renewers != nil {
+		l = m.Renewers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -3694,6 +3789,42 @@ func (m *AccessChange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 666:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renewers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Renewers == nil {
+				m.Renewers = &Renewers{}
+			}
+			if err := m.Renewers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4628,6 +4759,47 @@ func (m *AccessCall) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Call = &AccessCall_Grace{Grace: v}
+			}
+			iNdEx = postIndex
+		case 666:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renewers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Call.(*AccessCall_Renewers); ok {
+				if err := oneof.Renewers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Renewers{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Call = &AccessCall_Renewers{Renewers: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -6061,6 +6233,42 @@ func (m *AccessChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 666:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renewers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Renewers == nil {
+				m.Renewers = &Renewers{}
+			}
+			if err := m.Renewers.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7025,6 +7233,47 @@ func (m *AccessCall) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Call = &AccessCall_Grace{Grace: v}
+			}
+			iNdEx = postIndex
+		case 666:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renewers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Call.(*AccessCall_Renewers); ok {
+				if err := oneof.Renewers.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Renewers{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Call = &AccessCall_Renewers{Renewers: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -270,8 +270,9 @@ type Certified struct {
 	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"` // one for each name; see pki.ClientKey
 	Ca            []byte                 `protobuf:"bytes,3,opt,name=ca,proto3" json:"ca,omitempty"`     // They count as clients of the CA with this key.
 	TermMs        int64                  `protobuf:"varint,4,opt,name=term_ms,json=termMs,proto3" json:"term_ms,omitempty"`
-	Token         string                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`  // the ID of the one with which these keys have joined, now or earlier
-	Joins         bool                   `protobuf:"varint,6,opt,name=joins,proto3" json:"joins,omitempty"` // Each name joins here, and takes a use of that token. Otherwise it renews.
+	Token         string                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`       // the ID of the one with which these keys have joined, now or earlier
+	Joins         bool                   `protobuf:"varint,6,opt,name=joins,proto3" json:"joins,omitempty"`      // Each name joins here, and takes a use of that token. Otherwise it renews.
+	Consents      [][]byte               `protobuf:"bytes,7,rep,name=consents,proto3" json:"consents,omitempty"` // with joins, one for each name: the token's signature, and then the key in DER
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +349,13 @@ func (x *Certified) GetJoins() bool {
 	return false
 }
 
+func (x *Certified) GetConsents() [][]byte {
+	if x != nil {
+		return x.Consents
+	}
+	return nil
+}
+
 // Grace is how long after its expiry a certificate may be renewed.
 type Grace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -401,6 +409,59 @@ func (x *Grace) GetRevision() uint64 {
 	return 0
 }
 
+// Renewers says which enrolled clients may renew by themselves. Those that have joined always may.
+type Renewers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Patterns      []string               `protobuf:"bytes,1,rep,name=patterns,proto3" json:"patterns,omitempty"`  // of whole names, as for Go's path.Match
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // It takes effect only if this is higher than the last.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewers) Reset() {
+	*x = Renewers{}
+	mi := &file_join_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewers) ProtoMessage() {}
+
+func (x *Renewers) ProtoReflect() protoreflect.Message {
+	mi := &file_join_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewers.ProtoReflect.Descriptor instead.
+func (*Renewers) Descriptor() ([]byte, []int) {
+	return file_join_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Renewers) GetPatterns() []string {
+	if x != nil {
+		return x.Patterns
+	}
+	return nil
+}
+
+func (x *Renewers) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // IssuerKey is the online issuer's key. Only the control group's state has it, so no backup or archive does.
 type IssuerKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +473,7 @@ type IssuerKey struct {
 
 func (x *IssuerKey) Reset() {
 	*x = IssuerKey{}
-	mi := &file_join_proto_msgTypes[5]
+	mi := &file_join_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +485,7 @@ func (x *IssuerKey) String() string {
 func (*IssuerKey) ProtoMessage() {}
 
 func (x *IssuerKey) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[5]
+	mi := &file_join_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +498,7 @@ func (x *IssuerKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerKey.ProtoReflect.Descriptor instead.
 func (*IssuerKey) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{5}
+	return file_join_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IssuerKey) GetPublic() []byte {
@@ -458,13 +519,14 @@ type IssuerState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"` // public; those that are not retired, oldest first
 	Grace         *Grace                 `protobuf:"bytes,2,opt,name=grace,proto3" json:"grace,omitempty"`
+	Renewers      *Renewers              `protobuf:"bytes,3,opt,name=renewers,proto3" json:"renewers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssuerState) Reset() {
 	*x = IssuerState{}
-	mi := &file_join_proto_msgTypes[6]
+	mi := &file_join_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +538,7 @@ func (x *IssuerState) String() string {
 func (*IssuerState) ProtoMessage() {}
 
 func (x *IssuerState) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[6]
+	mi := &file_join_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +551,7 @@ func (x *IssuerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerState.ProtoReflect.Descriptor instead.
 func (*IssuerState) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{6}
+	return file_join_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IssuerState) GetKeys() [][]byte {
@@ -502,6 +564,13 @@ func (x *IssuerState) GetKeys() [][]byte {
 func (x *IssuerState) GetGrace() *Grace {
 	if x != nil {
 		return x.Grace
+	}
+	return nil
+}
+
+func (x *IssuerState) GetRenewers() *Renewers {
+	if x != nil {
+		return x.Renewers
 	}
 	return nil
 }
@@ -521,7 +590,7 @@ type IssuerChange struct {
 
 func (x *IssuerChange) Reset() {
 	*x = IssuerChange{}
-	mi := &file_join_proto_msgTypes[7]
+	mi := &file_join_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +602,7 @@ func (x *IssuerChange) String() string {
 func (*IssuerChange) ProtoMessage() {}
 
 func (x *IssuerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[7]
+	mi := &file_join_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +615,7 @@ func (x *IssuerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerChange.ProtoReflect.Descriptor instead.
 func (*IssuerChange) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{7}
+	return file_join_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IssuerChange) GetCertified() []*Certified {
@@ -599,7 +668,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_join_proto_msgTypes[8]
+	mi := &file_join_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +680,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_join_proto_msgTypes[8]
+	mi := &file_join_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +693,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_join_proto_rawDescGZIP(), []int{8}
+	return file_join_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Application) GetName() string {
@@ -684,23 +753,28 @@ const file_join_proto_rawDesc = "" +
 	"TokenState\x12'\n" +
 	"\x05token\x18\x01 \x01(\v2\x11.ledgerlock.TokenR\x05token\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x04R\x04used\x12\x18\n" +
-	"\arevoked\x18\x03 \x01(\bR\arevoked\"\xa1\x01\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\"\xbd\x01\n" +
 	"\tCertified\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.ledgerlock.EnrolmentR\x05terms\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x0e\n" +
 	"\x02ca\x18\x03 \x01(\fR\x02ca\x12\x17\n" +
 	"\aterm_ms\x18\x04 \x01(\x03R\x06termMs\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12\x14\n" +
-	"\x05joins\x18\x06 \x01(\bR\x05joins\"3\n" +
+	"\x05joins\x18\x06 \x01(\bR\x05joins\x12\x1a\n" +
+	"\bconsents\x18\a \x03(\fR\bconsents\"3\n" +
 	"\x05Grace\x12\x0e\n" +
 	"\x02ms\x18\x01 \x01(\x03R\x02ms\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"B\n" +
+	"\bRenewers\x12\x1a\n" +
+	"\bpatterns\x18\x01 \x03(\tR\bpatterns\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"=\n" +
 	"\tIssuerKey\x12\x16\n" +
 	"\x06public\x18\x01 \x01(\fR\x06public\x12\x18\n" +
-	"\awrapped\x18\x02 \x01(\fR\awrapped\"J\n" +
+	"\awrapped\x18\x02 \x01(\fR\awrapped\"|\n" +
 	"\vIssuerState\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12'\n" +
-	"\x05grace\x18\x02 \x01(\v2\x11.ledgerlock.GraceR\x05grace\"\xb9\x01\n" +
+	"\x05grace\x18\x02 \x01(\v2\x11.ledgerlock.GraceR\x05grace\x120\n" +
+	"\brenewers\x18\x03 \x01(\v2\x14.ledgerlock.RenewersR\brenewers\"\xb9\x01\n" +
 	"\fIssuerChange\x123\n" +
 	"\tcertified\x18\x01 \x03(\v2\x15.ledgerlock.CertifiedR\tcertified\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x1b\n" +
@@ -725,31 +799,33 @@ func file_join_proto_rawDescGZIP() []byte {
 	return file_join_proto_rawDescData
 }
 
-var file_join_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_join_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_join_proto_goTypes = []any{
 	(*TokenSecret)(nil),  // 0: ledgerlock.TokenSecret
 	(*Token)(nil),        // 1: ledgerlock.Token
 	(*TokenState)(nil),   // 2: ledgerlock.TokenState
 	(*Certified)(nil),    // 3: ledgerlock.Certified
 	(*Grace)(nil),        // 4: ledgerlock.Grace
-	(*IssuerKey)(nil),    // 5: ledgerlock.IssuerKey
-	(*IssuerState)(nil),  // 6: ledgerlock.IssuerState
-	(*IssuerChange)(nil), // 7: ledgerlock.IssuerChange
-	(*Application)(nil),  // 8: ledgerlock.Application
-	(*Enrolment)(nil),    // 9: ledgerlock.Enrolment
+	(*Renewers)(nil),     // 5: ledgerlock.Renewers
+	(*IssuerKey)(nil),    // 6: ledgerlock.IssuerKey
+	(*IssuerState)(nil),  // 7: ledgerlock.IssuerState
+	(*IssuerChange)(nil), // 8: ledgerlock.IssuerChange
+	(*Application)(nil),  // 9: ledgerlock.Application
+	(*Enrolment)(nil),    // 10: ledgerlock.Enrolment
 }
 var file_join_proto_depIdxs = []int32{
-	9, // 0: ledgerlock.Token.rights:type_name -> ledgerlock.Enrolment
-	1, // 1: ledgerlock.TokenState.token:type_name -> ledgerlock.Token
-	9, // 2: ledgerlock.Certified.terms:type_name -> ledgerlock.Enrolment
-	4, // 3: ledgerlock.IssuerState.grace:type_name -> ledgerlock.Grace
-	3, // 4: ledgerlock.IssuerChange.certified:type_name -> ledgerlock.Certified
-	5, // 5: ledgerlock.IssuerChange.key:type_name -> ledgerlock.IssuerKey
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	10, // 0: ledgerlock.Token.rights:type_name -> ledgerlock.Enrolment
+	1,  // 1: ledgerlock.TokenState.token:type_name -> ledgerlock.Token
+	10, // 2: ledgerlock.Certified.terms:type_name -> ledgerlock.Enrolment
+	4,  // 3: ledgerlock.IssuerState.grace:type_name -> ledgerlock.Grace
+	5,  // 4: ledgerlock.IssuerState.renewers:type_name -> ledgerlock.Renewers
+	3,  // 5: ledgerlock.IssuerChange.certified:type_name -> ledgerlock.Certified
+	6,  // 6: ledgerlock.IssuerChange.key:type_name -> ledgerlock.IssuerKey
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_join_proto_init() }
@@ -764,7 +840,7 @@ func file_join_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_join_proto_rawDesc), len(file_join_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,3 +55,20 @@ func SignedJoin(token, ca ed25519.PublicKey, name string, public crypto.PublicKe
 func joinMessage(ca ed25519.PublicKey, name string, public crypto.PublicKey) []byte {
 	return slices.Concat([]byte("ledgerlock join\x00"), ca, keyInfo(public), []byte(name))
 }
+
+// Consent is what the access log keeps of a join, so that a replacement of the CA need not take any node's word for it.
+func Consent(signature []byte, public crypto.PublicKey) []byte {
+	return slices.Concat(signature, keyInfo(public))
+}
+
+// ConsentedKey returns the key in a Consent, or nil unless the token has signed for that key and the name.
+func ConsentedKey(consent []byte, token, ca ed25519.PublicKey, name string) crypto.PublicKey {
+	if len(consent) < ed25519.SignatureSize {
+		return nil
+	}
+	public, err := x509.ParsePKIXPublicKey(consent[ed25519.SignatureSize:])
+	if err != nil || !SignedJoin(token, ca, name, public, consent[:ed25519.SignatureSize]) {
+		return nil
+	}
+	return public
+}

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"fmt"
+	"path"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -26,6 +29,7 @@ type Grant struct {
 type issuance struct {
 	issuers, retired [][]byte
 	grace            *pb.Grace
+	renewers         *pb.Renewers
 	// The table's keys have indexes into these two, since they are many.
 	cas    []string
 	grants []Grant
@@ -57,13 +61,14 @@ func Merge(all []*pb.Certified) (merged []*pb.Certified) {
 	byTerms := map[string]*pb.Certified{}
 	for _, c := range all {
 		shared := c.CloneVT()
-		shared.Terms.Names, shared.Keys = nil, nil
+		shared.Terms.Names, shared.Keys, shared.Consents = nil, nil, nil
 		key := string(encode(shared))
 		if byTerms[key] == nil {
 			byTerms[key], merged = shared, append(merged, shared)
 		}
 		shared = byTerms[key]
 		shared.Terms.Names, shared.Keys = append(shared.Terms.Names, c.Terms.Names...), append(shared.Keys, c.Keys...)
+		shared.Consents = append(shared.Consents, c.Consents...)
 	}
 	return merged
 }
@@ -75,6 +80,9 @@ func (t *Table) applyIssuance(change *pb.AccessChange) {
 	t.retired = append(t.retired, change.GetRetiredIssuers()...)
 	if change.GetGrace().GetRevision() > t.grace.GetRevision() {
 		t.grace = change.Grace
+	}
+	if change.GetRenewers().GetRevision() > t.renewers.GetRevision() {
+		t.renewers = change.Renewers
 	}
 	for _, c := range change.GetCertified() {
 		t.enroll(c.Terms)
@@ -131,11 +139,34 @@ func (t *Table) NewestIssuer() ed25519.PublicKey {
 
 // Issuer describes the online issuer.
 func (t *Table) Issuer() *pb.IssuerState {
-	return &pb.IssuerState{Keys: slices.DeleteFunc(slices.Clone(t.issuers), func(key []byte) bool { return has(t.retired, key) }), Grace: t.grace}
+	return &pb.IssuerState{Keys: slices.DeleteFunc(slices.Clone(t.issuers), func(key []byte) bool { return has(t.retired, key) }), Grace: t.grace, Renewers: t.renewers}
 }
 
 // Grace is how long after its expiry a certificate may be renewed.
 func (t *Table) Grace() time.Duration { return time.Duration(t.grace.GetMs()) * time.Millisecond }
+
+// LetsRenew reports whether a name's certificates from the CA may be renewed by their holders. That is so if it has joined, or an admin has allowed it.
+func (t *Table) LetsRenew(name string) bool {
+	r, _ := t.get(name)
+	return t.rights[r.rights].GetToken() != "" || slices.ContainsFunc(t.renewers.GetPatterns(), func(pattern string) bool {
+		matches, _ := path.Match(pattern, name) // CheckRenewers has passed it.
+		return matches
+	})
+}
+
+// CheckRenewers refuses patterns that are malformed, or too many to try on each connection.
+func CheckRenewers(patterns []string) error {
+	const maxPatterns, maxPattern = 64, 256
+	if len(patterns) > maxPatterns {
+		return fmt.Errorf("give at most %d patterns", maxPatterns)
+	}
+	for _, pattern := range patterns {
+		if _, err := path.Match(pattern, ""); err != nil || pattern == "" || len(pattern) > maxPattern || !utf8.ValidString(pattern) {
+			return fmt.Errorf("%.60q is no pattern of 1 to %d bytes", pattern, maxPattern)
+		}
+	}
+	return nil
+}
 
 // WithoutJoins returns the entries that may go to another cluster with the same past. Keys don't go with them,
 // so a name that has joined keeps only its revocation, and can otherwise join again.
