@@ -54,6 +54,7 @@ func restoreArchive(r *run) {
 	a.ask("enroll", "archiver", "--role", "archiver", "--out", filepath.Join(a.safe, "archiver.toml"))
 	a.startFollower()
 	a.awaitArchive()
+	checkMirror := r.mirrorAcrossRestore()
 	a.disturb()
 	a.awaitArchive()
 	r.wait(a.share + between(a.random, 0, time.Second))
@@ -64,7 +65,7 @@ func restoreArchive(r *run) {
 	}
 	loss.Safe = now() - int64(time.Since(whole))
 	r.note("the archive was whole until", "%v before the destruction", time.Duration(loss.Start-loss.Safe).Round(time.Millisecond))
-	r.afterAudit = func() error { return r.recheck(loss.Safe-int64(2*time.Second), loss.End) }
+	r.afterAudit = func() error { return errors.Join(r.recheck(loss.Safe-int64(2*time.Second), loss.End), checkMirror()) }
 	a.finish()
 	a.countLost(a.recordRestore(loss), loss.Start)
 	for _, line := range [][]string{{"revocations"}, {"log", "--admin"}} {

@@ -14,7 +14,7 @@ import (
 // identity keeps the promises of docs/identity.md amid faults. Its guests check those about revocation and proofs, and
 // the final audit reads the contents back from nodes that have started without the root key that they were written under.
 func identity(r *run) {
-	o := r.newOperator(5)
+	o := r.newOperator(6)
 	old, err := r.cluster.save(r.cluster.Nodes())
 	r.must(err)
 	var guests []*guest
@@ -52,6 +52,8 @@ func identity(r *run) {
 	o.chaos.awaitRepair(nil)
 	o.ask("status", "--strict", "--wait", r.Bound.String())
 	o.step("client enrolled again", func() { enroll("stolen", "--readmit") })
+	var race joinRace
+	o.step("names joined by a token", func() { race = o.raceToJoin() })
 	changing.Wait()
 	o.step("old root key deleted", func() { o.editRootKeys(func([]byte) []byte { return rootKey }) })
 
@@ -65,6 +67,7 @@ func identity(r *run) {
 	for _, g := range guests {
 		o.until(g.progress())
 	}
+	r.must(o.checkJoins(race))
 }
 
 // changeRootKey gives every node a new root key, and has the cluster use it in the background.
