@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
-// Event is one thing that was done to the cluster. docs/following.md lists the actions.
+// Event is one thing that was done to the cluster. docs/command-reference.md#log lists the actions.
 type Event = adminlog.Event
 
 // LogQuery says which events to read.

@@ -167,8 +167,8 @@ func TestMetricsCountEachDecisionOnce(t *testing.T) {
 		return slices.Compact(found)
 	}
 	served := names(`# TYPE ledgerlock_(\w+)`, all)
-	if listed := names("(?m)^\\| `([a-z_]+)(\\{.*\\})?` \\|", string(must(os.ReadFile("../docs/monitoring.md")))); !slices.Equal(served, listed) {
-		t.Errorf("served: %v\nin docs/monitoring.md: %v", served, listed)
+	if listed := names("(?m)^\\| `([a-z_]+)(\\{.*\\})?` \\|", string(must(os.ReadFile("../docs/metrics.md")))); !slices.Equal(served, listed) {
+		t.Errorf("served: %v\nin docs/metrics.md: %v", served, listed)
 	}
 	rules := string(must(os.ReadFile("../packaging/alerts.yml")))
 	for _, used := range names(`ledgerlock_(\w+?)(_bucket|_count)?\b`, rules) {

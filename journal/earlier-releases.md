@@ -282,16 +282,16 @@ These lists are as those releases gave them. [The changelog](../CHANGELOG.md) ha
 - A `commit` line that you repeat after `unknown` resumes the earlier request. It used to commit a second time. `resolve` refuses an object whose name seems misspelt.
 - A write whose intent may have reached the disk is `unknown`. It used to return an error, though a later call with its ID could commit it.
 - The writers of a busy object [take turns](../docs/library.md#many-writers-on-one-object), also those of the first release. A distant writer used to lose every race.
-- An appliance [moves its connection to its shard's leader](../docs/library.md#moving-to-the-leader), and dials that node first at its next start. Behind a load balancer it stays.
+- An appliance [moves its connection to its shard's leader](../docs/internals/client.md#moving-to-the-leader), and dials that node first at its next start. Behind a load balancer it stays.
 - An idle Go client commits in one round trip after a key rotation. The TypeScript client [does so](../clients/typescript/README.md#limits) while it holds the active key, and no longer fetches keys before every commit.
 - The library and the commands [follow the usual proxy variables](../docs/library.md#connections).
 - A rollout [records the objects' heads](../docs/rollouts.md) first, and leaves alone each object that has changed since. A rerun used to undo reverts and hotfixes. Empty contents are refused.
 
 **Servers**
 
-- A node serves its connections from [a few event loops](../docs/internals/architecture.md#serving), under [one byte budget](../docs/configuration.md#the-byte-budget). A client that floods it, or reads no replies, delays only itself.
+- A node serves its connections from [a few event loops](../docs/internals/architecture.md#serving), under [one byte budget](../docs/internals/node.md#the-byte-budget). A client that floods it, or reads no replies, delays only itself.
   One name can't take all of a node's connections, watches or listings, and a revoked one is disconnected within 1.5 s.
-- A commit takes less processor time on nodes and anchors. A busy node waits a few milliseconds to make larger batches, and [writes to its quickest majority of anchors](../docs/anchors.md#which-anchors-get-a-write).
+- A commit takes less processor time on nodes and anchors. A busy node waits a few milliseconds to make larger batches, and [writes to its quickest majority of anchors](../docs/internals/recovery.md#which-anchors-get-a-write).
   A node reads all heads when it starts, so its first commits don't wait for the disk. [docs/performance.md](../docs/performance.md) has the figures.
 - Small nodes and shared anchors sync in batches, so [one set of anchors serves 12 nodes](../docs/scale.md#sizing).
 - Links with a short round trip use CUBIC or Reno, even where Linux's default is BBR, which held up commits between separate machines.
@@ -309,7 +309,7 @@ These lists are as those releases gave them. [The changelog](../CHANGELOG.md) ha
 
 **For developers**
 
-- [Authors and deletion](../docs/authors-and-deletion.md). `log`, `watch` and `audit` show who committed each version, and `delete` removes an object from `get`, `list` and `rollout`. The Go and TypeScript clients have both.
+- [Authors and deletion](../docs/objects.md#finding-out-who-made-a-change). `log`, `watch` and `audit` show who committed each version, and `delete` removes an object from `get`, `list` and `rollout`. The Go and TypeScript clients have both.
 - An [HTTP gateway](../docs/gateway.md) for programs in other languages.
 - With `--json`, an error is [one JSON object with a stable `code`](../docs/commands.md#errors-in-json). `init`, `request`, `backup seed`, `anchor confirm-move` and `keys root new` now take `--json`.
 - [`Client.Pipeline`](../docs/library.md#many-writes-at-once) makes many writes and reads at once, without a goroutine for each. `bench` uses it, unless it is given `--blocking`.
@@ -320,7 +320,7 @@ These lists are as those releases gave them. [The changelog](../CHANGELOG.md) ha
 
 - [`agent --check` and `--report`](../docs/agent.md#the-check) test each change before installing it, and report the result.
 - [`rollout --waves` and `--max-failed`](../docs/rollouts.md#waves) stop a rollout when too many appliances fail, with the new exit code 6. `--from` and `--match` choose its objects.
-- [`rollouts list`, `show`, `abort` and `revert`](../docs/rollouts.md#showing-aborting-and-reverting), also in the library. `rollouts show` and the status page count the appliances that have applied a rollout, failed or stayed silent.
+- [`rollouts list`, `show`, `abort` and `revert`](../docs/fleet.md#stop-or-undo-a-rollout), also in the library. `rollouts show` and the status page count the appliances that have applied a rollout, failed or stayed silent.
 - A [walk-through](../docs/walkthrough.md) that runs a small fleet from start to end.
 
 **For operators**
@@ -342,7 +342,7 @@ These lists are as those releases gave them. [The changelog](../CHANGELOG.md) ha
 **Data and recovery**
 
 - With a contents retention, a replica could delete a log segment that still held a head: during a backup or a repair, or after a split.
-- Different damage on each replica could stop a shard, though every version had a good copy. The replicas now [merge what they have](../docs/disaster.md#the-scrub), and go on without contents that none has.
+- Different damage on each replica could stop a shard, though every version had a good copy. The replicas now [merge what they have](../docs/internals/storage.md#the-scrub), and go on without contents that none has.
 - A [salvage](../docs/disaster.md#salvaging) left out damaged stores that had been put aside, and `accept-loss` deleted them. It now reads them, also on a read-only disk, and says what it could not read. Only this release can verify or restore a salvage that lacks some contents.
 - A node that restarted while it was replacing a damaged store went back to that store, and failed the reads that met the damage for a minute.
 - One failed read made a scrub skip rows and forget known damage. Damage to large contents took many seconds to report, and held up the replica meanwhile.

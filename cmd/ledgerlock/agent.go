@@ -36,7 +36,7 @@ The file gets no other older version. "ledgerlock local" holds the file, or has 
 
 --report commits, as JSON, whether each version was applied, or why not. Give each appliance an object of its own,
 with any name that its profile may write. rollouts show and rollout --waves find it by themselves, and rollouts
-pass it by.`,
+pass it by.` + reportFormat,
 		Example: `  ledgerlock agent fleet/a1/config --file /etc/app.toml --check 'app --test "$1"' \
     --exec 'systemctl reload app' --report fleet/a1/status`,
 		Args: arguments("OBJECT"),

@@ -24,7 +24,7 @@ generation was the active one at its place in the shard's log, and that its cont
 It prints each finding, and then the authors and the counts. It exits 0 only if it finished and found nothing.
 Deleted objects are included.
 
-With --export, the argument is one OBJECT, whose history is also written to a file that "ledgerlock verify" checks offline.`,
+With --export, the argument is one OBJECT, whose history is also written to a file that "ledgerlock verify" checks offline.` + auditFormat,
 		Args: cobra.MaximumNArgs(1),
 	}
 	f, flags := addClientFlags(cmd), cmd.Flags()

@@ -30,7 +30,9 @@ not_started. Every answer is checked, and afterwards every head. It exits 1 if a
 It writes real versions to the objects under --prefix, and must be their only writer. It deletes the
 objects afterwards, but the cluster keeps their history for as long as its retention says: every commit,
 and two more versions for each object.
-Intents go in a folder under --state, which is then removed.`,
+Intents go in a folder under --state, which is then removed.
+
+With --json it prints committed_per_s, p50_ms, p99_ms, max_ms, closed, unknown, wrong and more.`,
 		Example: `  ledgerlock bench --rate 20000 --duration 30s
   ledgerlock bench --rate 0 --state /dev/shm
   ledgerlock bench --rate 5000 --then 5s=50000,10s=5000 --overload --patience 1s --series

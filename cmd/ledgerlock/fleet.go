@@ -49,7 +49,7 @@ An appliance is current, behind, failed, held, confirming, unreported or unknown
 It is also online, off or contact_unknown, and cloned if it runs in two places at once. The nodes keep the last contact
 in memory, so it may not be known while one does not answer, or after one has restarted.
 
-It exits 0 once it has covered every object, whatever their states are.`,
+It exits 0 once it has covered every object, whatever their states are.` + fleetFormat,
 		Args: cobra.MaximumNArgs(1),
 	}
 	f, flags := &fleetFlags{clientFlags: addClientFlags(cmd)}, cmd.Flags()

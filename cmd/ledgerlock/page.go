@@ -16,7 +16,7 @@ func pageCommand() *cobra.Command {
 		Use:   "page",
 		Short: "Serve the read-only status page to this machine",
 		Long: `Serve the status page until interrupted: nodes, anchors, shards, the rotation's progress,
-rate and latency, and a look-up of IDs that closes none. It needs an admin's profile.
+rate and latency, and a look-up of IDs that closes none. It needs an admin's profile, or an operator's, which has no look-up.
 
 It listens only on loopback. The address that it prints holds a secret, which is new at each start.`,
 		Args: arguments(),

@@ -62,6 +62,7 @@ func logCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "log {OBJECT | --admin [--follow]}",
 		Short: "Print an object's verified history with its authors, or what admins have done",
+		Long:  "Print the object's verified history, oldest first. With --json, each line is a verdict with its author and author_proof." + adminLogFormat,
 	}
 	f := addClientFlags(cmd)
 	from := cmd.Flags().Uint64("from", 1, "start at this `version`, or at the oldest that a retention keeps; with --admin, at this number")

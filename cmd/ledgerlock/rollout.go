@@ -54,7 +54,7 @@ carries a stopped rollout on, from any machine. A run without --waves or --watch
 
 Exit codes: 0 every object committed. Otherwise the first that applies: 6 a wave did not pass,
 5 the ID belongs to another plan or other contents, 4 some object has no proof yet, 3 the ID is closed on
-some object. 1 means that this run sent no commit. A dry run exits 0, or 5.`,
+some object. 1 means that this run sent no commit. A dry run exits 0, or 5.` + rolloutFormat,
 	}
 	r, flags := addRolloutFlags(cmd), cmd.Flags()
 	addRateFlag(cmd, &r.rate)

@@ -76,7 +76,7 @@ came first), and that are pending. It changes nothing.
 
 Each committed object is also applied, failed, held or silent, by what agent --report has said about its version,
 or off if a run in waves has recorded that its agent was off before the change.
-Reports are found under any name that this profile may read. --list prints each object, and why it failed.`,
+Reports are found under any name that this profile may read. --list prints each object, and why it failed.` + showFormat,
 	}
 	r := addReportFlags(cmd, rolloutStates)
 	r.countsReports = true
@@ -122,7 +122,7 @@ func revertRolloutCommand() *cobra.Command {
 version is still the head. Running it again with the same IDs, from any machine, finishes the job and repeats nothing.
 
 Exit codes: 0 the rollout's version is the head nowhere. Otherwise the first that applies: 5 NEW belongs to other
-contents, 4 some object has no proof yet, 3 some object could not be put back, and is named, or the plan is lost.`,
+contents, 4 some object has no proof yet, 3 some object could not be put back, and is named, or the plan is lost.` + revertFormat,
 	}
 	r := addReportFlags(cmd, revertStates)
 	r.addCompressFlag(cmd)

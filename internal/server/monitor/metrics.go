@@ -14,7 +14,7 @@ import (
 )
 
 // collector makes the metrics at each scrape, from the same messages that the status is made of.
-// docs/monitoring.md lists them, and a test keeps the two alike.
+// docs/metrics.md lists them, and a test keeps the two alike.
 type collector struct{ *Machine }
 
 // Describe announces nothing, since the series change with the machine's replicas.

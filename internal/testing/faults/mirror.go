@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 )
 
-// mirror is a copy of every object's chain, which is kept as docs/following.md tells a follower to.
+// mirror is a copy of every object's chain, which is kept as docs/watching.md tells a follower to.
 type mirror struct {
 	cursor ledgerlock.Cursor
 	chains map[string][]ledgerlock.Change

@@ -1,0 +1,93 @@
+package manual
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+const root = "../../.."
+
+var (
+	link        = regexp.MustCompile(`\]\(([^)\s:]+)\)`) // An address with a colon leads out of the repository.
+	mention     = regexp.MustCompile(`\bdocs/[\w/-]+\.(?:md|json)(?:#[\w-]+)?`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	punctuation = regexp.MustCompile(`[^\w -]`)
+)
+
+// resolves reports whether a path exists, with the heading that it may name after a #.
+func resolves(tree fs.FS, target string) bool {
+	file, anchor, _ := strings.Cut(target, "#")
+	if _, err := fs.Stat(tree, file); err != nil || anchor == "" {
+		return err == nil
+	}
+	headings := heading.FindAllStringSubmatch(Prose(string(must.Get(fs.ReadFile(tree, file)))), -1)
+	return slices.ContainsFunc(headings, func(m []string) bool {
+		return anchor == strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(m[1]), ""), " ", "-")
+	})
+}
+
+// targets returns the paths that a page links to, or the pages that a comment, a message or an alert names.
+func targets(tree fs.FS, file string) (found []string) {
+	switch path.Ext(file) {
+	case ".md":
+		for _, m := range link.FindAllStringSubmatch(span.ReplaceAllString(Prose(string(must.Get(fs.ReadFile(tree, file)))), ""), -1) {
+			if strings.HasPrefix(m[1], "#") {
+				m[1] = path.Base(file) + m[1]
+			}
+			found = append(found, path.Join(path.Dir(file), m[1]))
+		}
+	case ".go", ".proto", ".py", ".service", ".sh", ".ts", ".js", ".html", ".yml":
+		found = mention.FindAllString(string(must.Get(fs.ReadFile(tree, file))), -1)
+	}
+	return found
+}
+
+func brokenLinks(tree fs.FS) (broken []string) {
+	must.Do(fs.WalkDir(tree, ".", func(file string, entry fs.DirEntry, err error) error {
+		if name := path.Base(file); err == nil && entry.IsDir() && (name == "node_modules" || name == ".git") {
+			return fs.SkipDir
+		}
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		for _, target := range targets(tree, file) {
+			if !resolves(tree, target) {
+				broken = append(broken, file+": "+target)
+			}
+		}
+		return nil
+	}))
+	return broken
+}
+
+func TestEveryLinkResolves(t *testing.T) {
+	for _, broken := range brokenLinks(os.DirFS(root)) {
+		t.Errorf("%s leads nowhere", broken)
+	}
+}
+
+func TestBrokenLinksAreFound(t *testing.T) {
+	const dir = "docs" // Whole paths would count as this file's own links.
+	broken := brokenLinks(fstest.MapFS{
+		dir + "/a.md": {Data: []byte("# An anchor's `data`\n[a](#an-anchors-data) [b](#comment) [c](b.md) [d](../x.go)\n```sh\n# comment\nf[T](x)\n```\n")},
+		"x.go":        {Data: []byte("// See " + dir + "/a.md, and " + dir + "/a.md#gone.")},
+	})
+	must.Equal(t, strings.ReplaceAll(strings.Join(broken, ", "), dir+"/", ""), "a.md: a.md#comment, a.md: b.md, x.go: a.md#gone")
+}
+
+func TestTheREADMEIndexesEveryPage(t *testing.T) {
+	indexed := targets(os.DirFS(root), "README.md")
+	for page := range must.Get(Pages(root)) {
+		if page != "README.md" && !slices.Contains(indexed, page) {
+			t.Errorf("the README has no link to %s", page)
+		}
+	}
+}
