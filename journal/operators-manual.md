@@ -29,3 +29,22 @@ We ran the guides' commands on loopback clusters, except those for systemd and D
 - When every node is stale, a node whose good disk is put back does not get its shards serving by itself, if its peers promised more. The runbook's wait now speaks only of the shards that kept serving.
 - The rehearsal's commands left out the second `restore`, with `--confirm`, and ran `audit` in the terminal that `up` occupies.
 - `backup seed` printed a Go slice, and `rollout` said "passing by" for objects that it skips.
+
+## Cutting it to a short manual
+
+Keeping every rule beside its steps did not last. Each fix added a sentence, and the pages reached 66,700 words, of which 49,700 were for users. A reader could not tell a step from a threshold.
+
+| Option | Outcome |
+|---|---|
+| Shorten each sentence | Not tried. The pages already had too many sentences that needed decoding. |
+| Move the old pages whole, and write new ones | Not tried. Every fact would stand twice, and the copies would drift. |
+| **Give each fact one home, by who needs it** | Chosen. A guide has what to do and what will happen. Flags and JSON fields are in the command's help, the library's cases in `go doc`, and thresholds and algorithms in `docs/internals/`. |
+
+Most of the cut was repetition: `go doc` and `--help` already had much of the library's and the commands' pages. The reference is now generated from the help.
+Cobra's own generator was not used, since it writes a page for each command, and repeats the common flags on each.
+
+To find what the cut had lost, we listed every name in backquotes, and every quantity, that the old pages had and the new ones, the help and `go doc` lacked. That brought back about ten facts, such as the CA's life and the longest prefix of a rollout.
+It can't find a lost sentence that has neither.
+
+The new tests found two mistakes before they landed. A comment named a page that had been merged away, and a new example of `keys root use` failed, because `keys root new` prints a blank line before the key.
+Blocks that need real hosts or a printed token are marked `norun`, so the steps of a deployment, a restore and a change of CA are only parsed. Other tests take those steps, but not from the page.
