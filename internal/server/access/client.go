@@ -44,6 +44,7 @@ type Clients struct {
 	followers    followerCalls
 	draining     atomic.Bool  // The node is about to stop.
 	peersCrowded atomic.Bool  // Most of the nodes in its groups are crowded.
+	crowdEndsAt  atomic.Int64 // Until then it keeps its clients, even if it is slow.
 	refillAt     atomic.Int64 // Until then it asks its peers for none of their clients.
 	reserved     atomic.Int64 // This many files are set aside for the disk.
 	served       atomic.Int64 // This many connections are with the event loops.

@@ -10,15 +10,30 @@ import (
 
 // A node whose network or processor is slow sends its clients to other nodes. Busy ones read that in every reply.
 // Idle ones get a notice, or their next call would be slow however long the trouble has been known.
-// It keeps them while most of its peers are crowded, since they would only join the end of another queue.
+// It keeps them during a crowd, which may be all that has made it slow, and whose queues they would only join.
 
 // remindEvery is how often a node that stays slow tells its idle clients, in election time-outs.
 const remindEvery = 200
 
 // sendsAway reports whether the node's clients would be better off at another.
-func (s *Clients) sendsAway() bool { return s.Health.DelaysClients() && !s.peersCrowded.Load() }
+func (s *Clients) sendsAway() bool {
+	return s.Health.DelaysClients() && int64(s.Runtime.Elapsed()) >= s.crowdEndsAt.Load()
+}
 
-// mostAreCrowded takes what each peer says of its room, or nil if it is silent.
+// noteCrowds takes what each peer says of its room.
+func (s *Clients) noteCrowds(rooms []*pb.ClientRoom) {
+	const aftermath = 16 // For so many election time-outs, the node's health still shows the crowd.
+	peers := mostAreCrowded(rooms)
+	if s.peersCrowded.Store(peers); peers || s.hasLongQueue() {
+		s.crowdEndsAt.Store(int64(s.Runtime.Elapsed() + aftermath*s.Election))
+	}
+}
+
+func (s *Clients) hasLongQueue() bool {
+	return s.listener.Handshakes().Waiting > int64(s.listener.SpareHandshakes())
+}
+
+// mostAreCrowded leaves out the silent peers, whose room is nil.
 func mostAreCrowded(rooms []*pb.ClientRoom) bool {
 	lead := 0
 	for _, room := range rooms {
@@ -40,15 +55,33 @@ func (s *Clients) warnIfSlow(c *frontend.Call) {
 
 // SendAwayWhileSlow sends the notices, until the node stops.
 func (s *Clients) SendAwayWhileSlow() {
+	var spells spells
 	for next := time.Duration(0); s.Sleep(s.Election / 2); {
-		if s.sendsAway() {
-			s.refillAt.Store(int64(s.Runtime.Elapsed() + refillAfter*s.Election))
+		if now := s.Runtime.Elapsed(); spells.relapses(now, s.Health.Own().Slow, s.sendsAway(), refillAfter*s.Election) {
+			s.refillAt.Store(int64(now + refillAfter*s.Election))
 		}
 		if s.sendsAway() && s.Runtime.Elapsed() >= next {
 			s.sendAway(func(int) bool { return s.sendsAway() })
 			next = s.Runtime.Elapsed() + remindEvery*s.Election
 		}
 	}
+}
+
+// spells remembers when a node has sent its clients away.
+type spells struct {
+	forgetAt  time.Duration
+	recovered bool // The node has been healthy since.
+}
+
+// relapses reports whether the node has begun to send them away again, within a time of when it last did.
+func (p *spells) relapses(now time.Duration, slow, sendsAway bool, within time.Duration) bool {
+	if !sendsAway {
+		p.recovered = p.recovered || !slow
+		return false
+	}
+	again := p.recovered && now < p.forgetAt
+	*p = spells{forgetAt: now + within}
+	return again
 }
 
 // sendAway tells one client after another to find another node, for as long as goOn allows, and returns how many it told.

@@ -18,14 +18,14 @@ const (
 	askAgainAfter = time.Hour
 	// A node that has asked every client looks for new ones after so many election time-outs.
 	lookAgainAfter = 10
-	// A node that has sent its clients away asks for none for so many, since it often looks well only for want of work.
+	// A node that has sent its clients away twice in so many asks for none for as long, since it may look well only for want of work.
 	refillAfter = 2000
 )
 
 // Room is what the node says to each of so many peers.
 func (s *Clients) Room(peers int) *pb.ClientRoom {
 	room, slots := &pb.ClientRoom{Connections: uint32(s.Served())}, s.listener.ClientSlots()
-	room.Crowded = s.Served() >= slots-slots/reservedSlots || s.listener.Handshakes().Waiting > int64(s.listener.SpareHandshakes())
+	room.Crowded = s.Served() >= slots-slots/reservedSlots || s.hasLongQueue()
 	recovered := int64(s.Runtime.Elapsed()) >= s.refillAt.Load()
 	if s.hasTimeToSpare() && recovered && !room.Crowded && !s.draining.Load() && !s.Map().Node(s.ID).GetLeaving() {
 		room.PerSecond = uint32(max(s.listener.SpareHandshakes()/max(peers, 1), 1))
@@ -53,7 +53,7 @@ func (s *Clients) Spread() {
 		for i, mate := range mates {
 			rooms[i] = s.Health.RoomOf(mate, s.Runtime.Elapsed())
 		}
-		s.peersCrowded.Store(mostAreCrowded(rooms))
+		s.noteCrowds(rooms)
 		for i, mate := range mates {
 			room := rooms[i]
 			theirs := int(room.GetConnections())

@@ -67,7 +67,7 @@ func (s *Clients) timeCommit(c *frontend.Call) {
 // strain says how the node's clients are faring.
 func (s *Clients) strain() transport.Strain {
 	switch {
-	case s.sendsAway():
+	case s.Health.DelaysClients() && !s.peersCrowded.Load():
 		return transport.Slow
 	case s.rounds.Overloaded():
 		return transport.Overloaded

@@ -19,26 +19,28 @@ func TestSlowNodeKeepsItsClientsWhileItsPeersAreCrowded(t *testing.T) {
 	must.Equal(t, c.c.status().GetSlowness().GetCause(), pb.Slowness_NETWORK)
 	must.Equal(t, len(k.addresses), 1)
 	c.a.HandshakeQueue, c.b.HandshakeQueue = 0, 0
-	c.RunFor(3 * time.Second)
+	c.RunFor(8 * time.Second)
 	must.Equal(t, len(k.addresses) > 1, true)
 }
 
-func TestNodeThatHasSentItsClientsAwayIsNotRefilledSoon(t *testing.T) {
+func TestNodeThatSendsItsClientsAwayIsRefilledOnlyOnce(t *testing.T) {
 	c := newRoomyCluster(t)
 	var crowd []*dialLog
 	for range 60 {
 		crowd = append(crowd, c.newLoggedClient(c.NewDisk("state"), "a", "b", "c"))
 		crowd[len(crowd)-1].reads(object, 1, 0)
 	}
-	c.c.Delay = 100 * time.Millisecond
-	c.RunFor(10 * time.Second)
-	c.c.mend()
-	for _, k := range crowd {
-		k.addresses = nil
+	for _, refilled := range []bool{true, false} {
+		c.c.Delay = 100 * time.Millisecond
+		c.RunFor(time.Minute)
+		c.c.mend()
+		for _, k := range crowd {
+			k.addresses = nil
+		}
+		must.Equal(t, c.RunUntil(2*time.Minute, func() bool { c.RunFor(time.Second); return c.c.status().GetSlowness() == nil }), true)
+		c.RunFor(10 * time.Second)
+		must.Equal(t, slices.ContainsFunc(crowd, func(k *dialLog) bool { return slices.Contains(k.addresses, "c") }), refilled)
 	}
-	must.Equal(t, c.RunUntil(2*time.Minute, func() bool { c.RunFor(time.Second); return c.c.status().GetSlowness() == nil }), true)
-	c.RunFor(10 * time.Second)
-	must.Equal(t, slices.ContainsFunc(crowd, func(k *dialLog) bool { return slices.Contains(k.addresses, "c") }), false)
 }
 
 func TestStatusComesInTheTimeAskedForAlthoughTimeOutsAreStretched(t *testing.T) {
