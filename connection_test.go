@@ -445,13 +445,32 @@ func TestNodeThatHangsAfterASignOfLifeIsPassedOver(t *testing.T) {
 }
 
 // A node that the client has had can resume its session, and may be its leader.
-func TestClientsReturnToTheirOwnNodesAfterAnOutage(t *testing.T) {
+// sluggish is a network whose every dial takes longer.
+type sluggish struct {
+	*healing
+	delay time.Duration
+}
+
+func (n sluggish) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	if !host.Sleep(ctx, n.app, n.delay) {
+		return nil, context.Canceled
+	}
+	return n.healing.Dial(ctx, address, role, timeout)
+}
+
+func TestClientsReturnToTheirOwnNodesAfterAnOutage(t *testing.T) { returnToOwnNodes(t, 0) }
+
+func TestClientsReturnToTheirOwnNodesAlthoughDialsAreSlow(t *testing.T) {
+	returnToOwnNodes(t, 200*time.Millisecond)
+}
+
+func returnToOwnNodes(t *testing.T, dialDelay time.Duration) {
 	play(t, func(s *stage) {
 		const clients = 40
 		returned := 0
 		for range clients {
 			network := &healing{handshakeQueue: &handshakeQueue{stage: s}}
-			s.network = network
+			s.network = sluggish{network, dialDelay}
 			c := s.client()
 			s.put(c, "a")
 			before := s.connected()[0]

@@ -20,8 +20,6 @@ type attempt struct {
 	round   int           // This is the search's count of dials when it started.
 	reachBy time.Duration // The next round gives it up after that, unless it has reached a machine.
 	reached bool
-	// yields is set if it is given up when another begins, unless it has reached a machine.
-	yields bool
 	// queuedUntil is when the node's next sign of life is overdue. It is 0 before the first.
 	queuedUntil time.Duration
 
@@ -38,11 +36,6 @@ func (s *search) dial(address string, at time.Duration) *attempt {
 	}
 	s.attempts, s.actions.start = append(s.attempts, a), append(s.actions.start, a)
 	return a
-}
-
-// began says that a dial's time has come, after a delay.
-func (s *search) began(a *attempt) {
-	s.abandon(func(other *attempt) bool { return other != a && other.yields && !other.reached })
 }
 
 // reached says that a dial has reached a machine, and reports whether its handshake is wanted. One round's dials go on,

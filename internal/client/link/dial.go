@@ -100,11 +100,8 @@ func (p *Pool) tell(event func(now time.Duration)) {
 
 // runDial is the goroutine of one dial.
 func (p *Pool) runDial(ctx context.Context, a *attempt) {
-	if delay := a.startAt - p.rt.Elapsed(); delay > 0 {
-		if !host.Sleep(ctx, p.rt, delay) {
-			return
-		}
-		p.tell(func(time.Duration) { p.search.began(a) })
+	if delay := a.startAt - p.rt.Elapsed(); delay > 0 && !host.Sleep(ctx, p.rt, delay) {
+		return
 	}
 	ctx = transport.WhileQueued(ctx, func(patience time.Duration) {
 		p.tell(func(now time.Duration) { p.search.queued(now, a, patience) })

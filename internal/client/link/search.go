@@ -120,7 +120,7 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 	address := s.stable[s.next%len(s.stable)]
 	// The node that was lost is probably not to blame for an outage. It can resume the client's session, and may be its leader.
 	if s.inOutage() && s.avoid != "" && s.avoid != address && s.leaving == "" {
-		s.dial(s.avoid, now).yields = true
+		s.dial(s.avoid, now)
 		now += s.timing.headStart()
 	}
 	if !first || address != skip {
