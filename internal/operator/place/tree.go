@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -50,8 +51,14 @@ func (t tree) Create(ctx context.Context, name string, fill func(io.Writer) erro
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	// The directory is synced even if the name is taken, since the caller may rely on an object whose writer was killed before it synced.
-	return errors.Join(os.Link(file.Name(), t.path(name)), dir.SyncDir())
+	return linkDurably(dir, file.Name(), t.path(name))
+}
+
+// linkDurably syncs the directory even if the name is taken, since the object's writer may have been killed before it synced.
+// A caller relies on the object after fs.ErrExist, so a failed sync comes without that error.
+func linkDurably(dir host.Dir, from, to string) error {
+	linked := os.Link(from, to)
+	return cmp.Or(dir.SyncDir(), linked)
 }
 
 func (t tree) Open(ctx context.Context, name string) (io.ReadCloser, error) {
