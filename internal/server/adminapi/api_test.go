@@ -20,14 +20,17 @@ import (
 type fakeCluster struct {
 	Cluster
 	changes int
+	last    *pb.ControlCall
+	asked   uint64
+	current *pb.ClusterMap
 	status  *pb.NodeStatus
 }
 
 func (f *fakeCluster) AskControl(call *pb.ControlCall, done func(*pb.Reply)) {
 	if control.Changes(call) {
-		f.changes++
+		f.changes, f.last = f.changes+1, call
 	}
-	done(&pb.Reply{Control: &pb.ControlState{Keyring: &pb.Keyring{Active: 4, Next: 5, Revision: 9}}})
+	done(&pb.Reply{Control: &pb.ControlState{Map: f.current, AskedToRetire: f.asked, Keyring: &pb.Keyring{Active: 4, Next: 5, Revision: 9}}})
 }
 
 func (f *fakeCluster) Change(_ *pb.ControlCall, done func(*pb.Reply)) {
@@ -50,6 +53,17 @@ func TestARepeatedRotationChangesNothingAndShowsOnlyTheGenerations(t *testing.T)
 		reply := serve(r, f, &pb.Request{Call: &pb.Request_RotateKeys{RotateKeys: &pb.RotateKeys{From: 3}}})
 		must.Equal(t, f.changes, 0)
 		must.Equal(t, proto.Equal(reply.Control.Keyring, &pb.Keyring{Active: 4, Next: 5}), true)
+	})
+}
+
+func TestARotationThatTheScheduleOvertookReachesTheLogOnce(t *testing.T) {
+	envtest.Run(t, func(r *envtest.Rig) {
+		f := &fakeCluster{current: &pb.ClusterMap{Values: pb.FirstValues()}}
+		for _, f.asked = range []uint64{2, 3} {
+			serve(r, f, &pb.Request{Call: &pb.Request_RotateKeys{RotateKeys: &pb.RotateKeys{From: 3}}})
+			must.Equal(t, f.changes, 1)
+			must.Equal(t, f.last.Rotate.From, 3)
+		}
 	})
 }
 

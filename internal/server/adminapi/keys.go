@@ -6,7 +6,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// rotateKeys has the control group move on from the generation that the admin saw.
+// rotateKeys has the control group move on from the generation that the admin saw. If the schedule has done so first, the call is only listed in the admin log.
 func (a *API) rotateKeys(c *frontend.Call, rotate *pb.RotateKeys) {
 	finish := func(reply *pb.Reply) {
 		answer := frontend.StatusOnly(reply)
@@ -19,9 +19,9 @@ func (a *API) rotateKeys(c *frontend.Call, rotate *pb.RotateKeys) {
 		c.Answer(answer)
 	}
 	a.cluster.AskControl(new(pb.ControlCall), func(reply *pb.Reply) {
-		if keyring := reply.Control.GetKeyring(); keyring != nil && keyring.Active == rotate.GetFrom() {
+		if keyring := reply.Control.GetKeyring(); keyring != nil && (keyring.Active == rotate.GetFrom() || control.Overtaken(reply.Control, rotate.GetFrom())) {
 			call := control.Rotation(keyring, a.roots, rotate.GetEmergency())
-			call.Author = c.Request.Caller
+			call.Rotate.From, call.Author = rotate.GetFrom(), c.Request.Caller
 			a.cluster.AskControl(call, finish)
 		} else {
 			finish(reply)

@@ -19,7 +19,7 @@ func (a *acts) add(kind string, subject any, details ...any) {
 }
 
 // actsOf returns what a call has done, given the map and the keyring that it found. It leaves out the cluster's routine:
-// scheduled rotations, and the placement of replicas.
+// scheduled rotations, and the placement of replicas. It notes an admin's rotation in the state, so that a repeat is known.
 func actsOf(call *pb.ControlCall, before *pb.ClusterMap, keyring *pb.Keyring, state *pb.ControlState) (a acts) {
 	after, byAdmin := state.Map, call.Author != ""
 	if before == nil || after.LevelInUse() < 2 {
@@ -27,6 +27,10 @@ func actsOf(call *pb.ControlCall, before *pb.ClusterMap, keyring *pb.Keyring, st
 	}
 	if active := state.Keyring.GetActive(); byAdmin && active != keyring.GetActive() {
 		a.add("rotated_keys", active, "emergency", active != keyring.GetNext())
+		state.AskedToRetire = keyring.GetActive()
+	} else if from := call.Rotate.GetFrom(); byAdmin && Overtaken(state, from) {
+		a.add("rotated_keys", active, "emergency", false, "overtaken", true)
+		state.AskedToRetire = from
 	}
 	if before == after {
 		return a
@@ -49,6 +53,11 @@ func actsOf(call *pb.ControlCall, before *pb.ClusterMap, keyring *pb.Keyring, st
 		a.add("changed_map", strings.Join(partsOf(call.Change), ", "))
 	}
 	return a
+}
+
+// Overtaken reports whether the schedule has made the rotation that an admin asks for, and no admin's call for it is listed yet.
+func Overtaken(state *pb.ControlState, from uint64) bool {
+	return state.GetMap().LevelInUse() >= 2 && state.GetAskedToRetire() < from && from < state.GetKeyring().GetActive()
 }
 
 // machine is a node or an anchor.

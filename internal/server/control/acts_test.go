@@ -62,6 +62,16 @@ func TestEachActIsListedOnceHoweverOftenItIsSent(t *testing.T) {
 		"alice changed_map unforeseen; alice resumed token")
 }
 
+func TestARotationThatTheScheduleOvertookIsListedOnce(t *testing.T) {
+	g := newGroup(t, pb.FirstValues())
+	admins := control.Rotation(g.Keyring, roots, false)
+	scheduled := must.Get(control.Apply(g.store, control.Rotation(g.Keyring, roots, false), 0)).Keyring
+	g.apply(admins)
+	g.apply(admins)
+	must.Equal(t, g.events(t), "alice rotated_keys 2")
+	must.Equal(t, g.Keyring.String(), scheduled.String())
+}
+
 func TestActsDoNotKeepARestoreFromProvingItsAccess(t *testing.T) {
 	g := newGroup(t, pb.FirstValues())
 	g.apply(revoking("a"))

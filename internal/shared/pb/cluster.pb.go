@@ -1353,8 +1353,9 @@ type ControlState struct {
 	// A restored cluster starts with so many changes in its access log, which its nodes have. So many are rows by now.
 	AccessInherited uint64     `protobuf:"varint,350,opt,name=access_inherited,json=accessInherited,proto3" json:"access_inherited,omitempty"`
 	AccessImported  uint64     `protobuf:"varint,351,opt,name=access_imported,json=accessImported,proto3" json:"access_imported,omitempty"`
-	Issuer          *IssuerKey `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"`                                  // absent until one is needed, and again after a change of the root key
-	JoinVersions    uint64     `protobuf:"varint,661,opt,name=join_versions,json=joinVersions,proto3" json:"join_versions,omitempty"` // so many of the map's last versions have come only from joins and renewals
+	Issuer          *IssuerKey `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"`                                       // absent until one is needed, and again after a change of the root key
+	JoinVersions    uint64     `protobuf:"varint,661,opt,name=join_versions,json=joinVersions,proto3" json:"join_versions,omitempty"`      // so many of the map's last versions have come only from joins and renewals
+	AskedToRetire   uint64     `protobuf:"varint,730,opt,name=asked_to_retire,json=askedToRetire,proto3" json:"asked_to_retire,omitempty"` // at level 2, the last key generation from which an admin has asked for a rotation
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1455,6 +1456,13 @@ func (x *ControlState) GetIssuer() *IssuerKey {
 func (x *ControlState) GetJoinVersions() uint64 {
 	if x != nil {
 		return x.JoinVersions
+	}
+	return 0
+}
+
+func (x *ControlState) GetAskedToRetire() uint64 {
+	if x != nil {
+		return x.AskedToRetire
 	}
 	return 0
 }
@@ -2705,7 +2713,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\xac\x02 \x01(\rR\x05level\x12#\n" +
 	"\rroot_revision\x18G \x01(\x04R\frootRevision\x12 \n" +
 	"\vrevocations\x18H \x01(\x04R\vrevocations\x12\"\n" +
-	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xa0\x03\n" +
+	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xc9\x03\n" +
 	"\fControlState\x12-\n" +
 	"\akeyring\x18\x01 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12\x1d\n" +
 	"\n" +
@@ -2717,7 +2725,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10access_inherited\x18\xde\x02 \x01(\x04R\x0faccessInherited\x12(\n" +
 	"\x0faccess_imported\x18\xdf\x02 \x01(\x04R\x0eaccessImported\x12.\n" +
 	"\x06issuer\x18\x94\x05 \x01(\v2\x15.ledgerlock.IssuerKeyR\x06issuer\x12$\n" +
-	"\rjoin_versions\x18\x95\x05 \x01(\x04R\fjoinVersions\"\xcb\x04\n" +
+	"\rjoin_versions\x18\x95\x05 \x01(\x04R\fjoinVersions\x12'\n" +
+	"\x0fasked_to_retire\x18\xda\x05 \x01(\x04R\raskedToRetire\"\xcb\x04\n" +
 	"\vControlCall\x126\n" +
 	"\x06rotate\x18\x01 \x01(\v2\x1e.ledgerlock.ControlCall.RotateR\x06rotate\x12!\n" +
 	"\fretire_below\x18\x02 \x01(\x04R\vretireBelow\x12-\n" +

@@ -499,6 +499,7 @@ func (m *ControlState) CloneVT() *ControlState {
 	r.AccessImported = m.AccessImported
 	r.Issuer = m.Issuer.CloneVT()
 	r.JoinVersions = m.JoinVersions
+	r.AskedToRetire = m.AskedToRetire
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1601,6 +1602,9 @@ func (this *ControlState) EqualVT(that *ControlState) bool {
 		return false
 	}
 	if this.JoinVersions != that.JoinVersions {
+		return false
+	}
+	if this.AskedToRetire != that.AskedToRetire {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3481,6 +3485,13 @@ func (m *ControlState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AskedToRetire != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedToRetire))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.JoinVersions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoinVersions))
 		i--
@@ -5150,6 +5161,9 @@ func (m *ControlState) SizeVT() (n int) {
 	}
 	if m.JoinVersions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.JoinVersions))
+	}
+	if m.AskedToRetire != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedToRetire))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9270,6 +9284,25 @@ func (m *ControlState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.JoinVersions |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedToRetire", wireType)
+			}
+			m.AskedToRetire = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedToRetire |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15606,6 +15639,25 @@ func (m *ControlState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.JoinVersions |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedToRetire", wireType)
+			}
+			m.AskedToRetire = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedToRetire |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
