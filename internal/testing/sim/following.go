@@ -67,7 +67,7 @@ func (s *sim) follow(alive context.Context, c *caller, f *follower) {
 			return s.calm || s.Chance(0.9) || host.Sleep(ctx, c.process, s.elections(0.1, 4))
 		}, pick(s, options, append(options, ledgerlock.WithDifferences(s.mayCorrupt(f.contents))))...)
 		withdraw()
-		f.damaged = errors.Is(err, ledgerlock.ErrDamaged)
+		f.damaged = errors.Is(err, ledgerlock.ErrDamaged) && !skips // One that skips needs only the last commit, which no fault has touched.
 		if errors.Is(err, check.ErrOutOfOrder) || errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped) {
 			s.failf("%s: %w", c.process.Machine.Name, err)
 		}
