@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -40,7 +41,14 @@ func testsOf(rules ...rule) (args []string) {
 	return append(args, "-run", "^("+strings.Join(tests, "|")+")$")
 }
 
+// buildFlags give the compilers a low priority, since a starved test could fail, and that would count as a catch.
+// The rest halves the cost of a rule, which is nearly all compiling. Only the two largest packages of tests go unoptimized.
+const buildFlags = `'-toolexec=nice env GOMAXPROCS=1 GOGC=400' '-gcflags=.../testing/scenario=-N -l' '-gcflags=.../ledgerlock/e2e=-N -l'`
+
+var logLine = regexp.MustCompile(`^\s*(\w+\.go:\d+|panic|fatal error): \S`)
+
 // goTest runs go test with some files replaced. It returns the first test that fails or panics, or "" if all pass.
+// The test's last words follow its name, so that a reader can tell a catch from a test that a busy machine starved.
 // Code that doesn't build, or a run that times out, is an error: it shows nothing about any test.
 func goTest(root string, files map[string]string, args []string) (failed string, err error) {
 	dir, err := os.MkdirTemp("", "ledgerlock-break-")
@@ -62,8 +70,7 @@ func goTest(root string, files map[string]string, args []string) (failed string,
 	}
 	cmd := exec.Command("go", append([]string{"test", "-json", "-vet=off", "-count=1", "-failfast", "-timeout=5m"}, args...)...)
 	// The overlay is in the environment, so that tests which build the binary build the broken one. They keep it in dir.
-	// Compilers get a low priority, since a starved test could fail, and that would count as a catch.
-	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -toolexec=nice -overlay="+overlay,
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+buildFlags+" -overlay="+overlay,
 		"GOCACHE="+strings.TrimSpace(string(goCache)), "XDG_CACHE_HOME="+dir)
 	out, err := cmd.CombinedOutput()
 	if err == nil {
@@ -71,6 +78,7 @@ func goTest(root string, files map[string]string, args []string) (failed string,
 	}
 	var printed strings.Builder
 	running := map[string]string{} // the last test to start, by package
+	said := map[string]string{}    // the last line that each test logged
 	for line := range bytes.Lines(out) {
 		var event struct{ Action, Package, Test, Output string }
 		if json.Unmarshal(line, &event) != nil {
@@ -81,12 +89,15 @@ func goTest(root string, files map[string]string, args []string) (failed string,
 			printed.WriteString(event.Output)
 		case strings.HasPrefix(event.Output, "panic: test timed out"):
 			return "", fmt.Errorf("%s never ends", event.Test)
+		case logLine.MatchString(event.Output):
+			said[event.Test] = strings.TrimSpace(event.Output)
 		case event.Action == "run":
 			running[event.Package] = event.Test
 		case event.Action == "fail" && event.Test != "":
-			return path.Base(event.Package) + "." + event.Test, nil
+			return fmt.Sprintf("%s.%s: %.200s", path.Base(event.Package), event.Test, said[event.Test]), nil
 		case event.Action == "fail" && running[event.Package] != "":
-			return path.Base(event.Package) + "." + running[event.Package] + " (its process died)", nil
+			test := running[event.Package]
+			return fmt.Sprintf("%s.%s (its process died): %.200s", path.Base(event.Package), test, said[test]), nil
 		}
 	}
 	return "", fmt.Errorf("it does not build: %s", strings.TrimSpace(printed.String()))

@@ -35,7 +35,10 @@ func TestOnlyAFailingTestCountsAsACatch(t *testing.T) {
 		text := "in internal/shared/pki/identity.go\nbreak it\nfrom " + from + "\nto " + to + "\ntest ./internal/shared/pki TestPermissions"
 		return must.Get(parseRules("made up", text))[0].try(root, nil)
 	}
-	must.Equal(t, must.Get(try("strings.HasPrefix", "strings.Contains")), "pki.TestPermissions")
+	caught := must.Get(try("strings.HasPrefix", "strings.Contains"))
+	if !regexp.MustCompile(`^pki\.TestPermissions: \w+_test\.go:\d+: \S`).MatchString(caught) {
+		t.Errorf("%q should name the test, and the check that failed", caught)
+	}
 	_, err := try("// The roles.", "//")
 	must.Fail(t, err, "it survives")
 	_, err = try("strings.HasPrefix", "strings.Nothing")
