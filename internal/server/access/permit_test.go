@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // The table must name every call of the protocol, so a new one can't go unchecked.
@@ -45,4 +46,15 @@ func TestWhoMayMakeEachCall(t *testing.T) {
 			t.Errorf("%s is allowed to %q, want %q", name, got, allowed[name])
 		}
 	}
+}
+
+func TestOnlyContentsMayMakeARequestLarge(t *testing.T) {
+	evidence := &pb.Request{Call: &pb.Request_Evidence{Evidence: new(pb.Proof)}}
+	must.Do(checkSize(evidence, maxEnvelope))
+	must.Fail(t, checkSize(evidence, maxEnvelope+1), "beside any contents")
+
+	const contents = 100_000
+	commit := &pb.Request{Call: &pb.Request_Commit{Commit: &pb.Transaction{Ciphertext: make([]byte, contents)}}}
+	must.Do(checkSize(commit, contents+maxEnvelope))
+	must.Fail(t, checkSize(commit, contents+maxEnvelope+1), "beside any contents")
 }
