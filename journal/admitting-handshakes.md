@@ -44,4 +44,4 @@ We have not traced why the full size costs twice that. We had guessed the backgr
 | The first, with `--patience 1s --objects-each 3` | 15, 5, 1.3, 0.9, 1.0, 1.0, 0.7 | 25 ms |
 
 In the second run, 30,000/s already had a p99 of 75 to 101 ms, and 40,000/s was not kept up with. So callers that wait get more than the peak, after a first second at 88% of 30,000.
-We don't know why that run was a third slower than the first. Callers that give up [get almost nothing](shedding-late-calls.md#what-is-left).
+We don't know why that run was a third slower than the first. Callers that give up got almost nothing, until they had [a gate](shedding-late-calls.md#the-gate).

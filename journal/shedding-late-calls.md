@@ -1,6 +1,6 @@
 # Callers that give up before they are answered
 
-**An overloaded loop drops only the requests that have certainly expired. It answers "busy" only for the queues behind it.**
+**An overloaded loop drops only the requests that have certainly expired. It answers "busy" only for the queues behind it. Impatient clients hold new commits back until it calls for them.**
 
 ## The problem
 
@@ -39,7 +39,22 @@ These are single runs on a shared machine whose load changed a lot, so the last 
 - **All requests on a connection are as old as the first.** A client whose call has timed out sends another, which lies behind the dead one. That is the only one worth serving. Requests now carry `sent_ms`, and only differences of it are used.
 - **A client can be held back by making it ask for keys.** That needed no change in the library, but it added a request for each commit, and left the commit too little of its time.
 
-## What is left
+## The gate
 
-With impatient callers, few commits end in time while the overload lasts, since resolves take the capacity.
-Only a limit in the library, before a commit has its intent, can shed for nothing. It should be a real gate that the node's replies close, and not a detour through the keys.
+With those rules alone, impatient callers got 2% of the capacity, since resolves took the rest. Serving the newest requests first would not do: in a twofold overload, the balance of commits and resolves leaves 38% at best.
+Only the library can shed for nothing, before a commit has its intent. Its caller then gets an error, and is not in doubt.
+
+Each row is one run on a busy machine, with 14,000 clients of three objects each, and one core for the servers. Callers that wait got 10,000 to 15,000 commits/s there. The load was 24,000/s for 7 s, with a patience of 1 s.
+
+| Rule | Commits in time after the first 2 s, thousands a second | Left in doubt, of 168,000 | p99 in the third second after it |
+|---|---|--:|--:|
+| The node names its queue, and the client stays away for three to six times that | 9.5 to 11.7 | 8,155 | 1,003 ms |
+| It stays away for one and a half times its patience (`948938d3`) | 6.2 to 11.0 | 13,635 | 68 ms |
+| The node calls clients back as it catches up (`2545deb0`) | 9.2 to 12.5 | 2,179 | 16 ms |
+| **That, and a `Resolve` is never held** | 11.0 to 15.7 | 1,704 | 10 ms |
+
+- **A timer alone is a guess.** The estimate of the queue has spikes of over a second, which kept clients away for 8 s. And after a burst of 200 ms, a timer would fail a write although its node was idle again. The call back costs a write, and only when the node has time.
+- **We wrongly concluded that resolves must be held too.** Our first gate collapsed as before, and we blamed them. In fact it never waited, since we had passed "for ever" to a sleep that took it for zero.
+  Holding resolves then failed `rotation-storm` on five cores: 104 callers lost whole time-outs at the gate, and waited over 30 s. Without that it passed three times in three, with a longest wait of 17 to 19 s.
+- **The first second or two are still poor.** A client learns of the queue only from a reply, so the whole fleet gets one request in. In this load most of those only fetch keys.
+- A gate opens by itself after three patiences, or 10 s, since its node may have died. So it can't halve the load of clients that each commit less often than that. Clients of the previous release, and the TypeScript one, have no gate.

@@ -66,7 +66,7 @@ Each run had a new cluster, and measured from 60 to 100 s after the machines wer
 | `69a0e554` | 21.2, 18.9, 19.6 | 652, 2,313, 125 |
 
 So the machines explain the median, and much of the tail. But **the new build's tail was worse in all three pairs.** In its worst run, p99 was seconds from the start until 75 s after it, and then fell to 64 to 125 ms.
-A node that lost half of its time had called itself slow. We guess that its clients now take longer to leave it, since handshakes are paced and it sends signs of life. That is not traced.
+A node that lost half of its time had called itself slow. We guess that its clients now take longer to leave it, since handshakes are paced and it sends signs of life. [That guess was wrong](starved-machines.md), as far as one machine can show.
 The noise also hid whether the rotations have left the tail.
 
 ## The first report
