@@ -40,7 +40,7 @@ func inShares[T any](items []T, n int, do func(share []T)) {
 }
 
 func reportApplied(ctx context.Context, pipeline *ledgerlock.Pipeline, object string, head ledgerlock.Head, id ledgerlock.ID) {
-	outcome := fleet.Outcome{Status: fleet.Applied, Version: head.Version, ID: id, Hash: head.Hash}
+	outcome := fleet.Outcome{Status: fleet.Applied, Version: head.Version, ID: id, Hash: head.Hash, NamesWatches: true}
 	must.Do(pipeline.Put(ctx, object+reportSuffix, fleet.AddToReport(nil, object, outcome), requireCommit))
 }
 
