@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -153,4 +155,38 @@ func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, re
 		}
 	}
 	return page, nil
+}
+
+// auditsAhead lets a few of an audit's objects be read ahead at a time.
+type auditsAhead struct {
+	mu       sync.Mutex
+	byObject map[string]*readAhead
+}
+
+// read makes a read of the audit that has a lifetime.
+func (all *auditsAhead) read(lifetime, ctx context.Context, k *call, read *pb.Read) (page, error) {
+	all.mu.Lock()
+	a := all.byObject[k.object]
+	if a == nil && read.From > historyPage && len(all.byObject) < objectsAhead {
+		a = &readAhead{client: k.Client, object: k.object}
+		all.byObject[k.object] = a
+	}
+	all.mu.Unlock()
+	if a == nil {
+		return k.read(ctx, read)
+	}
+	p, err := a.through(lifetime, k.read)(ctx, read)
+	if len(a.pages) == 0 {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		delete(all.byObject, k.object)
+	}
+	return p, err
+}
+
+// stop follows the last read.
+func (all *auditsAhead) stop() {
+	for _, object := range slices.Sorted(maps.Keys(all.byObject)) {
+		all.byObject[object].stop()
+	}
 }

@@ -1,12 +1,16 @@
 package ledgerlock
 
 import (
+	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
@@ -14,8 +18,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -171,4 +177,117 @@ func (c *Client) Close() error {
 		return nil
 	}
 	return c.state.CloseWith(ErrClientClosed)
+}
+
+// NewID mints an ID from the authority's time, since this machine's clock may have gone back with its disk.
+// It connects if the client never has. One client's IDs rise.
+func (c *Client) NewID(ctx context.Context) (ID, error) {
+	now, known := c.pool.Now()
+	if !known {
+		if _, err := c.pool.Call(ctx, &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{}}}); err != nil {
+			return ID{}, err
+		}
+		if now, known = c.pool.Now(); !known {
+			return ID{}, fmt.Errorf("%w: the node did not tell its time", transport.ErrProtocol)
+		}
+	}
+	return c.ids.next(now), nil
+}
+
+// idClock makes IDs rise within a millisecond, with a counter in the 12 bits after the time (RFC 9562).
+type idClock struct {
+	mu   sync.Mutex
+	last int64 // This holds the time and the counter of the last ID.
+}
+
+func (c *idClock) next(now time.Time) ID {
+	id, tick := proof.NewID(now), now.UnixMilli()<<12
+	c.mu.Lock()
+	// A long step back is followed: it means that a node's wrong clock has been left behind.
+	if tick <= c.last && c.last-tick < time.Minute.Milliseconds()<<12 {
+		tick = c.last + 1
+	}
+	c.last = tick
+	c.mu.Unlock()
+	binary.BigEndian.PutUint64(id[:], uint64(tick>>12<<16|0x7000|tick&0xfff))
+	return id
+}
+
+// rightsFor returns the client's identity, with its rights. If those don't suffice for a name, it looks whether the profile's
+// file has been replaced. The nodes go by the certificate of each connection, so other rights need new connections.
+func (c *Client) rightsFor(suffice func(pki.Identity, string) bool, name string) *pki.Identity {
+	known := c.rights.Load()
+	if suffice(*known, name) {
+		return known
+	}
+	return c.newestRights()
+}
+
+func (c *Client) newestRights() *pki.Identity {
+	known, now := c.rights.Load(), &c.credentials.Current().Identity
+	if !now.SameRights(*known) {
+		c.pool.Reconnect()
+		c.rights.Store(now)
+	}
+	return now
+}
+
+// view is what a client has last been told of an object. The head and fence are hints:
+// a wrong one costs an attempt, and nothing else.
+type view struct {
+	keys   seal.Keys // Active is 0 if there are none.
+	period time.Duration
+	head   Head
+	fence  proof.Writer
+}
+
+// known is all that a client has of an object. A session holds on to its own, so its calls look nothing up.
+type known struct {
+	heads *intent.Heads
+	*lastView
+}
+
+// lastView has no pointers, which spares the garbage collector in a client with many objects.
+type lastView struct {
+	mu   sync.Mutex
+	view view
+	lost Head // This is the last head whose loss the application has been told of.
+	race race
+}
+
+func (l *lastView) changeRace(change func(*race)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(&l.race)
+}
+
+func (l *lastView) getRace() race {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.race
+}
+
+// noteLoss reports whether the application has yet to be told of this loss.
+func (l *lastView) noteLoss(lost Head) (isNew bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	isNew, l.lost = l.lost != lost, lost
+	return isNew
+}
+
+func (l *lastView) get() view {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.view
+}
+
+func (l *lastView) put(v *view) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.view = *v
+}
+
+func (c *Client) knownOf(object string) known {
+	heads := c.state.Heads(object)
+	return known{heads, intent.Attached[lastView](heads)}
 }

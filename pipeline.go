@@ -107,7 +107,7 @@ type loop struct {
 
 // entry is a write in a pipeline.
 type entry struct {
-	write  *write
+	write  *op
 	driver driver
 	done   func(Verdict, error)
 	loop   *loop
@@ -129,7 +129,7 @@ type roomWaiter struct {
 	signal host.Signal
 }
 
-func newEntry(done func(Verdict, error)) *entry { return &entry{write: getWrite(), done: done} }
+func newEntry(done func(Verdict, error)) *entry { return &entry{write: getOp(), done: done} }
 
 func (l *loop) unlocked(f func()) {
 	l.mu.Unlock()
@@ -146,7 +146,7 @@ func (l *loop) start(ctx context.Context, e *entry) error {
 	if err := l.reserve(ctx, e.size); err != nil {
 		return err
 	}
-	e.driver = driver{write: e.write, ctx: ctx, wake: e, shared: true, action: e.write.start()}
+	e.driver = driver{op: e.write, ctx: ctx, wake: e, shared: true, action: e.write.start()}
 	e.wait, e.ended = e.driver.advance()
 	now := l.rt.Elapsed()
 

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
+	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
@@ -219,3 +222,120 @@ func (k *call) walk(ctx context.Context, at Head, end *Head, read reader, yield 
 	}
 	return true, nil
 }
+
+// WithAuthors makes a watch give each verdict its Author.
+func WithAuthors() WatchOption { return func(w *watch) { w.authors = true } }
+
+// HistoryWithAuthors is [Client.History], and gives each verdict its Author.
+func (c *Client) HistoryWithAuthors(ctx context.Context, object string, from Version) iter.Seq2[Verdict, error] {
+	return c.history(ctx, object, from, true)
+}
+
+// attribute gives a receipt the author that a verified statement names, if that is about this very receipt.
+func (f *fact) attribute(authorship *fact) error {
+	if !authorship.NamesAuthorOf(&f.Statement) {
+		return errors.New("the statement of an author is about another receipt")
+	}
+	f.Author, f.authorship = authorship.Author, authorship.proof
+	return nil
+}
+
+// exportAuthorship returns the proof of a fact's author in the form that stands alone, or nil. The fact may be nil.
+func (f *fact) exportAuthorship() []byte {
+	if f == nil || f.authorship == nil {
+		return nil
+	}
+	exported, _ := f.verifier.Export(f.authorship, nil).MarshalVT() // It has no field that can fail.
+	return exported
+}
+
+// askingForAuthors returns a reader whose receipts come with their authors.
+func askingForAuthors(read reader) reader {
+	return func(ctx context.Context, r *pb.Read) (page, error) {
+		r.Authors = true
+		return read(ctx, r)
+	}
+}
+
+// A reader of a long history would leave the node idle while it verifies a page, and be idle while the node makes the next.
+// So it asks for a few pages ahead, each by a call of its own. One that fails, or does not start where the last has ended, is dropped.
+
+const (
+	pagesAhead = 3
+	// quickPage is how soon a page must come for more to be fetched ahead. On a thinner link they would hold up the client's other calls.
+	quickPage = time.Second
+)
+
+// readAhead is for one goroutine that reads one object's history in order. It must be stopped.
+type readAhead struct {
+	client *Client
+	object string
+	pages  []*pageAhead // These follow each other.
+}
+
+type pageAhead struct {
+	from   uint64
+	cancel context.CancelFunc
+	done   host.Signal
+	page   page
+	err    error
+}
+
+// through returns a reader that uses another for the pages that have not been fetched ahead. Those last no longer than a context.
+func (a *readAhead) through(lifetime context.Context, plain reader) reader {
+	return func(ctx context.Context, read *pb.Read) (page, error) {
+		began := a.client.rt.Elapsed()
+		p, fetched := a.take(ctx, read)
+		if !fetched {
+			var err error
+			if p, err = plain(ctx, read); err != nil {
+				return p, err
+			}
+		}
+		if len(p.receipts) == historyPage && p.horizon == nil && a.client.rt.Elapsed()-began < quickPage {
+			a.fetchAfter(lifetime, read, uint64(p.head.Version))
+		}
+		return p, nil
+	}
+}
+
+func (a *readAhead) take(ctx context.Context, read *pb.Read) (_ page, ok bool) {
+	if len(a.pages) > 0 && a.pages[0].from == read.From && read.Limit == historyPage && a.pages[0].done.Wait(ctx, host.Forever) {
+		next := a.pages[0]
+		if a.pages = slices.Delete(a.pages, 0, 1); next.err == nil {
+			return next.page, true
+		}
+	}
+	a.stop()
+	return page{}, false
+}
+
+// fetchAfter starts on the pages that follow a read's, as far as they are whole below a head.
+func (a *readAhead) fetchAfter(ctx context.Context, last *pb.Read, head uint64) {
+	for from := last.From + uint64(len(a.pages)+1)*historyPage; len(a.pages) < pagesAhead && from+historyPage <= head; from += historyPage {
+		ctx, cancel := context.WithCancel(ctx)
+		next, read := &pageAhead{from: from, cancel: cancel, done: a.client.rt.NewSignal()}, last.CloneVT()
+		read.From, a.pages = from, append(a.pages, next)
+		a.client.rt.Go(func() {
+			defer next.done.Notify()
+			defer cancel()
+			var k call
+			if k, next.err = a.client.begin(ctx, a.object); next.err == nil {
+				next.page, next.err = k.read(ctx, read)
+			}
+		})
+	}
+}
+
+// stop drops the pages that are ahead, and waits for their calls to end.
+func (a *readAhead) stop() {
+	for _, p := range a.pages {
+		p.cancel()
+	}
+	for _, p := range a.pages {
+		p.done.Wait(context.Background(), host.Forever)
+	}
+	a.pages = nil
+}
+
+const objectsAhead = 4

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,7 +58,7 @@ func (k *call) takeFence(ctx context.Context) (*fact, error) {
 	}
 	for try := 0; ; try++ {
 		if k.askForTurn(0, try, 0); try == 0 {
-			k.prepareToOpen()
+			k.chooseTurnForOpen()
 		}
 		writer := successor(k.view.fence)
 		open := &pb.Open{Replaces: k.view.fence.Message(), Writer: writer.Message(), Nonce: newNonce()}
@@ -138,7 +139,7 @@ func (s *Session) Settled() []Verdict { return slices.Clone(s.settled) }
 // Commit commits contents if the object's head is the expected one, and closes the ID if not.
 // Once the session has proof that it was fenced, it sends nothing new, and returns ErrFenced.
 func (s *Session) Commit(ctx context.Context, expected Head, contents []byte, opts ...WriteOption) (Verdict, error) {
-	w := getWrite()
+	w := getOp()
 	w.beginIn(s, contents, opts)
 	return w.expect(kindSession, expected).run(ctx)
 }
@@ -146,14 +147,14 @@ func (s *Session) Commit(ctx context.Context, expected Head, contents []byte, op
 // Prepare seals a commit without sending or saving it, for a caller with an outbox of its own. See [Client.Submit].
 // A request that waits through two rotations is closed, as key retired.
 func (s *Session) Prepare(ctx context.Context, expected Head, contents []byte, opts ...WriteOption) (*Request, error) {
-	w := new(write)
+	w := new(op)
 	w.beginIn(s, contents, opts)
 	_, err := w.expect(kindPrepare, expected).finish(ctx)
 	return w.prepared, err
 }
 
 // beginIn is begin for a write of a session, which has checked its object and has it at hand.
-func (w *write) beginIn(s *Session, contents []byte, opts []WriteOption) {
+func (w *op) beginIn(s *Session, contents []byte, opts []WriteOption) {
 	w.call, w.session = s.client.callOn(s.object, s.known), s
 	w.err = w.configure(contents, opts)
 }
@@ -176,4 +177,75 @@ func (s *Session) observe(f *fact) {
 	if f.Fence != s.writer && cmp.Or(cmp.Compare(f.Fence.Epoch, s.writer.Epoch), cmp.Compare(f.Fence.Number, s.writer.Number)) >= 0 {
 		s.fenced = fmt.Errorf("%w: writer generation %d of %q has replaced %d", ErrFenced, f.Fence.Number, s.object, s.writer.Number)
 	}
+}
+
+// MissedSince yields the versions after the last one that the application has applied, up to the session's Head.
+// They include its own, if it was killed between a receipt and acting on it. Head{} stands for none applied.
+//
+// The application keeps that head with what it has applied, in the same file or transaction. Nothing here depends
+// on the state directory, so no crash, restore or other user of that can make it skip or repeat a version.
+//
+// A [DroppedError] stands for versions that a history retention has dropped. It fails with ErrNotFound if the
+// applied head is not in the chain, as after an accepted loss, and with ErrFenced if a loss has overtaken the session.
+func (s *Session) MissedSince(ctx context.Context, applied Head) iter.Seq2[Verdict, error] {
+	return func(yield func(Verdict, error) bool) {
+		if err := s.missedSince(ctx, applied, yield); err != nil {
+			yield(Verdict{}, err)
+		}
+	}
+}
+
+func (s *Session) missedSince(ctx context.Context, applied Head, yield func(Verdict, error) bool) error {
+	k, err := s.client.begin(ctx, s.object)
+	if err != nil {
+		return err
+	}
+	notInChain := fmt.Errorf("%w: the chain of %q lacks the version %d that was applied", ErrNotFound, s.object, applied.Version)
+	contradicts := func(h Head) bool { return h.Version == applied.Version && !applied.Hash.IsZero() && h != applied }
+	end := s.Head()
+	if end.Version < applied.Version { // The session hears only of its own commits, and not of a Submit's or another writer's.
+		p, err := s.inItsEpoch(&k)(ctx, &pb.Read{From: uint64(applied.Version), Limit: 1})
+		switch {
+		case err != nil:
+			return err
+		case p.head.Version < applied.Version, p.horizon != nil && contradicts(p.horizon.Head), contradicts(p.receipts[0].Head):
+			return notInChain
+		}
+		return nil
+	}
+	if contradicts(end) {
+		return notInChain
+	}
+	if end.Version == applied.Version {
+		return s.checkEpoch(ctx, &k)
+	}
+	_, err = k.walk(ctx, Head{Version: applied.Version}, &end, s.inItsEpoch(&k), func(v Verdict, err error) bool {
+		if err == nil && contradicts(Head{Version: v.Receipt.Version - 1, Hash: v.Receipt.Previous}) {
+			yield(Verdict{}, notInChain)
+			return false
+		}
+		return yield(v, err)
+	})
+	return err
+}
+
+// inItsEpoch reads only from the history that the session opened on.
+func (s *Session) inItsEpoch(k *call) reader {
+	return func(ctx context.Context, read *pb.Read) (page, error) {
+		p, err := k.read(ctx, read)
+		if err == nil && p.state.Epoch != s.writer.Epoch {
+			return page{}, s.overtaken()
+		}
+		return p, err
+	}
+}
+
+// checkEpoch is for a walk that has nothing to read, and so would not notice a loss.
+func (s *Session) checkEpoch(ctx context.Context, k *call) error {
+	_, err := s.inItsEpoch(k)(ctx, &pb.Read{})
+	return err
+}
+
+func (s *Session) overtaken() error {
+	return fmt.Errorf("%w: an admin has accepted a loss since it opened %q", ErrFenced, s.object)
 }

@@ -9,9 +9,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"weak"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -153,4 +156,58 @@ func pathElement(name string) string {
 		return strconv.Quote(name)
 	}
 	return name
+}
+
+// verifiers lets the clients of one cluster share the signatures that they have checked.
+var verifiers = struct {
+	sync.Mutex
+	byCA map[verifierKey]weak.Pointer[proof.Verifier]
+}{byCA: map[verifierKey]weak.Pointer[proof.Verifier]{}}
+
+// verifierKey keeps clients' verifiers, which follow their profiles to a new CA, apart from those that check files.
+type verifierKey struct {
+	certificate string
+	forClients  bool
+}
+
+func verifierFor(ca *pki.CA, forClients bool) *proof.Verifier {
+	verifiers.Lock()
+	defer verifiers.Unlock()
+	key := verifierKey{string(ca.Certificate.Raw), forClients}
+	v := verifiers.byCA[key].Value()
+	if v == nil {
+		maps.DeleteFunc(verifiers.byCA, func(_ verifierKey, old weak.Pointer[proof.Verifier]) bool { return old.Value() == nil })
+		v = proof.NewVerifier(copyOfCA(ca))
+		verifiers.byCA[key] = weak.Make(v)
+	}
+	return v
+}
+
+// clientsVerifier returns the verifier for a new client.
+func clientsVerifier(ca *pki.CA, isolated bool) *proof.Verifier {
+	if isolated {
+		return proof.NewSmallVerifier(copyOfCA(ca))
+	}
+	return verifierFor(ca, true)
+}
+
+// copyOfCA returns a CA that follows a successor independently of the original.
+func copyOfCA(ca *pki.CA) *pki.CA {
+	return &pki.CA{Cluster: ca.Cluster, Certificate: ca.Certificate, Former: ca.Former, Listed: ca.Listed}
+}
+
+// leading returns the same credentials, which take a verifier along if they are renewed by a new CA.
+func leading(v *proof.Verifier, loaded *pki.Credentials) *pki.Credentials {
+	if loaded.Renewed == nil {
+		return loaded
+	}
+	c := *loaded
+	c.Renewed = func() *pki.Credentials {
+		now := loaded.Current()
+		if !now.CA.Certificate.Equal(loaded.CA.Certificate) {
+			v.CA().Follow(now.CA)
+		}
+		return now
+	}
+	return &c
 }

@@ -2,26 +2,28 @@ package ledgerlock
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
+	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 // WriteOption changes one write.
-type WriteOption func(*write)
+type WriteOption func(*op)
 
 // WithID names the change. A write that is repeated with its ID, at any time and from any machine, takes effect at most once.
-func WithID(id ID) WriteOption { return func(w *write) { w.id, w.named = id, true } }
+func WithID(id ID) WriteOption { return func(w *op) { w.id, w.named = id, true } }
 
 // WithAttempts sets how many attempts a Put or an Update makes before it closes its ID. The default is 1,000,
 // and no ID gets more than 4,096.
-func WithAttempts(n int) WriteOption { return func(w *write) { w.attempts = n } }
+func WithAttempts(n int) WriteOption { return func(w *op) { w.attempts = n } }
 
 // Put commits contents on whatever the object's head is. It fences the object's open session, if there is one.
 func (c *Client) Put(ctx context.Context, object string, contents []byte, opts ...WriteOption) (Verdict, error) {
@@ -56,8 +58,8 @@ type update struct {
 }
 
 // compute reads the object, and makes the contents of an Update's next attempt.
-func (w *write) compute(ctx context.Context) error {
-	w.prepareToLose(len(w.update.contents))
+func (w *op) compute(ctx context.Context) error {
+	w.chooseTurnForAttempt(len(w.update.contents))
 	current, err := w.get(ctx, 0)
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
@@ -89,6 +91,137 @@ func (c *Client) Submit(ctx context.Context, r *Request) (Verdict, error) {
 	return w.run(ctx)
 }
 
+// ErrDeleted means that a version is a deletion, and has no contents. The Value that comes with it has that version's verdict.
+var ErrDeleted = errors.New("the object was deleted")
+
+// Delete commits a deletion on whatever the object's head is, as [Client.Put] commits contents.
+//
+// The deletion is the object's next version, with an ordinary receipt. Get then finds nothing, and List passes the
+// object by. Its history, verdicts and fence stay, and a later commit takes the next version number.
+func (c *Client) Delete(ctx context.Context, object string, opts ...WriteOption) (Verdict, error) {
+	w := c.newWrite(ctx, object, nil, deleting(opts))
+	if c.deletesOnce {
+		w.kind, w.turn.token = kindDeleteOnce, host.Random()|1
+	}
+	return w.run(ctx)
+}
+
+// findContents comes before each attempt of a deletion that must not follow another, as an Update's read does.
+func (w *op) findContents(ctx context.Context) error {
+	w.chooseTurnForAttempt(0)
+	p, err := w.read(ctx, &pb.Read{Limit: 1})
+	if err != nil {
+		return err
+	}
+	if w.expected = p.head; p.head.Version == 0 || p.receipts[0].Deletes() {
+		if w.cause = fmt.Errorf("%w: %q has no contents at version %d", ErrNotFound, w.object, p.head.Version); w.sent == nil {
+			w.giveUpTurn(ctx)
+		}
+	}
+	return w.cause
+}
+
+// DeleteIf is [Client.Delete] if the object's head is the expected one, and closes the ID if not, as [Client.Commit] does.
+func (c *Client) DeleteIf(ctx context.Context, object string, expected Head, opts ...WriteOption) (Verdict, error) {
+	return c.Commit(ctx, object, expected, nil, deleting(opts)...)
+}
+
+// Delete is [Session.Commit] for a deletion. The session goes on.
+func (s *Session) Delete(ctx context.Context, expected Head, opts ...WriteOption) (Verdict, error) {
+	return s.Commit(ctx, expected, nil, deleting(opts)...)
+}
+
+// Delete starts a [Client.Delete].
+func (p *Pipeline) Delete(ctx context.Context, object string, done func(Verdict, error), opts ...WriteOption) error {
+	return p.Put(ctx, object, nil, done, deleting(opts)...)
+}
+
+// DeletionsInDoubt is [Client.InDoubt] for the requests that would delete the object.
+func (c *Client) DeletionsInDoubt(ctx context.Context, object string) ([]*Request, error) {
+	return c.inDoubt(ctx, object, func(_ *call, r *Request) (bool, error) { return r.contents.digest == proof.DeletionDigest, nil })
+}
+
+// deleting returns the options of a write that deletes its object.
+func deleting(opts []WriteOption) []WriteOption {
+	return append([]WriteOption{func(w *op) { w.deletion = true }}, opts...)
+}
+
+// requestFormat numbers a saved request's layout: the format (1 byte), the cluster (16), the object's
+// length (2), the object, the transaction as on the wire, and a CRC-32 of all that (4).
+const requestFormat = 1
+
+const requestHeader = 1 + len(pki.ClusterID{}) + 2
+
+// Request is a sealed transaction, made by [Session.Prepare]. It holds no key and no plain contents.
+// Submitting it any number of times, from any process, commits it at most once.
+type Request struct {
+	cluster  pki.ClusterID
+	object   string
+	id       ID
+	attempt  uint32
+	contents contents
+	saved    []byte // all of it, in that layout. It never changes.
+}
+
+// newRequest encodes a transaction, in the buffer if that has room.
+func newRequest(buffer []byte, cluster pki.ClusterID, object string, t *pb.Transaction) *Request {
+	size := t.SizeVT()
+	b := append(append(slices.Grow(buffer[:0], requestHeader+len(object)+size+crc32.Size), requestFormat), cluster[:]...)
+	b = append(binary.BigEndian.AppendUint16(b, uint16(len(object))), object...)
+	_, _ = t.MarshalToSizedBufferVT(b[len(b) : len(b)+size]) // The buffer has room, so this can't fail.
+	b = b[:len(b)+size]
+	return &Request{
+		cluster, object, ID(t.Id), t.Attempt, contents{proof.HashOf(t.Digest), proof.HashOf(t.Change)},
+		binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)),
+	}
+}
+
+// Object is what the request changes.
+func (r *Request) Object() string { return r.object }
+
+// ID names the change.
+func (r *Request) ID() ID { return r.id }
+
+// transaction is as on the wire.
+func (r *Request) transaction() []byte {
+	return r.saved[requestHeader+len(r.object) : len(r.saved)-crc32.Size]
+}
+
+// parse returns a transaction that points into the request.
+func (r *Request) parse() *pb.Transaction {
+	t := new(pb.Transaction)
+	_ = t.UnmarshalVTUnsafe(r.transaction()) // newRequest wrote these bytes, so this can't fail.
+	return t
+}
+
+func (r *Request) binding() Hash { return proof.Binding(r.cluster, r.object, r.parse()) }
+
+// MarshalBinary returns the request as bytes, for an outbox.
+func (r *Request) MarshalBinary() ([]byte, error) { return slices.Clone(r.saved), nil }
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (r *Request) UnmarshalBinary(data []byte) error {
+	damaged, end := errors.New("the saved request is damaged"), len(data)-crc32.Size
+	if end < requestHeader {
+		return damaged
+	}
+	if data[0] > requestFormat {
+		return fmt.Errorf("the saved request has format %d, and this release reads format %d", data[0], requestFormat)
+	}
+	body, t := requestHeader+int(binary.BigEndian.Uint16(data[requestHeader-2:])), new(pb.Transaction)
+	if crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) || body > end || t.UnmarshalVTUnsafe(data[body:end]) != nil {
+		return damaged
+	}
+	if _, err := proof.IDOf(t.Id); err != nil {
+		return damaged
+	}
+	*r = *newRequest(nil, pki.ClusterID(data[1:]), string(data[requestHeader:body]), t)
+	return nil
+}
+
+// contents identifies what a transaction would commit, as the verdict table compares it.
+type contents struct{ digest, change Hash }
+
 func checkSize(contents []byte) error {
 	if len(contents) > MaxContents {
 		return fmt.Errorf("the contents have %d bytes, and the limit is %d (1 MiB)", len(contents), MaxContents)
@@ -97,30 +230,13 @@ func checkSize(contents []byte) error {
 }
 
 // newWrite returns a Put. If that can't be made, its err says why, and it ends as it starts.
-func (c *Client) newWrite(ctx context.Context, object string, contents []byte, opts []WriteOption) *write {
-	w := getWrite()
+func (c *Client) newWrite(ctx context.Context, object string, contents []byte, opts []WriteOption) *op {
+	w := getOp()
 	w.begin(ctx, c, object, contents, opts)
 	return w
 }
 
-// writes keeps the memory of those that have ended, which is half of what a commit would otherwise allocate.
-var writes = sync.Pool{New: func() any { return new(write) }}
-
-const maxKeptBuffer = 16 << 10
-
-func getWrite() *write { return writes.Get().(*write) }
-
-// release ends the use of a write, and of the requests that it has built.
-func (w *write) release() {
-	buffer := w.buffer
-	if w.bufferHeld || cap(buffer) > maxKeptBuffer {
-		buffer = nil
-	}
-	*w = write{buffer: buffer}
-	writes.Put(w)
-}
-
-func (w *write) begin(ctx context.Context, c *Client, object string, contents []byte, opts []WriteOption) {
+func (w *op) begin(ctx context.Context, c *Client, object string, contents []byte, opts []WriteOption) {
 	if w.err = w.configure(contents, opts); w.err == nil {
 		w.call, w.err = c.beginWrite(ctx, object)
 	}
@@ -128,12 +244,12 @@ func (w *write) begin(ctx context.Context, c *Client, object string, contents []
 }
 
 // expect makes it a write of one transaction, on that head.
-func (w *write) expect(k kind, expected Head) *write {
+func (w *op) expect(k kind, expected Head) *op {
 	w.kind, w.expected, w.single = k, expected, true
 	return w
 }
 
-func (w *write) configure(contents []byte, opts []WriteOption) error {
+func (w *op) configure(contents []byte, opts []WriteOption) error {
 	w.plain, w.attempts = contents, defaultAttempts
 	for _, opt := range opts {
 		opt(w)
@@ -143,65 +259,4 @@ func (w *write) configure(contents []byte, opts []WriteOption) error {
 		_, err = proof.IDOf(w.id[:])
 	}
 	return err
-}
-
-var scratches = sync.Pool{New: func() any { return new(seal.Scratch) }}
-
-// build seals the request of an attempt.
-func (w *write) build() *Request {
-	contents, expected := w.plain, w.expected
-	t := pb.Transaction{Id: w.id[:]}
-	switch w.kind {
-	case kindPut:
-		expected = w.view.head
-	case kindPutAt:
-		// The closure of a single transaction is the ID's verdict, and says that the head moved.
-		w.single = w.view.head.Version > expected.Version
-	case kindUpdate:
-		mine := w.identify(w.view.keys.Secret)
-		contents, t.Change = w.update.contents, mine.change[:]
-	}
-	if t.Expected = expected.Message(); !w.single {
-		t.Attempt = w.number
-	}
-	if w.session != nil {
-		t.Writer = w.session.writer.Message()
-	} else {
-		t.Replaces, t.Writer = w.view.fence.Message(), successor(w.view.fence).Message()
-	}
-	scratch := scratches.Get().(*seal.Scratch)
-	defer scratches.Put(scratch)
-	switch keys := w.sealingKeys(); {
-	case w.deletion:
-		keys.SealDeletion(&t, w.object, scratch)
-	case w.reuseSeal(&t, keys):
-	case w.compresses():
-		keys.SealCompressed(&t, w.object, contents, scratch)
-	default:
-		keys.Seal(&t, w.object, contents, scratch)
-	}
-	if w.sending != nil { // The store has an earlier request until this one replaces it.
-		return newRequest(nil, w.cluster, w.object, &t)
-	}
-	r := newRequest(w.buffer, w.cluster, w.object, &t)
-	w.buffer = r.saved
-	return r
-}
-
-func successor(fence proof.Writer) proof.Writer {
-	return proof.Writer{Epoch: fence.Epoch, Number: fence.Number + 1, Nonce: host.Random()}
-}
-
-// identify returns what this call means to commit, as the verdict table compares it.
-func (w *write) identify(secret seal.ObjectSecret) contents {
-	switch w.kind {
-	case kindSubmit:
-		return w.prepared.contents
-	case kindUpdate:
-		return contents{change: secret.Salt(w.object, w.id).ChangeDigest(w.plain)}
-	}
-	if w.deletion {
-		return contents{digest: proof.DeletionDigest}
-	}
-	return contents{digest: secret.Salt(w.object, w.id).Digest(w.plain)}
 }

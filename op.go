@@ -22,16 +22,30 @@ const (
 	maxBlindRetry = 64 << 10
 )
 
-// write takes one ID to its verdict. It keeps these rules:
+// op is one operation on an object: a write, or a read (op_read.go). A write takes one ID to its
+// verdict, and keeps these rules:
 //   - A request is durable in the intent store before it is sent, and stays there until the ID is settled.
 //   - Once one may have been sent, there is no error, only Unknown, until a proof says more.
 //   - The ID never changes. A new attempt is made only with proof that the last can never commit.
 //
 // It is a state machine that does no I/O. Each step returns an action, which names the step that gets its result.
-// The driver (driver.go) carries the actions out, for a blocking call and a Pipeline alike. The usual commit goes:
+// The driver (op_driver.go) carries the actions out, for a blocking call and a Pipeline alike.
 //
-//	start, attempt, admitted, ready, seal, send, saved, answered, next, conclude
-type write struct {
+// Put (write.go) makes an op and runs it. The usual commit then takes these steps, which this file
+// has in the same order:
+//
+//	start        An ID of the caller's may have a saved request, which is sent again.
+//	attempt      An overloaded node may hold the write back (doGate).
+//	admitted     The attempt gets its number.
+//	freshenKeys  The keys, the head and the fence are fetched, unless they are known (doPrepare).
+//	ready        The write gets its ID.
+//	seal         The contents are encrypted into a request (op_seal.go).
+//	send         The request is saved (doSave).
+//	durable      It is sent (doSend), and the reply's proofs are verified (call.go).
+//	answered     A verdict removes the saved request (doSettle). A refusal does not.
+//	next         After a refusal, it goes back to attempt.
+//	conclude     The proof becomes the caller's Verdict.
+type op struct {
 	call
 	kind     kind
 	id       ID   // It is zero until it is minted.
@@ -44,7 +58,7 @@ type write struct {
 	session  *Session // This is nil if each transaction is a session of its own.
 	prepared *Request // This stands in for plain, in a Submit. It is the result of a Prepare.
 	update   *update
-	reading  *reading // This is set if it only reads. See reading.go.
+	reading  *reading // This is set if it only reads. See op_read.go.
 
 	plainForm bool // The caller wants these contents uncompressed.
 
@@ -89,8 +103,8 @@ type action struct {
 	do     verb
 	pause  time.Duration
 	errand link.Errand
-	task   func(*write, context.Context) error
-	then   func(*write, result) action
+	task   func(*op, context.Context) error
+	then   func(*op, result) action
 }
 
 type verb byte
@@ -115,62 +129,51 @@ type result struct {
 	err   error
 }
 
-func (w *write) start() action {
+func (w *op) start() action {
 	switch {
 	case w.err != nil:
 		return w.fail(w.err)
 	case w.kind == kindRead:
 		return w.startRead()
 	case w.named && w.kind != kindPrepare:
-		return action{do: doLoad, then: (*write).resume}
+		return action{do: doLoad, then: (*op).resume}
 	}
 	return w.attempt()
 }
 
 // resume finds out what has become of the caller's ID so far.
 // An unsettled request is sent again as it is, since it may have committed, or may yet.
-func (w *write) resume(r result) action {
+func (w *op) resume(r result) action {
 	switch {
 	case r.err != nil:
 		return w.fail(r.err)
 	case r.saved != nil:
 		return w.send(r.saved)
 	case w.kind == kindUpdate, w.kind == kindDeleteOnce, len(w.plain) > maxBlindRetry:
-		return action{do: doTask, task: (*write).lookUpID, then: (*write).next}
+		return action{do: doTask, task: (*op).lookUpID, then: (*op).next}
 	}
 	return w.attempt()
 }
 
-func (w *write) lookUpID(ctx context.Context) (err error) {
+func (w *op) lookUpID(ctx context.Context) (err error) {
 	if w.last, err = w.lookup(ctx, w.id); w.last != nil {
 		w.mine = w.identify(w.last.secret)
 	}
 	return err
 }
 
-// next ends the write if the latest answer allows, and otherwise makes an attempt.
-func (w *write) next(r result) action {
-	switch {
-	case r.err != nil:
-		return w.fail(r.err)
-	case w.last != nil && settles(w.last, w.mine):
-		return w.conclude()
-	}
-	return w.attempt()
-}
-
 // attempt starts to build a request, unless the write may make no more.
-func (w *write) attempt() action { return w.atGate(link.NewWrite, (*write).admitted) }
+func (w *op) attempt() action { return w.atGate(link.NewWrite, (*op).admitted) }
 
 // atGate lets an overloaded node hold back a write that has sent nothing.
-func (w *write) atGate(errand link.Errand, then func(*write, result) action) action {
+func (w *op) atGate(errand link.Errand, then func(*op, result) action) action {
 	if w.sent != nil || w.kind == kindPrepare {
 		return then(w, result{})
 	}
 	return action{do: doGate, errand: errand, then: then}
 }
 
-func (w *write) admitted(r result) action {
+func (w *op) admitted(r result) action {
 	if r.err != nil {
 		return w.fail(r.err)
 	}
@@ -184,9 +187,9 @@ func (w *write) admitted(r result) action {
 	case kindSubmit:
 		return w.send(w.prepared)
 	case kindUpdate:
-		return action{do: doTask, task: (*write).compute, then: (*write).computed}
+		return action{do: doTask, task: (*op).compute, then: (*op).computed}
 	case kindDeleteOnce:
-		return action{do: doTask, task: (*write).findContents, then: (*write).computed}
+		return action{do: doTask, task: (*op).findContents, then: (*op).computed}
 	case kindCommit:
 		// There is no second attempt, so a fence that went with another head won't do.
 		w.stale = w.view.head.Version != w.expected.Version
@@ -198,7 +201,7 @@ func (w *write) admitted(r result) action {
 	return w.freshenKeys()
 }
 
-func (w *write) computed(r result) action {
+func (w *op) computed(r result) action {
 	switch {
 	case w.cause != nil && w.sent != nil:
 		return w.giveUp()
@@ -209,7 +212,7 @@ func (w *write) computed(r result) action {
 	return w.freshenKeys()
 }
 
-func (w *write) freshenKeys() action {
+func (w *op) freshenKeys() action {
 	w.stale = w.stale || w.hasDisplaced() // Those are checked after a Prepare.
 	switch w.provisional.under = 0; {
 	case !w.stale && w.hasFreshKeys():
@@ -217,47 +220,47 @@ func (w *write) freshenKeys() action {
 		w.provisional.under = w.view.keys.Next
 	default:
 		w.stale = false
-		return action{do: doPrepare, then: (*write).keyed}
+		return action{do: doPrepare, then: (*op).keyed}
 	}
 	return w.ready(result{})
 }
 
-func (w *write) keyed(r result) action {
+func (w *op) keyed(r result) action {
 	if r.err != nil {
 		return w.fail(r.err)
 	}
-	return w.atGate(link.WriteUnderWay, (*write).ready)
+	return w.atGate(link.WriteUnderWay, (*op).ready)
 }
 
 // ready makes sure of an ID, and that a Commit is not closed for a hint that is behind.
-func (w *write) ready(r result) action {
+func (w *op) ready(r result) action {
 	if r.err != nil {
 		return w.fail(r.err)
 	}
 	if w.id == (ID{}) {
 		now, known := w.pool.Now()
 		if !known {
-			return action{do: doTask, task: (*write).mintID, then: (*write).ready}
+			return action{do: doTask, task: (*op).mintID, then: (*op).ready}
 		}
 		w.id = w.ids.next(now)
 	}
 	if w.kind == kindCommit && w.view.head.Version < w.expected.Version {
-		return action{do: doTask, task: (*write).readHead, then: (*write).seal}
+		return action{do: doTask, task: (*op).readHead, then: (*op).seal}
 	}
 	return w.seal(result{})
 }
 
-func (w *write) mintID(ctx context.Context) (err error) {
+func (w *op) mintID(ctx context.Context) (err error) {
 	w.id, err = w.NewID(ctx)
 	return err
 }
 
-func (w *write) readHead(ctx context.Context) error {
+func (w *op) readHead(ctx context.Context) error {
 	_, err := w.read(ctx, &pb.Read{})
 	return err
 }
 
-func (w *write) seal(r result) action {
+func (w *op) seal(r result) action {
 	switch {
 	case r.err != nil:
 		return w.fail(r.err)
@@ -270,25 +273,25 @@ func (w *write) seal(r result) action {
 
 // send makes a request durable, and then sends it.
 // One that came from the store is saved again, since whoever wrote it may have died before the sync.
-func (w *write) send(r *Request) action {
+func (w *op) send(r *Request) action {
 	if w.sending = r; r.attempt > 0 {
-		w.prepareToLose(len(r.saved))
+		w.chooseTurnForAttempt(len(r.saved))
 	} else if w.kind == kindCommit || w.kind == kindSession {
-		w.prepareToBeClosed(len(r.saved))
+		w.chooseTurnForCommit(len(r.saved))
 	}
-	return action{do: doSave, then: (*write).durable}
+	return action{do: doSave, then: (*op).durable}
 }
 
-func (w *write) durable(r result) action {
+func (w *op) durable(r result) action {
 	if r.err != nil {
 		return w.fail(r.err)
 	}
 	w.sent = w.sending
-	return action{do: doSend, then: (*write).answered}
+	return action{do: doSend, then: (*op).answered}
 }
 
 // answered takes the proven answer to the request that was sent.
-func (w *write) answered(r result) action {
+func (w *op) answered(r result) action {
 	if t := w.turnedBack(r); t != nil {
 		return w.rewrap(t)
 	}
@@ -308,35 +311,46 @@ func (w *write) answered(r result) action {
 	w.reuse.kept = r.reply.CiphertextKept
 	switch {
 	case settles(f, w.sent.contents):
-		return action{do: doSettle, then: (*write).next}
+		return action{do: doSettle, then: (*op).next}
 	case f.Attempt < w.sent.attempt:
 		return w.fail(fmt.Errorf("%w: it refuses attempt %d, not %d", ErrBadProof, f.Attempt, w.sent.attempt))
 	case !w.turn.taken && w.made > 0 && w.made%attemptsPerPause == 0:
 		took := max(w.rt.Elapsed()-w.began, time.Millisecond)
 		w.stale = true
-		return action{do: doPause, pause: host.Jitter(min(took<<min(w.made/attemptsPerPause, 12), max(maxPause, 8*took))), then: (*write).next}
+		return action{do: doPause, pause: host.Jitter(min(took<<min(w.made/attemptsPerPause, 12), max(maxPause, 8*took))), then: (*op).next}
 	}
 	return w.next(result{})
 }
 
-// giveUp closes the ID, unless another copy of this call has committed it.
-func (w *write) giveUp() action {
-	return action{do: doTask, task: (*write).closeID, then: (*write).resolved}
+// next ends the write if the latest answer allows, and otherwise makes an attempt.
+func (w *op) next(r result) action {
+	switch {
+	case r.err != nil:
+		return w.fail(r.err)
+	case w.last != nil && settles(w.last, w.mine):
+		return w.conclude()
+	}
+	return w.attempt()
 }
 
-func (w *write) closeID(ctx context.Context) (err error) {
+// giveUp closes the ID, unless another copy of this call has committed it.
+func (w *op) giveUp() action {
+	return action{do: doTask, task: (*op).closeID, then: (*op).resolved}
+}
+
+func (w *op) closeID(ctx context.Context) (err error) {
 	w.last, err = w.resolve(ctx, w.id)
 	return err
 }
 
-func (w *write) resolved(r result) action {
+func (w *op) resolved(r result) action {
 	if r.err != nil {
 		return w.fail(r.err)
 	}
-	return action{do: doSettle, then: (*write).next}
+	return action{do: doSettle, then: (*op).next}
 }
 
-func (w *write) conclude() action {
+func (w *op) conclude() action {
 	f := w.last
 	w.verdict = f.verdictOn(w.mine)
 	w.verdict.Earlier = f.Reason != proof.Resolved && w.isEarlier(f)
@@ -350,7 +364,7 @@ func (w *write) conclude() action {
 }
 
 // isEarlier reports whether a verdict was made for a request that is not this call's own.
-func (w *write) isEarlier(f *fact) bool {
+func (w *op) isEarlier(f *fact) bool {
 	switch {
 	case w.kind == kindSubmit:
 		return f.Binding != w.prepared.binding()
@@ -362,7 +376,7 @@ func (w *write) isEarlier(f *fact) bool {
 	return f.Binding != w.sent.binding() && f.Binding != w.provisional.replaced
 }
 
-func (w *write) fail(err error) action {
+func (w *op) fail(err error) action {
 	if w.verdict, w.err = w.failed(err); w.cause == nil && errors.Is(err, ErrTooOld) {
 		w.err = nil // An earlier call may have committed the ID, though a look-up has kept this one from sending anything.
 	}
@@ -375,7 +389,7 @@ func settles(f *fact, mine contents) bool {
 }
 
 // failed ends a write that has no proof. A later error never hides an earlier try.
-func (w *write) failed(err error) (Verdict, error) {
+func (w *op) failed(err error) (Verdict, error) {
 	v := Verdict{Object: w.object, ID: w.id, Cause: err}
 	if w.sent != nil {
 		return v, nil

@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// This file has the steps of a Head or a Get. They run on the state machine of a write (attempts.go), under the same driver,
+// This file has the steps of a Head or a Get. They run on the state machine of a write (op.go), under the same driver,
 // so a blocking call and a Pipeline share them. A read has no ID and saves nothing, and so it has one action:
 //
 //	startRead, readAnswered, concludeRead
@@ -34,8 +34,8 @@ type reading struct {
 var readings = sync.Pool{New: func() any { return new(reading) }}
 
 // newRead returns a read of the head alone. If that can't be made, its err says why, and it ends as it starts.
-func (c *Client) newRead(ctx context.Context, object string) *write {
-	w, r := getWrite(), readings.Get().(*reading)
+func (c *Client) newRead(ctx context.Context, object string) *op {
+	w, r := getOp(), readings.Get().(*reading)
 	w.kind, w.reading = kindRead, r
 	w.call, w.err = c.begin(ctx, object)
 	w.Client = c
@@ -43,32 +43,32 @@ func (c *Client) newRead(ctx context.Context, object string) *write {
 }
 
 // newGet is newRead for a version with its contents. Version 0 means the head.
-func (c *Client) newGet(ctx context.Context, object string, version Version) *write {
+func (c *Client) newGet(ctx context.Context, object string, version Version) *op {
 	w := c.newRead(ctx, object)
 	read := &w.reading.read
 	read.From, read.Limit, read.Contents, read.TakesCompressed = uint64(version), 1, true, !c.plainReads
 	return w
 }
 
-func (w *write) startRead() action {
+func (w *op) startRead() action {
 	r := w.reading
 	rand.Read(r.nonce[:])
 	r.read.Nonce, r.call.Read, r.request.Call = r.nonce[:], &r.read, &r.call
-	return action{do: doRead, then: (*write).readAnswered}
+	return action{do: doRead, then: (*op).readAnswered}
 }
 
 // readAnswered takes the proven answer. If that shows a rollback, the shard must be sent the evidence, which takes a goroutine.
-func (w *write) readAnswered(r result) action {
+func (w *op) readAnswered(r result) action {
 	switch w.reading.answer = r; {
 	case r.err != nil:
 		return w.endRead(r)
 	case len(r.facts) > 0 && !w.covers(r.facts[0].Head):
-		return action{do: doTask, task: (*write).concludeRead, then: (*write).endRead}
+		return action{do: doTask, task: (*op).concludeRead, then: (*op).endRead}
 	}
 	return w.endRead(result{err: w.concludeRead(context.Background())})
 }
 
-func (w *write) concludeRead(ctx context.Context) error {
+func (w *op) concludeRead(ctx context.Context) error {
 	r := w.reading
 	p, err := w.checkPage(ctx, &r.read, r.answer.reply, r.answer.facts)
 	if r.head = p.head; err == nil && r.read.Contents {
@@ -77,20 +77,20 @@ func (w *write) concludeRead(ctx context.Context) error {
 	return err
 }
 
-func (w *write) endRead(r result) action {
+func (w *op) endRead(r result) action {
 	w.err = r.err
 	return action{}
 }
 
 // runRead takes a read to its end in the caller's goroutine, and releases it.
-func (w *write) runRead(ctx context.Context) (Head, Value, error) {
+func (w *op) runRead(ctx context.Context) (Head, Value, error) {
 	defer w.releaseRead()
 	_, err := w.finish(ctx)
 	return w.reading.head, w.reading.value, err
 }
 
 // reportRead passes on the result of a read in a pipeline, and releases it.
-func (w *write) reportRead() {
+func (w *op) reportRead() {
 	if r := w.reading; r.onHead != nil {
 		r.onHead(r.head, w.err)
 	} else {
@@ -99,7 +99,7 @@ func (w *write) reportRead() {
 	w.releaseRead()
 }
 
-func (w *write) releaseRead() {
+func (w *op) releaseRead() {
 	*w.reading = reading{}
 	readings.Put(w.reading)
 	w.release()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 // driver carries out a write's actions, and decides nothing. It has no goroutine or timer of its own: its owner, a blocking
 // call or a Pipeline, calls advance when it is notified, when the time that advance asked for is up, and when ctx ends.
 type driver struct {
-	*write
+	*op
 	ctx  context.Context
 	wake host.Notifier
 	// shared is set if the owner looks after other writes too, so that whatever waits needs a goroutine.
@@ -39,14 +40,14 @@ type task struct {
 }
 
 // run takes a write to its end in the caller's goroutine, and releases it.
-func (w *write) run(ctx context.Context) (Verdict, error) {
+func (w *op) run(ctx context.Context) (Verdict, error) {
 	defer w.release()
 	return w.finish(ctx)
 }
 
-func (w *write) finish(ctx context.Context) (Verdict, error) {
+func (w *op) finish(ctx context.Context) (Verdict, error) {
 	signal := w.rt.NewSignal()
-	d := &driver{write: w, ctx: ctx, wake: signal, action: w.start()}
+	d := &driver{op: w, ctx: ctx, wake: signal, action: w.start()}
 	for wait, ended := d.advance(); !ended; wait, ended = d.advance() {
 		link.Await(ctx, signal, wait)
 	}
@@ -60,7 +61,7 @@ func (d *driver) advance() (wait time.Duration, ended bool) {
 		if d.started = wait != 0; d.started {
 			return wait, false
 		}
-		if d.action = d.action.then(d.write, r); d.action.then == nil && d.link != nil {
+		if d.action = d.action.then(d.op, r); d.action.then == nil && d.link != nil {
 			d.abandonTurn(d.ctx)
 		}
 	}
@@ -114,7 +115,7 @@ func (d *driver) perform() (result, time.Duration) {
 		}
 		return result{}, max(d.until-d.rt.Elapsed(), 0)
 	}
-	return d.block(func() result { return result{err: d.action.task(d.write, d.ctx)} })
+	return d.block(func() result { return result{err: d.action.task(d.op, d.ctx)} })
 }
 
 // block runs a function that may wait. Its result is the action's.
@@ -232,4 +233,21 @@ func (k *call) parseSaved(data []byte, id ID) *Request {
 		return nil
 	}
 	return r
+}
+
+// opPool keeps the memory of those that have ended, which is half of what a commit would otherwise allocate.
+var opPool = sync.Pool{New: func() any { return new(op) }}
+
+const maxKeptBuffer = 16 << 10
+
+func getOp() *op { return opPool.Get().(*op) }
+
+// release ends the use of a write, and of the requests that it has built.
+func (w *op) release() {
+	buffer := w.buffer
+	if w.bufferHeld || cap(buffer) > maxKeptBuffer {
+		buffer = nil
+	}
+	*w = op{buffer: buffer}
+	opPool.Put(w)
 }

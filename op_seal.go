@@ -1,0 +1,147 @@
+package ledgerlock
+
+import (
+	"sync"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+// This file makes the request of one attempt: it chooses the keys, and seals the contents.
+
+var scratches = sync.Pool{New: func() any { return new(seal.Scratch) }}
+
+// build seals the request of an attempt.
+func (w *op) build() *Request {
+	contents, expected := w.plain, w.expected
+	t := pb.Transaction{Id: w.id[:]}
+	switch w.kind {
+	case kindPut:
+		expected = w.view.head
+	case kindPutAt:
+		// The closure of a single transaction is the ID's verdict, and says that the head moved.
+		w.single = w.view.head.Version > expected.Version
+	case kindUpdate:
+		mine := w.identify(w.view.keys.Secret)
+		contents, t.Change = w.update.contents, mine.change[:]
+	}
+	if t.Expected = expected.Message(); !w.single {
+		t.Attempt = w.number
+	}
+	if w.session != nil {
+		t.Writer = w.session.writer.Message()
+	} else {
+		t.Replaces, t.Writer = w.view.fence.Message(), successor(w.view.fence).Message()
+	}
+	scratch := scratches.Get().(*seal.Scratch)
+	defer scratches.Put(scratch)
+	switch keys := w.sealingKeys(); {
+	case w.deletion:
+		keys.SealDeletion(&t, w.object, scratch)
+	case w.reuseSeal(&t, keys):
+	case w.compresses():
+		keys.SealCompressed(&t, w.object, contents, scratch)
+	default:
+		keys.Seal(&t, w.object, contents, scratch)
+	}
+	if w.sending != nil { // The store has an earlier request until this one replaces it.
+		return newRequest(nil, w.cluster, w.object, &t)
+	}
+	r := newRequest(w.buffer, w.cluster, w.object, &t)
+	w.buffer = r.saved
+	return r
+}
+
+func successor(fence proof.Writer) proof.Writer {
+	return proof.Writer{Epoch: fence.Epoch, Number: fence.Number + 1, Nonce: host.Random()}
+}
+
+// identify returns what this call means to commit, as the verdict table compares it.
+func (w *op) identify(secret seal.ObjectSecret) contents {
+	switch w.kind {
+	case kindSubmit:
+		return w.prepared.contents
+	case kindUpdate:
+		return contents{change: secret.Salt(w.object, w.id).ChangeDigest(w.plain)}
+	}
+	if w.deletion {
+		return contents{digest: proof.DeletionDigest}
+	}
+	return contents{digest: secret.Salt(w.object, w.id).Digest(w.plain)}
+}
+
+// The following steps are those of a write that seals with the key that was announced as the next, to save a round trip.
+// Its request is provisional (see package seal). A shard with another active key turns that back with no verdict,
+// and the write sends the same attempt with new wraps. Both copies have one ID and the same contents, so at most one commits.
+
+// provisional is what a write knows of such a request.
+type provisional struct {
+	under    proof.KeyGeneration // The attempt that is being built is sealed under this generation, unless it is 0.
+	replaced Hash                // This is the binding of the request that was turned back.
+}
+
+// maySealProvisionally reports whether the key that was announced is now the active one.
+// A prepared request may be submitted by a build that can't wrap it again, and an Update's read has just brought the keys.
+func (w *op) maySealProvisionally() bool {
+	if w.kind == kindPrepare || w.kind == kindUpdate || w.view.keys.Active == 0 {
+		return false
+	}
+	generation, allowed := w.pool.CurrentGeneration(w.view.period)
+	return allowed && generation == w.view.keys.Next
+}
+
+func (w *op) sealingKeys() *seal.Keys {
+	if w.provisional.under == w.view.keys.Next {
+		return w.view.keys.Rotated()
+	}
+	return &w.view.keys
+}
+
+// turnedBack returns the transaction that was sent, if it is provisional and this answer asks for new wraps.
+func (w *op) turnedBack(r result) *pb.Transaction {
+	if len(r.facts) > 0 || r.err != nil {
+		return nil
+	}
+	if t := w.sent.parse(); seal.IsProvisional(t) {
+		return t
+	}
+	return nil
+}
+
+// rewrap sends a transaction again, with wraps for the keys that the answer has brought. If it can't, it resolves the ID.
+func (w *op) rewrap(t *pb.Transaction) action {
+	key, ok := w.view.keys.Key(proof.KeyGeneration(t.Wraps[0].Generation))
+	if len(w.oldKey) == seal.KeySize {
+		key, ok = seal.ObjectKey(w.oldKey), true
+	}
+	if !ok || w.view.keys.Rewrap(t, w.object, key) != nil {
+		w.mine = w.identify(w.view.keys.Secret)
+		return w.giveUp()
+	}
+	w.provisional.replaced = w.sent.binding()
+	return w.send(newRequest(nil, w.cluster, w.object, t))
+}
+
+// A node keeps the ciphertext of a refused attempt that was slow to upload. If the next attempt has the same contents and keys,
+// it takes that ciphertext over, which the connection then leaves out (link/kept.go). So it arrives within its turn, however slow the link is.
+// The intent is whole all the same, and so is any copy that is sent after the first try.
+
+// reuse is what a write knows of that.
+type reuse struct {
+	kept bool      // The node has kept the ciphertext of the request that was sent.
+	keys seal.Keys // This call sealed its last attempt with these.
+}
+
+// reuseSeal gives a transaction the sealed contents of the last attempt, if it can, and reports whether it has.
+func (w *op) reuseSeal(t *pb.Transaction, keys *seal.Keys) bool {
+	can := w.reuse.kept && w.kind != kindUpdate && w.reuse.keys == *keys
+	if w.reuse = (reuse{keys: *keys}); !can {
+		return false
+	}
+	last := w.sent.parse()
+	t.Digest, t.Wraps, t.Ciphertext = last.Digest, last.Wraps, last.Ciphertext
+	t.PlainSize, t.PlainHash = last.PlainSize, last.PlainHash
+	return true
+}
