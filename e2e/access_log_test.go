@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // at returns a holder's shell with the addresses of a restored cluster.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // Each release's command revokes while both run. The previous one has also begun to replace the CA, and so has listed no clients.

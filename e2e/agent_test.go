@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // appliance has an agent's file and state directory on one disk. Its hook's log is elsewhere, and outlives a restore.

@@ -4,8 +4,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // statusSays waits until the status has all the phrases at once.

@@ -7,11 +7,11 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestCallersWithoutACertificateGetNothingAndShutNobodyOut(t *testing.T) {

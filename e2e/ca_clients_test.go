@@ -10,8 +10,8 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestAReplacedCACountsOnlyForListedKeys(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // A thief is an admin, and can send a node's address to another machine. The status then shows only names that the owner knows.

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // badReaders each return a shell whose commands' output goes where nobody takes it.

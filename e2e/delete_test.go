@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // shows requires the JSON lines of versions to have these authors, each followed by " deleted" if it is a deletion.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 var fleetSize = flag.Int("agents", 9, "the `number` of agents in TestAFleetComesBackFromAChangeThatCutsAThirdOfItOff")

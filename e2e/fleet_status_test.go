@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // smallFleet is appliances with a heartbeat of a second. Each one's hook notes the versions that it is run for.

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	checker "github.com/ledgerlock/ledgerlock/internal/testing/check"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func (c cluster) follower(prefix string) shell {

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestADiskWithoutInodesIsAFullDisk(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // keyService stands in for a KMS. Its cipher is base64, it counts its calls, and it can be switched off.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // caught runs a write that a trap catches, gives up on it at the moment, and requires UNKNOWN.

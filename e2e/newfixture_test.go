@@ -19,8 +19,8 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 var newFixture = flag.String("fixture", "", "keep TestNewFixture's result in "+fixtures+", under this `release`")

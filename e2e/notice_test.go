@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // restoreWithout restores a cluster from a backup that lacks what happens in between.

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // leaveAnOldMap has node-1 miss a change, and then be the only node that runs. It returns the others.

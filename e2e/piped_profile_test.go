@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestCommandsTakeAProfileThroughAPipe(t *testing.T) {

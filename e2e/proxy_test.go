@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // hiddenHost stands for loopback. Only the proxies know that, so nothing reaches it without them.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // Each leader counts growth for itself. So a try says nothing if the shard had an election meanwhile, and only then is there another.

@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 func TestAClientThatMayOnlyReadAcknowledgesALoss(t *testing.T) {

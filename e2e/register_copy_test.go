@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestARehearsalsProfileBesideTheRealOneSharesNoRegister(t *testing.T) {

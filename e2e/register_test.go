@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 func TestClientsListsTheRegister(t *testing.T) {

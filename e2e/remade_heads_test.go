@@ -11,11 +11,11 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // checkpoint has a node write a checkpoint of a group, and returns the entry that its store has then reached.

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // Node-4 has not started, so the replicas of node-1 have nowhere to go.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 func outlive(expiry time.Time) { time.Sleep(time.Until(expiry) + 100*time.Millisecond) }

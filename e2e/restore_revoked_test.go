@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/admin"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 func TestARestoreKeepsARevocationThatNeverFinished(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // restored is restoredAsItIs, and then confirms the cluster's access if that is needed.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestNodeRepairsItselfUnderLoad(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 func TestRootKeyChangesUnderLoad(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // zeroInStore overwrites some bytes in the first table of a stopped node's store that has them.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // With the anchors gone, the control group can't record the move.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // hasRow requires a line of a table, whatever the widths of its columns.

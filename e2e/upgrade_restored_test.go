@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // The previous release keeps taking a restored cluster's date until its first write. This one takes it once more, and keeps it.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 func TestWatchCommandStartsAtTheHeadAndOutlastsAnOutage(t *testing.T) {

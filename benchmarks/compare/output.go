@@ -13,7 +13,7 @@ import (
 	"gonum.org/v1/plot/plotutil"
 	"gonum.org/v1/plot/vg"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 // figures returns one figure of each run, from lowest to highest.

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 // A point is one run on a fresh cluster.

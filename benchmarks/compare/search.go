@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // way follows the prefix from its start. With once, it returns when it has caught up.

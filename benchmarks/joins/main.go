@@ -21,10 +21,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/benchmarks/bystander"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 

@@ -9,7 +9,7 @@ import (
 	"io"
 	"net"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 // gateways are processes that hold a fleet's connections, and pass the waiting changes to the product in groups.

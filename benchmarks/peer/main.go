@@ -19,7 +19,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 var (

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 // A loader has committed once to every object, and is ready to offer a load: a job, or a fleet of them.

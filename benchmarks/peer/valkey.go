@@ -12,7 +12,7 @@ import (
 
 	vk "github.com/valkey-io/valkey-go"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 // valkey is some primaries, which divide the objects, with two replicas each. Every server syncs each write to its log.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/faults"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func runCommand() *cobra.Command {

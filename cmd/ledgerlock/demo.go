@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/demo"
+	"github.com/ledgerlock/ledgerlock/internal/operator/demo"
 )
 
 func demoCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 func statusCommand() *cobra.Command {

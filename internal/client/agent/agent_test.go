@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 

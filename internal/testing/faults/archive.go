@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 )
 

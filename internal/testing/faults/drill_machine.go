@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // downTime is how long a restored machine stays down. Machines that are restored together

@@ -16,9 +16,9 @@ import (
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // playDrill plays every machine's part on loopback, on a cluster with one shard. The report must pass, and have the wanted texts.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 func TestMain(m *testing.M) {

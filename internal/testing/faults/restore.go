@@ -13,8 +13,8 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // restoreCluster loses every node for good, and goes on from a backup, at the same addresses and with the same clients.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/admin"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 // settleTime is how soon callers should stop seeing a slow machine.

@@ -17,9 +17,9 @@ import (
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
 )
 
 // Bucket is the one bucket of an S3 server.

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
 // Heavy-tailed sizes are log-normal. Around a median of 1 KiB, 8% are over smallSize,

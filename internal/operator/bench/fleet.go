@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
 // A new cluster's shards get this long to pass to their preferred leaders, and are looked at this often.

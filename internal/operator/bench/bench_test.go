@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
-	"github.com/ledgerlock/ledgerlock/internal/testing/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 func short(t *testing.T) Config {

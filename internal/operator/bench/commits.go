@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 // commitStream makes the commits through pipelines, unless the run asks for blocking calls. Update has no other form.

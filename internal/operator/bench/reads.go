@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 // readStream makes the reads through pipelines, unless the run asks for blocking calls.

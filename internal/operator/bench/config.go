@@ -7,8 +7,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
 )
 
 // Call is the library call that commits.

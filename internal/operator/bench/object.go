@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/testing/bench/load"
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 // errWrong marks an answer that can't be true, given that the run is its objects' only writer.
