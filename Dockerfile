@@ -6,7 +6,7 @@ RUN go mod download
 COPY . .
 ARG RELEASE
 RUN CGO_ENABLED=0 go build -trimpath \
-    -ldflags "-X github.com/ledgerlock/ledgerlock/internal/server/monitor.release=$RELEASE" -o /ledgerlock ./cmd/ledgerlock
+    -ldflags "-X github.com/ledgerlock/ledgerlock/internal/server/monitor.build=$RELEASE" -o /ledgerlock ./cmd/ledgerlock
 
 FROM scratch
 COPY --from=build /ledgerlock /ledgerlock

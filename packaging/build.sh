@@ -11,7 +11,7 @@ mkdir -p "$out"
 
 release=${RELEASE:-$(git describe --tags --always --dirty)}
 build() {
-	CGO_ENABLED=0 go build -trimpath -ldflags "-X $(go list -m)/internal/server/monitor.release=$release" -o "$1" ./cmd/ledgerlock
+	CGO_ENABLED=0 go build -trimpath -ldflags "-X $(go list -m)/internal/server/monitor.build=$release" -o "$1" ./cmd/ledgerlock
 }
 
 build "$work/native"

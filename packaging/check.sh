@@ -10,7 +10,7 @@ promtool test rules alerts_test.yml
 
 RELEASE=checked ./build.sh "$work"
 tar -C "$work" -xzf "$work/ledgerlock-linux-$(go env GOARCH).tar.gz" --strip-components=1
-"$work/ledgerlock" version | grep '^ledgerlock checked,'
+"$work/ledgerlock" version | grep '^ledgerlock [0-9.]*+checked,'
 bash -n "$work/completions/ledgerlock.bash"
 
 # The Dockerfile builds from only what .dockerignore lets in.

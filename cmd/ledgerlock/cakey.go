@@ -27,7 +27,7 @@ func caSplitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "split",
 		Short: "Move the CA's key out of an older admin.toml, into ca.key beside it",
-		Long: `Move the CA's key out of an admin.toml that the first release wrote, into ca.key in the same directory.
+		Long: `Move the CA's key out of an admin.toml that holds it, into ca.key in the same directory.
 It needs no running cluster. Other copies of the old profile still hold the key: destroy them.`,
 		Args: arguments(),
 	}

@@ -63,7 +63,7 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 			c.timer.Stop()
 			if err = c.syncRegisterAfterChange(err); len(unknown) > 0 {
 				return errors.Join(codeNotFound.errorf("the cluster has never heard of %s, so whoever you meant may still be served: check the spelling with ledgerlock clients. "+
-					"Every name has been revoked as it was given. For one that has not connected since it was enrolled offline or by the first release, use --certificate", someOf(unknown)), err)
+					"Every name has been revoked as it was given. For one that has not connected since it was enrolled offline or by release 0.1, use --certificate", someOf(unknown)), err)
 			} else if err != nil {
 				return err
 			}

@@ -7,7 +7,6 @@ package monitor
 
 import (
 	"errors"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -72,18 +71,4 @@ func (m *Machine) ready() error {
 func (m *Machine) diskSpace() (size, free uint64) {
 	usage, _ := vfs.Default.GetDiskUsage(m.dataDir)
 	return usage.TotalBytes, usage.AvailBytes
-}
-
-// release is set by the linker, in packaging/build.sh and the Dockerfile.
-var release string
-
-// Release names this build.
-func Release() string {
-	if release != "" {
-		return release
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }
