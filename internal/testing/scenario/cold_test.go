@@ -112,6 +112,21 @@ func TestAFollowerThatReadsAColdStoreStillAcknowledges(t *testing.T) {
 	must.Equal(t, c.eventually(func() bool { return c.b.replica().GetApplied() >= c.a.replica().GetApplied()-20 }), true)
 }
 
+// A leader has read what a call needs before it proposes it. A follower first sees the call in an entry.
+func TestAFollowerReadsAColdStoreInParallel(t *testing.T) {
+	const readTime = 20 * time.Millisecond
+	c := newColdStores(t)
+	each(c.nodes, func(s *server) { s.disk.SyncTime = readTime / 4 }) // Calls gather into few entries.
+	began, lastRead, reads := c.Now(), c.Now(), 0
+	c.b.disk.ReadTime, c.b.disk.OnRead = readTime, func(at time.Duration) { lastRead, reads = max(lastRead, at), reads+1 }
+	must.Equal(t, c.RunUntil(patience, c.askAll("resolve")), true)
+	last := c.a.replica().GetApplied()
+	must.Equal(t, c.eventually(func() bool { return c.b.replica().GetApplied() >= last }), true)
+	if took := lastRead - began; reads < coldVerdicts/2 || took > coldVerdicts*readTime/5 {
+		t.Errorf("the follower took %v for %d reads", took, reads)
+	}
+}
+
 func TestALeaderReadsAColdStoreInParallelAndKeepsLeading(t *testing.T) {
 	const readTime = 20 * time.Millisecond
 	for _, kind := range []string{"resolve", "lookup"} {
@@ -213,17 +228,20 @@ func TestACheckpointWaitsForTheRestOfAnEntry(t *testing.T) {
 }
 
 // A shard without room looks up each commit's ID before the log, since it still answers retries.
+// The record of a first attempt is read early, as that of any old ID is. A later attempt's is not.
 func TestAdmittingARetryFromAColdStoreHoldsUpNoEventLoop(t *testing.T) {
-	c := newColdStores(t)
-	for _, s := range []*server{c.c, c.b, c.a} { // The leader comes last, or it would hand over.
-		s.disk.Limit(diskSize, short)
-		c.RunFor(4 * moment)
+	for attempt := range uint32(2) {
+		c := newColdStores(t)
+		for _, s := range []*server{c.c, c.b, c.a} { // The leader comes last, or it would hand over.
+			s.disk.Limit(diskSize, short)
+			c.RunFor(4 * moment)
+		}
+		reads := 0
+		c.a.disk.ReadTime, c.a.disk.OnRead = time.Hour, func(time.Duration) { reads++ }
+		old := c.verdicts[coldVerdicts/2]
+		c.send(applianceID, c.a, &pb.Request{Object: old.Object, Call: &pb.Request_Commit{Commit: &pb.Transaction{Id: old.ID[:], Attempt: attempt}}})
+		c.RunFor(moment)
+		must.Equal(t, reads > 0, true)
+		must.Equal(t, c.send(applianceID, c.a, readRequest()).statement().Kind, proof.State)
 	}
-	reads := 0
-	c.a.disk.ReadTime, c.a.disk.OnRead = time.Hour, func(time.Duration) { reads++ }
-	old := c.verdicts[coldVerdicts/2]
-	c.send(applianceID, c.a, &pb.Request{Object: old.Object, Call: &pb.Request_Commit{Commit: &pb.Transaction{Id: old.ID[:]}}})
-	c.RunFor(moment)
-	must.Equal(t, reads > 0, true)
-	must.Equal(t, c.send(applianceID, c.a, readRequest()).statement().Kind, proof.State)
 }
