@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -18,32 +16,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	history "github.com/ledgerlock/ledgerlock/internal/testing/check"
 )
-
-// previousRelease is the commit that a rolling upgrade starts from.
-const previousRelease = "a6a137e1"
-
-// building makes tests take turns, so that only the first compiles the release, and the others find it in Go's cache.
-var building sync.Mutex
-
-// buildPreviousRelease builds it from the repository's history. It returns its command, and a load made of its clients.
-func buildPreviousRelease(t *testing.T) (command, load string) {
-	source, bin := t.TempDir(), t.TempDir()
-	archive := filepath.Join(t.TempDir(), "source.tar")
-	if out, err := exec.Command("git", "-C", "..", "archive", "--output", archive, previousRelease).CombinedOutput(); err != nil {
-		t.Skipf("this test needs a clone with the history back to %s: %v: %s", previousRelease, err, out)
-	}
-	tar(t, "-xf", archive, "-C", source)
-	check(t, os.CopyFS(source, os.DirFS("testdata/upgradeload")))
-	// With -trimpath, Go's build cache serves every run, wherever its source was unpacked.
-	build := exec.Command("go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", bin, "./cmd/ledgerlock", "./cmd/upgradeload")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0") // Releases are built so, and their dependencies are then compiled only once.
-	building.Lock()
-	defer building.Unlock()
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building %s: %v: %s", previousRelease, err, out)
-	}
-	return filepath.Join(bin, "ledgerlock"), filepath.Join(bin, "upgradeload")
-}
 
 // install replaces the command at a path, as an operator does. Processes that are running keep the old one.
 func install(t *testing.T, binary, path string) {

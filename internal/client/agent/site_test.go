@@ -42,11 +42,12 @@ type site struct {
 	onHook  func()
 	wanted  func() bool
 
-	hooks  []string       // These are the contents that each run of the hook has found.
-	runs   map[string]int // This counts them by their version's variable.
-	report []byte
-	agent  *agent
-	newest chan offer
+	hooks   []string       // These are the contents that each run of the hook has found.
+	runs    map[string]int // This counts them by their version's variable.
+	report  []byte
+	outcome fleet.Outcome // This is the report's newest.
+	agent   *agent
+	newest  chan offer
 
 	mu          sync.Mutex // This guards the cluster's fields below.
 	chain       []offer
@@ -277,7 +278,7 @@ func (s *site) exchange() {
 	defer r.mu.Unlock()
 	for _, o := range r.owed {
 		if next := fleet.AddToReport(s.report, "config", o); next != nil {
-			s.report = next
+			s.report, s.outcome = next, fleet.ParseReport(next, "config")[0]
 		}
 	}
 	r.owed = nil
@@ -285,7 +286,7 @@ func (s *site) exchange() {
 
 // reported is the newest outcome in the report.
 func (s *site) reported() string {
-	o := append(fleet.ParseReport(s.report, "config"), fleet.Outcome{})[0]
+	o := s.outcome
 	text := strings.TrimSpace(fmt.Sprint(o.Version, " ", o.Status, " ", o.Step))
 	if o.RolledBack {
 		text += fmt.Sprint(", back to ", o.BackTo)
