@@ -49,6 +49,7 @@ func TestAccessOutlastsTheUpgrade(t *testing.T) {
 	}
 	revoke(oldAdmin, "before")
 	oldAdmin.run(ok, "backup", "create", backup)
+	admin.run(failed, "backup", "follow", t.TempDir()).says("finish-upgrade")
 	install(t, must(local.Binary()), installed)
 	upgrade(slices.Concat(c.Anchors(), c.Nodes()[:1])...)
 	revoke(admin, "by-new")

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
@@ -135,4 +136,16 @@ func TestKeysStayEncrypted(t *testing.T) {
 	restore := []string{"restore", "--from", backup, "--dir", restored, "--root-keys", c.Path("node-1/root-keys"), "--rehearsal"}
 	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
 	noKeyInTheClear(t, restored)
+}
+
+func TestUpEndsWithItsNodesIfTheirKeyCannotBeDecrypted(t *testing.T) {
+	t.Parallel()
+	sh, dir := keyService{t, t.TempDir()}.use(newShell(t, "")), t.TempDir()
+	sh.run(ok, "init", "--dir", dir, "--nodes", "1", "--anchors", "1")
+	sh.env = []string{"LEDGERLOCK_DECRYPT=sleep 2; exit 1"}
+	began := time.Now()
+	sh.run(failed, "up", "--dir", dir).says("has ended")
+	if time.Since(began) >= 30*time.Second {
+		t.Error("up has waited for all of its time-out")
+	}
 }

@@ -20,6 +20,9 @@ func TestAURLIsRefusedInPlaceOfAPath(t *testing.T) {
 	for _, line := range [][]string{
 		{"backup", "create", unknownURL},
 		{"backup", "verify", unknownURL},
+		{"backup", "verify", "s3:/bucket/monday"},
+		{"backup", "verify", "s3:bucket/monday"},
+		{"backup", "verify", " " + url},
 		{"backup", "combine", unknownURL, good, good},
 		{"backup", "combine", t.TempDir(), good, unknownURL},
 		{"backup", "seed", good, url},

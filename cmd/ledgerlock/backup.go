@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -110,7 +111,9 @@ func (f *clientFlags) verifyBackup(cmd *cobra.Command, source rescue.Source) err
 	} else {
 		err = errors.Join(err, failure)
 	}
-	if err != nil {
+	if err != nil && cmd.Context().Err() != nil {
+		return fmt.Errorf("it has not been verified: %w", context.Cause(cmd.Context()))
+	} else if err != nil {
 		return err
 	}
 	subject := fmt.Sprintf("The backup of cluster %s, begun at %s,", report.Cluster, date(report.Taken))
@@ -186,7 +189,9 @@ that was given before the command began. Contents stay sealed: keep the root key
 			if err != nil {
 				return err
 			}
-			if _, err := admin.Backup(c.ctx, dir, *scope); err != nil {
+			if _, err := admin.Backup(c.ctx, dir, *scope); err != nil && cmd.Context().Err() != nil {
+				return fmt.Errorf("no backup was made: %w", context.Cause(cmd.Context())) // The cluster is not at fault.
+			} else if err != nil {
 				return err
 			}
 			c.timer.Stop() // The rest waits for no cluster.

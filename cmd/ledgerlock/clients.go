@@ -43,8 +43,12 @@ and the root key, and repeat what is missing. Then run this again, and give the 
 				return errors.Join(err, unrecorded)
 			case confirming:
 				return c.confirmAccess(access, *confirm)
+			case cmd.Flags().Changed("token"):
+				if err := c.requireToken(tokenID(*token)); err != nil {
+					return errors.Join(err, unrecorded)
+				}
 			}
-			if err = c.listHolders(strings.Join(args, ""), *token); err == nil && access.Unconfirmed {
+			if err = c.listHolders(strings.Join(args, ""), tokenID(*token)); err == nil && access.Unconfirmed {
 				note(cmd, "this cluster was restored, may lack changes of access, and serves only admin.toml. Check this list, `token list`, `issuer status`, `quota`, `retention` and `keys root status`, "+
 					"and repeat what is missing. If nothing is, run: ledgerlock clients --confirm %d", access.Number)
 			}

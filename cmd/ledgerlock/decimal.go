@@ -19,12 +19,14 @@ func (v decimalValue) Set(text string) error {
 	return v.Value.Set(parts[1] + parts[2])
 }
 
-// useDecimalFlags makes a decimalValue of every integer flag of a command, and of the commands under it.
+// useDecimalFlags makes a decimalValue of every integer flag of a command, and of the commands under it. It also lets each duration be in days.
 func useDecimalFlags(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		switch flag.Value.Type() {
 		case "int", "int8", "int16", "int32", "int64", "uint", "uint8", "uint16", "uint32", "uint64":
 			flag.Value = decimalValue{flag.Value}
+		case "duration":
+			acceptDays(flag)
 		}
 	})
 	for _, child := range cmd.Commands() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -56,4 +57,25 @@ func (p *period) Set(text string) error {
 		return nil
 	}
 	return p.lifetime.Set(text)
+}
+
+// durationValue is one of pflag's durations, which also takes days.
+type durationValue struct{ pflag.Value }
+
+func (v durationValue) Set(text string) error {
+	d, err := topology.ParseDuration(text)
+	if err != nil {
+		return errors.New("it must be a time with its unit, such as 30s, 10m, 12h or 2d")
+	}
+	return v.Value.Set(d.String())
+}
+
+func acceptDays(flag *pflag.Flag) {
+	switch flag.Value.(type) {
+	case *lifetime, *period:
+	default:
+		if flag.Value = (durationValue{flag.Value}); flag.DefValue == "0s" {
+			flag.DefValue = "0" // The help leaves out a default of 0.
+		}
+	}
 }

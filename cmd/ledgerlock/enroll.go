@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -61,12 +63,13 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 			return usageErrorf("--role is client, admin, operator or archiver")
 		case (e.Role == pki.Client) != (len(e.Prefixes()) > 0):
 			return usageErrorf("a client needs --write, --read or --follow, and the other roles take none of those")
-		case slices.ContainsFunc(e.Prefixes(), func(prefix string) bool { return strings.HasSuffix(prefix, "*") }):
-			return usageErrorf("a prefix is plain text, and covers every name that starts with it: leave out the *")
 		case given("key-file") && e.Request == "":
 			return usageErrorf("--key-file goes with --request")
 		case list.path != "" && e.Request != "" && !strings.Contains(e.Request, enrolment.NamePlace):
 			return usageErrorf("with --list, --request is a pattern such as 'requests/%s.csr'", enrolment.NamePlace)
+		}
+		if err := checkPlainPrefixes(e.Prefixes()); err != nil {
+			return usageError{err}
 		}
 		if e.Admin, err = f.loadProfile(); err != nil {
 			return err
@@ -132,4 +135,22 @@ func anyListens(ctx context.Context, addresses []string) bool {
 		}()
 	}
 	return slices.ContainsFunc(addresses, func(string) bool { return <-answers })
+}
+
+// anyNamePlace also matches the ways in which shells and templates write a variable.
+var anyNamePlace = regexp.MustCompile(`(?i)\$?\{+ *name *\}+`)
+
+// checkPlainPrefixes refuses the rights that look like patterns, but would be taken as plain text.
+func checkPlainPrefixes(prefixes []string) error {
+	for _, prefix := range prefixes {
+		if strings.HasSuffix(prefix, "*") {
+			return errors.New("a prefix is plain text, and covers every name that starts with it: leave out the *")
+		}
+		for _, place := range anyNamePlace.FindAllString(prefix, -1) {
+			if place != enrolment.NamePlace {
+				return fmt.Errorf("%s does not stand for the client's name: write exactly %s", place, enrolment.NamePlace)
+			}
+		}
+	}
+	return nil
 }

@@ -48,6 +48,8 @@ Other users of this machine can see --token in the list of processes. They can't
 		switch err := profile.CheckAddresses(*addresses); {
 		case err != nil:
 			return usageError{err}
+		case renewal.HideTokens(args[0]) != args[0]: // The register and the admin log would show it.
+			return usageErrorf("NAME is the appliance's name, and the token goes after --token")
 		case f.timeout <= 0:
 			return usageErrorf("--timeout must be positive")
 		case j.Path == "" || samePath(j.Path, j.KeyFile):

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
 	"github.com/ledgerlock/ledgerlock/internal/server/daemon"
 	"github.com/ledgerlock/ledgerlock/internal/server/monitor"
 	"github.com/ledgerlock/ledgerlock/internal/shared/logqueue"
@@ -68,7 +69,9 @@ func run(ctx context.Context) exitCode {
 		return code
 	}
 	exit, code := exitError, codeOf(err, context.Cause(ctx))
-	if !parsed || errors.As(err, new(usageError)) {
+	misused := !parsed || errors.As(err, new(usageError))
+	err = errors.New(renewal.HideTokens(err.Error())) // A token may have been given in place of a file or a name.
+	if misused {
 		exit, code = exitUsage, codeUsage
 		note(cmd, "%s", strings.ReplaceAll(err.Error(), "\n\t", "\n  ")) // Cobra indents its suggestions with tabs.
 		fmt.Fprintf(cmd.ErrOrStderr(), "See: %s --help\n", cmd.CommandPath())

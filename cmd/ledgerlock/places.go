@@ -38,8 +38,9 @@ func newBackupAt(ctx context.Context, where string) (backup.Place, error) {
 	return backup.InDir(dir), err
 }
 
-// A path such as gs://bucket/monday is valid, and leads to a local directory named "gs:". Nobody means that.
-var urlScheme = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+://`)
+// A path such as gs://bucket/monday is valid, and leads to a local directory named "gs:". Nobody means that,
+// even if it was pasted after a space, or a tool that cleans paths has dropped a slash.
+var urlScheme = regexp.MustCompile(`(?i)^\s*([a-z][a-z0-9+.-]+:/|s3:)`)
 
 // These are what a command's usage calls an argument, or the value of a flag, that is a local path, and one that may also be a bucket.
 var (

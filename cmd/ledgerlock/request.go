@@ -37,5 +37,5 @@ An admin turns the request into a profile that holds no secret, with enroll --re
 
 // addKeyTypeFlag adds the flag whose value is for profile.NewKey.
 func addKeyTypeFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("key-type", "ed25519", "the `type` of a new key: ed25519, p256, or tpm[:DEVICE] for one that stays in the TPM")
+	return cmd.Flags().String("key-type", "", "the key's `type`: ed25519 (the default for a new one), p256, or tpm[:DEVICE] for one that stays in the TPM")
 }

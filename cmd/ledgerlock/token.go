@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,13 +41,11 @@ Once a cluster has had a token, all its clients renew their certificates by them
 	cmd.Flags().StringArrayVar(&terms.Addresses, "address", nil, "a `host:port` at which appliances reach the cluster (default: those in the profile)")
 	cmd.MarkFlagsOneRequired("write", "read", "follow")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		switch err := profile.CheckAddresses(terms.Addresses); {
+		switch err := cmp.Or(profile.CheckAddresses(terms.Addresses), checkPlainPrefixes(slices.Concat(terms.Write, terms.Read, terms.Follow))); {
 		case err != nil:
 			return usageError{err}
 		case terms.Uses == 0:
 			return usageErrorf("--uses must be at least 1")
-		case slices.ContainsFunc(slices.Concat(terms.Write, terms.Read, terms.Follow), func(prefix string) bool { return strings.HasSuffix(prefix, "*") }):
-			return usageErrorf("a prefix is plain text, and covers every name that starts with it: leave out the *")
 		}
 		return f.withClient(cmd, func(c *invocation) error {
 			terms.ExpiresIn, terms.ValidFor = time.Duration(expiresIn), time.Duration(validFor)
@@ -75,7 +74,8 @@ func (c *invocation) createToken(terms admin.TokenTerms) error {
 	}
 	registrar.NoteTokens(c.ctx, token.ID)
 	c.noteAccess()
-	note(c.cmd, "token %s lets %s join until %s. Keep it secret: it is not shown again", token.ID, plural(int(min(token.Uses, 1<<31-1)), "name"), date(token.Expires))
+	note(c.cmd, "token %s lets %s join until %s, and each may %s. Keep it secret: it is not shown again",
+		token.ID, plural(int(min(token.Uses, 1<<31-1)), "name"), date(token.Expires), tokenRights(token))
 	if before.Key == "" {
 		note(c.cmd, "those that join renew their certificates by themselves. "+
 			"To let one that was off past its expiry come back, run: ledgerlock issuer grace 90d")
@@ -99,8 +99,7 @@ func tokenListCommand() *cobra.Command {
 				if f.json && err == nil {
 					err = printJSON(cmd, token)
 				}
-				rights := pki.Identity{Role: pki.Client, Read: token.Read, Write: token.Write, Follow: token.Follow}.Rights()
-				t.row(token.ID, token.State, fmt.Sprintf("%d of %d", token.Used, token.Uses), date(token.Expires), quote(token.Admin), rights)
+				t.row(token.ID, token.State, fmt.Sprintf("%d of %d", token.Used, token.Uses), date(token.Expires), quote(token.Admin), tokenRights(token))
 			}
 			if f.json || err != nil {
 				return err
@@ -121,12 +120,8 @@ Those that have joined stay. ledgerlock clients --token ID lists them, and ledge
 	}
 	f := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id := args[0]
-		if token, err := renewal.ParseToken(id); err == nil {
-			id = pki.KeyID(token.Public())
-		}
 		return f.withClient(cmd, func(c *invocation) error {
-			token, err := c.Admin().RevokeToken(c.ctx, id)
+			token, err := c.Admin().RevokeToken(c.ctx, tokenID(args[0]))
 			if err := c.syncRegisterAfterChange(err); err != nil {
 				return err
 			}
@@ -134,4 +129,25 @@ Those that have joined stay. ledgerlock clients --token ID lists them, and ledge
 		})
 	}
 	return cmd
+}
+
+func tokenRights(token admin.Token) string {
+	return pki.Identity{Role: pki.Client, Read: token.Read, Write: token.Write, Follow: token.Follow}.Rights()
+}
+
+// tokenID takes a token's ID, or the token itself.
+func tokenID(text string) string {
+	if token, err := renewal.ParseToken(text); err == nil {
+		return pki.KeyID(token.Public())
+	}
+	return text
+}
+
+// requireToken fails unless the cluster has made a token with this ID. The error does not quote it, since it may be most of a secret.
+func (c *invocation) requireToken(id string) error {
+	tokens, err := c.Admin().Tokens(c.ctx)
+	if err == nil && !slices.ContainsFunc(tokens, func(token admin.Token) bool { return token.ID == id }) {
+		return fmt.Errorf("%w: see ledgerlock token list", admin.ErrNoToken)
+	}
+	return err
 }

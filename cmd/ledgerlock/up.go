@@ -118,7 +118,9 @@ func awaitStart(cmd *cobra.Command, cluster *local.Cluster) (err error) {
 		if cancel(); err == nil {
 			return nil
 		}
-		r, failure := deploy.Resume(ctx, cluster.AdminProfile(), nil, new(pb.Resume))
+		brief, cancel = context.WithTimeout(ctx, 5*step) // The nodes may have ended.
+		r, failure := deploy.Resume(brief, cluster.AdminProfile(), nil, new(pb.Resume))
+		cancel()
 		isCold := func(a *pb.ResumePlan_Anchor) bool { return a.NeedsWord && a.State != pb.StateAttested }
 		if failure == nil && len(r.SilentNodes)+len(r.Obstacles) == 0 && (len(r.Vetoes) > 0 || slices.ContainsFunc(r.Anchors, isCold)) {
 			askForWord(cmd, cluster.AdminProfile(), r)

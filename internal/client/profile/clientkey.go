@@ -38,6 +38,22 @@ func NewKey(keyType string) (crypto.Signer, error) {
 	return nil, fmt.Errorf("%q is no type of key: use ed25519, p256, tpm or tpm:DEVICE", keyType)
 }
 
+// CheckKeyType refuses the key in a file unless it has the type that NewKey would give it. The empty type fits any key.
+// Otherwise a plain key that is left over would pass for one in a TPM.
+func CheckKeyType(path string, key crypto.Signer, keyType string) error {
+	has := "ed25519"
+	switch key.(type) {
+	case *ecdsa.PrivateKey:
+		has = "p256"
+	case *tpm.Key:
+		has = "tpm"
+	}
+	if wanted, _, _ := strings.Cut(keyType, ":"); keyType != "" && wanted != has {
+		return fmt.Errorf("%s already has a key of the type %s, not %q. To use that key, leave out --key-type. To make another, move the file away", path, has, wanted)
+	}
+	return nil
+}
+
 // ParseClientKey reads the key of a client, an operator or an admin.
 func ParseClientKey(text []byte) (crypto.Signer, error) {
 	if block := firstBlock(text); block != nil && block.Type == tpm.BlockType {

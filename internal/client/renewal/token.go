@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -93,3 +94,8 @@ func (t Token) Join(ctx context.Context, rt host.Runtime, network transport.Netw
 		}
 	}
 }
+
+var tokenInText = regexp.MustCompile(tokenMark + `[\w-]{20,}`)
+
+// HideTokens takes the secret out of each token in a text, even of one that is cut short.
+func HideTokens(text string) string { return tokenInText.ReplaceAllString(text, tokenMark+"...") }

@@ -182,6 +182,8 @@ func Request(name, keyPath, keyType string) (request []byte, made bool, err erro
 		if key, err = profile.NewKey(keyType); err == nil {
 			err = (&newFile{path: keyPath, data: profile.KeyPEM(key)}).write()
 		}
+	} else if err == nil {
+		err = profile.CheckKeyType(keyPath, key, keyType)
 	}
 	if err != nil {
 		return nil, false, err

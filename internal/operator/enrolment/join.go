@@ -69,7 +69,7 @@ func (j Joining) earlier(token renewal.Token) (*profile.Profile, error) {
 	if c := old.Credentials; c.Identity.Name != j.Name || c.Identity.Online == nil || c.Enrolled != nil || !c.CA.Key().Equal(token.CA) {
 		return nil, fmt.Errorf("%s is the profile of %s in cluster %s, which this join would not repeat, so it is not replaced", j.Path, c.Identity, c.CA.Cluster)
 	}
-	return old, nil
+	return old, profile.CheckKeyType(j.Path, old.Credentials.Key, j.KeyType)
 }
 
 func (j Joining) saveNew(join func(crypto.Signer) (*profile.Profile, error)) (*profile.Profile, error) {
@@ -122,5 +122,9 @@ func keyIn(path, keyType string) (crypto.Signer, error) {
 			return nil, err
 		}
 	}
-	return profile.ParseSecret(path, profile.ParseClientKey)
+	key, err := profile.ParseSecret(path, profile.ParseClientKey)
+	if err != nil {
+		return nil, err
+	}
+	return key, profile.CheckKeyType(path, key, keyType)
 }
