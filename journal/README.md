@@ -358,6 +358,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [loss-test-counts-a-later-segment](bugs/loss-test-counts-a-later-segment.md): The test of accepting a loss counted a segment that no store points into.
 - [lost-contents-stop-all-scrub-repairs](bugs/lost-contents-stop-all-scrub-repairs.md): One unreadable version kept the scrub from ever repairing a store.
 - [lost-split-child-cannot-be-accepted](bugs/lost-split-child-cannot-be-accepted.md): The loss of a split's child could not be accepted while the map called it unborn.
+- [lost-version-shown-as-current](bugs/lost-version-shown-as-current.md): An appliance with a lost version was shown as current.
 - [lost-wave-record-excuses-appliance](bugs/lost-wave-record-excuses-appliance.md): A lost record of a wave excused an appliance that had returned.
 - [manifest-bit-deletes-tables](bugs/manifest-bit-deletes-tables.md): One flipped bit in a manifest made a node delete the store's tables.
 - [manifest-cut-between-records](bugs/manifest-cut-between-records.md): A manifest that was cut between two records, or deleted, ignored its copy.

@@ -150,6 +150,8 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appl
 		row.State = Unreported
 	case onHead < 0:
 		row.State = Behind
+	case outcomes[onHead].Status == Applied && row.Applied > row.Wanted: // An agent keeps a lost version until the next is committed.
+		row.State, row.Error = Behind, "it last applied a version that the cluster has lost: commit a new one"
 	case outcomes[onHead].Status == Applied:
 		row.State = Current
 	case slices.Contains([]State{Failed, Held, Confirming}, outcomes[onHead].Status):
