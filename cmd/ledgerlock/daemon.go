@@ -1,10 +1,12 @@
 package main
 
 import (
+	"fmt"
 	"log"
 	"log/slog"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -33,6 +35,9 @@ func logOptions(level slog.Level) *slog.HandlerOptions {
 	return &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 		if err, ok := a.Value.Any().(error); ok {
 			return slog.String(a.Key, err.Error())
+		}
+		if named, ok := a.Value.Any().(fmt.Stringer); ok && a.Value.Kind() == slog.KindAny && reflect.TypeOf(named).Kind() == reflect.Struct {
+			return slog.String(a.Key, named.String()) // The JSON handler would print only its exported fields.
 		}
 		return a
 	}}
