@@ -119,3 +119,22 @@ func (f *cursorFile) close() error {
 	}
 	return cmp.Or(f.failure, f.lock.Close())
 }
+
+// endCutLine ends the last line of standard output's file, if a crash or a full disk has cut that short.
+// Otherwise it would spoil the next line, which need not be a repeat. Only Linux lets such a file be opened again to read.
+func endCutLine() error {
+	info, _ := os.Stdout.Stat()
+	if info == nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return nil
+	}
+	last := []byte{'\n'}
+	if out, err := os.Open("/dev/stdout"); err == nil {
+		defer out.Close()
+		_, _ = out.ReadAt(last, info.Size()-1)
+	}
+	if last[0] == '\n' {
+		return nil
+	}
+	_, err := os.Stdout.WriteString("\n")
+	return err
+}

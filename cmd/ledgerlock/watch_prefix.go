@@ -77,7 +77,7 @@ func (w *prefixWatch) print(c *invocation, count uint) (err error) {
 		if isNew { // Otherwise the run after a crash would start from a later now.
 			file.keep(w.query.After, false)
 		}
-		if err := file.save(); err != nil {
+		if err := cmp.Or(file.save(), endCutLine()); err != nil {
 			return err
 		}
 		ctx, keep = file.start(ctx), file.keep
