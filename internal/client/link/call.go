@@ -53,6 +53,9 @@ func (p *Pool) NewCall(ctx context.Context, request *pb.Request, commit []byte, 
 		pool: p, request: request, commit: commit, wake: wake,
 		size: request.SizeVT() + len(commit), at: proof.Locate(request.Object),
 	}
+	if isArchivePage(request) {
+		w.at = request.GetReadRecords().From.GetFirst()
+	}
 	if commit != nil || request.GetCommit() != nil || request.GetResolve() != nil || request.GetPrepare() != nil || request.TurnMs != 0 || request.TurnToken != 0 {
 		w.deadline, _ = ctx.Deadline()
 	}

@@ -75,7 +75,7 @@ func (p *Pool) unlocked(f func()) {
 
 // ready returns the connection to use for a call, or nil if there is none now.
 func (p *Pool) ready(w *Call) *conn {
-	if c := p.routes.pick(w.at); c != nil && w.request.GetObject() != "" {
+	if c := p.routes.pick(w.at); c != nil && (w.request.GetObject() != "" || isArchivePage(w.request)) {
 		return c
 	}
 	return p.main

@@ -61,6 +61,10 @@ func (r *routes) pick(hash uint64) *conn {
 	return nil
 }
 
+// isArchivePage reports whether a request takes a shortcut though it names no object.
+// Forwarded, its large reply would hold up the commits on the link between two nodes.
+func isArchivePage(request *pb.Request) bool { return request.GetReadRecords().GetArchive() != nil }
+
 func (l *leader) working() *conn {
 	if l.conn == nil || !l.conn.greeted {
 		return nil

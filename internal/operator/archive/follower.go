@@ -33,6 +33,8 @@ type Config struct {
 	BaseEvery time.Duration
 	// NewBase starts one at once.
 	NewBase bool
+	// PageBytes is the size that it asks of a page. A test lowers it, so that a small shard is read ahead too.
+	PageBytes int
 }
 
 // Follower keeps an archive current. Any number may run, and any may be killed at any moment.
@@ -51,6 +53,7 @@ type Follower struct {
 
 // NewFollower does no I/O.
 func NewFollower(c Config) *Follower {
+	c.PageBytes = cmp.Or(c.PageBytes, pageBytes)
 	f := &Follower{Config: c, source: source{store: c.Store, verifier: c.Verifier}, changed: c.Runtime.NewSignal()}
 	f.currentAt = c.Runtime.Elapsed()
 	return f

@@ -16,7 +16,7 @@ import (
 //
 //  1. It asks its node for changes of the map and the access log, which involves no group.
 //  2. It reads the ranges that have news, side by side, until each has a cut or the segment is full.
-//     A call that is slow holds up no other: its page goes into a later segment.
+//     A call that is slow holds up no other: its page goes into a later segment. A range that is behind is read ahead (ahead.go).
 //  3. If there is anything to write, it has the control group confirm its map, and a node seal the header.
 //
 // A range that has a cut then waits for news at its leader, so an idle shard stays dormant. But only a page says, with a signature,
@@ -25,8 +25,9 @@ import (
 const (
 	// interval is the least time from one round to the next, unless the segment was full. A bucket charges for each object.
 	interval = time.Second
-	// segmentBytes is the size at which a segment takes no more pages. With the last page it still goes to a bucket in one request.
-	segmentBytes = 12 << 20
+	// A segment is full once it has what would arrive at wantedRate, in bytes a second, during the last write.
+	// Segments are written one at a time, so a store that is slow to answer gets larger ones.
+	minSegment, maxSegment, wantedRate = 12 << 20, 64 << 20, 128 << 20
 	// A round has up to readsAtOnce calls under way. With the slow ones of earlier rounds there are at most maxReads, of up to 3 MiB each.
 	readsAtOnce, maxReads = 16, 48
 	refreshEvery          = time.Minute
@@ -39,15 +40,17 @@ type stint struct {
 	// state follows the body's pages, which are yet to be written.
 	state *state
 	body  *pb.SegmentBody
-	size  int
+	// The body is full once size has reached room.
+	size, room int
 	// worthWriting is false while the pages only say again that nothing has happened.
 	worthWriting bool
 	// closingSince is when the first round began after the writer was told to close the base, or 0.
 	closingSince time.Duration
 
-	// writes has at most one goroutine, which writes the segment before the body, and sets writeErr.
-	writes   *host.Group
-	writeErr error
+	// writes has at most one goroutine, which writes the segment before the body, and sets the other two.
+	writes    *host.Group
+	writeErr  error
+	writeTook time.Duration
 
 	tracks map[uint64]*track // These are keyed by their first hash.
 	due    []*track
@@ -75,16 +78,16 @@ type track struct {
 	// failed is set from a call that has failed until one succeeds. FailedReads counts the calls for pages since the last that came.
 	failed      bool
 	failedReads int
+	readAhead
 }
 
 // result ends a call: for a page, or else for news.
 type result struct {
-	track      *track
-	sent, took time.Duration
-	held       bool
-	page       page
-	news       bool
-	err        error
+	track *track
+	sent  time.Duration // This is when the stint began to wait for it.
+	call  *pageCall     // This is nil after a wait for news.
+	news  bool
+	err   error
 }
 
 func (s *stint) rangeOf(t *track) *pb.ArchiveState_Range {
@@ -107,16 +110,18 @@ func (s *stint) makeDue(t *track) {
 	}
 }
 
-func (s *stint) full() bool { return s.size >= segmentBytes }
+func (s *stint) full() bool { return s.size >= s.room }
 
 // round reports whether the next should follow at once.
-func (s *stint) round() (hurry bool, _ error) {
+func (s *stint) round(hurried bool) (hurry bool, _ error) {
 	began := s.Runtime.Elapsed()
 	if s.closing() && s.closingSince == 0 {
 		s.closingSince = began
 	}
-	if err := s.readControl(s.state.Confirmation == nil); err != nil {
-		return false, err
+	if !hurried || s.state.Confirmation == nil { // Otherwise the last round has only just asked.
+		if err := s.readControl(s.state.Confirmation == nil); err != nil {
+			return false, err
+		}
 	}
 	// A base's first confirmation names the root key that it is under, so it must come before any wrapped key.
 	if s.state.Confirmation != nil {
@@ -143,7 +148,12 @@ func (s *stint) endRound(stage pb.SegmentHeader_Stage, current time.Duration) er
 	}
 	after, body, overlap := s.state, s.body, sameStage && s.full()
 	s.state, s.body, s.size, s.worthWriting = after.next(), new(pb.SegmentBody), 0, false
-	s.writes.Go(func() { s.writeErr = s.write(s.ctx, after, body, stage, current) })
+	s.room = int(min(max(s.writeTook.Seconds()*wantedRate, minSegment), maxSegment))
+	s.writes.Go(func() {
+		began := s.Runtime.Elapsed()
+		s.writeErr = s.write(s.ctx, after, body, stage, current)
+		s.writeTook = s.Runtime.Elapsed() - began
+	})
 	if overlap {
 		return nil
 	}
@@ -167,7 +177,7 @@ func (s *stint) add(p page) error {
 		return err
 	}
 	addPage(s.body, p.signed)
-	s.size += p.signed.SizeVT()
+	s.size += p.size + p.signed.Proof.SizeVT()
 	return nil
 }
 
@@ -255,12 +265,10 @@ func (s *stint) limitFor(t *track) time.Duration {
 }
 
 func (s *stint) read(t *track) {
-	r, call := result{track: t, sent: s.Runtime.Elapsed()}, recordsCall(s.rangeOf(t))
-	limit := s.limitFor(t)
+	r := result{track: t, sent: s.Runtime.Elapsed(), call: s.nextCall(t)}
 	s.reads++
 	s.calls.Go(func() {
-		r.page, r.err = s.askRecords(s.ctx, call, limit)
-		r.took = s.Runtime.Elapsed() - r.sent
+		r.call.done.Wait(context.Background(), host.Forever) // The call ends with the stint.
 		s.results.Put(r)
 	})
 }
@@ -270,7 +278,7 @@ func (s *stint) hold(t *track) {
 	if t.waiting {
 		return
 	}
-	r, from := result{track: t, sent: s.Runtime.Elapsed(), held: true}, s.rangeOf(t).Position
+	r, from := result{track: t, sent: s.Runtime.Elapsed()}, s.rangeOf(t).Position
 	await, limit := s.awaitRecords, s.limitFor(t)
 	if t.waiting = true; t.failed {
 		await = s.awaitShard
@@ -285,9 +293,9 @@ func (s *stint) hold(t *track) {
 func (s *stint) takeResults(since time.Duration) (count int, _ error) {
 	for s.unread = append(s.unread, s.results.Take()...); len(s.unread) > 0 && !s.full(); s.unread = slices.Delete(s.unread, 0, 1) {
 		r, t := s.unread[0], s.unread[0].track
-		if r.held {
+		if r.call == nil {
 			s.takeNews(r)
-		} else if r.err = s.takePage(r); r.sent >= since {
+		} else if r.err = s.takePage(t, r.call); r.sent >= since {
 			count++
 		}
 		if errors.Is(r.err, errLaterEpoch) || isFatal(r.err) {
@@ -316,24 +324,30 @@ func (s *stint) takeNews(r result) {
 	}
 }
 
-func (s *stint) takePage(r result) error {
-	t, p := r.track, r.page.records
-	old := s.rangeOf(t)
-	if s.reads, t.reading = s.reads-1, false; r.err == nil {
-		r.err = s.add(r.page)
+func (s *stint) takePage(t *track, c *pageCall) error {
+	old, p, err := s.rangeOf(t), c.page.records, c.err
+	if s.reads, t.reading = s.reads-1, false; c.ahead && (err != nil || !follows(old, p)) {
+		t.missed(err)
+		s.makeDue(t)
+		return nil
 	}
-	if r.err != nil {
+	if err == nil {
+		err = s.add(c.page)
+	}
+	if err != nil {
+		t.missed(err)
 		t.failedReads++
-		return r.err
+		return err
 	}
-	s.slowness, t.failed, t.failedReads = 4*r.took, false, 0
+	t.took(p, c.page.size, s.PageBytes)
+	s.slowness, t.failed, t.failedReads = 4*c.took, false, 0
 	s.countMissed(p, old.Cut != nil)
 	s.trackRanges(rangesIn(s.state.ArchiveState, old.Position), t.current)
 	news := len(p.Records)+len(p.Gaps)+len(p.Archive.Values) > 0 || !p.CaughtUp
 	switch {
 	case p.Archive.Cut:
 		news = news || old.Position.Next != cutEnd(old) || p.Archive.AskedMs-old.Cut.GetAskedMs() >= refreshEvery.Milliseconds()/2
-		t.current, t.heard, t.cutAt = r.sent, r.sent, r.sent
+		t.current, t.heard, t.cutAt = c.sent, c.sent, c.sent
 		s.hold(t)
 	case news:
 		s.makeDue(t)

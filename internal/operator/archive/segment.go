@@ -74,6 +74,7 @@ func (s *segment) damaged(cause error) error { return &DamagedError{Segment: s.n
 // page is one of the two kinds, with a good signature.
 type page struct {
 	signed  *pb.SignedPage
+	size    int // This is that of the bytes that were signed.
 	records *pb.RecordPage
 	control *pb.ControlPage
 }
@@ -82,7 +83,7 @@ var errBadPage = errors.New("a page is not the one that its node has signed")
 
 // parsePage takes a page whose proof attests a statement.
 func parsePage(signed *pb.SignedPage, statement *proof.Statement) (p page, err error) {
-	if p.signed = signed; statement.Kind != proof.Page || statement.Digest != sha256.Sum256(signed.Page) {
+	if p.signed, p.size = signed, len(signed.Page); statement.Kind != proof.Page || statement.Digest != sha256.Sum256(signed.Page) {
 		return p, errBadPage
 	}
 	if statement.Shard == control.Group {

@@ -98,6 +98,23 @@ func recordsCall(r *pb.ArchiveState_Range) *pb.ReadRecords {
 	return &pb.ReadRecords{From: r.Position, Requests: true, Archive: r.Values}
 }
 
+// follows reports whether a page is the next of a range.
+func follows(r *pb.ArchiveState_Range, p *pb.RecordPage) bool {
+	call := recordsCall(r)
+	if call.BeforeEntry = p.Asked.GetBeforeEntry(); p.Asked.EqualVT(call) {
+		return true
+	}
+	// Without the bookmark it may have been read before the range's last pages. Those may be of another history,
+	// or may lack the contents of what were still heads at this page's end.
+	call.From = positionAt(r.Position, r.Position.Next)
+	return p.Asked.EqualVT(call) && len(r.Tag) > 0 && bytes.Equal(p.Archive.GetStartTag(), r.Tag) && (!p.Archive.Cut || r.Checkpoint <= lastEntry(p))
+}
+
+// positionAt returns another position of the same range, which has no bookmark.
+func positionAt(p *pb.RecordsPosition, next uint64) *pb.RecordsPosition {
+	return &pb.RecordsPosition{First: p.First, Last: p.Last, Next: next, Epoch: p.Epoch, Shard: p.Shard}
+}
+
 // rangeAt returns the place of the range that has a hash.
 func rangeAt(s *pb.ArchiveState, hash uint64) int {
 	return sort.Search(len(s.Ranges)-1, func(i int) bool { return s.Ranges[i].Position.Last >= hash })
@@ -112,7 +129,7 @@ func rangesIn(s *pb.ArchiveState, p *pb.RecordsPosition) []*pb.ArchiveState_Rang
 func (s *state) addRecords(p *pb.RecordPage) error {
 	i := rangeAt(s.ArchiveState, p.Next.GetFirst())
 	old := s.Ranges[i]
-	if p.Archive == nil || s.FirstConfirmation == nil || !p.Asked.EqualVT(recordsCall(old)) {
+	if p.Archive == nil || s.FirstConfirmation == nil || !follows(old, p) {
 		return errNotNext
 	}
 	if err := s.checkEpoch(p.Archive.Epoch); err != nil {
@@ -121,7 +138,10 @@ func (s *state) addRecords(p *pb.RecordPage) error {
 	if slices.ContainsFunc(p.Gaps, func(gap *pb.RecordPage_Gap) bool { return gap.Cause == pb.RecordPage_Gap_REWIND }) {
 		return errNotNext
 	}
-	ranges := []*pb.ArchiveState_Range{{Position: p.Next.CloneVT(), Values: p.Archive.Next.CloneVT(), Cut: old.Cut}}
+	ranges := []*pb.ArchiveState_Range{{
+		Position: p.Next.CloneVT(), Values: p.Archive.Next.CloneVT(), Cut: old.Cut,
+		Tag: bytes.Clone(p.Archive.EndTag), Checkpoint: max(old.Checkpoint, p.Archive.Checkpoint),
+	}}
 	ranges[0].Values.After = strings.Clone(ranges[0].Values.After) // It would keep the whole page in memory.
 	if p.Archive.Cut {
 		ranges[0].Cut = &pb.ArchiveState_Cut{Shard: p.Next.Shard, Index: lastEntry(p), AskedMs: p.Archive.AskedMs}

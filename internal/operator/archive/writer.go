@@ -118,7 +118,7 @@ func (w *writer) standBy(ctx context.Context, patience time.Duration) error {
 func (w *writer) work(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &stint{
-		writer: w, ctx: ctx, state: w.tip.Load().next(), body: new(pb.SegmentBody),
+		writer: w, ctx: ctx, state: w.tip.Load().next(), body: new(pb.SegmentBody), room: minSegment,
 		tracks: map[uint64]*track{}, writes: host.NewGroup(w.Runtime), calls: host.NewGroup(w.Runtime), results: host.NewMailbox[result](w.Runtime),
 	}
 	defer s.writes.Wait()
@@ -126,9 +126,9 @@ func (w *writer) work(ctx context.Context) error {
 	defer cancel()
 	w.refreshed = w.Runtime.Elapsed()
 	s.trackRanges(s.state.Ranges, w.Runtime.Elapsed()-w.Status().Lag)
-	for {
-		next := w.Runtime.Elapsed() + interval
-		switch hurry, err := s.round(); {
+	for hurry := false; ; {
+		next, err := w.Runtime.Elapsed()+interval, error(nil)
+		switch hurry, err = s.round(hurry); {
 		case err != nil:
 			return err
 		case w.tip.Load().closed():
@@ -143,6 +143,7 @@ func (w *writer) work(ctx context.Context) error {
 // write makes the next segment, whose body leads to a state. It waits for as long as the store is away.
 func (w *writer) write(ctx context.Context, after *state, body *pb.SegmentBody, stage pb.SegmentHeader_Stage, current time.Duration) error {
 	data := encode(body)
+	body.Reset() // This frees its pages.
 	header := w.nextHeader(after.ArchiveState, data, stage)
 	header.CurrentMs = w.Pool.Clock().Add(current - w.Runtime.Elapsed()).UnixMilli()
 	encoded := encode(header)

@@ -14,15 +14,17 @@ import (
 // Supplement adds what an archive needs to a page that Records has just returned. It returns false if the shard has split meanwhile.
 func (l *Ledger) Supplement(page *pb.RecordPage) (bool, error) {
 	from, end := page.Asked.Archive, entryAt(page.Next.Next)
-	if page.Archive = (&pb.ArchiveSupplement{Next: from}); page.CaughtUp {
+	if page.CaughtUp {
 		complete := l.store.Complete() // If a later entry has made it so, that has set a value.
 		exact, err := l.addValues(page.Archive, from, end)
 		if err != nil {
 			return false, err
 		}
-		// Collection goes by the last checkpoint. One beyond the page may have dropped the contents of a head.
-		page.Archive.Cut = exact && complete && l.store.Stored().Index < end
+		page.Archive.Cut = exact && complete
 	}
+	// Collection goes by the last checkpoint. One beyond the page may have dropped the contents of a head.
+	page.Archive.Checkpoint = l.store.Stored().Index
+	page.Archive.Cut = page.Archive.Cut && page.Archive.Checkpoint < end
 	return l.state.Load().covers(page.Next.Last), nil
 }
 

@@ -125,8 +125,8 @@ func (met *lastMet) note(r *store.Encoded) {
 }
 
 // bookmarkAt returns the one for the position at which a scan has ended. Earlier is that of the scan's start, or nil.
-func (l *Ledger) bookmarkAt(s *state, position uint64, earlier *bookmark, met *lastMet) (_ []byte, err error) {
-	var b bookmark
+func (l *Ledger) bookmarkAt(s *state, position uint64, earlier *bookmark, met *lastMet) (b *bookmark, err error) {
+	b = new(bookmark)
 	for kinds := range markedKinds(len(met)) {
 		m, known := &b.Marks[kinds], earlier != nil
 		if met[kinds].Kind != 0 {
@@ -141,8 +141,34 @@ func (l *Ledger) bookmarkAt(s *state, position uint64, earlier *bookmark, met *l
 		}
 	}
 	b.Horizon = l.horizon()
-	note, _ := binary.Append(nil, binary.BigEndian, b) // It has a fixed size, so it can't fail.
-	return s.secret.SealBookmark(note), nil
+	return b, nil
+}
+
+// bookmarkBefore returns the one that a page would have had, if it had ended at a position.
+func (l *Ledger) bookmarkBefore(s *state, position uint64) (_ *bookmark, err error) {
+	// The entry before nearly always has the records, which spares the bisection.
+	var met lastMet
+	for from := startOf(max(entryAt(position), 1) - 1); from < position; {
+		from, err = l.store.Scan(from, position, maxPageBytes, func(r *store.Encoded) {
+			if r.Position < position {
+				met.note(r)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return l.bookmarkAt(s, position, nil, &met)
+}
+
+func (b *bookmark) seal(s *state) []byte { return s.secret.SealBookmark(fixedBytes(b)) }
+
+// tag is the same for two bookmarks that name the same records.
+func (b *bookmark) tag(s *state) []byte { return s.secret.TagBookmark(fixedBytes(b.Marks)) }
+
+func fixedBytes(value any) []byte {
+	data, _ := binary.Append(nil, binary.BigEndian, value) // It has a fixed size, so it can't fail.
+	return data
 }
 
 // lastMark finds the shard's last record of some kinds before a position, by bisection.

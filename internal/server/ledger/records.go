@@ -37,12 +37,30 @@ func (l *Ledger) Records(call *pb.ReadRecords, lost func(error) bool) (*pb.Recor
 			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_REWIND, First: entryAt(start)})
 		}
 	}
-	met, err := l.fill(page, start, end, lost)
+	stop := end
+	if call.BeforeEntry != 0 {
+		stop = startOf(min(max(call.BeforeEntry, entryAt(start)+1), entryAt(end)))
+	}
+	if call.Archive != nil {
+		page.Archive = &pb.ArchiveSupplement{Next: call.Archive}
+	}
+	if call.Archive != nil && len(from.Bookmark) == 0 {
+		var err error
+		if earlier, err = l.bookmarkBefore(s, start); err != nil {
+			return nil, err
+		}
+		page.Archive.StartTag = earlier.tag(s)
+	}
+	met, err := l.fill(page, start, stop, lost)
 	if err != nil {
 		return nil, err
 	}
-	if page.Next.Bookmark, err = l.bookmarkAt(s, page.Next.Next, earlier, &met); err != nil {
+	last, err := l.bookmarkAt(s, page.Next.Next, earlier, &met)
+	if err != nil {
 		return nil, err
+	}
+	if page.Next.Bookmark = last.seal(s); page.Archive != nil {
+		page.Archive.EndTag = last.tag(s)
 	}
 	page.CaughtUp = page.Next.Next == end
 	return page, l.addGaps(page, s, start)
@@ -67,7 +85,7 @@ func (s *state) survivingPart(read *pb.RecordsPosition) uint64 {
 func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) bool) (met lastMet, err error) {
 	call, next, prefix, size := page.Asked, page.Next, string(page.Asked.Prefix), maxPageBytes
 	// A request is larger than its receipt, so the page would end long before the scan. A follower's connection has a small budget.
-	if call.Requests || call.Summary != pb.ReadRecords_NONE {
+	if call.Requests && call.BeforeEntry == 0 || call.Summary != pb.ReadRecords_NONE {
 		size /= 4
 	}
 	var missing []store.Encoded
@@ -109,13 +127,16 @@ func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) b
 
 // addRequests gives a page's receipts their requests. It ends the page early once that is full, or before one that has yet to be mended.
 func (l *Ledger) addRequests(page *pb.RecordPage, lost func(error) bool) error {
-	size := 0
+	size, limit := 0, maxPageBytes
+	if page.Asked.BeforeEntry != 0 { // The caller has guessed how many entries fill a page, and loses a round trip if they don't fit.
+		limit *= 2
+	}
 	return l.store.Requests(page.Records, func(i int, request []byte, err error) error {
 		record := page.Records[i]
 		switch size += len(request); {
 		case err != nil && lost(err):
 			record.Contents = pb.RecordPage_Record_DAMAGED
-		case i > 0 && (err != nil || size > maxPageBytes):
+		case i > 0 && (err != nil || size > limit):
 			page.Records, page.Next.Next = page.Records[:i], record.Position
 			return store.ErrEnough
 		case err != nil:

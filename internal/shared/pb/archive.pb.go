@@ -509,7 +509,9 @@ type ArchiveState_Range struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      *RecordsPosition       `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Values        *ValuesCursor          `protobuf:"bytes,2,opt,name=values,proto3" json:"values,omitempty"`
-	Cut           *ArchiveState_Cut      `protobuf:"bytes,3,opt,name=cut,proto3" json:"cut,omitempty"` // the last, if any
+	Cut           *ArchiveState_Cut      `protobuf:"bytes,3,opt,name=cut,proto3" json:"cut,omitempty"`                // the last, if any
+	Tag           []byte                 `protobuf:"bytes,4,opt,name=tag,proto3" json:"tag,omitempty"`                // the last page's end_tag
+	Checkpoint    uint64                 `protobuf:"varint,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // the latest that any page has named
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +565,20 @@ func (x *ArchiveState_Range) GetCut() *ArchiveState_Cut {
 		return x.Cut
 	}
 	return nil
+}
+
+func (x *ArchiveState_Range) GetTag() []byte {
+	if x != nil {
+		return x.Tag
+	}
+	return nil
+}
+
+func (x *ArchiveState_Range) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
 }
 
 type ArchiveState_Cut struct {
@@ -667,7 +683,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x06CLOSED\x10\x02\"_\n" +
 	"\vSegmentBody\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12,\n" +
-	"\x05pages\x18\x02 \x03(\v2\x16.ledgerlock.SignedPageR\x05pages\"\xb9\x05\n" +
+	"\x05pages\x18\x02 \x03(\v2\x16.ledgerlock.SignedPageR\x05pages\"\xeb\x05\n" +
 	"\fArchiveState\x126\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1e.ledgerlock.ArchiveState.RangeR\x06ranges\x12/\n" +
 	"\x06access\x18\x02 \x01(\v2\x17.ledgerlock.AccessStateR\x06access\x12$\n" +
@@ -678,11 +694,15 @@ const file_archive_proto_rawDesc = "" +
 	"\x12first_confirmation\x18\x06 \x01(\v2$.ledgerlock.ControlPage.ConfirmationR\x11firstConfirmation\x12H\n" +
 	"\fconfirmation\x18\a \x01(\v2$.ledgerlock.ControlPage.ConfirmationR\fconfirmation\x12%\n" +
 	"\x0ekey_generation\x18\b \x01(\x04R\rkeyGeneration\x12\x17\n" +
-	"\ahas_gap\x18\t \x01(\bR\x06hasGap\x1a\xa2\x01\n" +
+	"\ahas_gap\x18\t \x01(\bR\x06hasGap\x1a\xd4\x01\n" +
 	"\x05Range\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.ledgerlock.RecordsPositionR\bposition\x120\n" +
 	"\x06values\x18\x02 \x01(\v2\x18.ledgerlock.ValuesCursorR\x06values\x12.\n" +
-	"\x03cut\x18\x03 \x01(\v2\x1c.ledgerlock.ArchiveState.CutR\x03cut\x1aL\n" +
+	"\x03cut\x18\x03 \x01(\v2\x1c.ledgerlock.ArchiveState.CutR\x03cut\x12\x10\n" +
+	"\x03tag\x18\x04 \x01(\fR\x03tag\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x05 \x01(\x04R\n" +
+	"checkpoint\x1aL\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +

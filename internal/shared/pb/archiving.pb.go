@@ -93,8 +93,12 @@ type ArchiveSupplement struct {
 	Cut     bool  `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
 	AskedMs int64 `protobuf:"varint,4,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"` // by the cluster's time. A cut has all that was decided before.
 	// These are of the map that the node had once it had read the page.
-	MapVersion    uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	Epoch         uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"` // the latest of any shard
+	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Epoch      uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"` // the latest of any shard
+	// With these, pages that were read side by side can be joined. A tag is a keyed hash of the records that a bookmark names.
+	StartTag      []byte `protobuf:"bytes,7,opt,name=start_tag,json=startTag,proto3" json:"start_tag,omitempty"` // only if the call has no bookmark
+	EndTag        []byte `protobuf:"bytes,8,opt,name=end_tag,json=endTag,proto3" json:"end_tag,omitempty"`
+	Checkpoint    uint64 `protobuf:"varint,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // no entry after this one can have made the page lack anything
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +171,27 @@ func (x *ArchiveSupplement) GetMapVersion() uint64 {
 func (x *ArchiveSupplement) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ArchiveSupplement) GetStartTag() []byte {
+	if x != nil {
+		return x.StartTag
+	}
+	return nil
+}
+
+func (x *ArchiveSupplement) GetEndTag() []byte {
+	if x != nil {
+		return x.EndTag
+	}
+	return nil
+}
+
+func (x *ArchiveSupplement) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
 	}
 	return 0
 }
@@ -585,7 +610,7 @@ const file_archiving_proto_rawDesc = "" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1d\n" +
 	"\n" +
-	"next_since\x18\x03 \x01(\x04R\tnextSince\"\xaf\x02\n" +
+	"next_since\x18\x03 \x01(\x04R\tnextSince\"\x85\x03\n" +
 	"\x11ArchiveSupplement\x12,\n" +
 	"\x04next\x18\x01 \x01(\v2\x18.ledgerlock.ValuesCursorR\x04next\x12;\n" +
 	"\x06values\x18\x02 \x03(\v2#.ledgerlock.ArchiveSupplement.ValueR\x06values\x12\x10\n" +
@@ -593,7 +618,12 @@ const file_archiving_proto_rawDesc = "" +
 	"\basked_ms\x18\x04 \x01(\x03R\aaskedMs\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
 	"mapVersion\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x1aK\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x12\x1b\n" +
+	"\tstart_tag\x18\a \x01(\fR\bstartTag\x12\x17\n" +
+	"\aend_tag\x18\b \x01(\fR\x06endTag\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\t \x01(\x04R\n" +
+	"checkpoint\x1aK\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +

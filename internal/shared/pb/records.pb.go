@@ -276,7 +276,9 @@ type ReadRecords struct {
 	VersionsOnly bool                   `protobuf:"varint,3,opt,name=versions_only,json=versionsOnly,proto3" json:"versions_only,omitempty"` // leaves out closures, refusals and states
 	Requests     bool                   `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`                             // each receipt comes with the request that it committed
 	Archive      *ValuesCursor          `protobuf:"bytes,600,opt,name=archive,proto3" json:"archive,omitempty"`                              // if present, the page comes with what an archive needs
-	Skip         bool                   `protobuf:"varint,5,opt,name=skip,proto3" json:"skip,omitempty"`                                     // the page has no records or gaps, and its position is the shard's end
+	// If this is not 0, the page ends before that entry, or with its first one. It may then be a few times as large as another.
+	BeforeEntry uint64 `protobuf:"varint,620,opt,name=before_entry,json=beforeEntry,proto3" json:"before_entry,omitempty"`
+	Skip        bool   `protobuf:"varint,5,opt,name=skip,proto3" json:"skip,omitempty"` // the page has no records or gaps, and its position is the shard's end
 	// With this the call brings no page. It is answered once the shard has more than the position has passed,
 	// or else after about this long, at most a minute, with Reply.no_new_records.
 	WaitMs        uint32              `protobuf:"varint,640,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
@@ -348,6 +350,13 @@ func (x *ReadRecords) GetArchive() *ValuesCursor {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *ReadRecords) GetBeforeEntry() uint64 {
+	if x != nil {
+		return x.BeforeEntry
+	}
+	return 0
 }
 
 func (x *ReadRecords) GetSkip() bool {
@@ -839,13 +848,14 @@ const file_records_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\rR\x05shard\x12\x1a\n" +
-	"\bbookmark\x18\x06 \x01(\fR\bbookmark\"\xea\x02\n" +
+	"\bbookmark\x18\x06 \x01(\fR\bbookmark\"\x8e\x03\n" +
 	"\vReadRecords\x12/\n" +
 	"\x04from\x18\x01 \x01(\v2\x1b.ledgerlock.RecordsPositionR\x04from\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12#\n" +
 	"\rversions_only\x18\x03 \x01(\bR\fversionsOnly\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\bR\brequests\x123\n" +
-	"\aarchive\x18\xd8\x04 \x01(\v2\x18.ledgerlock.ValuesCursorR\aarchive\x12\x12\n" +
+	"\aarchive\x18\xd8\x04 \x01(\v2\x18.ledgerlock.ValuesCursorR\aarchive\x12\"\n" +
+	"\fbefore_entry\x18\xec\x04 \x01(\x04R\vbeforeEntry\x12\x12\n" +
 	"\x04skip\x18\x05 \x01(\bR\x04skip\x12\x18\n" +
 	"\await_ms\x18\x80\x05 \x01(\rR\x06waitMs\x12:\n" +
 	"\asummary\x18\x81\x05 \x01(\x0e2\x1f.ledgerlock.ReadRecords.SummaryR\asummary\"2\n" +

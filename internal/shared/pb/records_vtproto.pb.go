@@ -56,6 +56,7 @@ func (m *ReadRecords) CloneVT() *ReadRecords {
 	r.VersionsOnly = m.VersionsOnly
 	r.Requests = m.Requests
 	r.Archive = m.Archive.CloneVT()
+	r.BeforeEntry = m.BeforeEntry
 	r.Skip = m.Skip
 	r.WaitMs = m.WaitMs
 	r.Summary = m.Summary
@@ -301,6 +302,9 @@ func (this *ReadRecords) EqualVT(that *ReadRecords) bool {
 		return false
 	}
 	if !this.Archive.EqualVT(that.Archive) {
+		return false
+	}
+	if this.BeforeEntry != that.BeforeEntry {
 		return false
 	}
 	if this.WaitMs != that.WaitMs {
@@ -673,6 +677,13 @@ func (m *ReadRecords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.BeforeEntry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeEntry))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Archive != nil {
 		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
@@ -1214,6 +1225,9 @@ func (m *ReadRecords) SizeVT() (n int) {
 	if m.Archive != nil {
 		l = m.Archive.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BeforeEntry != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeforeEntry))
 	}
 	if m.WaitMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
@@ -1761,6 +1775,25 @@ func (m *ReadRecords) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeEntry", wireType)
+			}
+			m.BeforeEntry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeEntry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitMs", wireType)
@@ -3393,6 +3426,25 @@ func (m *ReadRecords) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeEntry", wireType)
+			}
+			m.BeforeEntry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeEntry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitMs", wireType)

@@ -23,6 +23,12 @@ func (m *MasterKey) OpenBookmark(sealed []byte) ([]byte, error) {
 	return m.bookmarks().Open(nil, sealed[:chacha20poly1305.NonceSizeX], sealed[chacha20poly1305.NonceSizeX:], nil)
 }
 
+// TagBookmark returns a keyed hash of a note, by which a caller can compare two that it can't read.
+func (m *MasterKey) TagBookmark(note []byte) []byte {
+	tag := m.macs.of([]byte("ledgerlock/1/bookmark-tag\x00"), note, "")
+	return tag[:16]
+}
+
 // bookmarks has long nonces, since its key never rotates.
 func (m *MasterKey) bookmarks() cipher.AEAD {
 	k := m.macs.of([]byte("ledgerlock/1/bookmark\x00"), nil, "")

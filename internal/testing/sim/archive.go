@@ -37,7 +37,7 @@ func (s *sim) startArchiving(seed uint64) {
 		return
 	}
 	a := &archiving{store: memstore.New(), config: archive.Config{Keep: pick(s, time.Second, time.Hour), BaseEvery: pick(s, 0, time.Second, 4*time.Second)}}
-	s.archiving = a
+	s.archiving, a.config.PageBytes = a, [...]int{0, 1 << 10, 8 << 10}[seed/3%3]
 	for i := range a.machines {
 		a.machines[i] = s.NewMachine(fmt.Sprint("archiver-", i))
 		s.startArchiver(i)
