@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -28,11 +29,16 @@ type Sink struct {
 // These bound the segments that are read ahead.
 const aheadSegments, aheadBytes = 64, 96 << 20
 
+// partsAtOnce bounds those that are being assembled, each of which holds a few frames.
+const partsAtOnce = 16
+
 // Read checks every segment, and passes on the state of each part as of its last cut. After an error, that is of no use.
 func (b *Base) Read(ctx context.Context, sink Sink) error {
 	r := reading{Base: b, sink: sink, at: emptyTip(b.tip.base())}
+	spill := store.NewSpill(store.SpillAfter)
+	defer spill.Close()
 	for i, part := range b.Backup.Parts {
-		r.parts = append(r.parts, store.NewAssembler(part.Shard.First, part.Shard.Last, func(rows []*pb.Transfer_Row) error {
+		r.parts = append(r.parts, store.NewAssembler(part.Shard.First, part.Shard.Last, spill, func(rows []*pb.Transfer_Row) error {
 			if sink.Rows == nil {
 				return nil
 			}
@@ -128,10 +134,15 @@ func (r *reading) take(s *segment) (err error) {
 		}
 	}
 	workers, errs := host.NewGroup(r.rt), make([]error, len(r.parts))
-	for i := range pages {
-		if len(pages[i]) > 0 && r.parts[i] != nil {
-			workers.Go(func() { errs[i] = r.assemble(i, pages[i]) })
-		}
+	var taken atomic.Int64
+	for range min(partsAtOnce, len(r.parts)) {
+		workers.Go(func() {
+			for i := int(taken.Add(1)) - 1; i < len(r.parts); i = int(taken.Add(1)) - 1 {
+				if r.parts[i] != nil {
+					errs[i] = r.assemble(i, pages[i])
+				}
+			}
+		})
 	}
 	if workers.Wait(); r.sink.Progress != nil {
 		r.sink.Progress(fmt.Sprintf("reading the archive: %d of %d segments, %d of %d MiB", s.Number, r.Segments, s.BaseBytes>>20, r.Bytes>>20))

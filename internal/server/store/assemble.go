@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
@@ -22,19 +23,25 @@ type Assembler struct {
 	row  *pb.Transfer_Row
 	next position
 
-	heads remadeHeads
-	// emptyHeads has the objects whose last receipt came without its contents.
-	emptyHeads map[*remade]bool
-	values     map[string]*pb.Transfer_Row
-	scratch    []byte
+	// heads has, by key, what the records say since it was last moved to the spill. That happens once it has more than maxHeads.
+	heads    map[string]*partialHead
+	maxHeads int
+	spill    *Spill
+	spilled  bool
+
+	values  map[string]*pb.Transfer_Row
+	scratch []byte
 }
 
 // assembledFrame is about how many bytes of rows are emitted at once.
 const assembledFrame = 1 << 20
 
 // NewAssembler starts before the first page.
-func NewAssembler(first, last uint64, emit func([]*pb.Transfer_Row) error) *Assembler {
-	return &Assembler{first: first, last: last, emit: emit, heads: remadeHeads{}, emptyHeads: map[*remade]bool{}, values: map[string]*pb.Transfer_Row{}}
+func NewAssembler(first, last uint64, spill *Spill, emit func([]*pb.Transfer_Row) error) *Assembler {
+	return &Assembler{
+		first: first, last: last, emit: emit, values: map[string]*pb.Transfer_Row{},
+		heads: map[string]*partialHead{}, maxHeads: int(float64(spill.limit) * float64(last-first) / math.MaxUint64), spill: spill,
+	}
 }
 
 func (a *Assembler) holds(object string) bool {
@@ -60,7 +67,44 @@ func (a *Assembler) Add(page *pb.RecordPage) error {
 		row := ValueRow(Point{Index: v.Modified}, v.Name, v.Data)
 		a.values[string(row.Key)] = row
 	}
-	return a.flush()
+	if err := a.flush(); err != nil || len(a.heads) <= a.maxHeads {
+		return err
+	}
+	return a.spillHeads()
+}
+
+func (a *Assembler) spillHeads() error {
+	heads := a.heads
+	a.heads, a.spilled = map[string]*partialHead{}, true
+	return a.spill.write(a.first, heads)
+}
+
+// follow gives a record to its object, and returns that.
+func (a *Assembler) follow(r *Found) *partialHead {
+	key := HeadKey(r.Object)
+	h := a.heads[key]
+	if h == nil {
+		h = new(partialHead)
+		a.heads[key] = h
+	}
+	h.follow(r)
+	return h
+}
+
+// eachHead visits them by rising key.
+func (a *Assembler) eachHead(visit func(key string, h *partialHead) error) error {
+	if a.spilled {
+		if err := a.spillHeads(); err != nil {
+			return err
+		}
+		return a.spill.read(a.first, visit)
+	}
+	for _, key := range slices.Sorted(maps.Keys(a.heads)) {
+		if err := visit(key, a.heads[key]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *Assembler) addRecord(r *pb.RecordPage_Record) error {
@@ -79,19 +123,18 @@ func (a *Assembler) addRecord(r *pb.RecordPage_Record) error {
 	}
 	a.scratch = appendRecord(a.scratch[:0], &found.Statement)
 	a.row.Value = wal.AppendSized(binary.AppendUvarint(a.row.Value, back), a.scratch)
-	o := a.heads.follow(&found)
+	o := a.follow(&found)
 	if found.Kind != proof.Receipt {
 		return nil
 	}
 	key, request := found.position.key(contentsRow), r.Request
 	switch r.Contents {
 	case pb.RecordPage_Record_DROPPED:
-		a.emptyHeads[o] = true
+		o.flags |= lacksContents
 		return nil
 	case pb.RecordPage_Record_DAMAGED:
 		request = placeholderOf(&found)
 	}
-	delete(a.emptyHeads, o)
 	o.setSize(requestSize(key, request))
 	a.contents = append(a.contents, &pb.Transfer_Row{Key: key, Value: request})
 	return nil
@@ -105,9 +148,7 @@ func (a *Assembler) addMissing(gap *pb.RecordPage_Gap) error {
 		return err
 	}
 	a.row.Value = appendMissing(a.row.Value, &found)
-	o := a.heads.follow(&found)
-	o.setSize(0)
-	delete(a.emptyHeads, o)
+	a.follow(&found).setSize(0)
 	return nil
 }
 
@@ -150,14 +191,14 @@ func (a *Assembler) Finish() error {
 		}
 		return a.flush()
 	}
-	for _, key := range slices.Sorted(maps.Keys(a.heads)) {
-		o := a.heads[key]
-		if a.emptyHeads[o] {
+	err := a.eachHead(func(key string, h *partialHead) error {
+		if h.flags&lacksContents != 0 {
 			return fmt.Errorf("the head of %q lacks its contents", key[1:])
 		}
-		if err := add(o.row(key)); err != nil {
-			return err
-		}
+		return add(h.row(key))
+	})
+	if err != nil {
+		return err
 	}
 	for _, key := range slices.Sorted(maps.Keys(a.values)) {
 		if err := add(a.values[key]); err != nil {

@@ -44,11 +44,15 @@ func (h remadeHeads) follow(r *Found) *remade {
 		o = new(remade)
 		h[key] = o
 	}
-	if o.follow(&r.Statement, r.position); r.isLink() {
+	o.follow(r)
+	return o
+}
+
+func (o *remade) follow(r *Found) {
+	if o.Object.follow(&r.Statement, r.position); r.isLink() {
 		o.setLivePart(partOf(&r.Statement, 1))
 	}
 	o.modified = r.position.index()
-	return o
 }
 
 // setSize gives a head that counts toward live bytes the size of its request.
