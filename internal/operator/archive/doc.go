@@ -3,6 +3,7 @@
 // An archive is a series of bases. A base is a chain of segments, which starts with the first record of every shard and goes on
 // as the cluster does. A segment holds pages as nodes have signed them: the records and values of all shards, the map and the access log.
 // A node also signs its header, which has its name and the hashes of its body and of the header before.
+// If the pages are many, most are in annexes: objects of their own, whose hashes the header has too.
 //
 // Invariants:
 //   - Segment n+1 is created only once segment n exists, and only if absent. So a base has no gap and no fork, whoever writes it.
@@ -12,9 +13,9 @@
 //
 // The files, by subject:
 //
-//	Format     names, segment, state, tip
-//	Reading    open, read
-//	Writing    follower, writer, rounds, calls, handover, retention, last_copy, status, metrics
+//	Format     names, segment, annex, state, tip
+//	Reading    open, read, pipeline
+//	Writing    follower, writer, rounds, ahead, calls, handover, retention, last_copy, status, metrics
 //
 // All of it runs on a host.Runtime, and so in the simulator.
 package archive

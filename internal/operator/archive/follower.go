@@ -33,7 +33,7 @@ type Config struct {
 	BaseEvery time.Duration
 	// NewBase starts one at once.
 	NewBase bool
-	// PageBytes is the size that it asks of a page. A test lowers it, so that a small shard is read ahead too.
+	// PageBytes is the size that it asks of a page. A test lowers it, so that a small shard is read ahead and has annexes too.
 	PageBytes int
 }
 

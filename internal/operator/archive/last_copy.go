@@ -63,17 +63,19 @@ func (s source) findLastCopy(ctx context.Context, base baseID, wanted damagedVer
 		} else if !ok {
 			continue
 		}
-		found, err := s.read(ctx, base, number, whole)
-		if isDamage(err) {
+		var version string
+		found, err := s.findPage(ctx, base, number, func(p page) bool {
+			version = wanted.intactIn(p.records)
+			return version != ""
+		})
+		switch {
+		case isDamage(err):
 			return err.Error(), nil // What can't be read may have them.
-		} else if err != nil {
+		case err != nil:
 			return "", err
-		}
-		for _, p := range found.pages {
-			if version := wanted.intactIn(p.records); version != "" {
-				last, err := lastSegment(ctx, s.store, base)
-				return fmt.Sprintf("it has %s: get that with backup extract --up-to %s", version, base.segment(last)), err
-			}
+		case found:
+			last, err := lastSegment(ctx, s.store, base)
+			return fmt.Sprintf("it has %s: get that with backup extract --up-to %s", version, base.segment(last)), err
 		}
 	}
 	return "", nil

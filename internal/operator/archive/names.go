@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 )
@@ -30,7 +31,21 @@ func (b baseID) segment(number uint64) string {
 	return fmt.Sprintf("%s/%06d/%03d", b, number/perDirectory, number%perDirectory)
 }
 
-// parseName takes apart a segment's name. Other objects are no part of the archive.
+// annexName starts with the name of its segment. Two followers may write annexes for the same one, so each uses a number of its own.
+func annexName(segment string, writer, number uint64) string {
+	return fmt.Sprintf("%s.%016x.%09d", segment, writer, number)
+}
+
+// parseAnnex takes apart an annex's name.
+func parseAnnex(name string) (segment string, number uint64, ok bool) {
+	var writer uint64
+	segment, rest, _ := strings.Cut(name, ".")
+	_, _, ok = parseName(segment)
+	_, err := fmt.Sscanf(rest, "%x.%d", &writer, &number)
+	return segment, number, ok && err == nil && name == annexName(segment, writer, number)
+}
+
+// parseName takes apart a segment's name. Objects that are neither segments nor annexes are no part of the archive.
 func parseName(name string) (base baseID, number uint64, ok bool) {
 	var directory uint64
 	_, err := fmt.Sscanf(name, epochPrefix+"%d/base-%d/%d/%d", &base.epoch, &base.number, &directory, &number)

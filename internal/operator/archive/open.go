@@ -121,7 +121,7 @@ func (s source) soundBefore(ctx context.Context, name string) string {
 		if id.prefix() > name {
 			continue
 		}
-		last, _ := s.countUnbroken(ctx, id)
+		last, _, _ := s.countUnbroken(ctx, id)
 		if damaged, number, _ := parseName(name); damaged == id {
 			last = min(last, number-1)
 		}
@@ -136,32 +136,40 @@ func (s source) soundBefore(ctx context.Context, name string) string {
 	return ""
 }
 
-// countUnbroken lists a base, and returns how many segments come before the first that is missing.
-func (s source) countUnbroken(ctx context.Context, base baseID) (count uint64, _ error) {
+// countUnbroken lists a base, and returns how many segments and annexes come before the first that is missing.
+func (s source) countUnbroken(ctx context.Context, base baseID) (segments, annexes uint64, _ error) {
 	for object, err := range s.store.List(ctx, base.prefix(), "") {
 		_, number, ok := parseName(object.Name)
-		if err != nil || ok && number != count+1 {
-			return count, err
+		if err != nil || ok && number != segments+1 {
+			return segments, annexes, err
 		} else if ok {
-			count++
+			segments++
+		} else if _, number, ok = parseAnnex(object.Name); ok && number == annexes+1 {
+			annexes++
 		}
 	}
-	return count, nil
+	return segments, annexes, nil
+}
+
+// readMap returns the map of a tip's state.
+func (s source) readMap(ctx context.Context, t *tip) (m *pb.ClusterMap, _ error) {
+	found, err := s.findPage(ctx, t.base(), t.state.MapIn, func(p page) bool {
+		m = p.control.GetMap()
+		return m != nil && m.Version == t.state.GetMapVersion()
+	})
+	if err == nil && !found {
+		err = &DamagedError{Segment: t.base().segment(t.state.MapIn), cause: errUnlinked}
+	}
+	return m, err
 }
 
 func (s source) open(ctx context.Context, rt host.Runtime, t *tip) (*Base, error) {
-	holder, err := s.read(ctx, t.base(), t.state.MapIn, whole)
+	m, err := s.readMap(ctx, t)
 	if err != nil {
 		return nil, s.explain(ctx, err)
 	}
-	i := slices.IndexFunc(holder.pages, func(p page) bool {
-		return p.control.GetMap() != nil && p.control.Map.Version == t.state.GetMapVersion()
-	})
-	if i < 0 {
-		return nil, s.explain(ctx, holder.damaged(errUnlinked))
-	}
 	b := &pb.Backup{
-		TakenMs: wholeUntil(t.state), Map: holder.pages[i].control.Map, KeyGeneration: t.state.KeyGeneration,
+		TakenMs: wholeUntil(t.state), Map: m, KeyGeneration: t.state.KeyGeneration,
 		RootKey: t.state.Confirmation.GetRootKey().GetId(), Rehearsal: t.Rehearsal != "",
 	}
 	for _, r := range t.state.Ranges {

@@ -26,15 +26,13 @@ type Sink struct {
 	page func(*pb.RecordPage)
 }
 
-// These bound the segments that are read ahead.
-const aheadSegments, aheadBytes = 64, 96 << 20
-
 // partsAtOnce bounds those that are being assembled, each of which holds a few frames.
 const partsAtOnce = 16
 
 // Read checks every segment, and passes on the state of each part as of its last cut. After an error, that is of no use.
 func (b *Base) Read(ctx context.Context, sink Sink) error {
 	r := reading{Base: b, sink: sink, at: emptyTip(b.tip.base())}
+	r.state = r.at.next()
 	spill := store.NewSpill(store.SpillAfter)
 	defer spill.Close()
 	for i, part := range b.Backup.Parts {
@@ -45,7 +43,7 @@ func (b *Base) Read(ctx context.Context, sink Sink) error {
 			return sink.Rows(i, rows)
 		}))
 	}
-	err := b.eachSegment(ctx, r.take)
+	err := r.takeAll(ctx)
 	if err == nil && !bytes.Equal(r.at.hash, b.tip.hash) {
 		err = b.tip.damaged(errors.New("it has been replaced meanwhile"))
 	}
@@ -55,71 +53,73 @@ func (b *Base) Read(ctx context.Context, sink Sink) error {
 	return err
 }
 
-// fetch is a segment that is being read. The rest is set once done has been notified.
-type fetch struct {
-	size    int64
-	done    host.Signal
-	segment *segment
-	err     error
+type reading struct {
+	*Base
+	sink  Sink
+	at    *tip
+	state *state             // This has taken the annexes of the next segment so far.
+	taken int64              // This counts bytes.
+	parts []*store.Assembler // One is nil once it has reached its cut.
 }
 
-// eachSegment visits them in order, while it reads and verifies the next ones side by side.
-func (b *Base) eachSegment(ctx context.Context, visit func(*segment) error) error {
+// takeAll takes the segments in order, each after its annexes. Only a segment names those, so there are two stages of reading ahead.
+func (r *reading) takeAll(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	readers, id := host.NewGroup(b.rt), b.tip.base()
-	defer readers.Wait()
+	segments, annexes, id := newPipeline(r.rt), newPipeline(r.rt), r.tip.base()
+	defer segments.readers.Wait()
+	defer annexes.readers.Wait()
 	defer cancel()
-	var ahead []*fetch
-	var size int64
-	visitUntil := func(enough func() bool) (err error) {
-		for err == nil && len(ahead) > 0 && !enough() {
-			f := ahead[0]
-			f.done.Wait(context.Background(), host.Forever) // Each read ends with its context.
-			if ahead, size, err = slices.Delete(ahead, 0, 1), size-f.size, f.err; err == nil {
-				err = visit(f.segment)
-			}
-		}
-		return err
-	}
 	next := uint64(1)
-	for object, err := range b.store.List(ctx, id.prefix(), "") {
-		if err == nil {
-			err = visitUntil(func() bool { return len(ahead) < aheadSegments && size+object.Size <= aheadBytes })
-		}
+	for object, err := range r.store.List(ctx, id.prefix(), "") {
 		_, number, ok := parseName(object.Name)
 		if err != nil {
 			return err
 		} else if !ok {
 			continue
-		} else if number != next || next > b.tip.Number {
+		} else if number != next || next > r.tip.Number {
 			break
 		}
-		f := &fetch{size: object.Size, done: b.rt.NewSignal()}
-		readers.Go(func() {
-			f.segment, f.err = b.read(ctx, id, number, whole)
-			f.done.Notify()
-		})
-		ahead, size, next = append(ahead, f), size+f.size, next+1
+		var s *segment
+		read := func() (err error) { s, err = r.read(ctx, id, number, whole); return err }
+		if err := segments.add(object.Size, read, func() error { return r.enqueue(ctx, annexes, s) }); err != nil {
+			return annexes.finish(err)
+		}
+		next++
 	}
-	if err := visitUntil(func() bool { return false }); err != nil || next > b.tip.Number {
+	if err := annexes.finish(segments.finish(nil)); err != nil || next > r.tip.Number {
 		return err
 	}
 	return &DamagedError{Segment: id.segment(next), cause: errMissing}
 }
 
-type reading struct {
-	*Base
-	sink  Sink
-	at    *tip
-	parts []*store.Assembler // One is nil once it has reached its cut.
+func (r *reading) enqueue(ctx context.Context, to *pipeline, s *segment) error {
+	for i, digest := range s.Annexes {
+		var pages []page
+		read := func() (err error) { pages, err = r.readAnnex(ctx, s, i); return err }
+		err := to.add(digest.Bytes, read, func() error {
+			if err := r.state.addAll(pages); err != nil {
+				return s.damaged(err)
+			}
+			return r.takePages(pages, digest.Bytes)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return to.add(s.Body.Bytes, func() error { return nil }, func() error { return r.take(s) })
 }
 
 func (r *reading) take(s *segment) (err error) {
-	if r.at, err = r.at.extend(s); err != nil {
+	if r.at, err = r.at.extendFrom(r.state, s); err != nil {
 		return err
 	}
+	r.state = r.at.next()
+	return r.takePages(s.pages, s.Body.Bytes)
+}
+
+func (r *reading) takePages(all []page, size int64) error {
 	pages := make([][]*pb.RecordPage, len(r.parts))
-	for _, p := range s.pages {
+	for _, p := range all {
 		if p.control != nil {
 			if err := r.takeAccess(p.control); err != nil {
 				return err
@@ -144,8 +144,9 @@ func (r *reading) take(s *segment) (err error) {
 			}
 		})
 	}
-	if workers.Wait(); r.sink.Progress != nil {
-		r.sink.Progress(fmt.Sprintf("reading the archive: %d of %d segments, %d of %d MiB", s.Number, r.Segments, s.BaseBytes>>20, r.Bytes>>20))
+	workers.Wait()
+	if r.taken += size; r.sink.Progress != nil {
+		r.sink.Progress(fmt.Sprintf("reading the archive: %d of %d segments, %d of %d MiB", r.at.Number, r.Segments, r.taken>>20, r.Bytes>>20))
 	}
 	return errors.Join(errs...)
 }

@@ -67,11 +67,13 @@ func (f *Follower) checkNewest(ctx context.Context, base baseID) error {
 	}
 }
 
-// audit checks that a base has all its segments, by their names alone.
+// audit checks that a base has all its segments and annexes, by their names alone.
 func (f *Follower) audit(ctx context.Context, t *tip) error {
-	count, err := f.countUnbroken(ctx, t.base())
+	count, annexes, err := f.countUnbroken(ctx, t.base())
 	if err == nil && count < t.Number {
 		return &DamagedError{Segment: t.base().segment(count + 1), cause: errMissing}
+	} else if err == nil && annexes < t.BaseAnnexes {
+		return t.damaged(fmt.Errorf("the annex with the number %d, which comes before it, is missing", annexes+1))
 	}
 	return err
 }
@@ -146,7 +148,8 @@ func (f *Follower) drop(ctx context.Context, base baseID) error {
 		return errors.Join(errs...)
 	}
 	for object, err := range f.Store.List(ctx, base.prefix(), "") {
-		if _, _, ok := parseName(object.Name); ok {
+		_, _, isSegment := parseName(object.Name)
+		if _, _, isAnnex := parseAnnex(object.Name); isSegment || isAnnex {
 			names = append(names, object.Name)
 		}
 		if err == nil && len(names) == deletesAtOnce {

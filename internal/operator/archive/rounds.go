@@ -17,6 +17,7 @@ import (
 //  1. It asks its node for changes of the map and the access log, which involves no group.
 //  2. It reads the ranges that have news, side by side, until each has a cut or the segment is full.
 //     A call that is slow holds up no other: its page goes into a later segment. A range that is behind is read ahead (ahead.go).
+//     Whenever the body is full, it is uploaded as an annex (annex.go).
 //  3. If there is anything to write, it has the control group confirm its map, and a node seal the header.
 //
 // A range that has a cut then waits for news at its leader, so an idle shard stays dormant. But only a page says, with a signature,
@@ -25,9 +26,6 @@ import (
 const (
 	// interval is the least time from one round to the next, unless the segment was full. A bucket charges for each object.
 	interval = time.Second
-	// A segment is full once it has what would arrive at wantedRate, in bytes a second, during the last write.
-	// Segments are written one at a time, so a store that is slow to answer gets larger ones.
-	minSegment, maxSegment, wantedRate = 12 << 20, 64 << 20, 128 << 20
 	// A round has up to readsAtOnce calls under way. With the slow ones of earlier rounds there are at most maxReads, of up to 3 MiB each.
 	readsAtOnce, maxReads = 16, 48
 	refreshEvery          = time.Minute
@@ -40,17 +38,16 @@ type stint struct {
 	// state follows the body's pages, which are yet to be written.
 	state *state
 	body  *pb.SegmentBody
-	// The body is full once size has reached room.
-	size, room int
+	size  int
+	uploads
 	// worthWriting is false while the pages only say again that nothing has happened.
 	worthWriting bool
 	// closingSince is when the first round began after the writer was told to close the base, or 0.
 	closingSince time.Duration
 
-	// writes has at most one goroutine, which writes the segment before the body, and sets the other two.
-	writes    *host.Group
-	writeErr  error
-	writeTook time.Duration
+	// writes has at most one goroutine, which writes the segment before the body, and sets writeErr.
+	writes   *host.Group
+	writeErr error
 
 	tracks map[uint64]*track // These are keyed by their first hash.
 	due    []*track
@@ -110,7 +107,7 @@ func (s *stint) makeDue(t *track) {
 	}
 }
 
-func (s *stint) full() bool { return s.size >= s.room }
+func (s *stint) full() bool { return len(s.annexes) >= maxAnnexes }
 
 // round reports whether the next should follow at once.
 func (s *stint) round(hurried bool) (hurry bool, _ error) {
@@ -132,29 +129,24 @@ func (s *stint) round(hurried bool) (hurry bool, _ error) {
 	if s.writes.Wait(); s.writeErr != nil {
 		return false, s.writeErr
 	}
-	hurry = s.full()
-	return hurry, s.endRound(s.nextStage(), s.current(began))
+	hurry = len(s.annexes) > 0 && len(s.due)+s.reads > 0 || s.full()
+	return hurry, s.endRound(s.nextStage(), s.current(began), hurry)
 }
 
-// endRound writes the segment, if there is need of one. A full one is written while the next round reads.
-func (s *stint) endRound(stage pb.SegmentHeader_Stage, current time.Duration) error {
+// endRound writes the segment, if there is need of one. In a hurry it is written while the next round reads.
+func (s *stint) endRound(stage pb.SegmentHeader_Stage, current time.Duration, hurry bool) error {
 	sameStage := stage == s.tip.Load().Stage
-	if sameStage && !s.worthWriting && !s.full() {
+	if sameStage && !s.worthWriting && len(s.annexes) == 0 {
 		s.report(s.tip.Load(), current)
 		return nil
 	}
 	if err := s.confirm(); err != nil {
 		return err
 	}
-	after, body, overlap := s.state, s.body, sameStage && s.full()
-	s.state, s.body, s.size, s.worthWriting = after.next(), new(pb.SegmentBody), 0, false
-	s.room = int(min(max(s.writeTook.Seconds()*wantedRate, minSegment), maxSegment))
-	s.writes.Go(func() {
-		began := s.Runtime.Elapsed()
-		s.writeErr = s.write(s.ctx, after, body, stage, current)
-		s.writeTook = s.Runtime.Elapsed() - began
-	})
-	if overlap {
+	d := draft{after: s.state, body: s.body, annexes: s.annexes, writerID: s.writerID, stage: stage, current: current}
+	s.state, s.body, s.size, s.annexes, s.worthWriting = d.after.next(), new(pb.SegmentBody), 0, nil, false
+	s.writes.Go(func() { s.writeErr = s.write(s.ctx, d) })
+	if sameStage && hurry {
 		return nil
 	}
 	s.writes.Wait()
@@ -177,7 +169,9 @@ func (s *stint) add(p page) error {
 		return err
 	}
 	addPage(s.body, p.signed)
-	s.size += p.size + p.signed.Proof.SizeVT()
+	if s.size += p.size + p.signed.Proof.SizeVT(); s.size >= annexPages*s.PageBytes {
+		s.uploadBody()
+	}
 	return nil
 }
 

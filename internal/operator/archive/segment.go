@@ -25,6 +25,7 @@ const (
 	format    = 1
 	heading   = "ledgerlock archive %d\n"
 	maxHeader = 16 << 20
+	maxBody   = 64 << 20
 )
 
 // DamagedError says that a segment is missing, or is not what the cluster's nodes have signed for its place.
@@ -61,7 +62,7 @@ type source struct {
 type segment struct {
 	*pb.SegmentHeader
 	hash  []byte // This is the header's.
-	pages []page
+	pages []page // These are its body's, without those of its annexes.
 	// hasBody is false if only the header has been read.
 	hasBody bool
 }
@@ -123,31 +124,38 @@ const (
 )
 
 // read fails with a DamagedError, or with an error of the store.
-func (s source) read(ctx context.Context, base baseID, number uint64, wanted extent) (*segment, error) {
+func (s source) read(ctx context.Context, base baseID, number uint64, wanted extent) (found *segment, _ error) {
 	name := base.segment(number)
+	damage, err := s.readObject(ctx, name, func(in *bufio.Reader) (err error) {
+		if found, err = s.readHeader(in); err == nil && found.name() != name {
+			err = fmt.Errorf("it was written as %s", found.name())
+		}
+		if err == nil && (wanted == whole || wanted == untilState && found.State == nil) {
+			found.pages, err = s.readBody(in, found.Body)
+			found.hasBody = true
+		}
+		return err
+	})
+	if damage != nil {
+		err = &DamagedError{Segment: name, cause: damage}
+	}
+	return found, err
+}
+
+// readObject tells the damage that a function finds in an object, or its absence, from a failure of the store.
+func (s source) readObject(ctx context.Context, name string, parse func(*bufio.Reader) error) (damage, failure error) {
 	file, err := s.store.Open(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, &DamagedError{Segment: name, cause: errMissing}
+		return errMissing, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	watched := &watchedReader{Reader: file}
-	in := bufio.NewReader(watched)
-	found, err := s.readHeader(in)
-	if err == nil && found.name() != name {
-		err = fmt.Errorf("it was written as %s", found.name())
-	}
-	if err == nil && (wanted == whole || wanted == untilState && found.State == nil) {
-		err = s.readBody(in, found)
-	}
-	switch {
-	case watched.failure != nil:
+	if damage = parse(bufio.NewReader(watched)); watched.failure != nil {
 		return nil, fmt.Errorf("reading %s: %w", name, watched.failure)
-	case err != nil:
-		return nil, &DamagedError{Segment: name, cause: err}
 	}
-	return found, nil
+	return damage, nil
 }
 
 // watchedReader tells a failure of the store from an object that ends too soon.
@@ -193,17 +201,31 @@ func (s source) readHeader(in *bufio.Reader) (*segment, error) {
 	} else if p.control == nil {
 		return nil, errBadPage
 	}
+	if len(header.Annexes) > 0 && header.State == nil { // A follower goes on from a segment without reading its annexes.
+		return nil, errAltered
+	}
 	return &segment{SegmentHeader: header, hash: hash[:]}, nil
 }
 
-func (s source) readBody(in *bufio.Reader, to *segment) error {
-	data, body := make([]byte, to.BodyBytes), new(pb.SegmentBody)
+// storeBody returns a body as it is stored. It empties the body, so that the pages are freed.
+func storeBody(body *pb.SegmentBody) ([]byte, *pb.BodyDigest) {
+	data := encode(body)
+	body.Reset()
+	hash := sha256.Sum256(data)
+	return data, &pb.BodyDigest{Sha256: hash[:], Bytes: int64(len(data))}
+}
+
+func (s source) readBody(in *bufio.Reader, digest *pb.BodyDigest) (pages []page, _ error) {
+	if digest == nil || uint64(digest.Bytes) > maxBody {
+		return nil, errAltered
+	}
+	data, body := make([]byte, digest.Bytes), new(pb.SegmentBody)
 	if _, err := io.ReadFull(in, data); err != nil {
-		return errAltered
+		return nil, errAltered
 	}
 	_, end := in.ReadByte()
-	if hash := sha256.Sum256(data); end == nil || !bytes.Equal(hash[:], to.BodySha256) || body.UnmarshalVTUnsafe(data) != nil {
-		return errAltered
+	if hash := sha256.Sum256(data); end == nil || !bytes.Equal(hash[:], digest.Sha256) || body.UnmarshalVTUnsafe(data) != nil {
+		return nil, errAltered
 	}
 	certificates := map[uint64][]byte{}
 	for _, certificate := range body.Certificates {
@@ -215,12 +237,11 @@ func (s source) readBody(in *bufio.Reader, to *segment) error {
 		}
 		p, err := s.verifyPage(signed)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		to.pages = append(to.pages, p)
+		pages = append(pages, p)
 	}
-	to.hasBody = true
-	return nil
+	return pages, nil
 }
 
 // addPage takes over a page with an exported proof. The body has each certificate once.

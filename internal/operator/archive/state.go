@@ -44,6 +44,15 @@ func (s *state) add(p page) error {
 	return s.addRecords(p.records)
 }
 
+func (s *state) addAll(pages []page) error {
+	for _, p := range pages {
+		if err := s.add(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // mayEnd reports whether a segment may end here.
 func (s *state) mayEnd() bool {
 	return s.neededMap == 0 || s.MapVersion != nil && *s.MapVersion >= s.neededMap

@@ -32,7 +32,10 @@ func (t *tip) next() *state {
 var errUnlinked = errors.New("it does not follow the segment before it")
 
 // extend returns the tip after the next segment. If that was read without its body, its signed state is taken as it is.
-func (t *tip) extend(s *segment) (*tip, error) {
+func (t *tip) extend(s *segment) (*tip, error) { return t.extendFrom(t.next(), s) }
+
+// extendFrom is extend, from a state that has taken the pages of the segment's annexes.
+func (t *tip) extendFrom(state *state, s *segment) (*tip, error) {
 	if !bytes.Equal(s.Previous, t.hash) || t.closed() {
 		return nil, s.damaged(errUnlinked)
 	}
@@ -40,11 +43,8 @@ func (t *tip) extend(s *segment) (*tip, error) {
 	if !s.hasBody {
 		return after, nil
 	}
-	state := t.next()
-	for _, p := range s.pages {
-		if err := state.add(p); err != nil {
-			return nil, s.damaged(err)
-		}
+	if err := state.addAll(s.pages); err != nil {
+		return nil, s.damaged(err)
 	}
 	if !state.mayEnd() {
 		return nil, s.damaged(errMapBehind)

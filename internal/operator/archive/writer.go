@@ -39,6 +39,7 @@ type writer struct {
 	successor atomic.Pointer[writer]
 	wake      host.Signal
 	handover  *handover
+	uploading atomic.Int64 // This counts the bytes of the objects that are being created.
 	// These belong to the writer's goroutine.
 	refreshed  time.Duration // This is when all ranges were last read.
 	sinceState int           // These many bytes have been written since a header had the state.
@@ -118,9 +119,10 @@ func (w *writer) standBy(ctx context.Context, patience time.Duration) error {
 func (w *writer) work(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &stint{
-		writer: w, ctx: ctx, state: w.tip.Load().next(), body: new(pb.SegmentBody), room: minSegment,
+		writer: w, ctx: ctx, state: w.tip.Load().next(), body: new(pb.SegmentBody),
 		tracks: map[uint64]*track{}, writes: host.NewGroup(w.Runtime), calls: host.NewGroup(w.Runtime), results: host.NewMailbox[result](w.Runtime),
 	}
+	s.uploads = uploads{writerID: host.Random(), lastAnnex: w.tip.Load().BaseAnnexes}
 	defer s.writes.Wait()
 	defer s.calls.Wait()
 	defer cancel()
@@ -129,6 +131,9 @@ func (w *writer) work(ctx context.Context) error {
 	for hurry := false; ; {
 		next, err := w.Runtime.Elapsed()+interval, error(nil)
 		switch hurry, err = s.round(hurry); {
+		case errors.Is(err, errOvertaken):
+			w.discard(ctx, s.annexes)
+			return err
 		case err != nil:
 			return err
 		case w.tip.Load().closed():
@@ -140,54 +145,77 @@ func (w *writer) work(ctx context.Context) error {
 	}
 }
 
-// write makes the next segment, whose body leads to a state. It waits for as long as the store is away.
-func (w *writer) write(ctx context.Context, after *state, body *pb.SegmentBody, stage pb.SegmentHeader_Stage, current time.Duration) error {
-	data := encode(body)
-	body.Reset() // This frees its pages.
-	header := w.nextHeader(after.ArchiveState, data, stage)
-	header.CurrentMs = w.Pool.Clock().Add(current - w.Runtime.Elapsed()).UnixMilli()
+// draft is a segment that has yet to be written. Its pages lead to a state.
+type draft struct {
+	after    *state
+	body     *pb.SegmentBody
+	annexes  []*annex
+	writerID uint64
+	stage    pb.SegmentHeader_Stage
+	current  time.Duration
+}
+
+// write makes the next segment, once its annexes exist. It waits for as long as the store is away.
+func (w *writer) write(ctx context.Context, d draft) error {
+	data, digest := storeBody(d.body)
+	for _, a := range d.annexes {
+		if err := a.wait(); err != nil {
+			return err
+		}
+	}
+	header := w.nextHeader(d, digest)
 	encoded := encode(header)
 	hash := sha256.Sum256(encoded)
 	seal, err := w.askControl(ctx, &pb.ReadControl{Seal: hash[:]})
 	if err != nil {
 		return err
 	}
-	written := &tip{segment{SegmentHeader: header, hash: hash[:]}, after.ArchiveState}
-	if err := w.create(ctx, written, encodeHead(&pb.SealedHeader{Header: encoded, Seal: seal.signed}), data); err != nil {
+	written := &tip{segment{SegmentHeader: header, hash: hash[:]}, d.after.ArchiveState}
+	head := encodeHead(&pb.SealedHeader{Header: encoded, Seal: seal.signed})
+	err = w.persist(ctx, written.name(), len(head)+len(data), func(ctx context.Context) error { return w.tryToCreate(ctx, written, head, data) })
+	if errors.Is(err, errOvertaken) {
+		w.discard(ctx, d.annexes)
+	}
+	if err != nil {
 		return err
 	}
 	w.tip.Store(written)
-	w.report(written, current)
+	w.report(written, d.current)
 	return nil
 }
 
-func (w *writer) nextHeader(after *pb.ArchiveState, body []byte, stage pb.SegmentHeader_Stage) *pb.SegmentHeader {
-	last, ca, hash := w.tip.Load(), w.Verifier.CA().Current(), sha256.Sum256(body)
+func (w *writer) nextHeader(d draft, body *pb.BodyDigest) *pb.SegmentHeader {
+	last, ca, after := w.tip.Load(), w.Verifier.CA().Current(), d.after.ArchiveState
 	h := &pb.SegmentHeader{
 		Cluster: ca.Cluster[:], Rehearsal: ca.Rehearsal(), Ca: last.Ca, Epoch: last.Epoch, Base: last.Base, Number: last.Number + 1,
-		Previous: last.hash, BodySha256: hash[:], BodyBytes: int64(len(body)), BaseBytes: last.BaseBytes + int64(len(body)),
-		Stage: stage, ReadyIn: last.ReadyIn, ReadyMs: last.ReadyMs, StateIn: last.StateIn,
+		Previous: last.hash, Body: body, BaseBytes: last.BaseBytes + body.Bytes, BaseAnnexes: last.BaseAnnexes + uint64(len(d.annexes)), Writer: d.writerID,
+		Stage: d.stage, ReadyIn: last.ReadyIn, ReadyMs: last.ReadyMs, StateIn: last.StateIn,
+		CurrentMs: w.Pool.Clock().Add(d.current - w.Runtime.Elapsed()).UnixMilli(),
+	}
+	for _, a := range d.annexes {
+		h.Annexes, h.BaseBytes = append(h.Annexes, a.digest), h.BaseBytes+a.digest.Bytes
 	}
 	if h.Number == 1 {
 		h.Ca = ca.Key()
 	}
-	if !last.ready() && stage == pb.SegmentHeader_READY {
+	if !last.ready() && d.stage == pb.SegmentHeader_READY {
 		h.ReadyIn, h.ReadyMs = h.Number, wholeUntil(after)
 	}
-	if w.sinceState += len(body); h.Number == 1 || h.Number >= h.StateIn+stateEvery || w.sinceState >= stateShare*after.SizeVT() {
+	if w.sinceState += int(body.Bytes); h.Number == 1 || len(h.Annexes) > 0 || h.Number >= h.StateIn+stateEvery || w.sinceState >= stateShare*after.SizeVT() {
 		h.State, h.StateIn, w.sinceState = after, h.Number, 0
 	}
 	return h
 }
 
-// create tries until the segment exists. After a lost reply it may find its own.
-func (w *writer) create(ctx context.Context, t *tip, head, body []byte) error {
-	limit := storeLimit + time.Duration(len(body))*time.Second/slowStore
+// persist tries to create an object of some size until it exists.
+func (w *writer) persist(ctx context.Context, name string, size int, try func(context.Context) error) error {
+	limit := storeLimit + time.Duration(w.uploading.Add(int64(size)))*time.Second/slowStore // It shares the link with the others.
+	defer w.uploading.Add(-int64(size))
 	for pause := interval / 10; ; pause = min(2*pause, maxRetryPause) {
 		began := w.Runtime.Elapsed()
-		err := w.refusal(w.within(ctx, limit, func(ctx context.Context) error { return w.tryToCreate(ctx, t, head, body) }))
+		err := w.refusal(w.within(ctx, limit, try))
 		if err == nil {
-			w.countSegment(len(head) + len(body))
+			w.countSegment(size)
 		}
 		if err == nil || ctx.Err() != nil || errors.Is(err, errOvertaken) || isDamage(err) || isFatal(err) {
 			return err
@@ -195,11 +223,12 @@ func (w *writer) create(ctx context.Context, t *tip, head, body []byte) error {
 		if w.Runtime.Elapsed()-began >= limit {
 			limit = min(2*limit, maxStoreLimit)
 		}
-		w.complain(ctx, fmt.Errorf("writing %s: %w", t.name(), err))
+		w.complain(ctx, fmt.Errorf("writing %s: %w", name, err))
 		host.Sleep(ctx, w.Runtime, host.Jitter(pause))
 	}
 }
 
+// tryToCreate may find its own segment, after a lost reply.
 func (w *writer) tryToCreate(ctx context.Context, t *tip, head, body []byte) error {
 	err := w.Store.Create(ctx, t.name(), func(to io.Writer) error {
 		_, err := to.Write(head)

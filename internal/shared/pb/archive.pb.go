@@ -179,20 +179,23 @@ func (x *SealedHeader) GetSeal() *SignedPage {
 }
 
 type SegmentHeader struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Cluster    []byte                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Rehearsal  string                 `protobuf:"bytes,2,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"` // the tag of a rehearsal's CA
-	Ca         []byte                 `protobuf:"bytes,3,opt,name=ca,proto3" json:"ca,omitempty"`               // the public key of the CA under which the base began
-	Epoch      uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Base       uint32                 `protobuf:"varint,5,opt,name=base,proto3" json:"base,omitempty"`
-	Number     uint64                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`    // from 1
-	Previous   []byte                 `protobuf:"bytes,7,opt,name=previous,proto3" json:"previous,omitempty"` // the SHA-256 of the header before
-	BodySha256 []byte                 `protobuf:"bytes,8,opt,name=body_sha256,json=bodySha256,proto3" json:"body_sha256,omitempty"`
-	BodyBytes  int64                  `protobuf:"varint,9,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
-	BaseBytes  int64                  `protobuf:"varint,10,opt,name=base_bytes,json=baseBytes,proto3" json:"base_bytes,omitempty"` // of all bodies so far
-	Stage      SegmentHeader_Stage    `protobuf:"varint,11,opt,name=stage,proto3,enum=ledgerlock.SegmentHeader_Stage" json:"stage,omitempty"`
-	ReadyIn    uint64                 `protobuf:"varint,12,opt,name=ready_in,json=readyIn,proto3" json:"ready_in,omitempty"` // the first segment that was ready
-	ReadyMs    int64                  `protobuf:"varint,13,opt,name=ready_ms,json=readyMs,proto3" json:"ready_ms,omitempty"` // up to when the base was whole then
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cluster   []byte                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Rehearsal string                 `protobuf:"bytes,2,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"` // the tag of a rehearsal's CA
+	Ca        []byte                 `protobuf:"bytes,3,opt,name=ca,proto3" json:"ca,omitempty"`               // the public key of the CA under which the base began
+	Epoch     uint32                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Base      uint32                 `protobuf:"varint,5,opt,name=base,proto3" json:"base,omitempty"`
+	Number    uint64                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`    // from 1
+	Previous  []byte                 `protobuf:"bytes,7,opt,name=previous,proto3" json:"previous,omitempty"` // the SHA-256 of the header before
+	Body      *BodyDigest            `protobuf:"bytes,8,opt,name=body,proto3" json:"body,omitempty"`
+	// An annex is an object of its own with a SegmentBody. Their pages come before those of the segment's body.
+	Annexes     []*BodyDigest       `protobuf:"bytes,9,rep,name=annexes,proto3" json:"annexes,omitempty"`
+	BaseAnnexes uint64              `protobuf:"varint,17,opt,name=base_annexes,json=baseAnnexes,proto3" json:"base_annexes,omitempty"` // counts those of the base so far. Each has its number among them in its name.
+	Writer      uint64              `protobuf:"fixed64,18,opt,name=writer,proto3" json:"writer,omitempty"`                             // a random number that is in their names too
+	BaseBytes   int64               `protobuf:"varint,10,opt,name=base_bytes,json=baseBytes,proto3" json:"base_bytes,omitempty"`       // of all bodies and annexes so far
+	Stage       SegmentHeader_Stage `protobuf:"varint,11,opt,name=stage,proto3,enum=ledgerlock.SegmentHeader_Stage" json:"stage,omitempty"`
+	ReadyIn     uint64              `protobuf:"varint,12,opt,name=ready_in,json=readyIn,proto3" json:"ready_in,omitempty"` // the first segment that was ready
+	ReadyMs     int64               `protobuf:"varint,13,opt,name=ready_ms,json=readyMs,proto3" json:"ready_ms,omitempty"` // up to when the base was whole then
 	// The state after this segment. A large one is left out of most segments, which name the last that has one.
 	State         *ArchiveState `protobuf:"bytes,14,opt,name=state,proto3" json:"state,omitempty"`
 	StateIn       uint64        `protobuf:"varint,15,opt,name=state_in,json=stateIn,proto3" json:"state_in,omitempty"`
@@ -280,16 +283,30 @@ func (x *SegmentHeader) GetPrevious() []byte {
 	return nil
 }
 
-func (x *SegmentHeader) GetBodySha256() []byte {
+func (x *SegmentHeader) GetBody() *BodyDigest {
 	if x != nil {
-		return x.BodySha256
+		return x.Body
 	}
 	return nil
 }
 
-func (x *SegmentHeader) GetBodyBytes() int64 {
+func (x *SegmentHeader) GetAnnexes() []*BodyDigest {
 	if x != nil {
-		return x.BodyBytes
+		return x.Annexes
+	}
+	return nil
+}
+
+func (x *SegmentHeader) GetBaseAnnexes() uint64 {
+	if x != nil {
+		return x.BaseAnnexes
+	}
+	return 0
+}
+
+func (x *SegmentHeader) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
 	}
 	return 0
 }
@@ -343,6 +360,59 @@ func (x *SegmentHeader) GetCurrentMs() int64 {
 	return 0
 }
 
+// BodyDigest describes a SegmentBody as it is stored.
+type BodyDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BodyDigest) Reset() {
+	*x = BodyDigest{}
+	mi := &file_archive_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BodyDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BodyDigest) ProtoMessage() {}
+
+func (x *BodyDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BodyDigest.ProtoReflect.Descriptor instead.
+func (*BodyDigest) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BodyDigest) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *BodyDigest) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // SegmentBody follows the header.
 type SegmentBody struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -354,7 +424,7 @@ type SegmentBody struct {
 
 func (x *SegmentBody) Reset() {
 	*x = SegmentBody{}
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +436,7 @@ func (x *SegmentBody) String() string {
 func (*SegmentBody) ProtoMessage() {}
 
 func (x *SegmentBody) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +449,7 @@ func (x *SegmentBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentBody.ProtoReflect.Descriptor instead.
 func (*SegmentBody) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{3}
+	return file_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SegmentBody) GetCertificates() [][]byte {
@@ -414,7 +484,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +496,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +509,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{4}
+	return file_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArchiveState) GetRanges() []*ArchiveState_Range {
@@ -518,7 +588,7 @@ type ArchiveState_Range struct {
 
 func (x *ArchiveState_Range) Reset() {
 	*x = ArchiveState_Range{}
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +600,7 @@ func (x *ArchiveState_Range) String() string {
 func (*ArchiveState_Range) ProtoMessage() {}
 
 func (x *ArchiveState_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +613,7 @@ func (x *ArchiveState_Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState_Range.ProtoReflect.Descriptor instead.
 func (*ArchiveState_Range) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{4, 0}
+	return file_archive_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *ArchiveState_Range) GetPosition() *RecordsPosition {
@@ -592,7 +662,7 @@ type ArchiveState_Cut struct {
 
 func (x *ArchiveState_Cut) Reset() {
 	*x = ArchiveState_Cut{}
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +674,7 @@ func (x *ArchiveState_Cut) String() string {
 func (*ArchiveState_Cut) ProtoMessage() {}
 
 func (x *ArchiveState_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +687,7 @@ func (x *ArchiveState_Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState_Cut.ProtoReflect.Descriptor instead.
 func (*ArchiveState_Cut) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{4, 1}
+	return file_archive_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *ArchiveState_Cut) GetShard() uint32 {
@@ -653,7 +723,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\v2\x11.ledgerlock.ProofR\x05proof\"R\n" +
 	"\fSealedHeader\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12*\n" +
-	"\x04seal\x18\x02 \x01(\v2\x16.ledgerlock.SignedPageR\x04seal\"\x99\x04\n" +
+	"\x04seal\x18\x02 \x01(\v2\x16.ledgerlock.SignedPageR\x04seal\"\xf2\x04\n" +
 	"\rSegmentHeader\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1c\n" +
 	"\trehearsal\x18\x02 \x01(\tR\trehearsal\x12\x0e\n" +
@@ -661,11 +731,11 @@ const file_archive_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04base\x18\x05 \x01(\rR\x04base\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x1a\n" +
-	"\bprevious\x18\a \x01(\fR\bprevious\x12\x1f\n" +
-	"\vbody_sha256\x18\b \x01(\fR\n" +
-	"bodySha256\x12\x1d\n" +
-	"\n" +
-	"body_bytes\x18\t \x01(\x03R\tbodyBytes\x12\x1d\n" +
+	"\bprevious\x18\a \x01(\fR\bprevious\x12*\n" +
+	"\x04body\x18\b \x01(\v2\x16.ledgerlock.BodyDigestR\x04body\x120\n" +
+	"\aannexes\x18\t \x03(\v2\x16.ledgerlock.BodyDigestR\aannexes\x12!\n" +
+	"\fbase_annexes\x18\x11 \x01(\x04R\vbaseAnnexes\x12\x16\n" +
+	"\x06writer\x18\x12 \x01(\x06R\x06writer\x12\x1d\n" +
 	"\n" +
 	"base_bytes\x18\n" +
 	" \x01(\x03R\tbaseBytes\x125\n" +
@@ -680,7 +750,11 @@ const file_archive_proto_rawDesc = "" +
 	"\bBUILDING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\n" +
 	"\n" +
-	"\x06CLOSED\x10\x02\"_\n" +
+	"\x06CLOSED\x10\x02\":\n" +
+	"\n" +
+	"BodyDigest\x12\x16\n" +
+	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"_\n" +
 	"\vSegmentBody\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12,\n" +
 	"\x05pages\x18\x02 \x03(\v2\x16.ledgerlock.SignedPageR\x05pages\"\xeb\x05\n" +
@@ -722,40 +796,43 @@ func file_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_archive_proto_goTypes = []any{
 	(SegmentHeader_Stage)(0),         // 0: ledgerlock.SegmentHeader.Stage
 	(*SignedPage)(nil),               // 1: ledgerlock.SignedPage
 	(*SealedHeader)(nil),             // 2: ledgerlock.SealedHeader
 	(*SegmentHeader)(nil),            // 3: ledgerlock.SegmentHeader
-	(*SegmentBody)(nil),              // 4: ledgerlock.SegmentBody
-	(*ArchiveState)(nil),             // 5: ledgerlock.ArchiveState
-	(*ArchiveState_Range)(nil),       // 6: ledgerlock.ArchiveState.Range
-	(*ArchiveState_Cut)(nil),         // 7: ledgerlock.ArchiveState.Cut
-	(*Proof)(nil),                    // 8: ledgerlock.Proof
-	(*AccessState)(nil),              // 9: ledgerlock.AccessState
-	(*ControlPage_Confirmation)(nil), // 10: ledgerlock.ControlPage.Confirmation
-	(*RecordsPosition)(nil),          // 11: ledgerlock.RecordsPosition
-	(*ValuesCursor)(nil),             // 12: ledgerlock.ValuesCursor
+	(*BodyDigest)(nil),               // 4: ledgerlock.BodyDigest
+	(*SegmentBody)(nil),              // 5: ledgerlock.SegmentBody
+	(*ArchiveState)(nil),             // 6: ledgerlock.ArchiveState
+	(*ArchiveState_Range)(nil),       // 7: ledgerlock.ArchiveState.Range
+	(*ArchiveState_Cut)(nil),         // 8: ledgerlock.ArchiveState.Cut
+	(*Proof)(nil),                    // 9: ledgerlock.Proof
+	(*AccessState)(nil),              // 10: ledgerlock.AccessState
+	(*ControlPage_Confirmation)(nil), // 11: ledgerlock.ControlPage.Confirmation
+	(*RecordsPosition)(nil),          // 12: ledgerlock.RecordsPosition
+	(*ValuesCursor)(nil),             // 13: ledgerlock.ValuesCursor
 }
 var file_archive_proto_depIdxs = []int32{
-	8,  // 0: ledgerlock.SignedPage.proof:type_name -> ledgerlock.Proof
+	9,  // 0: ledgerlock.SignedPage.proof:type_name -> ledgerlock.Proof
 	1,  // 1: ledgerlock.SealedHeader.seal:type_name -> ledgerlock.SignedPage
-	0,  // 2: ledgerlock.SegmentHeader.stage:type_name -> ledgerlock.SegmentHeader.Stage
-	5,  // 3: ledgerlock.SegmentHeader.state:type_name -> ledgerlock.ArchiveState
-	1,  // 4: ledgerlock.SegmentBody.pages:type_name -> ledgerlock.SignedPage
-	6,  // 5: ledgerlock.ArchiveState.ranges:type_name -> ledgerlock.ArchiveState.Range
-	9,  // 6: ledgerlock.ArchiveState.access:type_name -> ledgerlock.AccessState
-	10, // 7: ledgerlock.ArchiveState.first_confirmation:type_name -> ledgerlock.ControlPage.Confirmation
-	10, // 8: ledgerlock.ArchiveState.confirmation:type_name -> ledgerlock.ControlPage.Confirmation
-	11, // 9: ledgerlock.ArchiveState.Range.position:type_name -> ledgerlock.RecordsPosition
-	12, // 10: ledgerlock.ArchiveState.Range.values:type_name -> ledgerlock.ValuesCursor
-	7,  // 11: ledgerlock.ArchiveState.Range.cut:type_name -> ledgerlock.ArchiveState.Cut
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 2: ledgerlock.SegmentHeader.body:type_name -> ledgerlock.BodyDigest
+	4,  // 3: ledgerlock.SegmentHeader.annexes:type_name -> ledgerlock.BodyDigest
+	0,  // 4: ledgerlock.SegmentHeader.stage:type_name -> ledgerlock.SegmentHeader.Stage
+	6,  // 5: ledgerlock.SegmentHeader.state:type_name -> ledgerlock.ArchiveState
+	1,  // 6: ledgerlock.SegmentBody.pages:type_name -> ledgerlock.SignedPage
+	7,  // 7: ledgerlock.ArchiveState.ranges:type_name -> ledgerlock.ArchiveState.Range
+	10, // 8: ledgerlock.ArchiveState.access:type_name -> ledgerlock.AccessState
+	11, // 9: ledgerlock.ArchiveState.first_confirmation:type_name -> ledgerlock.ControlPage.Confirmation
+	11, // 10: ledgerlock.ArchiveState.confirmation:type_name -> ledgerlock.ControlPage.Confirmation
+	12, // 11: ledgerlock.ArchiveState.Range.position:type_name -> ledgerlock.RecordsPosition
+	13, // 12: ledgerlock.ArchiveState.Range.values:type_name -> ledgerlock.ValuesCursor
+	8,  // 13: ledgerlock.ArchiveState.Range.cut:type_name -> ledgerlock.ArchiveState.Cut
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -767,14 +844,14 @@ func file_archive_proto_init() {
 	file_client_proto_init()
 	file_records_proto_init()
 	file_register_proto_init()
-	file_archive_proto_msgTypes[4].OneofWrappers = []any{}
+	file_archive_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,7 +61,7 @@ func TestAnArchiveThatEndsInsideASplitGoesOnFromTheParent(t *testing.T) {
 	a.Kill()
 	c.beginSplit()
 	c.RunFor(time.Minute)
-	// The child has more than a segment holds, so the parent's cut comes first.
+	// The child has more than a slow store takes in one round, so the parent's cut comes first.
 	inChild := slices.IndexFunc(c.verdicts, func(v ledgerlock.Verdict) bool { return proof.Locate(v.Object+"big") > 1<<63 })
 	k := c.newClient()
 	for range 16 {
@@ -71,7 +71,10 @@ func TestAnArchiveThatEndsInsideASplitGoesOnFromTheParent(t *testing.T) {
 	}
 	c.put(slices.IndexFunc(c.verdicts, func(v ledgerlock.Verdict) bool { return proof.Locate(v.Object) < 1<<63 }))
 	before := len(v.names())
-	v.follow(keepAll).Kill()
+	v.Delay = 4 * time.Second
+	a = v.follow(smallPages)
+	c.RunFor(2 * time.Minute)
+	a.Kill()
 	u := must.Get(v.readAt(v.names()[before]))
 	must.Equal(t, u.Backup.Parts[1].Source.GetId(), 1)
 	c.restoreFrom(u)
@@ -179,7 +182,7 @@ func TestNoBaseIsDroppedForOneThatIsDamaged(t *testing.T) {
 	v.follow(keepAll).Kill()
 	a := v.follow(archive.Config{Keep: 2 * time.Minute, NewBase: true})
 	c.RunFor(patience)
-	const name = "epoch-0000000000/base-000002/000000/002"
+	name := v.annexes("base-000002")[1]
 	data := v.object(name)
 	data[len(data)-1]++
 	v.replace(name, data)

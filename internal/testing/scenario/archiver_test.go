@@ -59,12 +59,19 @@ func (v *vault) follow(config archive.Config) *archiver {
 
 var keepAll = archive.Config{Keep: 1000 * time.Hour}
 
+// smallPages gives a few commits the read-ahead and the annexes of many.
+var smallPages = archive.Config{Keep: keepAll.Keep, PageBytes: 1 << 10}
+
 func (v *vault) names() (names []string) {
 	for object, err := range v.store.List(context.Background(), "", "") {
 		must.Do(err)
 		names = append(names, object.Name)
 	}
 	return names
+}
+
+func (v *vault) annexes(base string) []string {
+	return slices.DeleteFunc(v.names(), func(name string) bool { return !strings.Contains(name, base) || !strings.Contains(name, ".") })
 }
 
 func (v *vault) bases() string {
