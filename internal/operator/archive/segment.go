@@ -13,13 +13,16 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// A segment is a line that names the format, the length of a SealedHeader in 4 bytes, that header, and a SegmentBody.
+// A segment is a line that names the format, the length of a SealedHeader in 4 bytes, that header, and a body.
+// A body is a SegmentBody, compressed as one S2 block.
 
 const (
 	format    = 1
@@ -209,7 +212,7 @@ func (s source) readHeader(in *bufio.Reader) (*segment, error) {
 
 // storeBody returns a body as it is stored. It empties the body, so that the pages are freed.
 func storeBody(body *pb.SegmentBody) ([]byte, *pb.BodyDigest) {
-	data := encode(body)
+	data := s2.Encode(nil, encode(body)) // A receipt repeats much of its request.
 	body.Reset()
 	hash := sha256.Sum256(data)
 	return data, &pb.BodyDigest{Sha256: hash[:], Bytes: int64(len(data))}
@@ -224,7 +227,13 @@ func (s source) readBody(in *bufio.Reader, digest *pb.BodyDigest) (pages []page,
 		return nil, errAltered
 	}
 	_, end := in.ReadByte()
-	if hash := sha256.Sum256(data); end == nil || !bytes.Equal(hash[:], digest.Sha256) || body.UnmarshalVTUnsafe(data) != nil {
+	if hash := sha256.Sum256(data); end == nil || !bytes.Equal(hash[:], digest.Sha256) {
+		return nil, errAltered
+	}
+	if size, err := s2.DecodedLen(data); err != nil || size > maxBody {
+		return nil, errAltered
+	}
+	if data, err := s2.Decode(nil, data); err != nil || body.UnmarshalVTUnsafe(data) != nil {
 		return nil, errAltered
 	}
 	certificates := map[uint64][]byte{}

@@ -168,7 +168,7 @@ func TestAfterAChangeOfRootKeyNothingInTheArchiveNeedsTheOldOne(t *testing.T) {
 	c.RunFor(5 * time.Minute)
 	must.Equal(t, v.bases(), "0/2")
 	for _, name := range v.names() {
-		must.Equal(t, bytes.Contains(v.object(name), []byte(oldRoot.ID())), false)
+		must.Equal(t, bytes.Contains(v.decompressed(name), []byte(oldRoot.ID())), false)
 	}
 	c.restoreFrom(v.read())
 	each(c.nodes, func(s *server) { s.roots = s.roots[:0]; s.roots = append(s.roots, newRoot); s.restart() })

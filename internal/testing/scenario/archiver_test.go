@@ -1,13 +1,17 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"io"
 	"log/slog"
 	"path"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
@@ -84,6 +88,15 @@ func (v *vault) bases() string {
 
 func (v *vault) object(name string) []byte {
 	return must.Get(io.ReadAll(must.Get(v.store.Open(context.Background(), name))))
+}
+
+func (v *vault) decompressed(name string) []byte {
+	data, body := v.object(name), 0
+	if !strings.Contains(name, ".") {
+		body = bytes.IndexByte(data, '\n') + 1
+		body += 4 + int(binary.BigEndian.Uint32(data[body:]))
+	}
+	return append(data[:body:body], must.Get(s2.Decode(nil, data[body:]))...)
 }
 
 // replace deletes the object if data is nil.
