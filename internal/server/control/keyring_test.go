@@ -30,3 +30,12 @@ func TestLateCallBringsNoRootKeyBack(t *testing.T) {
 	must.Equal(t, seal.RootOf(rotated.NextKey), all[2].ID())
 	must.Equal(t, apply(back).EqualVT(rotated), true) // its keys are those of another generation
 }
+
+func TestARestoredClusterReusesNoGeneration(t *testing.T) {
+	for least, want := range map[uint64]uint64{0: 1, 1: 1, 1000: 1000} {
+		state := new(pb.ControlState)
+		must.Get(Advance(state, rotationTo(least, nil, seal.RootKeys{{1}}), 0))
+		must.Equal(t, state.Keyring.Active, want)
+		must.Get(seal.RootKeys{{1}}.Unwrap(0, state.Keyring.Secret))
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 const releasePrefix = "release/"
@@ -44,14 +43,4 @@ func Redate(m *pb.ClusterMap, date *pb.Release) {
 		m.Settings.FirstEpoch, m.Settings.LeastGeneration = date.Epoch, max(m.Settings.LeastGeneration, date.KeyGeneration)
 		_ = draft{ClusterMap: m}.setValues([]*pb.Value{ReleaseValue(Group, date)}) // The value takes only a few bytes, so the limit is ignored.
 	}
-}
-
-// rotationTo is a plain rotation, unless that would not reach the least generation.
-func rotationTo(least uint64, from *pb.Keyring, roots seal.Roots) *pb.ControlCall {
-	if from == nil || from.Next >= least {
-		return Rotation(from, roots, false)
-	}
-	from = from.CloneVT()
-	from.Next = least - 1
-	return Rotation(from, roots, true)
 }

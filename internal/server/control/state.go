@@ -75,14 +75,21 @@ func Changes(call *pb.ControlCall) bool {
 // Rotation is the call that moves on from a keyring, which is nil at first. The announced generation
 // becomes the active one, except in an emergency, which skips it.
 func Rotation(from *pb.Keyring, all seal.Roots, emergency bool) *pb.ControlCall {
+	if emergency {
+		return rotationTo(from.GetNext()+1, from, all)
+	}
+	return rotationTo(0, from, all)
+}
+
+// rotationTo is a plain rotation, unless that would not reach the least generation. A restored shard may have other keys under the lower numbers.
+func rotationTo(least uint64, from *pb.Keyring, all seal.Roots) *pb.ControlCall {
 	roots := rootFor(from, all.Current())
 	to := &pb.Keyring{Secret: from.GetSecret(), Active: from.GetNext(), ActiveKey: from.GetNextKey()}
 	if from == nil {
 		to.Secret = roots.NewWrapped(0)
 	}
-	if from == nil || emergency {
-		to.Active++
-		to.ActiveKey = roots.NewWrapped(proof.KeyGeneration(to.Active))
+	if least = max(least, 1); to.Active < least {
+		to.Active, to.ActiveKey = least, roots.NewWrapped(proof.KeyGeneration(least))
 	}
 	to.Next = to.Active + 1
 	to.NextKey = roots.NewWrapped(proof.KeyGeneration(to.Next))

@@ -119,3 +119,15 @@ func TestAShardThatIsBehindPutsItsAnnouncedKeyUnderTheNewRootKey(t *testing.T) {
 		must.Equal(s.t, seal.RootOf(s.state.Load().Keyring.ActiveKey), both[0].ID())
 	})
 }
+
+// A restored shard's generation may have the number of another that the control group has made.
+func TestARevisionChangesNoKey(t *testing.T) {
+	opened(t, func(s *shard) {
+		s.commitNext()
+		other := control.Rotation(nil, roots, false).Rotate.To
+		other.Revision, other.Level = 5, 2
+		must.Do(s.apply(install(other)))
+		must.Equal(s.t, s.state.Load().Keyring.Revision, 5)
+		s.readsAll(roots)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
@@ -49,6 +50,9 @@ func (l *Ledger) revise(s *state, keyring *pb.Keyring) error {
 		if err := l.adopt(shard, keyring); err != nil {
 			return err
 		}
+		if err := l.keepKeys(shard, s.Keyring); err != nil {
+			return err
+		}
 	}
 	// A child copies the old generations' keys from any later state of its parent, so they stay as they are until it has.
 	if shard.Rewrap != nil && shard.Heir == 0 {
@@ -57,6 +61,19 @@ func (l *Ledger) revise(s *state, keyring *pb.Keyring) error {
 		}
 	}
 	return l.save(shard)
+}
+
+// keepKeys gives a revised keyring the keys that the shard had. After a loss, the control group may have others under the same numbers.
+func (l *Ledger) keepKeys(shard *pb.ShardState, old *pb.Keyring) (err error) {
+	if shard.Level < 2 || old == nil {
+		return nil
+	}
+	k, roots := shard.Keyring, l.roots.Current()
+	if k.ActiveKey, err = roots.Rewrap(proof.KeyGeneration(old.Active), old.ActiveKey, rootOf(shard)); err == nil {
+		k.Next = old.Next
+		k.NextKey, err = roots.Rewrap(proof.KeyGeneration(old.Next), old.NextKey, rootOf(shard))
+	}
+	return err
 }
 
 // rewrapSome puts the next stored keys under the root key of a state that is about to be saved.
