@@ -157,24 +157,47 @@ func tar(t *testing.T, args ...string) {
 	}
 }
 
-func openFixture(t *testing.T, archive string) {
+func startFixture(t *testing.T, archive string) (c cluster, known facts, launched time.Time) {
 	holdFixturePorts(t)
 	dir := t.TempDir()
 	tar(t, "-xzf", archive, "-C", dir)
-	var known facts
 	check(t, json.Unmarshal(read(filepath.Join(dir, fixtureFacts)), &known))
 	// As the operator of a cluster that has stood still for years would.
 	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "renew", dir, "--valid-for", "1d")
 	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "backup", "verify", filepath.Join(dir, fixtureBackup))
 	check(t, readStores(dir))
 	launched, witnessed := time.Now(), len(must(filepath.Glob(filepath.Join(dir, "*", folder.DataDir, "records", "witness")))) > 0
-	c := adopt(t, must(local.LaunchApart(dir, must(local.Binary()), ownMemory(t))))
+	c = adopt(t, must(local.LaunchApart(dir, must(local.Binary()), ownMemory(t))))
 	// Unpacking is a move, which anchors notice if their release kept a witness. The others must start as they are.
 	if witnessed {
 		c.allAnswer()
 		check(t, c.GiveWord(patient(t), &pb.Resume{Moved: true}))
 	}
 	check(t, c.WaitHealthy(patient(t)))
+	return c, known, launched
+}
+
+func TestAnUpgradedClusterIsRestoredFromItsArchive(t *testing.T) {
+	t.Parallel()
+	long(t)
+	inOwnNetwork(t, func() {
+		c, known, _ := startFixture(t, filepath.Join(fixtures, "third-release.tar.gz"))
+		dest := t.TempDir()
+		c.admin().run(failed, "backup", "follow", dest).says("finish-upgrade")
+		c.admin().run(ok, "finish-upgrade", "--timeout", patience.String())
+		follower := c.archiver().archiveTo(dest)
+		follower.catchesUp()
+		check(t, follower.Kill())
+		survivor, keys := c.offSite()
+		c.each(c.Machines(), c.Kill)
+		restored := survivor.restored("--from", dest, "--root-keys", keys)
+		known.checkAll(restored)
+		newShell(t, c.Path(fixtureRevoked)).at(restored).run(failed, "get", known.Missed.Object).says("has been revoked")
+	})
+}
+
+func openFixture(t *testing.T, archive string) {
+	c, known, launched := startFixture(t, archive)
 	defer func() { // as a failure, so that the machines' logs are shown
 		if cause := recover(); cause != nil {
 			t.Errorf("%v\n%s", cause, debug.Stack())

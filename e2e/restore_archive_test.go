@@ -184,3 +184,28 @@ func TestOneArchiveOutlastsARestoreAndANewCA(t *testing.T) {
 		third.holds(object, contents)
 	}
 }
+
+func TestJoinedAppliancesOutliveARestoreFromAnArchive(t *testing.T) {
+	t.Parallel()
+	c, dest := start(t, local.Options{Nodes: 1}), t.TempDir()
+	follower, token := c.archiver().archiveTo(dest), c.admin().makesToken("--uses", "3")
+	follower.catchesUp()
+	kept, stolen := token.joins("kept"), token.joins("stolen")
+	c.admin().run(ok, "revoke", "stolen")
+	follower.catchesUp()
+	check(t, follower.Kill())
+	survivor, keys := c.offSite()
+	c.each(c.Machines(), c.Kill)
+
+	restored := survivor.restored("--from", dest, "--root-keys", keys)
+	kept = kept.at(restored)
+	kept.commits("fleet/kept/x")
+	kept.run(ok, "renew", "--self")
+	stolen.at(restored).isRevoked("fleet/stolen/x")
+	address := restored.AdminProfile().Addresses[0]
+	_, again := token.tries("kept", "--address", address)
+	again.exits(failed)
+	token.joins("third", "--address", address)
+	_, fourth := token.tries("fourth", "--address", address)
+	fourth.exits(failed).says("no use left")
+}

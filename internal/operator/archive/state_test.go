@@ -120,3 +120,18 @@ func TestTheLastSegmentIsFoundWithoutListingAll(t *testing.T) {
 	}
 	must.Equal(t, [3]baseID(must.Get(listBases(t.Context(), s))), [3]baseID{{7, 1}, base, {8, 1}})
 }
+
+func TestAPageThatWasReadAheadFollowsOnlyItsOwnHistory(t *testing.T) {
+	const entry = store.MaxRecords
+	r := &pb.ArchiveState_Range{Position: &pb.RecordsPosition{Next: 10 * entry, Bookmark: []byte("sealed")}, Values: new(pb.ValuesCursor), Tag: []byte("ours"), Checkpoint: 20}
+	ahead := func(from, to uint64, tag string, cut bool) bool {
+		call := recordsCall(r)
+		call.From, call.BeforeEntry = positionAt(r.Position, from*entry), 30
+		return follows(r, &pb.RecordPage{Asked: call, Next: positionAt(r.Position, to*entry), Archive: &pb.ArchiveSupplement{StartTag: []byte(tag), Cut: cut}})
+	}
+	must.Equal(t, ahead(10, 20, "ours", false), true)
+	must.Equal(t, ahead(10, 21, "ours", true), true)
+	must.Equal(t, ahead(11, 21, "ours", false), false)
+	must.Equal(t, ahead(10, 21, "rolled back", false), false)
+	must.Equal(t, ahead(10, 20, "ours", true), false) // Entry 20 may have replaced a head, whose contents an earlier page then lacks.
+}

@@ -3,11 +3,18 @@ package place_test
 import (
 	"bytes"
 	"context"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -89,5 +96,31 @@ func TestAServerThatIgnoresTheConditionIsRefused(t *testing.T) {
 		s := must.Get(server.Open(method))
 		wantError(t, backup.Put(t.Context(), s, "x", nil), place.ErrUnconditional)
 		must.Equal(t, listed(t, s, "", ""), "")
+	}
+}
+
+func TestOnlyItsCABundleMakesAServerTrusted(t *testing.T) {
+	server := objects.S3For(t)
+	for _, setting := range server.Env() {
+		name, value, _ := strings.Cut(setting, "=")
+		t.Setenv(name, value)
+	}
+	front := httptest.NewTLSServer(httputil.NewSingleHostReverseProxy(must.Get(url.Parse(os.Getenv("AWS_ENDPOINT_URL_S3")))))
+	defer front.Close()
+	t.Setenv("AWS_ENDPOINT_URL_S3", front.URL)
+	must.Fail(t, backup.Put(t.Context(), must.Get(place.Open(objects.Bucket)), "x", nil), "certificate")
+
+	bundle := filepath.Join(t.TempDir(), "bundle.pem")
+	t.Setenv("AWS_CA_BUNDLE", bundle)
+	must.Do(os.WriteFile(bundle, front.Certificate().Raw, 0o600))
+	_, err := place.Open(objects.Bucket)
+	must.Fail(t, err, "no PEM certificate")
+
+	must.Do(os.WriteFile(bundle, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: front.Certificate().Raw}), 0o600))
+	s := must.Get(place.Open(objects.Bucket))
+	for name, size := range map[string]int{"small": 100, "large": severalParts} {
+		data := random(size)
+		must.Do(backup.Put(t.Context(), s, name, data))
+		must.Equal(t, bytes.Equal(read(t, s, name), data), true)
 	}
 }

@@ -89,3 +89,24 @@ func TestAPageIsNoCutIfItsContentsMayHaveBeenDroppedMeanwhile(t *testing.T) {
 	must.Equal(t, a.read(func() {}), true)
 	must.Equal(t, a.has["heir/2"] == nil, true)
 }
+
+func TestPagesThatAreReadSideBySideJoinByTheirTags(t *testing.T) {
+	a := newArchiver(t)
+	for i := range 12 {
+		if a.commitNext(); i%3 == 0 {
+			a.entry(func() {})
+		} else if i == 7 {
+			a.checkpoint()
+		}
+	}
+	a.store.Finish(a.index)
+	records, tags, last := 0, map[string]bool{}, (*pb.RecordPage)(nil)
+	for entry := uint64(0); entry <= a.index; entry++ {
+		page := must.Get(a.Records(&pb.ReadRecords{From: &pb.RecordsPosition{Last: math.MaxUint64, Next: startOf(entry)}, BeforeEntry: entry + 1, Archive: new(pb.ValuesCursor)}, nil))
+		must.Equal(t, page.Next.Next, startOf(entry+1))
+		must.Equal(t, page.CaughtUp, entry == a.index)
+		must.Equal(t, last == nil || bytes.Equal(page.Archive.StartTag, last.Archive.EndTag), true)
+		records, tags[string(page.Archive.EndTag)], last = records+len(page.Records), true, page
+	}
+	must.Equal(t, records >= 12 && len(tags) == records+1, true)
+}

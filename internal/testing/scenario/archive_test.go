@@ -387,8 +387,13 @@ func TestAnArchiveKeepsMissingVersionsAndDamagedContentsAsTheyAre(t *testing.T) 
 	u := v.read()
 	must.Equal(t, u.Backup.Parts[0].HasMissing, true)
 	must.Equal(t, slices.ContainsFunc(u.rows[0], func(row *pb.Transfer_Row) bool { _, lost := store.Lost(row); return lost }), true)
-	c.restoreFrom(u)
-	must.Equal(t, c.lacksExactly(missing) > 0, true)
+	census := c.restoreFrom(u)[0]
+	must.Equal(t, slices.Equal(census.Missing, missing), true)
+	must.Equal(t, fmt.Sprint(census.Lost, " of ", census.Gaps[0].Object), "1 of "+object)
+	must.Equal(t, census.Objects, len(c.verdicts)+1)
+	lacking := c.lacksExactly(missing)
+	must.Equal(t, lacking > 0, true)
+	must.Equal(t, census.Receipts, len(c.all)-lacking+len(pieces))
 }
 
 func TestOnlyAnArchiverOrAnAdminReadsTheControlGroupsPages(t *testing.T) {

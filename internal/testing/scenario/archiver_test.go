@@ -141,11 +141,12 @@ func (u unpacked) wholeUntil() time.Duration {
 }
 
 // restoreFrom replaces every machine.
-func (c *cluster) restoreFrom(u unpacked) {
+func (c *cluster) restoreFrom(u unpacked) (censuses []rescue.Census) {
 	d := c.newDesk()
 	d.Do(adminID, patience, func(p *machine.Process) {
 		source := &rescue.Archive{Base: must.Get(archive.OpenAt(p.Context(), p, u.store, c.issuer.CA, u.Name))}
-		must.Get(rescue.Pass{Runtime: p, Parts: source.Backup.Parts}.WriteSeeds(p.Context(), source, p.Dir(d.disk)))
+		censuses = must.Get(rescue.Pass{Runtime: p, Parts: source.Backup.Parts}.WriteSeeds(p.Context(), source, p.Dir(d.disk)))
 	})
 	c.switchTo(c.writeFoldersWith(d, u.Backup, u.access, func(access *rescue.Access) { access.Proven = true }))
+	return censuses
 }
