@@ -199,6 +199,7 @@ func TestJoinedAppliancesOutliveARestoreFromAnArchive(t *testing.T) {
 
 	restored := survivor.restored("--from", dest, "--root-keys", keys)
 	kept = kept.at(restored)
+	kept.run(ok, "acknowledge")
 	kept.commits("fleet/kept/x")
 	kept.run(ok, "renew", "--self")
 	stolen.at(restored).isRevoked("fleet/stolen/x")

@@ -31,9 +31,9 @@ type annex struct {
 	err    error
 }
 
-// wait may be called once.
 func (a *annex) wait() error {
 	a.done.Wait(context.Background(), host.Forever) // The upload ends with the stint.
+	a.done.Notify()                                 // This is for the next call.
 	return a.err
 }
 

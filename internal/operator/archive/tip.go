@@ -80,6 +80,11 @@ func (s source) tipAt(ctx context.Context, base baseID, number uint64) (*tip, er
 	for err == nil && t.Number < number {
 		t, err = s.advance(ctx, t)
 	}
+	if errors.Is(err, errUnlinked) && from.Number > 1 { // Nothing has shown that the first of them is in its place.
+		if before, unread := s.read(ctx, base, from.Number-1, headerOnly); unread == nil && !bytes.Equal(before.hash, from.Previous) {
+			return nil, from.damaged(errUnlinked)
+		}
+	}
 	return t, err
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 func TestEveryAnnexThatIsMissingAlteredOrMisplacedIsFound(t *testing.T) {
-	c := newChronicle(t, withShards(2))
+	c := newChronicle(t, withShards(4))
 	v := c.newVault()
 	a := v.follow(smallPages)
 	for range 3 {
