@@ -35,6 +35,9 @@ type Listener interface {
 // Clients is all the connections that a node has accepted, from clients, admins and other nodes.
 type Clients struct {
 	*nodeenv.Env
+	// Router must be set before the first call.
+	Router Router
+
 	listener     Listener
 	rounds       *host.Pace // This says whether the node is busy.
 	quotas       quotas

@@ -36,11 +36,13 @@ func (c *Client) countFollower(call *frontend.Call, change int64) bool {
 // admitFollower counts a follower's call until it is answered, or else answers it.
 func (c *Client) admitFollower(call *frontend.Call) bool {
 	request := call.Request
+	if request.GetReadControl() != nil {
+		return c.all.requireLevel(call, 2)
+	}
 	if request.GetReadRecords().GetSummary() == pb.ReadRecords_NONE || c.Who.Role == pki.Node {
 		return true
 	}
-	if err := c.all.Map().RequireLevel(2); err != nil {
-		call.Fail(pb.Reply_INVALID, "%v", err)
+	if !c.all.requireLevel(call, 2) {
 		return false
 	}
 	if call.Following = true; c.countFollower(call, 1) {

@@ -45,7 +45,8 @@ func (c *Client) admitPlan(call *frontend.Call) bool {
 		call.Fail(pb.Reply_INVALID, "%v", err)
 		return false
 	}
-	return true
+	_, isRoot := proof.IsPlanRoot(call.Request.Object)
+	return !isRoot || call.Request.GetCommit() == nil || c.all.requireLevel(call, 2)
 }
 
 // checkPlanWrite lets a root have one version, under its own ID, whoever asks. At level 2 it also refuses the old records,
@@ -61,8 +62,6 @@ func checkPlanWrite(m *pb.ClusterMap, request *pb.Request) error {
 	case request.GetOpen() != nil, request.GetResolve() != nil && !bytes.Equal(request.GetResolve().Id, id[:]),
 		t != nil && (!bytes.Equal(t.Id, id[:]) || t.Expected.GetVersion() != 0 || seal.IsDeletion(t) || seal.PlainSize(t)+seal.Overhead > maxRoot):
 		return errors.New("the root of a rollout's plan has one small version, under the rollout's ID")
-	case t != nil:
-		return m.RequireLevel(2)
 	}
 	return nil
 }

@@ -217,7 +217,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.router = route.New(env, c.Limits.Node, n.verifier, func(request *pb.Request, done func(*pb.Reply)) *frontend.Call {
 		return n.frontend.NewCall(request, done)
 	})
-	env.Map, env.Addresses = n.router.Map, c.Addresses
+	env.Map, env.Addresses, n.clients.Router = n.router.Map, c.Addresses, n.router
 	env.LongestTurn = n.rounds.LongestTurn
 	n.watches, n.names = watch.NewHub(env, n.router), notice.New(env, n.router.Ask)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)

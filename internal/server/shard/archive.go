@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // maxAccessChanges bounds those of one ControlPage, in bytes.
@@ -41,8 +40,6 @@ func (s *Set) arrivalMillis(c *frontend.Call) int64 {
 // So an archive stays current while the control group is down, though it can't then say that it is whole.
 func (s *Set) ServeControlPage(c *frontend.Call) {
 	switch call := c.Request.GetReadControl(); {
-	case s.Map().LevelInUse() < register.Level:
-		c.Fail(pb.Reply_INVALID, "the cluster can have no archive until its upgrade is finished: run ledgerlock finish-upgrade")
 	case !s.Time.KnowsTime():
 		c.Unavailable(cluster.UnknownTime)
 	case len(call.Seal) > 0:

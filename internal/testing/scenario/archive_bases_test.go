@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -91,4 +92,28 @@ func TestAnArchiveWhoseSignerANewCADoesNotListIsReadOnlyIfTheAdminSaysSo(t *test
 	must.Equal(t, errors.Is(read(next, false), archive.ErrFormerCA), true)
 	must.Do(read(next, true))
 	must.Fail(t, read(must.Get(next.Successor(nil, machine.Epoch)).CA, true), "no node of this cluster")
+}
+
+func TestAWipedNodeDoesNotClaimThatTheUpgradeIsUnfinished(t *testing.T) {
+	c := newCluster(t, beingUpgraded)
+	ask := func(want pb.Reply_Status) {
+		t.Helper()
+		for _, request := range []*pb.Request{
+			{Call: &pb.Request_ReadControl{ReadControl: new(pb.ReadControl)}},
+			{Call: &pb.Request_ReadRecords{ReadRecords: &pb.ReadRecords{From: new(pb.RecordsPosition), Summary: pb.ReadRecords_WITH_IDS}}},
+		} {
+			must.Equal(t, c.send(adminID, c.c, request).wait().Status, want)
+		}
+	}
+	ask(pb.Reply_INVALID)
+	must.Do(c.useLevel())
+	each(c.nodes, (*server).kill)
+	c.c.disk.Wipe()
+	c.c.start()
+	c.RunFor(time.Second)
+	ask(pb.Reply_UNAVAILABLE)
+	c.a.start()
+	c.b.start()
+	c.RunFor(patience)
+	ask(pb.Reply_OK)
 }
