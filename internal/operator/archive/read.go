@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -133,18 +132,12 @@ func (r *reading) takePages(all []page, size int64) error {
 			pages[i] = append(pages[i], p.records)
 		}
 	}
-	workers, errs := host.NewGroup(r.rt), make([]error, len(r.parts))
-	var taken atomic.Int64
-	for range min(partsAtOnce, len(r.parts)) {
-		workers.Go(func() {
-			for i := int(taken.Add(1)) - 1; i < len(r.parts); i = int(taken.Add(1)) - 1 {
-				if r.parts[i] != nil {
-					errs[i] = r.assemble(i, pages[i])
-				}
-			}
-		})
-	}
-	workers.Wait()
+	errs := make([]error, len(r.parts))
+	host.Each(r.rt, partsAtOnce, len(r.parts), func(i int) {
+		if r.parts[i] != nil {
+			errs[i] = r.assemble(i, pages[i])
+		}
+	})
 	if r.taken += size; r.sink.Progress != nil {
 		r.sink.Progress(fmt.Sprintf("reading the archive: %d of %d segments, %d of %d MiB", r.at.Number, r.Segments, r.taken>>20, r.Bytes>>20))
 	}

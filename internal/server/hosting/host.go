@@ -61,6 +61,7 @@ type Config struct {
 type Host struct {
 	Config
 	background *background.Share
+	planting   *host.Semaphore
 	learned    host.Signal  // This says that there is a newer map.
 	joined     atomic.Bool  // This is set once the node has joined its anchors and started its replicas.
 	shares     atomic.Int64 // The node's memory is divided among this many replicas.
@@ -83,7 +84,7 @@ type Host struct {
 // New returns a Host that has no replicas until Run.
 func New(c Config) *Host {
 	return &Host{
-		Config: c, background: background.NewShare(c.Runtime, c.Election, c.Log.WriteTime),
+		Config: c, background: background.NewShare(c.Runtime, c.Election, c.Log.WriteTime), planting: host.NewSemaphore(c.Runtime, storesAtOnce),
 		learned: c.Runtime.NewSignal(), salvage: salvage{sought: c.Runtime.NewSignal()},
 	}
 }
@@ -229,6 +230,9 @@ func (h *Host) reshape(m *pb.ClusterMap) error {
 	return h.WAL.Collect()
 }
 
+// storesAtOnce is how many are opened, or filled from seeds, side by side. Either waits for many syncs, and a seed takes up to about 50 MB of memory.
+const storesAtOnce = 16
+
 // startReplicas starts those that don't run yet, and discards the stores of all others.
 func (h *Host) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record) {
 	h.discardStores(promises)
@@ -236,14 +240,16 @@ func (h *Host) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record
 	h.shares.Store(int64(max(len(slices.DeleteFunc(slices.Clone(promises), func(p *pb.Promise) bool { return p.Shard == control.Group })), 1)))
 	h.failures.expect(len(promises))
 	running := len(h.replicas)
-	var errs []error
 	for _, promise := range promises {
 		if !slices.ContainsFunc(h.replicas, func(rep *hosted) bool { return rep.first.Shard == promise.Shard }) {
 			rep := &hosted{first: promise, shard: shard.Of(h.Router.GroupFor(promise)), log: logs[promise.Shard], goroutines: host.NewGroup(h.Runtime)}
-			h.replicas, errs = append(h.replicas, rep), append(errs, h.openHosted(rep))
+			h.replicas = append(h.replicas, rep)
 		}
 	}
-	for i, rep := range h.replicas[running:] { // Every store must have pinned its segments before any runs.
+	added := h.replicas[running:]
+	errs := make([]error, len(added))
+	host.Each(h.Runtime, storesAtOnce, len(added), func(i int) { errs[i] = h.openHosted(added[i]) })
+	for i, rep := range added { // Every store must have pinned its segments before any runs.
 		h.start(rep, errs[i])
 	}
 }
@@ -271,7 +277,7 @@ func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config
 	}
 	return g.Configure(replica.Config{
 		Runtime: h.Clock, Logger: stores.Logger, Log: h.Log, ElectionTimeout: h.Election, Timeout: h.Timeout, Health: h.Health, Store: stores,
-		Background: h.background, Share: h.share, Dial: h.dialTransfer, Seeds: h.LogDir, Ours: h.ours, LacksDate: h.lacksDate,
+		Background: h.background, Share: h.share, Dial: h.dialTransfer, Seeds: h.LogDir, Planting: h.planting, Ours: h.ours, LacksDate: h.lacksDate,
 		KnowsMap: h.knowsMap, StatusOf: h.statusOf, Map: h.Map,
 	})
 }

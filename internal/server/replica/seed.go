@@ -60,6 +60,10 @@ func (r *Replica) plant(ctx context.Context, file *backup.Reader, part *pb.Part)
 		log.Commit -= part.Inferred
 	}
 	r.unkept.Store(nil)
+	defer r.Planting.Enter(ctx)()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	entries, err := r.receive(ctx, r.store.Load().Import(), log, "a backup", func(frame transport.Incoming) error {
 		err := file.Read(frame)
 		if part.NeedsNewEpoch() {

@@ -35,6 +35,22 @@ func (g *Group) Wait() {
 	}
 }
 
+// Each does the jobs 0 to n-1, up to width at a time, and waits for them.
+func Each(rt Runtime, width, n int, job func(i int)) {
+	var taken atomic.Int64
+	work := func() {
+		for i := int(taken.Add(1)) - 1; i < n; i = int(taken.Add(1)) - 1 {
+			job(i)
+		}
+	}
+	helpers := NewGroup(rt)
+	for range min(width, n) - 1 {
+		helpers.Go(work)
+	}
+	work()
+	helpers.Wait()
+}
+
 // Mailbox carries values from many goroutines to one, which takes all that are waiting at once.
 // Its senders bound it.
 type Mailbox[T any] struct {
