@@ -95,6 +95,13 @@ func (j *Job) Charge(priority Priority, busy time.Duration) (rest time.Duration)
 	return rest
 }
 
+// End gives the job's part to the others at once. Otherwise many short jobs would leave most of the share unused.
+func (j *Job) End() {
+	j.share.mu.Lock()
+	defer j.share.mu.Unlock()
+	j.activeUntil = -1
+}
+
 // Rest is Charge, and then that rest, unless ctx ends first. Even a rest of 0 lets waiting goroutines run.
 func (j *Job) Rest(ctx context.Context, priority Priority, busy time.Duration) {
 	host.Sleep(ctx, j.share.rt, min(j.Charge(priority, busy), j.share.maxRest))

@@ -28,6 +28,7 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 	progress, stop := r.watch(ctx, conn)
 	defer stop()
 	pacer := r.newSourcePacer(request)
+	defer pacer.job.End()
 	send := func(frame *pb.Transfer) error {
 		defer pacer.begin()
 		progress(sourceTimeout)
