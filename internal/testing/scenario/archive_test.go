@@ -388,7 +388,7 @@ func TestAnArchiveKeepsMissingVersionsAndDamagedContentsAsTheyAre(t *testing.T) 
 	must.Equal(t, u.Backup.Parts[0].HasMissing, true)
 	must.Equal(t, slices.ContainsFunc(u.rows[0], func(row *pb.Transfer_Row) bool { _, lost := store.Lost(row); return lost }), true)
 	census := c.restoreFrom(u)[0]
-	must.Equal(t, len(census.Missing) == 1 && slices.Contains(missing, census.Missing[0]), true)
+	must.Equal(t, fmt.Sprint(census.Missing), fmt.Sprint(slices.DeleteFunc(slices.Clone(missing), func(m store.MissingVersions) bool { return m.Object == "" })))
 	must.Equal(t, fmt.Sprint(census.Lost, " of ", census.Gaps[0].Object), "1 of "+object)
 	must.Equal(t, census.Objects, len(c.verdicts)+1)
 	lacking := c.lacksExactly(missing)
