@@ -190,6 +190,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [the-load](the-load.md): A real overload, text, and what the load itself costs.
 - [figures-of-earlier-releases](figures-of-earlier-releases.md): The figures of the second and third releases.
 - [return-of-a-million](return-of-a-million.md): 900,000 appliances return, with a site down.
+- [second-release-at-scale](second-release-at-scale.md): Earlier releases on up to 48 nodes, and with 50 million records.
 
 ## Open bugs
 

@@ -335,7 +335,7 @@ These lists are as those releases gave them. [The changelog](../CHANGELOG.md) ha
 - A node's log works on devices with sectors of up to 64 KiB.
 - `bench --fleet` lets its clients move to their leaders before the load, for up to a minute. `--fresh` skips that.
 - `benchmarks/run.sh` also compares with Valkey and an older build, and measures fleets and runs of 60 s.
-- A [drill](../docs/scale.md#running-a-drill) includes a slow disk and a slow network, runs on seven nodes, and waits for a replacement that starts late.
+- A [drill](../docs/internals/drills.md) includes a slow disk and a slow network, runs on seven nodes, and waits for a replacement that starts late.
 
 ### Fixed
 

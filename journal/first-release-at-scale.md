@@ -24,7 +24,7 @@ cores in use, and 84% on the busiest, which were anchors. The node processes the
 
 ## 1,000 machines
 
-One [drill](../docs/scale.md#running-a-drill) of nine minutes, on build `242efe5`: 60,000 appliances at 20,000 commits/s, with a rotation every minute.
+One [drill](../docs/internals/drills.md) of nine minutes, on build `242efe5`: 60,000 appliances at 20,000 commits/s, with a rotation every minute.
 
 | Machines | Each has |
 |---|---|

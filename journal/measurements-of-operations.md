@@ -21,7 +21,7 @@ No answer was wrong or unknown in any run.
 
 ## A drill with both retentions
 
-A [drill](../docs/scale.md#running-a-drill) of 30 minutes, on build `0e58cfd`: 60,000 appliances made 25,000 calls a second, while history was kept for 15 minutes and contents for 10 s.
+A [drill](../docs/internals/drills.md) of 30 minutes, on build `0e58cfd`: 60,000 appliances made 25,000 calls a second, while history was kept for 15 minutes and contents for 10 s.
 One call in 20 sealed an old change again on the current head, so that only its record or the floor kept it from committing twice. The [checker](../docs/internals/testing.md) judged every answer.
 
 It had four nodes of 8 cores, three one-core anchors, and ten load machines of 4 cores, all [virtual](../docs/scale.md). Each node held three quarters of the records.

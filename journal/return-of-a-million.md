@@ -7,4 +7,73 @@ After an outage, with one of three sites still down, do 99% of 900,000 appliance
 One machine can't answer that. It [holds 90,000](signs-of-life.md), whose clients take more of its cores than the servers do, and its lost site answers with resets in place of silence.
 The smallest cluster that can has the target's servers, 24 machines of 8 cores in three sites, with 18 anchors, and 30 machines of 8 cores for the appliances.
 
-The first run failed, since `status` got no answer. The second asks whether the fixes hold there. What congested its network does not exist on loopback.
+A process there may open only 20,000 files, so each machine ran four nodes, and the cluster had 96 shards. The appliances' state directories were on tmpfs. Each run had new machines.
+
+## The first run, of `b19d4fda`
+
+**It failed, since `status` got no answer three times.** 99.67% were back within 60 s, and no answer was wrong.
+
+We had expected the handshakes' processor time to be the limit. But the servers' machines were 30 to 50% idle. On the one that we watched, the farm's tunnel, which has one thread, took 95% of a core for the first 30 s.
+So packets were the limit. Lost ones made clients dial again, nodes call themselves slow 130 times, and replicas leave their groups 414 times, restarts included. The nodes' hosts took 3 to 24% of their time.
+
+```
+10s measure
+    everyone:                    2010 verdicts/s, 0 closed, p50 36.5 ms, p99 105.7 ms, max 1380.2 ms
+20s power-off
+    everyone else:               3 verdicts/s, 0 closed, p50 79.2 ms, p99 455.3 ms, max 455.3 ms
+    their slowest second:        p50 79.2 ms, p99 455.3 ms, max 455.3 ms
+35s stop ...
+38s start ...
+55s rotate
+60s rotate
+70s power-on
+    new commits:                 1930 verdicts/s, 3736 closed, p50 42.3 ms, p99 12661.6 ms, max 55022.3 ms
+    a head and every verdict:    99.67% of 900000 within 1m0s, p50 14224.0 ms, p99 56808.0 ms, max 74688.0 ms
+    for each appliance:          1.41 connections, 1.41 handshakes
+    processor time for each:     2.87 ms of the nodes', 4.16 ms of its own
+    status, on a new connection: 10 answers, each from 54 nodes or more, p50 1502.9 ms, p99 9612.8 ms, max 9612.8 ms
+    the largest node:            704 MiB, with 16640 connections
+150s start ...
+    connections of a node:       457 to 13535 on 96 nodes by the next step, and not spread out
+    everyone:                    2002 verdicts/s, 87 closed, p50 30.5 ms, p99 96.7 ms, max 6548.0 ms
+    their slowest second:        p50 38.3 ms, p99 689.9 ms, max 2393.6 ms
+1745568 versions that the audit read
+900000 objects, 1745568 versions, 7783186 calls, 2100312 unknown, 1745568 committed, 172641 closed, 160520 not sent, 3604145 answered
+Error: 70s power-on: status got no answer 3 times
+```
+
+## The second run, of `972f0722`
+
+The question: do the fixes hold there? What congested that network does not exist on loopback.
+
+A status now answers with what it has, a full node refuses before the handshake, and a client starts no second handshake while TCP retries the first. A slow node keeps its clients while its peers are crowded.
+Fewer shards would probably have saved packets too, but we kept the workload as it was.
+
+**It passed,** and p99 fell from 57 to 31 s. The hosts were kinder too, and took 1 to 22%, so the gain is not the fixes' alone. One machine sent 4.2 million segments in the minute of the return, and 8% more as retransmissions.
+The connections did not spread out. 66 of the 96 nodes had called themselves slow at some time, and such a node got no clients back for ten minutes.
+
+```
+10s measure
+    everyone:                    1997 verdicts/s, 0 closed, p50 38.1 ms, p99 103.4 ms, max 4342.1 ms
+20s power-off
+    everyone else:               4 verdicts/s, 0 closed, p50 86.6 ms, p99 529.9 ms, max 529.9 ms
+    their slowest second:        p50 86.6 ms, p99 529.9 ms, max 529.9 ms
+35s stop ...
+38s start ...
+55s rotate
+60s rotate
+70s power-on
+    new commits:                 1914 verdicts/s, 562 closed, p50 25.2 ms, p99 9605.5 ms, max 34387.5 ms
+    a head and every verdict:    100.00% of 900000 within 1m0s, p50 10131.0 ms, p99 31374.0 ms, max 57119.0 ms
+    for each appliance:          1.23 connections, 1.23 handshakes, of which 0.11 ended unanswered and 0.12 later
+    processor time for each:     2.14 ms of the nodes', 2.95 ms of its own
+    status, on a new connection: 10 answers, each from 62 nodes or more, p50 5023.4 ms, p99 8915.2 ms, max 8915.2 ms
+    the largest node:            645 MiB, with 11231 connections
+150s start ...
+    connections of a node:       295 to 13469 on 96 nodes by the next step; without the 66 that have been slow, 8959 to 13244, so not spread out
+    everyone:                    1998 verdicts/s, 0 closed, p50 28.4 ms, p99 63.2 ms, max 2178.0 ms
+    their slowest second:        p50 28.8 ms, p99 656.4 ms, max 2024.7 ms
+1716163 versions that the audit read
+900000 objects, 1716163 versions, 6175737 calls, 547620 unknown, 1716163 committed, 164358 closed, 147033 not sent, 3600563 answered
+Every promise was kept.
+```

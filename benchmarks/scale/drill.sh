@@ -5,7 +5,7 @@
 #        drill.sh report  DIR START [flags] DIGEST...
 #        drill.sh stolen  DIR START FROM TO CPU...
 #
-# Runs a fleet and its faults on many machines. docs/scale.md has the steps.
+# Runs a fleet and its faults on many machines. docs/internals/drills.md has the steps.
 #
 # HOSTS has a line for each machine: "node HOST:PORT", "anchor HOST:PORT", "admin" or "fleet". A zone may follow an address.
 # It needs anchors in sets of $SET, or of three, one admin, and 7 nodes or more for the whole timetable.
