@@ -77,3 +77,7 @@ The connections did not spread out. 66 of the 96 nodes had called themselves slo
 900000 objects, 1716163 versions, 6175737 calls, 547620 unknown, 1716163 committed, 164358 closed, 147033 not sent, 3600563 answered
 Every promise was kept.
 ```
+
+## The third run
+
+The question: do the connections spread out now? A slow node keeps its clients until 5 s after any crowd, and is left empty only if it sends them away twice in ten minutes.
