@@ -28,7 +28,7 @@ func (s *search) salvageLogs(ctx context.Context, now view, copies []offer) (*pb
 		if p.close(); !log.Bequest {
 			continue
 		}
-		remains := replica.NewRemains(log.Commit)
+		remains := replica.NewSurvivingLogs(log.Commit)
 		unread := s.readLogs(ctx, child.Id, copies, log.Commit, func(frame *pb.Transfer) {
 			if frame.Offer != nil && child.Unborn { // A replica without a store names the founders, who are the voters as of the split.
 				frame.Offer.Commit = max(frame.Offer.Commit, log.Commit)

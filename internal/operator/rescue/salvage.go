@@ -17,7 +17,7 @@ import (
 )
 
 // A salvage reads every copy of a shard: each replica's store, the damaged ones that it has put aside, and those of former replicas. It takes
-// the one that reaches furthest, adds the committed entries that any log has beyond it (replica/remains.go), and gets
+// the one that reaches furthest, adds the committed entries that any log has beyond it (replica/surviving_logs.go), and gets
 // contents that are damaged there from the others (mender.go). It names each copy that it could not read.
 
 // maxAsides bounds how many stores one replica is asked for, besides its own.
@@ -25,7 +25,7 @@ const maxAsides = 16
 
 // String names the copy.
 func (o offer) String() string {
-	if o.Aside >= replica.FirstKept {
+	if o.Aside >= pb.FirstKept {
 		return o.node.Name + "'s store of a former replica"
 	} else if o.Aside != 0 {
 		return o.node.Name + "'s store that is aside"
@@ -46,16 +46,16 @@ func (a *Admin) withAsides(ctx context.Context, v view, shard *pb.ShardInfo, off
 			offers, offered = append(offers, own...), len(own) > 0
 		}
 		offers = append(offers, a.offersFrom(ctx, node, shard.Id, 1, maxAsides, offered)...)
-		offers = append(offers, a.offersFrom(ctx, node, shard.Id, replica.FirstKept, maxAsides, offered)...)
+		offers = append(offers, a.offersFrom(ctx, node, shard.Id, pb.FirstKept, maxAsides, offered)...)
 	}
 	for _, node := range a.removed {
 		offers = append(offers, a.offersFrom(ctx, node, shard.Id, 0, 1, false)...)
 		offers = append(offers, a.offersFrom(ctx, node, shard.Id, 1, maxAsides, false)...)
-		offers = append(offers, a.offersFrom(ctx, node, shard.Id, replica.FirstKept, maxAsides, true)...)
+		offers = append(offers, a.offersFrom(ctx, node, shard.Id, pb.FirstKept, maxAsides, true)...)
 	}
 	// An empty store of a former replica must not stand in for members that are silent.
 	offers = slices.DeleteFunc(offers, func(o offer) bool {
-		return o.LastIndex == 0 && o.Unreadable == "" && (o.Aside >= replica.FirstKept || shard.MemberOn(o.node.Id) == nil)
+		return o.LastIndex == 0 && o.Unreadable == "" && (o.Aside >= pb.FirstKept || shard.MemberOn(o.node.Id) == nil)
 	})
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.Commit, a.Commit) })
 	return offers
@@ -284,8 +284,8 @@ func (c *copier) salvageBest(ctx context.Context, now view, copies []offer, sett
 }
 
 // gatherRemains fetches what the replicas have left of their logs after an entry, and names those that fail to send it.
-func (c *copier) gatherRemains(ctx context.Context, shard uint32, copies []offer, after uint64) (remains *replica.Remains, unread []string) {
-	remains = replica.NewRemains(after)
+func (c *copier) gatherRemains(ctx context.Context, shard uint32, copies []offer, after uint64) (remains *replica.SurvivingLogs, unread []string) {
+	remains = replica.NewSurvivingLogs(after)
 	return remains, c.readLogs(ctx, shard, copies, after, remains.Add)
 }
 
@@ -308,7 +308,7 @@ func (c *copier) readLogs(ctx context.Context, shard uint32, copies []offer, aft
 		return nil
 	}
 	for _, o := range copies {
-		if o.Aside != 0 && o.Aside < replica.FirstKept { // Its replica's own store comes with the same log.
+		if o.Aside != 0 && o.Aside < pb.FirstKept { // Its replica's own store comes with the same log.
 			continue
 		}
 		if err := fetch(o); err != nil {

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
-	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -40,7 +40,7 @@ func (a *API) changeMapIfRoom(c *frontend.Call, change *pb.MapChange) {
 // roomForSplit checks that a node can copy half of a shard.
 func roomForSplit(name string, status *pb.NodeStatus, shard uint32) error {
 	f := status.GetFigures()
-	disk := replica.Disk{Reserve: int64(f.GetDiskReserveBytes()), Free: int64(f.GetDiskFreeBytes())}
+	disk := anchoredlog.Disk{Reserve: int64(f.GetDiskReserveBytes()), Free: int64(f.GetDiskFreeBytes())}
 	for _, r := range status.GetReplicas() {
 		if half := int64(r.Figures.GetDiskBytes() / 2); r.Shard == shard && f.GetDiskBytes() > 0 && disk.Reserve > 0 && !disk.FitsCopy(half) {
 			return fmt.Errorf("%s has too little disk space to split shard %d: the copy needs about %d MiB, and only %d MiB are free, with a reserve of %d MiB",

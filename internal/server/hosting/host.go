@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/server/background"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
@@ -44,8 +45,8 @@ type Config struct {
 
 	Anchors *anchor.Set
 	WAL     *wal.Log
-	Log     *replica.Log // This writes to WAL, and anchors what it has written.
-	LogDir  host.Dir     // This is for the files beside the log.
+	Log     *anchoredlog.Log // This writes to WAL, and anchors what it has written.
+	LogDir  host.Dir         // This is for the files beside the log.
 
 	// These are as in node.Config.
 	StoreFS       vfs.FS

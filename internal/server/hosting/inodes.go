@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -17,16 +17,16 @@ const (
 )
 
 // measureInodes returns the zero value if the file system has no limit, or is not this machine's.
-func (w *diskWatcher) measureInodes() replica.Inodes {
+func (w *diskWatcher) measureInodes() anchoredlog.Inodes {
 	if w.StoreFS != vfs.Default {
-		return replica.Inodes{}
+		return anchoredlog.Inodes{}
 	}
 	space := host.SpaceOf(w.StoreDir)
-	return replica.InodesOf(space.Inodes, space.FreeInodes, w.inodeBallast)
+	return anchoredlog.InodesOf(space.Inodes, space.FreeInodes, w.inodeBallast)
 }
 
 // tendInodeBallast lets the ballast go once the inodes have run out, and holds it again when there are enough.
-func (w *diskWatcher) tendInodeBallast(disk *replica.Disk) {
+func (w *diskWatcher) tendInodeBallast(disk *anchoredlog.Disk) {
 	switch removed := w.Map().Node(w.ID) == nil; {
 	case w.inodeBallast > 0 && (removed || w.steady >= steadyAfter && disk.Inodes.Exhausted()):
 		w.dropInodeBallast()

@@ -133,7 +133,7 @@ func (h *Host) serveKept(conn *transport.Conn, request *pb.TransferRequest, own 
 		shard, isStore := shardOfStore(stem)
 		return !isStore || shard != g.Id || h.mayUse(stem, own)
 	})
-	i := int(request.Aside - replica.FirstKept)
+	i := int(request.Aside - pb.FirstKept)
 	if slices.Sort(names); i >= len(names) {
 		return nil
 	}

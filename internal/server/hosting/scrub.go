@@ -9,12 +9,12 @@ func (h *Host) Scrub() {
 		for i, first := 0, turn; i < len(groups); i++ {
 			at := (first + i) % len(groups)
 			if r := shard.Of(groups[at]).Replica(); r != nil {
-				if !read && r.Scrub() {
+				if !read && r.Scrubber.Scrub() {
 					read, turn = true, at+1
 				}
-				r.Mend(h.Ctx)
-				r.MendFromElsewhere(h.Ctx, h.Map())
-				r.MendFromLog()
+				r.Scrubber.Mend(h.Ctx)
+				r.Scrubber.MendFromOtherStores(h.Ctx, h.Map())
+				r.Scrubber.MendFromLog()
 			}
 		}
 	}

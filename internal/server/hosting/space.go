@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// This file measures the node's disk. internal/server/replica/space.go has the thresholds.
+// This file measures the node's disk. internal/server/anchoredlog/space.go has the thresholds.
 //
 // A part of the reserve is ballast: space that an empty file has set aside. The node deletes that file when the disk is
 // nearly full, so that it can start and read even if another program has taken all the rest. It waits until the free

@@ -35,17 +35,17 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 	} else if offered := h.offered.Load(); r == nil && offered != nil && request.Progress.GetPatch() != nil {
 		r = offered.replicas[request.Source()] // A peer is being salvaged too. An old disk can vouch for rows as well as any.
 	}
-	if request.Aside >= replica.FirstKept && conn.Peer().Role == pki.Admin {
+	if request.Aside >= pb.FirstKept && conn.Peer().Role == pki.Admin {
 		return h.serveKept(conn, request, r)
 	}
-	if request.Aside >= replica.FirstKept && request.Chunk != 0 {
+	if request.Aside >= pb.FirstKept && request.Chunk != 0 {
 		return h.serveKeptContents(conn, request, r)
 	}
 	if r == nil {
 		return nil // It has not started yet, and the asker tries again.
 	}
 	if request.Pieces && conn.Peer().Role == pki.Admin {
-		return r.ServeRemains(h.Ctx, conn, request)
+		return r.ServeSurvivingLog(h.Ctx, conn, request)
 	}
 	return r.Serve(h.Ctx, conn, request)
 }
@@ -68,7 +68,7 @@ func (h *Host) serveKeptContents(conn *transport.Conn, request *pb.TransferReque
 		return !isStore || shard != g.Id || own != nil && name == inUse
 	})
 	var kept *store.Config
-	if i := int(request.Aside - replica.FirstKept); i < len(names) {
+	if i := int(request.Aside - pb.FirstKept); i < len(names) {
 		slices.Sort(names)
 		kept = new(h.replicaConfig(g, request.Promise).Store)
 		kept.Dir = h.StoreFS.PathJoin(h.StoreDir, names[i])

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
 	"github.com/ledgerlock/ledgerlock/internal/server/adminapi"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/contact"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
@@ -88,7 +89,7 @@ type node struct {
 
 	verifier *proof.Verifier
 	rounds   *host.Pace
-	log      *replica.Log
+	log      *anchoredlog.Log
 	anchors  *anchor.Set
 
 	frontend *frontend.Server
@@ -212,7 +213,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	if err := cmp.Or(accesslog.CheckFirstMap(c.Map), env.Access.Load(c.LogDir)); err != nil {
 		return nil, err
 	}
-	n.log = replica.NewLog(c.Runtime, disk, n.rounds)
+	n.log = anchoredlog.New(c.Runtime, disk, n.rounds)
 	n.clients = access.New(env, c.Listener, n.rounds)
 	n.router = route.New(env, c.Limits.Node, n.verifier, func(request *pb.Request, done func(*pb.Reply)) *frontend.Call {
 		return n.frontend.NewCall(request, done)

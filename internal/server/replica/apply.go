@@ -47,19 +47,34 @@ const (
 	laggingHint = 1
 )
 
+// applyState is how far the member is with the entry that it has last begun. An entry that needs the
+// disk leads from betweenEntries to inBackground, and then through resumable back, or to applyFailed.
+type applyState byte
+
+const (
+	betweenEntries applyState = iota
+	// inBackground means that a goroutine is applying the rest of the entry. It owns the machine, the
+	// entry and the reader.
+	inBackground
+	// resumable means that it has finished, and the member has yet to go on with later entries.
+	resumable
+	// applyFailed lasts until the member leaves its group.
+	applyFailed
+)
+
+// midEntry reports whether the store holds only a part of an entry. Then neither a checkpoint nor
+// another entry may begin.
+func (a *applier) midEntry() bool { return a.applying == inBackground || a.applying == applyFailed }
+
 type applier struct {
 	committed []*raftpb.Entry // These wait to be applied. No element is overwritten, so a reader may look at them.
 	runs      []committedRun  // This is how Raft handed them over.
-	// midEntry is set while the store holds only a part of an entry, and then no checkpoint may begin. It stays set after a failure.
-	midEntry bool
-	reading  bool // A goroutine is applying the rest of that entry. It owns the machine, the entry and the reader.
-	// interrupted is set from then until the member has gone on with later entries.
-	interrupted bool
-	overfull    bool // So much waits behind it that the member takes no more entries.
-	reader      reader
-	movedAt     time.Duration   // This is about when that goroutine last made progress.
-	lagging     map[uint64]bool // This is what each follower has last said of itself.
-	staying
+	applying  applyState
+	overfull  bool // So much waits behind it that the member takes no more entries.
+	reader    reader
+	movedAt   time.Duration   // This is about when that goroutine last made progress.
+	lagging   map[uint64]bool // This is what each follower has last said of itself.
+	blockedEntry
 }
 
 type committedRun struct {
@@ -94,13 +109,14 @@ func (m *member) tellApplied() {
 
 // applyCommitted applies entries until none is left, or one needs the disk.
 func (m *member) applyCommitted(ctx context.Context) error {
-	for len(m.committed) > 0 && !m.midEntry {
+	for len(m.committed) > 0 && !m.midEntry() {
 		e := m.committed[0]
 		m.committed = m.committed[1:]
 		err := m.applyAny(e)
-		if m.midEntry = err != nil; errors.Is(err, ErrNeedsDisk) {
+		if errors.Is(err, ErrNeedsDisk) {
 			m.finishInBackground(ctx)
 		} else if err != nil {
+			m.applying = applyFailed
 			return err
 		}
 	}
@@ -112,7 +128,7 @@ func (m *member) applyCommitted(ctx context.Context) error {
 
 func (m *member) finishInBackground(ctx context.Context) {
 	r, ahead := &m.reader, m.committed
-	m.reading, m.interrupted, m.movedAt = true, true, m.Runtime.Elapsed()
+	m.applying, m.movedAt = inBackground, m.Runtime.Elapsed()
 	m.Runtime.Go(func() {
 		fetched := false
 		r.began = m.Runtime.Elapsed()
@@ -130,12 +146,13 @@ func (m *member) finishInBackground(ctx context.Context) {
 
 // finished takes the outcome of finishInBackground.
 func (m *member) finished(err error) error {
-	if m.reading, m.overfull = false, false; err == nil {
-		m.midEntry = false
+	if m.overfull = false; err == nil {
+		m.applying = resumable
 		m.applied.Store(m.entry.Index)
 		m.tellApplied()
 		return nil
 	}
+	m.applying = applyFailed
 	return m.failedToApply(err)
 }
 
@@ -209,7 +226,7 @@ func (e *earlyReads) waiting(now time.Duration) time.Duration {
 // readWaiting is how long the member's entries, or its early reads, have stood still for the disk.
 func (m *member) readWaiting() time.Duration {
 	now := m.Runtime.Elapsed()
-	if !m.reading {
+	if m.applying != inBackground {
 		return m.earlyReads.waiting(now)
 	}
 	return max(m.earlyReads.waiting(now), now-m.movedAt)
@@ -226,14 +243,14 @@ func (m *member) reviewApplying() {
 	if m.reader.moved.Swap(false) {
 		m.movedAt = m.Runtime.Elapsed()
 	}
-	m.reviewStaying()
+	m.reviewBlockedEntry()
 	_, last := m.tail.end()
-	m.overfull = (m.reading || m.stuck != nil) && m.tail.outweighs(m.applied.Load(), last.Index, 3*m.Sizes.Checkpoint)
+	m.overfull = (m.applying == inBackground || m.blockedBy != nil) && m.tail.outweighs(m.applied.Load(), last.Index, 3*m.Sizes.Checkpoint)
 }
 
 // tellLag adds the hint to a message that is about to be sent.
 func (m *member) tellLag(message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgHeartbeatResp && (m.lags() || m.unsound || m.retiring) {
+	if message.GetType() == raftpb.MsgHeartbeatResp && (m.lags() || m.storeDamaged || m.retiring) {
 		message.Index = new(uint64(laggingHint))
 	}
 }

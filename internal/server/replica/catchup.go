@@ -59,7 +59,7 @@ func (m *member) loadForFollowers() {
 	run := h.from(next.first)
 	m.loading = true
 	m.Runtime.Go(func() {
-		next.entries, next.err = readBack(m.Log.wal, next.first, run)
+		next.entries, next.err = readBack(m.Log.WAL, next.first, run)
 		m.inbox.Put(event{loaded: &next})
 	})
 }
@@ -98,11 +98,11 @@ func (m *member) slowestHeardWithin(period, earliest time.Duration) uint64 {
 // A disk that has less than another reserve to spare keeps none for them.
 func (m *member) keepSegments() (freed bool) {
 	slowest := m.slowestHeardWithin(expectedFor*m.ElectionTimeout, m.joinedAt)
-	if disk := m.Log.Disk(); slowest >= m.applied.Load() || disk.spare() < disk.Reserve {
+	if disk := m.Log.Disk(); slowest >= m.applied.Load() || disk.Spare() < disk.Reserve {
 		slowest = math.MaxUint64
 	}
 	freed = m.keeping && slowest > m.keptFor
 	m.keeping, m.keptFor = slowest != math.MaxUint64, slowest
-	m.Log.wal.KeepAfter(m.shard, slowest)
+	m.Log.WAL.KeepAfter(m.shard, slowest)
 	return freed
 }

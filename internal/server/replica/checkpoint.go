@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/background"
@@ -42,13 +43,13 @@ func (m *member) checkpointIfDue() {
 	if m.unstored == 0 || m.limit == 0 {
 		// At random, so that a node's replicas, and a shard's, take turns.
 		m.limit = m.Sizes.Checkpoint/2 + int(host.Random()%uint64(m.Sizes.Checkpoint/2+1))
-		m.deadline, m.taken = now+host.Jitter(checkpointEvery), m.Log.wal.Taken()
+		m.deadline, m.taken = now+host.Jitter(checkpointEvery), m.Log.WAL.Taken()
 	}
 	if !m.checkpointing && m.unstored-m.compacted > m.Sizes.Keep/4 {
 		m.compact()
 	}
 	switch {
-	case m.checkpointing, m.midEntry:
+	case m.checkpointing, m.midEntry():
 	case m.checkpointDue(now) && m.fitsCheckpoint(m.unstored):
 		m.unstored, m.limit, m.overdue = 0, 0, false
 		m.advise(m.state)
@@ -80,7 +81,7 @@ func (m *member) nextChore() time.Duration {
 // checkpointDue also counts what the whole log has taken of a disk with little room, since one small entry can hold a segment.
 func (m *member) checkpointDue(now time.Duration) bool {
 	return m.unstored > 0 && (m.unstored >= min(m.limit, m.Sizes.Checkpoint) || now >= m.deadline || m.overdue ||
-		m.Log.wal.Taken()-m.taken > m.Log.Disk().Batch())
+		m.Log.WAL.Taken()-m.taken > m.Log.Disk().Batch())
 }
 
 func (m *member) inBackground(write func() error) {
@@ -95,18 +96,18 @@ func (m *member) inBackground(write func() error) {
 // tidy writes a checkpoint or takes a step of collection, and then deletes the segments that this has freed.
 func (r *Replica) tidy(write func() error) error {
 	// A sweep that meets damaged contents stops there until they are mended. That is no reason to give up the store.
-	if err := write(); err != nil && !r.mendable(err) && !r.collectsInVain(err) {
+	if err := write(); err != nil && !r.Scrubber.TakesOn(err) && !r.collectsInVain(err) {
 		return err
 	}
-	r.Log.wal.Stored(r.shard, r.store.Load().Stored().Index)
-	return r.Log.wal.Collect()
+	r.Log.WAL.Stored(r.shard, r.store.Load().Stored().Index)
+	return r.Log.WAL.Collect()
 }
 
 func (m *member) checkpointed(c *checkpoint) error {
 	m.checkpointing, m.nextCollect = false, m.elections(collectEvery)
 	if m.state.Collecting() {
 		rest := max(m.collection.Charge(background.Routine, c.took), c.took) // Its steps are long.
-		if disk := m.Log.Disk(); disk.spare() < disk.Reserve {               // Commits will soon wait for this very space.
+		if disk := m.Log.Disk(); disk.Spare() < disk.Reserve {               // Commits will soon wait for this very space.
 			rest = c.took
 		}
 		m.nextCollect = m.Runtime.Elapsed() + rest
@@ -128,4 +129,24 @@ func (m *member) swamped() bool {
 		return m.overfull
 	}
 	return m.overfull || m.checkpointing && m.unstored > 3*m.Sizes.Checkpoint
+}
+
+// CheckpointSoon has the store take what has been applied, without waiting for more to gather.
+func (r *Replica) CheckpointSoon() { r.put(event{flush: true}) }
+
+// flush waits a while for the store to take what has been applied, so that a transfer has few entries.
+func (r *Replica) flush(ctx context.Context) {
+	applied := r.applied.Load()
+	r.poll(ctx, func() bool { return r.store.Load().Stored().Index >= applied || !r.put(event{flush: true}) })
+}
+
+// unstoredAfter is the weight of the entries after an index that only the log has.
+func (r *Replica) unstoredAfter(index uint64) (total int) {
+	_, entries, _ := r.tail.after(r.store.Load().Stored())
+	for _, e := range entries {
+		if e.GetIndex() > index {
+			total += weight(e)
+		}
+	}
+	return total
 }

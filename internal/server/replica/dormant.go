@@ -130,8 +130,8 @@ func (m *member) noteIdleness() {
 // idle reports whether the member has nothing under way, and nothing to do on its next tick.
 func (m *member) idle() bool {
 	_, last := m.tail.end()
-	settled := last.Index == m.applied.Load() && len(m.writes) == 0 && m.voteAnchored() && !m.midEntry && !m.stalled
-	return settled && !m.mustGo() && m.stuck == nil && !m.confirmsRetention() && m.Shard().Settled() && m.Map().LevelInUse() >= dormancyLevel
+	settled := last.Index == m.applied.Load() && len(m.writes) == 0 && m.voteAnchored() && !m.midEntry() && !m.stalled
+	return settled && !m.mustGo() && m.blockedBy == nil && !m.confirmsRetention() && m.Shard().Settled() && m.Map().LevelInUse() >= dormancyLevel
 }
 
 // exchangesAsFollower returns nil unless the leader is dormant.

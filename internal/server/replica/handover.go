@@ -72,7 +72,7 @@ func (m *member) neededToCatchUp() bool {
 }
 
 // mustGo reports whether any successor will do.
-func (m *member) mustGo() bool { return m.retiring || m.nextToGo || m.unsound }
+func (m *member) mustGo() bool { return m.retiring || m.nextToGo || m.storeDamaged }
 
 func (m *member) fitSuccessor() (successor uint64) {
 	preferred, short := m.rightfulLeader(), m.Log.Disk().Short

@@ -100,17 +100,10 @@ func (p *sourcePacer) rest(ctx context.Context, frame *pb.Transfer) {
 	}
 }
 
-// WriteTime is how long the slowest of the latest writes has waited for the disk and the anchors, beyond their distance.
-func (l *Log) WriteTime() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return max(max(l.lastWrite, l.worstWrite, l.Waiting())-l.Distance(), 0)
-}
-
 // claimNode runs on each tick. While callers wait for this member to start or to apply, background work leaves it the machine.
 func (m *member) claimNode() {
 	leads := m.raft.BasicStatus().Lead == m.id
-	m.recovering.Store(leads && m.midEntry)
+	m.recovering.Store(leads && m.midEntry())
 	if electing := m.Leader() == 0 && m.Tenure() <= m.Timeout(); electing || leads && m.lags() {
 		m.recovery.Charge(background.Awaited, 0)
 	}

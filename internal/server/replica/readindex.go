@@ -63,7 +63,7 @@ func (m *member) startReads() bool {
 		return false
 	}
 	m.serial, m.nextReads = m.serial+1, now+m.batchSpacing()
-	m.rounds = append(m.rounds, readRound{serial: m.serial, calls: m.dequeue(), began: now, confirmation: m.Log.anchors.Load().Confirm(m.inbox.Notify)})
+	m.rounds = append(m.rounds, readRound{serial: m.serial, calls: m.dequeue(), began: now, confirmation: m.Log.Anchors().Confirm(m.inbox.Notify)})
 	m.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, m.serial))
 	return true
 }
@@ -81,17 +81,18 @@ func (m *member) noteReadIndexes(states []raft.ReadState) {
 
 // answerReads passes the rounds that are complete to the state machine, as an entry with no requests.
 func (m *member) answerReads(ctx context.Context) error {
-	for len(m.rounds) > 0 && !m.midEntry {
+	for len(m.rounds) > 0 && !m.midEntry() {
 		r, applied := m.rounds[0], m.applied.Load()
-		if r.index == 0 || r.index > applied || !m.Log.anchors.Load().Confirmed(r.confirmation) {
+		if r.index == 0 || r.index > applied || !m.Log.Anchors().Confirmed(r.confirmation) {
 			break
 		}
 		m.rounds = slices.Delete(m.rounds, 0, 1)
 		m.entry = Entry{Index: applied, TimeMillis: m.Runtime.Now().UnixMilli(), Requests: m.entry.Requests[:0], Calls: r.calls}
 		err := m.machine.Apply(&m.entry)
-		if m.midEntry = err != nil; errors.Is(err, ErrNeedsDisk) {
+		if errors.Is(err, ErrNeedsDisk) {
 			m.finishInBackground(ctx)
 		} else if err != nil {
+			m.applying = applyFailed
 			return err
 		}
 	}
@@ -100,7 +101,7 @@ func (m *member) answerReads(ctx context.Context) error {
 
 // confirmationWaiting is how long the oldest round has waited for the leader's own anchors.
 func (m *member) confirmationWaiting() time.Duration {
-	if len(m.rounds) == 0 || m.Log.anchors.Load().Confirmed(m.rounds[0].confirmation) {
+	if len(m.rounds) == 0 || m.Log.Anchors().Confirmed(m.rounds[0].confirmation) {
 		return 0
 	}
 	return m.Runtime.Elapsed() - m.rounds[0].began
@@ -114,7 +115,7 @@ func vouchesForReads(message *raftpb.Message) bool {
 // sendOnceConfirmed sends such a message when the anchors allow. The leader repeats its heartbeat if that takes long.
 // Anchors on slow disks may take longer than the leader waits for a sign of life. So meanwhile it gets answers that count for no round.
 func (m *member) sendOnceConfirmed(message *raftpb.Message) {
-	send, anchors, now := m.Send, m.Log.anchors.Load(), m.Runtime.Elapsed()
+	send, anchors, now := m.Send, m.Log.Anchors(), m.Runtime.Elapsed()
 	waiting := !anchors.Confirmed(m.heldBack)
 	if waiting && now-m.heldBackAt > m.ElectionTimeout/3 {
 		plain := proto.CloneOf(message)

@@ -13,14 +13,6 @@ import (
 // This file has what a replica does differently when most of its node's anchors are in other sites (anchor/distance.go).
 // Its answers also go to the leader through the anchors (anchor/relay.go), and as a leader it keeps more batches under way.
 
-// Distance is the part of a write's time that is the way to anchors in other sites and back.
-func (l *Log) Distance() time.Duration {
-	if anchors := l.anchors.Load(); anchors != nil {
-		return anchors.Distance()
-	}
-	return 0
-}
-
 // batchesUnderWay is how many entries may wait to be committed, or rounds of reads to be answered, before calls gather.
 // Over a distance it allows for followers that can't relay, and so take two round trips.
 func (m *member) batchesUnderWay() int {
@@ -32,10 +24,10 @@ func (m *member) batchesUnderWay() int {
 
 // batchSpacing is the least time from one entry, or one round of reads, to the next.
 func (m *member) batchSpacing() time.Duration {
-	if m.Log.pace.InStep() { // Calls come once in a round, and all shards propose them in the same turn.
+	if m.Log.Pace.InStep() { // Calls come once in a round, and all shards propose them in the same turn.
 		return m.Log.Distance() / anchor.BatchesPerTrip
 	}
-	return max(m.Log.pace.Round(), m.Log.Distance()/anchor.BatchesPerTrip)
+	return max(m.Log.Pace.Round(), m.Log.Distance()/anchor.BatchesPerTrip)
 }
 
 // relaysOf returns the answers that are worth sending through the anchors, among some that wait only for those.

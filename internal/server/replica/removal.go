@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/scrub"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -13,11 +14,11 @@ import (
 // The store of a replica that has been removed may go at once only if the replica has seen its successors take over.
 // Otherwise they could not ask it for what they lacked, and they may have lost everything since.
 
-// witnessedFor is how long that knowledge holds, in time-outs.
-const witnessedFor = 100
+// groupKnownFor is how long that knowledge holds, in time-outs.
+const groupKnownFor = 100
 
-// witness belongs to the replica's goroutine.
-type witness struct {
+// lastSeenGroup belongs to the replica's goroutine.
+type lastSeenGroup struct {
 	group   []uint64      // These are the voters and learners as of when the replica last heard from a leader.
 	groupAt time.Duration // This is when that was.
 }
@@ -37,10 +38,8 @@ func (m *member) noteGroup() {
 // and none of those has been asking it for contents.
 func (r *Replica) Succeeded(by *pb.ShardInfo) bool {
 	now := r.Runtime.Elapsed()
-	r.scrubbing.Lock()
-	defer r.scrubbing.Unlock()
 	unseen := func(m *pb.Member) bool { return !m.Joining && !m.Leaving && !slices.Contains(r.group, m.Replica) }
-	return by != nil && now-r.groupAt < witnessedFor*r.Timeout() && now >= r.neededUntil && !slices.ContainsFunc(by.Members, unseen)
+	return by != nil && now-r.groupAt < groupKnownFor*r.Timeout() && now >= r.Scrubber.NeededUntil() && !slices.ContainsFunc(by.Members, unseen)
 }
 
 // Superfluous reports whether nobody needs an old store of a shard. That may also hold the ranges that have been split off since.
@@ -57,10 +56,10 @@ func splitOff(child, from *pb.ShardInfo) bool {
 }
 
 // awaitedFor is how long a repair waits for the shards that were split off, in election time-outs. Each asks several times meanwhile.
-const awaitedFor = 4 * mendAgainAfter
+const awaitedFor = 4 * scrub.MendAgainAfter
 
-// awaitChildren lets those shards search a store that is aside, before it is deleted. Its replacement lacks their rows.
-func (r *Replica) awaitChildren(ctx context.Context) {
+// awaitChildren lets those shards search a store that is quarantined, before it is deleted. Its replacement lacks their rows.
+func (r *repairer) awaitChildren(ctx context.Context) {
 	seeks := func(child *pb.ShardInfo) bool {
 		return splitOff(child, r.Shard()) && slices.ContainsFunc(child.Members, func(m *pb.Member) bool {
 			return replicaIn(r.StatusOf(m.Node), child.Id).GetStore().GetSeeking()

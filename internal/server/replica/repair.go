@@ -15,6 +15,29 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
+// repairer is a replica while it is out of its group, as member is one while it takes part in Raft.
+// All of it belongs to the replica's goroutine. It tries these sources, in this order:
+//
+//	repair_seed.go     a part of a backup
+//	repair_copy.go     a peer's store and log, unless its own log will do
+//	splitchild.go      the shard that it was split from
+//	repair_splice.go   the entries that are left in damaged logs
+//	repair_rebuild.go  its own quarantined store, with its peers' rows
+//
+// Every copy waits for room (repair_space.go), and searches the disk for contents that its source
+// lacks (repair_contents.go).
+type repairer struct {
+	*Replica
+	importing   *store.Import // This holds what peers have sent so far in this repair. It may be nil.
+	copied      int           // The last transfer copied this many bytes.
+	pastDamage  bool          // No source can send all contents, so the repair accepts placeholders for the rest.
+	copyingSeed bool          // The replica is copying from a seed.
+	ready       bool          // The replica is a split child, and has told its parent that it may give up the range.
+	nextRebuild time.Duration // No rebuild begins before this time.
+	copyRoom
+	ownDisk
+}
+
 // keeps reports whether adopting a log keeps a promise. Either the log has all that the promised
 // one could have helped to commit, or it is from a leader that Raft has already made sure of.
 // A higher last term alone is not enough: that may be a leader deposed before the promised term.
@@ -26,7 +49,7 @@ func keeps(log *pb.Offer, p *pb.Promise) bool {
 }
 
 // adopt replaces the replica's log with one that keeps its promise, and that follows its store.
-func (r *Replica) adopt(log *pb.Offer, entries []*raftpb.Entry) {
+func (r *repairer) adopt(log *pb.Offer, entries []*raftpb.Entry) {
 	r.tail.reset(adoptedState(log, r.promise), r.store.Load().Stored(), entries)
 }
 
@@ -52,7 +75,7 @@ const repairPause = 200 * time.Millisecond
 
 // repair returns once the replica's tail and store keep its promise. Any intact log of the group will do,
 // a stale peer's and its own included, with or without a leader. If there is none, it keeps looking.
-func (r *Replica) repair(ctx context.Context, leader uint32) error {
+func (r *repairer) repair(ctx context.Context, leader uint32) error {
 	if r.promise.Stamp == nil && (r.newcomer() || r.uninitialized()) {
 		r.setProblem("new: looking for a peer to copy")
 	} else if leader == 0 {
@@ -122,8 +145,8 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 		if !host.Sleep(ctx, r.Runtime, host.Jitter(repairPause)) {
 			return ctx.Err()
 		}
-		if r.mayPutBack() {
-			if err := r.putBack(); err != nil {
+		if r.mayReinstate() {
+			if err := r.reinstate(); err != nil {
 				return err
 			}
 		}
@@ -131,7 +154,7 @@ func (r *Replica) repair(ctx context.Context, leader uint32) error {
 }
 
 // sources lists the nodes to ask for a log, in order. A follower that is behind names its leader.
-func (r *Replica) sources(leader uint32) (nodes []uint32) {
+func (r *repairer) sources(leader uint32) (nodes []uint32) {
 	self := pb.NodeOf(r.id)
 	if leader != 0 {
 		nodes = append(nodes, leader)
@@ -154,7 +177,7 @@ func unfit(log *pb.Offer) error {
 	return sourceError{fmt.Errorf("its log ends at entry %d of term %d", log.LastIndex, log.LastTerm)}
 }
 
-func (r *Replica) repairFromSelf() error {
+func (r *repairer) repairFromSelf() error {
 	stored := r.store.Load().Stored()
 	log, entries := r.tail.offer(stored, &pb.TransferRequest{Promise: r.promise, Applied: stored.Index})
 	if !keeps(log, r.promise) {

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/store/storetest"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
@@ -19,7 +20,7 @@ func open(t *testing.T, promise *pb.Promise, disk *wal.Record) *Replica {
 	log, _, err := wal.Open(must.Get(host.OpenDir(t.TempDir())), host.BlockSize)
 	must.Do(err)
 	r := must.Get(Open(Config{
-		Runtime: host.Real, Log: NewLog(host.Real, log, host.NewPace(host.Real, 0)),
+		Runtime: host.Real, Log: anchoredlog.New(host.Real, log, host.NewPace(host.Real, 0)),
 		Store: storetest.Config(vfs.NewMem()),
 	}, promise, disk))
 	t.Cleanup(r.Close)
@@ -81,7 +82,7 @@ func TestRepairForgetsNoTermVoteOrCommit(t *testing.T) {
 		"a later, short, log": {source(t, 6, 0, 1, 1, 6), hardState{term: 6, vote: 0, commit: 2}},
 	} {
 		r := open(t, promised(), nil)
-		r.adopt(c.source.offerFor(promised()))
+		r.repairer.adopt(c.source.offerFor(promised()))
 		got, last := r.tail.end()
 		if _, want := c.source.tail.end(); got != c.want || last != want {
 			t.Errorf("%s: adopted %+v ending at %+v, want %+v ending at %+v", name, got, last, c.want, want)

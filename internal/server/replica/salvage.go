@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,7 +19,7 @@ func OpenForSalvage(c Config, p *pb.Promise, disk *wal.Record, former *Former) (
 	r := newReplica(c, p)
 	r.former = former
 	s, err := store.OpenReadOnly(c.Store)
-	if err != nil { // Its log, or a store that is aside, may still be of use.
+	if err != nil { // Its log, or a store that is quarantined, may still be of use.
 		if _, missing := c.Store.FS.Stat(c.Store.Dir); !errors.Is(missing, fs.ErrNotExist) {
 			r.unreadable = err.Error()
 		}
@@ -46,9 +45,6 @@ func OpenForSalvage(c Config, p *pb.Promise, disk *wal.Record, former *Former) (
 	}
 	return r, nil
 }
-
-// FirstKept is the number, in a request for a store that is aside, of the first that a node has kept of a shard's former replicas.
-const FirstKept = 1000
 
 // Former is what a node's log has left of a replica that has been deleted.
 type Former struct {
@@ -76,46 +72,7 @@ func ServeKept(ctx context.Context, c Config, former *Former, conn *transport.Co
 		return err
 	}
 	defer r.Close()
-	return r.ServeRemains(ctx, conn, request)
-}
-
-// serveAside is Serve for a store that has been put aside. If there is none with that number, it sends nothing.
-func (r *Replica) serveAside(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
-	asides, err := store.Asides(r.Store)
-	number := int(request.Aside)
-	if r.former != nil && number >= FirstKept { // It is ServeKept's.
-		asides, number = []store.Config{r.Store}, 1
-	}
-	if err == nil && number > len(asides) {
-		return nil
-	}
-	var s *store.Store
-	if err == nil {
-		s, err = r.openAside(asides[number-1])
-	}
-	if err != nil {
-		return sendLast(conn, &pb.Transfer{Offer: &pb.Offer{Aside: request.Aside, Unreadable: err.Error()}, End: true})
-	}
-	defer s.Close()
-	if request.Chunk != 0 {
-		return r.sendContents(conn, s, store.Chunk(request.Chunk))
-	}
-	log := &r.tail
-	if state, entries, ok := r.pieceTogether(s.Stored()); ok {
-		log = &tail{state: state, base: s.Stored(), entries: entries}
-	}
-	return r.serveCut(ctx, conn, request, s, log, send)
-}
-
-func (r *Replica) openAside(c store.Config) (*store.Store, error) {
-	s, err := store.OpenReadOnly(c)
-	if err != nil || r.Shard().Parent == 0 {
-		return s, err
-	}
-	if members, err := s.Value(membersName); members == nil && !r.hidesMembers(err) {
-		return nil, errors.Join(fmt.Errorf("it lacks the shard's members: %w", errUninitialized), err, s.Close())
-	}
-	return s, nil
+	return r.ServeSurvivingLog(ctx, conn, request)
 }
 
 // patchForSalvage is patchNamed, which also gets past a flipped bit among the records, if a chain confirms it.
@@ -127,4 +84,16 @@ func (r *Replica) patchForSalvage(ctx context.Context, own *store.Snapshot, fail
 		}
 	}
 	return r.patchNamed(ctx, own, failure)
+}
+
+// Committed returns the store of a replica that was opened for a salvage, and the entries after it that its disk calls committed.
+func (r *Replica) Committed() (s *store.Store, committed []*pb.Transfer_Entry) {
+	s = r.store.Load()
+	state, entries, _ := r.tail.after(s.Stored())
+	for _, e := range entries {
+		if e.GetIndex() <= state.commit {
+			committed = append(committed, toTransfer(e))
+		}
+	}
+	return s, committed
 }

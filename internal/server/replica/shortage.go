@@ -8,11 +8,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// This file is what a replica does as its node's disk fills (space.go). None of it changes how an entry is applied.
+// This file is what a replica does as its node's disk fills (anchoredlog/space.go). None of it changes how an entry is applied.
 //
 // Heartbeats and their answers carry one more bit, in a field that Raft ignores in them.
 // In an answer it says that the follower is short of space. In a heartbeat it says that the leader refuses new commits.
@@ -21,12 +22,9 @@ import (
 
 const noRoomHint = 1
 
-// shortage is what a replica keeps for a time of too little space. Other goroutines read only lacking.
+// shortage is what a replica keeps for a time of too little space. Other goroutines read it.
 type shortage struct {
-	lacking     atomic.Uint32 // This leader refuses commits because this node is short of space. It is 0 if there is no such node.
-	ready       bool          // The replica is a split child, and has told its parent that it may give up the range.
-	copyingSeed bool          // The replica is copying from a seed.
-	copyRoom
+	lacking atomic.Uint32 // This leader refuses commits because this node is short of space. It is 0 if there is no such node.
 }
 
 // peerSpace is what a member has heard of its peers' disks.
@@ -133,14 +131,14 @@ func (m *member) hasRoom(follower uint64) bool {
 
 // maxProposals bounds the entries that are proposed and not applied, so that those under way when a shortage begins fit in the reserve.
 func (m *member) maxProposals() int {
-	return int(min(maxUncommitted+max(m.Log.Disk().spare(), 0)/(16*maxEntry), maxUnapplied))
+	return int(min(maxUncommitted+max(m.Log.Disk().Spare(), 0)/(16*maxEntry), maxUnapplied))
 }
 
 // declines reports whether a follower must leave out a message's entries for lack of space. The leader sends them again.
 // With its disk exhausted it follows only a leader that takes no new commits, and only if it has little to catch up.
 func (m *member) declines(message *raftpb.Message) bool {
 	disk := m.Log.Disk()
-	if !disk.exhausted() || m.shard == 0 { // The control group writes next to nothing.
+	if !disk.Exhausted() || m.shard == 0 { // The control group writes next to nothing.
 		return false
 	}
 	_, last := m.tail.end()
@@ -166,9 +164,9 @@ func (r *Replica) fitsCheckpoint(size int) bool {
 // advise tells the store how to collect, and reports whether it has a retention.
 func (r *Replica) advise(s *store.Store) bool {
 	disk := r.Log.Disk()
-	advice := store.Advice{Scarce: disk.Free < 2*maxReserve, Urgent: disk.spare() < disk.Reserve}
+	advice := store.Advice{Scarce: disk.Free < 2*anchoredlog.MaxReserve, Urgent: disk.Spare() < disk.Reserve}
 	// A segment goes only when all its shards have swept it. With the last of the space they take turns, oldest segment first.
-	if !disk.exhausted() || r.Store.Log.HoldsOldest() {
+	if !disk.Exhausted() || r.Store.Log.HoldsOldest() {
 		advice.Room = max(int64(r.Share().Checkpoint), min(disk.Batch(), 2*maxEntry))
 	}
 	r.adviseRetention(&advice)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +44,7 @@ func (r *Replica) hidesMembers(failure error) bool {
 
 // inherit copies the replica's range from the parent's replica on a node: while the parent still serves it,
 // until little is left, and then the rest, once the parent has given it up.
-func (r *Replica) inherit(ctx context.Context, node uint32) error {
+func (r *repairer) inherit(ctx context.Context, node uint32) error {
 	shard := r.Shard()
 	if shard.Version == 0 {
 		return sourceError{errors.New("this node's map lacks the shard")}
@@ -64,7 +63,7 @@ func (r *Replica) inherit(ctx context.Context, node uint32) error {
 	return sourceError{errUninitialized}
 }
 
-func (r *Replica) inheritOnce(ctx context.Context, node uint32, request *pb.TransferRequest) error {
+func (r *repairer) inheritOnce(ctx context.Context, node uint32, request *pb.TransferRequest) error {
 	s := r.store.Load()
 	request.Promise, request.Applied, r.copied = r.promise, s.Stored().Index, 0
 	request.PastDamage = r.pastDamage
@@ -87,7 +86,7 @@ func (r *Replica) inheritOnce(ctx context.Context, node uint32, request *pb.Tran
 }
 
 // parents lists the nodes to inherit from. A child is made on its parent's nodes.
-func (r *Replica) parents() (nodes []uint32) {
+func (r *repairer) parents() (nodes []uint32) {
 	if !r.uninitialized() || r.newcomer() {
 		return nil
 	}
@@ -99,46 +98,6 @@ func (r *Replica) parents() (nodes []uint32) {
 		}
 	}
 	return nodes
-}
-
-// finish completes an import. With a split snapshot come the child's founders, which is what makes a store initialized.
-func (r *Replica) finish(rows *store.Import, log *pb.Offer) error {
-	at := store.Point{Index: log.StoreIndex, Term: log.StoreTerm}
-	if log.Bequest {
-		founders, err := r.founders().MarshalVT()
-		if err = cmp.Or(err, rows.Add([]*pb.Transfer_Row{store.ValueRow(at, membersName, founders)})); err != nil {
-			return err
-		}
-	}
-	if err := r.finishImport(rows, at); err != nil {
-		return err
-	}
-	return r.noteInitialized()
-}
-
-// prepare does what a request for a transfer needs done before the cut.
-func (r *Replica) prepare(ctx context.Context, request *pb.TransferRequest) error {
-	if r.uninitialized() {
-		return errUninitialized
-	}
-	if child := request.Heir; child == nil {
-		// A group in an older term would never make a log that the asker may adopt.
-		r.put(event{promisedTerm: request.Promise.GetTerm()})
-	} else if request.Ready {
-		r.poll(ctx, func() bool { return r.store.Load().HasSplitSnapshot(child.Id) })
-	}
-	if request.Unhurried || request.Heir != nil || request.Progress != nil && request.Progress.Patch == nil || r.unstoredAfter(request.Applied) >= smallRound {
-		r.flush(ctx)
-	}
-	return nil
-}
-
-// offerToChild describes a cut as a committed log with no entries.
-func offerToChild(cut *store.Cut) *pb.Offer {
-	return &pb.Offer{
-		Term: cut.Term, Commit: cut.Index, LastIndex: cut.Index, LastTerm: cut.Term, StoreIndex: cut.Index, StoreTerm: cut.Term,
-		Bequest: cut.Bequest != nil,
-	}
 }
 
 // campaignEarly campaigns in a group that has never had a leader, since its range waits. The founders take turns.

@@ -88,7 +88,7 @@ func (g *Shard) historyFailed(c *frontend.Call, err error) {
 	var asked, everywhere bool
 	r := g.replica.Load()
 	if r != nil {
-		asked, everywhere = r.Unmendable(err)
+		asked, everywhere = r.Scrubber.Unmendable(err)
 	}
 	if !asked {
 		g.ReadFailed(c, err)

@@ -75,7 +75,7 @@ func (g *Shard) answerRecords(c *frontend.Call, l *ledger.Ledger) {
 // lostEverywhere reports whether a read has failed on contents that every replica has been asked for in vain.
 func (g *Shard) lostEverywhere(err error) (everywhere bool) {
 	if r := g.replica.Load(); r != nil {
-		_, everywhere = r.Unmendable(err)
+		_, everywhere = r.Scrubber.Unmendable(err)
 	}
 	return everywhere
 }

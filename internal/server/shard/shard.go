@@ -21,6 +21,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
@@ -55,7 +56,7 @@ type Config struct {
 	Cluster  pki.ClusterID
 	Verifier *proof.Verifier
 	RootKeys seal.Roots
-	Log      *replica.Log
+	Log      *anchoredlog.Log
 	LogDir   host.Dir   // This keeps the evidence of a halt.
 	Rounds   *host.Pace // This is told how many requests are applied.
 }

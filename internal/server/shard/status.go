@@ -97,7 +97,7 @@ func (g *Shard) describeStore() *pb.StoreStatus {
 		g.describeHalt(l, status)
 	}
 	if r := g.replica.Load(); r != nil {
-		r.DescribeStore(status)
+		r.Scrubber.DescribeStore(status)
 	}
 	return status
 }

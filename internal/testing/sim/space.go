@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -19,7 +19,7 @@ func (s *sim) limitDisk(p *program, _ scene) bool {
 	size := int64(pick(s, 256<<10, 2<<20) + 32*s.maxContents)
 	for _, victim := range victims {
 		disk, reserves := victim.data.disk, pick(s, 0, 0.3, 0.7, 1, 1, 1.2)+s.Rand.Float64()/10
-		disk.Limit(size, int64(reserves*float64(replica.ReserveOf(size))))
+		disk.Limit(size, int64(reserves*float64(anchoredlog.ReserveOf(size))))
 		s.until(lasts, func() { disk.Limit(0, 0) })
 	}
 	return true

@@ -1,4 +1,4 @@
-package replica
+package scrub
 
 import (
 	"cmp"
@@ -33,63 +33,59 @@ type logSearch struct {
 
 // beginLogSearch holds the log if a store lacks contents. Unsure says that it may lack some that are not listed.
 // The caller holds the scrubber's lock.
-func (r *Replica) beginLogSearch(s *store.Store, unsure bool) {
-	if r.logSearch == nil && len(r.unmended) == 0 && !unsure && !r.Log.wal.HasStrays() {
+func (sc *Scrubber) beginLogSearch(s *store.Store, unsure bool) {
+	if sc.logSearch == nil && len(sc.unmended) == 0 && !unsure && !sc.Log.WAL.HasStrays() {
 		return
 	}
-	unsure = unsure || len(r.unmended) >= maxUnmended-mendStep || r.logSearch != nil && r.logSearch.toTheEnd
-	hold, segments := r.Log.wal.Hold(r.shard)
-	r.logSearch = &logSearch{store: s, hold: hold, left: segments, untried: len(segments), toTheEnd: unsure}
+	unsure = unsure || len(sc.unmended) >= maxUnmended-mendStep || sc.logSearch != nil && sc.logSearch.toTheEnd
+	hold, segments := sc.Log.WAL.Hold(sc.ShardID)
+	sc.logSearch = &logSearch{store: s, hold: hold, left: segments, untried: len(segments), toTheEnd: unsure}
 }
 
-// suspectOlderLog has a log searched that may be older than the store, even if no damage is noted. Earlier releases noted none.
-func (r *Replica) suspectOlderLog(disk *wal.Record) {
-	s := r.store.Load()
-	stored, behind := s.Stored().Index, r.diskStamp.Compare(r.promise.Stamp) < 0
-	if behind && r.shard != 0 && stored > 0 && (disk == nil || disk.Promise.LastIndex <= stored) { // The control group has no contents.
-		r.scrubbing.Lock()
-		defer r.scrubbing.Unlock()
-		r.beginLogSearch(s, true)
-	}
+// SearchWholeLog has the log searched for a store's contents, even if no damage is noted.
+func (sc *Scrubber) SearchWholeLog(s *store.Store) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	sc.beginLogSearch(s, true)
 }
 
-// finishImport makes a copy durable. Its placeholders are noted first, so that the next start holds the log for them too.
-func (r *Replica) finishImport(rows *store.Import, at store.Point) error {
-	s := r.store.Load()
-	if err := r.noteUnmended(s); err != nil {
+// FinishImport makes a copy durable. Its placeholders are noted first, so that the next start holds the log for them too.
+func (sc *Scrubber) FinishImport(rows *store.Import, at store.Point) error {
+	s := sc.Replica.Store()
+	if err := sc.noteUnmended(s); err != nil {
 		return err
 	}
 	err := rows.Finish(at)
-	r.scrubbing.Lock()
-	defer r.scrubbing.Unlock()
-	r.beginLogSearch(s, false)
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	sc.beginLogSearch(s, false)
 	return err
 }
 
 // MendFromLog searches one segment for the contents that Mend has sought in vain.
-func (r *Replica) MendFromLog() {
-	r.scrubbing.Lock()
-	search := r.logSearch
-	due := search != nil && (search.toTheEnd || slices.ContainsFunc(r.unmended, func(u unmended) bool { return u.askedAt != 0 }))
-	if search != nil && len(r.unmended) == 0 && !search.toTheEnd && !search.unsynced {
-		due = search.narrowToStrays(r.Log.wal)
+func (sc *Scrubber) MendFromLog() {
+	sc.mu.Lock()
+	search := sc.logSearch
+	due := search != nil && (search.toTheEnd || slices.ContainsFunc(sc.unmended, func(u unmended) bool { return u.askedAt != 0 }))
+	if search != nil && len(sc.unmended) == 0 && !search.toTheEnd && !search.unsynced {
+		due = search.narrowToStrays(sc.Log.WAL)
 	}
 	over := search != nil && len(search.left) == 0
 	if over {
-		r.logSearch = nil
+		sc.logSearch = nil
 	}
-	r.scrubbing.Unlock()
+	sc.mu.Unlock()
 	switch {
 	case over:
 		search.hold.ReleaseAll()
-	case !due, r.Runtime.Elapsed() < search.notBefore:
+	case !due, sc.Runtime.Elapsed() < search.notBefore:
 		return
 	default:
-		r.searchNextSegment(search)
+		sc.searchNextSegment(search)
 	}
-	if r.Status().Joined { // An idle shard has no next checkpoint. A replica that is out collects when it rejoins.
-		if err := r.Log.wal.Collect(); err != nil {
-			r.Logger.Error("cannot delete a segment of the log", "error", err)
+	if sc.Replica.Joined() { // An idle shard has no next checkpoint. A replica that is out collects when it rejoins.
+		if err := sc.Log.WAL.Collect(); err != nil {
+			sc.Logger.Error("cannot delete a segment of the log", "error", err)
 		}
 	}
 }
@@ -112,38 +108,38 @@ func (s *logSearch) narrowToStrays(log *wal.Log) (due bool) {
 }
 
 // searchNextSegment lets a segment go once all of it has been read, and what it had is durable in the store.
-func (r *Replica) searchNextSegment(search *logSearch) {
-	began, segment := r.Runtime.Elapsed(), search.left[0]
+func (sc *Scrubber) searchNextSegment(search *logSearch) {
+	began, segment := sc.Runtime.Elapsed(), search.left[0]
 	records, unread := search.hold.Read(segment)
-	mended, err := mendFromRecords(search.store, records)
+	mended, err := sc.mendFromRecords(search.store, records)
 	if mended > 0 {
-		r.Logger.Warn("found damaged contents", "mended_from_own_log", mended)
+		sc.Logger.Warn("found damaged contents", "mended_from_own_log", mended)
 	}
 	if mended > 0 || search.unsynced {
 		failure := search.store.SyncMended()
 		search.unsynced, err = failure != nil, cmp.Or(failure, err)
 	}
 	err = cmp.Or(err, unread)
-	r.note(search.store, err, false)
-	search.notBefore = r.Runtime.Elapsed() + r.Background.NewJob().Charge(background.Routine, r.Runtime.Elapsed()-began)
+	sc.Note(search.store, err, false)
+	search.notBefore = sc.Runtime.Elapsed() + sc.Background.NewJob().Charge(background.Routine, sc.Runtime.Elapsed()-began)
 
-	r.scrubbing.Lock()
-	defer r.scrubbing.Unlock()
-	r.counts.mended += uint64(mended)
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	sc.counts.mended += uint64(mended)
 	search.left, search.untried = search.left[1:], max(search.untried-1, 0)
 	search.toTheEnd = (search.toTheEnd || mended > 0) && search.untried > 0
 	if err == nil {
 		search.hold.Release(segment)
 	} else if search.left = append(search.left, segment); search.untried == 0 {
-		search.notBefore = max(search.notBefore, r.elections(searchAgainAfter))
+		search.notBefore = max(search.notBefore, sc.elections(searchAgainAfter))
 	}
 }
 
 // mendFromRecords offers a store the entries of all shards, since the shard that its own was split from has logged some of its contents.
-func mendFromRecords(s *store.Store, records []*wal.Record) (mended int, err error) {
+func (sc *Scrubber) mendFromRecords(s *store.Store, records []*wal.Record) (mended int, err error) {
 	for _, record := range records {
 		for _, e := range record.Entries {
-			requests, _ := RequestsIn(toTransfer(e)) // An entry that does not decode has committed none.
+			requests, _ := sc.Replica.RequestsIn(e) // An entry that does not decode has committed none.
 			more, failure := s.MendFromEntry(e.GetIndex(), requests)
 			mended, err = mended+more, cmp.Or(err, failure)
 		}

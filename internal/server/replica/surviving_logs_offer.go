@@ -21,8 +21,8 @@ func withoutEarlierAcks(responses []*raftpb.Message, term uint64) []*raftpb.Mess
 	return slices.DeleteFunc(responses, func(r *raftpb.Message) bool { return r.GetType() == raftpb.MsgAppResp && r.GetTerm() < term })
 }
 
-// ServeRemains answers an admin's request for pieces.
-func (r *Replica) ServeRemains(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest) error {
+// ServeSurvivingLog answers an admin's request for pieces.
+func (r *Replica) ServeSurvivingLog(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest) error {
 	if r.former != nil && r.former.Failure != nil {
 		return r.former.Failure
 	}
@@ -36,7 +36,7 @@ func (r *Replica) ServeRemains(ctx context.Context, conn *transport.Conn, reques
 				frame.Remains.Logs, frame.Remains.Ends = append(frame.Remains.Logs, fragment.Promise), append(frame.Remains.Ends, fragment.Ends...)
 			}
 			if r.former == nil {
-				frame.Remains.Ends = append(frame.Remains.Ends, r.Log.wal.Ends(r.shard)...)
+				frame.Remains.Ends = append(frame.Remains.Ends, r.Log.WAL.Ends(r.shard)...)
 			}
 			if sets := votersThrough(frame.Remains.VoterSets, frame.Offer.Commit); len(sets) > 0 {
 				frame.Remains.Voters = sets[len(sets)-1].Voters

@@ -21,8 +21,8 @@ import (
 var errForeignSeed = errors.New("it is from another cluster or shard")
 
 // repairFromSeed reports whether the replica has adopted a seed. One that it can't adopt is used once.
-func (r *Replica) repairFromSeed(ctx context.Context) (bool, error) {
-	if r.opens { // A store that was set aside can be put back only if its place is empty.
+func (r *repairer) repairFromSeed(ctx context.Context) (bool, error) {
+	if r.retained == retainsFallback { // A store that was quarantined can be reinstated only if its place is empty.
 		return false, nil
 	}
 	file, part, err := backup.OpenPart(backup.InDir(r.Seeds), backup.SeedName(r.shard))
@@ -31,7 +31,7 @@ func (r *Replica) repairFromSeed(ctx context.Context) (bool, error) {
 	}
 	if err == nil {
 		r.copyingSeed = true
-		err = r.plant(ctx, file, part)
+		err = r.importSeed(ctx, file, part)
 		r.copyingSeed = false
 		_ = file.Close() // The file was only read.
 	} else {
@@ -47,7 +47,7 @@ func (r *Replica) repairFromSeed(ctx context.Context) (bool, error) {
 	return err == nil, err
 }
 
-func (r *Replica) plant(ctx context.Context, file *backup.Reader, part *pb.Part) error {
+func (r *repairer) importSeed(ctx context.Context, file *backup.Reader, part *pb.Part) error {
 	loss, log := r.Shard().Loss, part.Log
 	inherited := loss != nil && part.Shard.Id == loss.Shard && part.FirstEpoch == loss.FirstEpoch && log.LastIndex == loss.Index
 	if cluster, life := r.Ours(part); !cluster || !inherited && (!life || part.Shard.Id != r.shard) {

@@ -43,7 +43,7 @@ func (g *modelGroup) salvage() modelSalvage {
 			s.last = pointOf(d.entries[d.state.commit-modelStart.Index-1])
 		}
 	}
-	rs := NewRemains(s.last.Index)
+	rs := NewSurvivingLogs(s.last.Index)
 	for _, n := range g.nodes {
 		if d, survives := s.disks[n.id]; survives {
 			offer, entries := (&tail{state: d.state, base: modelStart, entries: d.entries}).offer(modelStart, new(pb.TransferRequest))

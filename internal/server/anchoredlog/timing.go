@@ -1,4 +1,4 @@
-package replica
+package anchoredlog
 
 import (
 	"slices"
@@ -26,7 +26,7 @@ const lateRatio, maxExpected = 8, 20 * time.Second
 func (l *Log) Sample() health.Sample {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if i := slices.IndexFunc(l.outstanding, func(w *write) bool { return w.counter == 0 }); i >= 0 {
+	if i := slices.IndexFunc(l.outstanding, func(w *Write) bool { return w.counter == 0 }); i >= 0 {
 		l.noteSync(l.outstanding[i])
 	}
 	s := health.Sample{Write: l.worstWrite, Sync: l.worstSync, Waiting: l.Waiting(), LastWrite: l.lastWrite, Distance: l.Distance()}
@@ -51,7 +51,7 @@ func (l *Log) Overdue(timeout time.Duration) bool {
 }
 
 // noteSync takes a write that is being synced, or has just been. The caller holds the lock.
-func (l *Log) noteSync(w *write) {
+func (l *Log) noteSync(w *Write) {
 	if w.submitted > l.fullAt {
 		l.worstSync = max(l.worstSync, l.rt.Elapsed()-w.submitted)
 	}
@@ -68,4 +68,19 @@ func (l *Log) NoteOutage() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.outageAt = l.rt.Elapsed()
+}
+
+// WriteTime is how long the slowest of the latest writes has waited for the disk and the anchors, beyond their distance.
+func (l *Log) WriteTime() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(max(l.lastWrite, l.worstWrite, l.Waiting())-l.Distance(), 0)
+}
+
+// Distance is the part of a write's time that is the way to anchors in other sites and back.
+func (l *Log) Distance() time.Duration {
+	if anchors := l.anchors.Load(); anchors != nil {
+		return anchors.Distance()
+	}
+	return 0
 }

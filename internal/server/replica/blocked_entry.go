@@ -13,26 +13,26 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// A replica that needs a damaged row to apply an entry is stuck. If its disk has no room for a new store, it keeps the damaged one,
+// A replica that needs a damaged row to apply an entry is blocked. If its disk has no room for a new store, it keeps the damaged one,
 // and catches up past that entry as a follower that is behind does: it copies only what a peer's store has taken since.
 //
 // No peer may have applied the entry yet, and the group may need this replica's vote for that. So if it finds none, it rejoins,
-// and is stuck again. It then stays for a while, with nothing more applied, before it looks again.
+// and is blocked again. It then stays for a while, with nothing more applied, before it looks again.
 
-// stuckFor is how long it looks, and how long it stays, in election time-outs.
-const stuckFor = 10
+// blockedFor is how long it looks, and how long it stays, in election time-outs.
+const blockedFor = 10
 
-// stuckError is damage that has kept an entry from being applied.
-type stuckError struct {
+// blockedEntryError is damage that has kept an entry from being applied.
+type blockedEntryError struct {
 	error
 	index uint64
 }
 
-func (e stuckError) Unwrap() error { return e.error }
+func (e blockedEntryError) Unwrap() error { return e.error }
 
-// staying is a stuck member's.
-type staying struct {
-	stuck     error // This is nil unless it stays.
+// blockedEntry is the state of a member that stays in its group though it can't apply an entry.
+type blockedEntry struct {
+	blockedBy error // This is nil unless it stays.
 	stayUntil time.Duration
 }
 
@@ -40,7 +40,7 @@ type staying struct {
 // so without that room the replica would be out for good.
 func (r *Replica) fitsNewStore() bool {
 	disk := r.Log.Disk()
-	return disk.spare()+disk.Reserve/4 >= r.store.Load().Size()
+	return disk.Spare()+disk.Reserve/4 >= r.store.Load().Size()
 }
 
 // failedToApply returns the error with which the member leaves its group, or nil if it stays.
@@ -48,14 +48,14 @@ func (m *member) failedToApply(err error) error {
 	if !errors.Is(err, store.ErrCorrupt) || m.fitsNewStore() {
 		return err
 	}
-	stuck, leads := stuckError{err, m.entry.Index}, m.raft.BasicStatus().RaftState == raft.StateLeader
+	blocked, leads := blockedEntryError{err, m.entry.Index}, m.raft.BasicStatus().RaftState == raft.StateLeader
 	switch {
-	case stuck.index == m.stuckAt && stuck.index > m.applied.Load(): // Otherwise it is a mere read.
-		m.staying = staying{stuck, m.Runtime.Elapsed() + host.Jitter(stuckFor*m.ElectionTimeout)}
+	case blocked.index == m.blockedAt && blocked.index > m.applied.Load(): // Otherwise it is a mere read.
+		m.blockedEntry = blockedEntry{blocked, m.Runtime.Elapsed() + host.Jitter(blockedFor*m.ElectionTimeout)}
 	case leads: // Its successor needs its vote, and has yet to hear that the entry is committed.
-		m.staying = staying{stuck, m.elections(1)}
+		m.blockedEntry = blockedEntry{blocked, m.elections(1)}
 	default:
-		return stuck
+		return blocked
 	}
 	if leads {
 		m.abdicate()
@@ -76,12 +76,12 @@ func (m *member) abdicate() {
 	}
 }
 
-// reviewStaying runs on each tick.
-func (m *member) reviewStaying() {
-	if m.unsound = m.unsound || m.stuckAt != 0; m.stuck != nil && m.Runtime.Elapsed() >= m.stayUntil {
-		m.inbox.Put(event{damaged: m.stuck})
+// reviewBlockedEntry runs on each tick.
+func (m *member) reviewBlockedEntry() {
+	if m.storeDamaged = m.storeDamaged || m.blockedAt != 0; m.blockedBy != nil && m.Runtime.Elapsed() >= m.stayUntil {
+		m.inbox.Put(event{damaged: m.blockedBy})
 	}
-	if m.unsound && m.raft.BasicStatus().RaftState != raft.StateLeader {
+	if m.storeDamaged && m.raft.BasicStatus().RaftState != raft.StateLeader {
 		for _, id := range m.members.Voters { // If it comes to lead, it first hears who is sound. Two such would trade the lead for ever.
 			m.lagging[id] = true
 		}
@@ -89,19 +89,19 @@ func (m *member) reviewStaying() {
 }
 
 // passDamage takes the store back to its last checkpoint, and then past an entry, if a peer's has got that far.
-func (r *Replica) passDamage(ctx context.Context, stuck stuckError) error {
-	if r.stuckAt != stuck.index {
-		r.Logger.Error("catching up past a damaged row, since the disk has no room for a new store", "index", stuck.index, "error", stuck.error)
+func (r *repairer) passDamage(ctx context.Context, blocked blockedEntryError) error {
+	if r.blockedAt != blocked.index {
+		r.Logger.Error("catching up past a damaged row, since the disk has no room for a new store", "index", blocked.index, "error", blocked.error)
 	}
 	r.Close()
 	if err := r.openInPlace(); err != nil {
 		return r.orReplace(err)
 	}
-	r.stuckAt, r.importing, r.pastDamage = stuck.index, nil, false
-	r.note(r.store.Load(), stuck.error, false) // This has the store replaced, once there is room.
-	for end := r.elections(stuckFor); r.Runtime.Elapsed() < end && r.store.Load().Stored().Index < stuck.index; {
+	r.blockedAt, r.importing, r.pastDamage = blocked.index, nil, false
+	r.Scrubber.Note(r.store.Load(), blocked.error, false) // This has the store replaced, once there is room.
+	for end := r.elections(blockedFor); r.Runtime.Elapsed() < end && r.store.Load().Stored().Index < blocked.index; {
 		for _, peer := range r.peers() {
-			if r.storedBy(ctx, peer.Node) < stuck.index {
+			if r.storedBy(ctx, peer.Node) < blocked.index {
 				continue
 			}
 			if err := r.copyFrom(ctx, peer.Node); !errors.As(err, new(sourceError)) {
@@ -116,7 +116,7 @@ func (r *Replica) passDamage(ctx context.Context, stuck stuckError) error {
 }
 
 // storedBy has a peer make a checkpoint, and returns the entry that its store has then reached, or 0.
-func (r *Replica) storedBy(ctx context.Context, node uint32) uint64 {
+func (r *repairer) storedBy(ctx context.Context, node uint32) uint64 {
 	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: unkeepable(r.shard), Applied: math.MaxUint64, Unhurried: true})
 	if err != nil {
 		return 0
@@ -131,6 +131,6 @@ func (r *Replica) collectsInVain(err error) bool {
 	if !errors.Is(err, store.ErrCorrupt) || s.Saving() || r.fitsNewStore() {
 		return false
 	}
-	r.note(s, err, false)
+	r.Scrubber.Note(s, err, false)
 	return true
 }

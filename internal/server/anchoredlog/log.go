@@ -1,4 +1,6 @@
-package replica
+// Package anchoredlog makes a node's writes durable: it syncs them, anchors their promises, and only
+// then acknowledges them (log.go). It also knows how long that takes, and how much room the disk has.
+package anchoredlog
 
 import (
 	"context"
@@ -27,9 +29,9 @@ import (
 type Log struct {
 	Space
 	rt    host.Runtime
-	wal   *wal.Log
-	pace  *host.Pace
-	queue *host.Mailbox[*write]
+	WAL   *wal.Log
+	Pace  *host.Pace
+	queue *host.Mailbox[*Write]
 	// oldest is when the first of outstanding was submitted, plus 1; 0 if there is none.
 	oldest atomic.Int64
 	// roster is a record of the newest map that a majority of anchors holds.
@@ -40,29 +42,30 @@ type Log struct {
 	Syncs, Durable meter.Histogram
 
 	mu          sync.Mutex
-	outstanding []*write // These are in the order in which they were submitted.
+	outstanding []*Write // These are in the order in which they were submitted.
 	anchored    uint64   // This is the counter of the newest record that a majority of the anchors holds.
 	timings
 }
 
-type write struct {
+// Write is one replica's record, on its way to the disk and the anchors.
+type Write struct {
 	wal.Record
-	roster    *pb.Record // If this is set, there is nothing to write, and the node's set of replicas changes.
-	done      func(*write)
-	responses []*raftpb.Message // Raft may send these once the write is durable. They belong to the replica.
-	relays    []*pb.Relay       // These are the responses that also go through the anchors.
+	roster    *pb.Record        // If this is set, there is nothing to write, and the node's set of replicas changes.
+	Done      func(*Write)      // Done is called once the write is durable, in the order of submission.
+	Responses []*raftpb.Message // Raft may send these once the write is durable. They belong to the replica.
+	Relays    []*pb.Relay       // These are the responses that also go through the anchors.
 	submitted time.Duration
 	syncBegan time.Duration
 	counter   uint64 // This is the counter of the record that holds the write's promise. It is 0 before the fsync.
 }
 
-// NewLog wraps a write-ahead log.
-func NewLog(rt host.Runtime, w *wal.Log, pace *host.Pace) *Log {
-	return &Log{pace: pace, rt: rt, wal: w, queue: host.NewMailbox[*write](rt)}
+// New wraps a write-ahead log.
+func New(rt host.Runtime, w *wal.Log, pace *host.Pace) *Log {
+	return &Log{Pace: pace, rt: rt, WAL: w, queue: host.NewMailbox[*Write](rt)}
 }
 
-// submit queues a write. Its promise gets its stamp here, and belongs to the log from now on.
-func (l *Log) submit(w *write) {
+// Submit queues a write. Its promise gets its stamp here, and belongs to the log from now on.
+func (l *Log) Submit(w *Write) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w.submitted = l.rt.Elapsed()
@@ -96,7 +99,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 			}
 			w.Promise.Stamp = stamp
 			promises[slices.IndexFunc(promises, func(p *pb.Promise) bool { return p.Shard == w.Promise.Shard })] = w.Promise
-			records, relays = append(records, &w.Record), append(relays, w.relays...)
+			records, relays = append(records, &w.Record), append(relays, w.Relays...)
 		}
 		if err := l.write(ctx, incarnation, records); err != nil {
 			return fmt.Errorf("cannot write the log: %w", err)
@@ -112,7 +115,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		l.mu.Unlock()
 		took := l.rt.Elapsed() - started
 		l.Syncs.Observe(took)
-		if rest := l.pace.SyncRest(took); rest > 0 {
+		if rest := l.Pace.SyncRest(took); rest > 0 {
 			host.Sleep(ctx, l.rt, rest)
 		}
 		clear(records)
@@ -123,12 +126,15 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 // write waits while the disk has no room for a segment. To the replicas that is a stall, so their peers take over meanwhile.
 func (l *Log) write(ctx context.Context, incarnation uint64, records []*wal.Record) error {
 	for {
-		if err := l.wal.Write(incarnation, records); !errors.Is(err, wal.ErrNoRoom) || !host.Sleep(ctx, l.rt, noRoomPause) {
+		if err := l.WAL.Write(incarnation, records); !errors.Is(err, wal.ErrNoRoom) || !host.Sleep(ctx, l.rt, noRoomPause) {
 			return err
 		}
 		l.noteFull()
 	}
 }
+
+// Anchors returns the node's anchors. It is nil until the log runs.
+func (l *Log) Anchors() *anchor.Set { return l.anchors.Load() }
 
 // Anchored notes that a majority of anchors holds the record with this counter.
 func (l *Log) Anchored(counter uint64) {
@@ -149,11 +155,11 @@ func (l *Log) release() {
 			l.worstWrite = max(l.worstWrite, l.lastWrite)
 		}
 		l.Durable.Observe(now - w.submitted)
-		w.done(w)
+		w.Done(w)
 		n++
 	}
 	if n > 0 {
-		l.pace.NoteWrite(now - l.outstanding[n-1].syncBegan - l.Distance())
+		l.Pace.NoteWrite(now - l.outstanding[n-1].syncBegan - l.Distance())
 	}
 	l.outstanding = slices.Delete(l.outstanding, 0, n)
 	l.noteOldest()

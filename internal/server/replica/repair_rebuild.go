@@ -14,19 +14,19 @@ import (
 )
 
 // If every replica's store is damaged, none can be copied, though every row may have a good copy. A replica then rebuilds its own:
-// it copies the store that it has put aside, and takes only the rows that it can't read from its peers, whether their stores are
-// in place or aside. The result is the store as it was, at the same entry, so no rule of Raft's or of the repair is involved.
+// it copies the store that it has quarantined, and takes only the rows that it can't read from its peers, whether their stores are
+// in place or quarantined. The result is the store as it was, at the same entry, so no rule of Raft's or of the repair is involved.
 //
 // A complete store can be rebuilt if each of its records has one intact copy (store/borrow.go), and each value has one of its two rows,
 // or a peer's (store/patch.go). Its heads are remade from the records (store/remake.go). Every replica tries, and the others then copy the first that succeeds.
 
-// patchRounds is how often a rebuild asks each peer for the same rows. A peer's store may be on its way aside, or back.
+// patchRounds is how often a rebuild asks each peer for the same rows. A peer's store may be on its way into quarantine, or back.
 const patchRounds = 2
 
-// rebuild reports whether the replica has brought its store up to one that it had put aside.
-func (r *Replica) rebuild(ctx context.Context) (rebuilt bool, err error) {
+// rebuild reports whether the replica has brought its store up to one that it had quarantined.
+func (r *repairer) rebuild(ctx context.Context) (rebuilt bool, err error) {
 	began := r.Runtime.Elapsed()
-	if !r.holding || began < r.nextRebuild {
+	if r.retained == retainsNothing || began < r.nextRebuild {
 		return false, nil
 	}
 	asides, err := store.Asides(r.Store)
@@ -41,13 +41,13 @@ func (r *Replica) rebuild(ctx context.Context) (rebuilt bool, err error) {
 	r.nextRebuild = r.elections(spliceAgainAfter) + spliceRest*(r.Runtime.Elapsed()-began)
 	if rebuilt {
 		r.Logger.Info("rebuilt a damaged store", "store_index", r.store.Load().Stored().Index)
-		r.opens = false
+		r.retained = retainsSegments
 	}
 	return rebuilt, err
 }
 
-func (r *Replica) rebuildFrom(ctx context.Context, c store.Config) error {
-	aside, err := r.openAside(c)
+func (r *repairer) rebuildFrom(ctx context.Context, c store.Config) error {
+	aside, err := r.openQuarantined(c)
 	if err != nil {
 		return sourceError{err}
 	}
@@ -90,7 +90,7 @@ type namedRows struct {
 	lastKept uint64 // The store has given up the hashes above this one.
 }
 
-func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store) (named namedRows, err error) {
+func (r *repairer) gatherNamed(ctx context.Context, aside *store.Store) (named namedRows, err error) {
 	named.rows, err = r.readNamed(ctx, aside, (*store.Snapshot).SkipToValues)
 	values := map[string][]byte{}
 	for _, row := range named.rows {
@@ -104,7 +104,7 @@ func (r *Replica) gatherNamed(ctx context.Context, aside *store.Store) (named na
 }
 
 // readNamed returns the heads and values that are left of a store after a skip.
-func (r *Replica) readNamed(ctx context.Context, aside *store.Store, skip func(*store.Snapshot)) (all []*pb.Transfer_Row, _ error) {
+func (r *repairer) readNamed(ctx context.Context, aside *store.Store, skip func(*store.Snapshot)) (all []*pb.Transfer_Row, _ error) {
 	own, err := aside.Snapshot(0)
 	if err != nil {
 		return nil, err
@@ -147,7 +147,7 @@ func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure e
 }
 
 // nextPositioned returns some more contents or records. Contents that no peer has become placeholders.
-func (r *Replica) nextPositioned(ctx context.Context, own *store.Cut, complete bool) ([]*pb.Transfer_Row, error) {
+func (r *repairer) nextPositioned(ctx context.Context, own *store.Cut, complete bool) ([]*pb.Transfer_Row, error) {
 	rows, err := own.Next(transferFrame)
 	borrow := func(pastDamage bool) bool {
 		request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Progress: store.ToBorrow(own.Progress(), own.Index), PastDamage: pastDamage}
@@ -175,7 +175,7 @@ func (r *Replica) nextPositioned(ctx context.Context, own *store.Cut, complete b
 	return rows, err
 }
 
-// askForPatch asks the store of each peer, and the one that it may have put aside, until take reports that an answer has helped.
+// askForPatch asks the store of each peer, and the one that it may have quarantined, until take reports that an answer has helped.
 func (r *Replica) askForPatch(ctx context.Context, request *pb.TransferRequest, take func(answer) bool) bool {
 	for _, m := range slices.Repeat(r.peers(), patchRounds) {
 		for aside := range uint32(2) {

@@ -1,4 +1,4 @@
-package replica
+package anchoredlog
 
 import (
 	"testing"
@@ -13,9 +13,9 @@ import (
 // A node drops its links to anchors that are merely slow. If that write were not sampled, no node would learn that all are slow.
 func TestAWriteThatSpansAnOutageIsTimedFromItsEnd(t *testing.T) {
 	machine.NewWorld(t, 1).NewMachine("node").Do(pki.Identity{}, time.Minute, func(p *machine.Process) {
-		l := NewLog(p, nil, new(host.Pace))
+		l := New(p, nil, new(host.Pace))
 		host.Sleep(p.Context(), p, time.Second)
-		l.submit(&write{counter: 1, done: func(*write) {}})
+		l.Submit(&Write{counter: 1, Done: func(*Write) {}})
 		host.Sleep(p.Context(), p, 10*time.Second)
 		l.NoteOutage()
 		host.Sleep(p.Context(), p, 2*time.Second)

@@ -23,8 +23,8 @@ import (
 // Any disk may be an old snapshot. So only what a disk shows counts for an entry, and never what it does not show.
 // See journal/bugs/salvage-omits-commit-before-a-vote.md.
 
-// Remains is what a group's replicas have left after an entry that is known to be committed.
-type Remains struct {
+// SurvivingLogs is what a group's replicas have left after an entry that is known to be committed.
+type SurvivingLogs struct {
 	after   uint64
 	pieces  pieces
 	logs    []pastLog
@@ -48,11 +48,13 @@ type knownEntries struct {
 
 func (k knownEntries) holds(e *pb.Transfer_Entry) bool { return k.entries[e.Index] == e }
 
-// NewRemains starts after a committed entry.
-func NewRemains(after uint64) *Remains { return &Remains{after: after, pieces: pieces{}} }
+// NewSurvivingLogs starts after a committed entry.
+func NewSurvivingLogs(after uint64) *SurvivingLogs {
+	return &SurvivingLogs{after: after, pieces: pieces{}}
+}
 
 // Add takes a frame of a replica's answer to a request for pieces.
-func (rs *Remains) Add(frame *pb.Transfer) {
+func (rs *SurvivingLogs) Add(frame *pb.Transfer) {
 	rs.pieces.add(frame.Pieces)
 	log, left := frame.Offer, frame.Remains
 	if log == nil {
@@ -73,7 +75,7 @@ func (rs *Remains) Add(frame *pb.Transfer) {
 }
 
 // Ends returns the ends of the logs that the replicas have had.
-func (rs *Remains) Ends() (ends []*pb.Promise) {
+func (rs *SurvivingLogs) Ends() (ends []*pb.Promise) {
 	for _, log := range rs.logs {
 		ends = append(ends, log.Promise)
 	}
@@ -91,7 +93,7 @@ func Reached(committed store.Point, ends []*pb.Promise) (last uint64) {
 }
 
 // Committed returns the unbroken run of committed entries that follows. A replica has recorded as much for those up to an index.
-func (rs *Remains) Committed() (entries []*pb.Transfer_Entry, recorded uint64) {
+func (rs *SurvivingLogs) Committed() (entries []*pb.Transfer_Entry, recorded uint64) {
 	newestFirst := rs.placePieces()
 	committed := map[uint64]*pb.Transfer_Entry{}
 	for _, log := range rs.logs {
@@ -115,7 +117,7 @@ func (rs *Remains) Committed() (entries []*pb.Transfer_Entry, recorded uint64) {
 }
 
 // placePieces finds the pieces of each log, and those that change the members. It returns them all, newest first.
-func (rs *Remains) placePieces() []*pb.Transfer_Entry {
+func (rs *SurvivingLogs) placePieces() []*pb.Transfer_Entry {
 	newestFirst := slices.SortedFunc(maps.Values(rs.pieces), func(a, b *pb.Transfer_Entry) int {
 		return cmp.Or(cmp.Compare(b.Index, a.Index), cmp.Compare(b.Term, a.Term))
 	})
@@ -148,7 +150,7 @@ func logEndingAt(at store.Point, newestFirst []*pb.Transfer_Entry) knownEntries 
 // settles reports whether every leader after an entry's own must hold it, so that no other can be decided in its place.
 // A majority has to have held it in its own term, which is Raft's rule, or in one of the next terms, if the leader of each
 // of those is known to have held it too. That majority votes for no candidate without it from then on.
-func (rs *Remains) settles(e *pb.Transfer_Entry) bool {
+func (rs *SurvivingLogs) settles(e *pb.Transfer_Entry) bool {
 	if rs.anyLog(func(log pastLog) bool { return log.LastTerm > e.Term && !log.holds(e) && !log.replaced }) {
 		return false // Even a majority's writes may have been in vain, if one was never anchored.
 	}
@@ -163,7 +165,7 @@ func (rs *Remains) settles(e *pb.Transfer_Entry) bool {
 }
 
 // gaveUp reports whether a replica lacked an entry at some time after it had a log. A repair may drop a write that was never anchored.
-func (rs *Remains) gaveUp(held pastLog, e *pb.Transfer_Entry) bool {
+func (rs *SurvivingLogs) gaveUp(held pastLog, e *pb.Transfer_Entry) bool {
 	return rs.anyLog(func(log pastLog) bool {
 		endsBefore := cmp.Or(cmp.Compare(log.LastTerm, e.Term), cmp.Compare(log.LastIndex, e.Index)) < 0
 		return endsBefore && log.Replica == held.Replica && log.Stamp.Compare(held.Stamp) > 0
@@ -173,7 +175,7 @@ func (rs *Remains) gaveUp(held pastLog, e *pb.Transfer_Entry) bool {
 // deciders returns the sets of voters of which any one can commit an entry, as far as an offered log tells. A change of the
 // members takes effect once it is committed, and only one is under way at a time. So those are the voters before the last change
 // that precedes the entry, and those after it, if that change was committed by the end of the entry's term.
-func (rs *Remains) deciders(offered pastLog, e *pb.Transfer_Entry) []*pb.VoterSet {
+func (rs *SurvivingLogs) deciders(offered pastLog, e *pb.Transfer_Entry) []*pb.VoterSet {
 	agreed := max(offered.Commit, rs.after) // The offered log has to be the committed one up to this index.
 	if len(offered.voterSets) == 0 || agreed >= e.Index || offered.Commit < agreed && !offered.holds(e) {
 		return nil
@@ -195,7 +197,7 @@ func (rs *Remains) deciders(offered pastLog, e *pb.Transfer_Entry) []*pb.VoterSe
 }
 
 // changedBy reports whether a change of the voters is known to have been committed in a term, or in an earlier one.
-func (rs *Remains) changedBy(term uint64, before, after *pb.VoterSet) bool {
+func (rs *SurvivingLogs) changedBy(term uint64, before, after *pb.VoterSet) bool {
 	for t := after.Term; t <= term; t++ {
 		if rs.majority(before, func(log pastLog) bool { return log.Term == t && log.LastTerm == t && log.LastIndex >= after.Index }) {
 			return true
@@ -205,7 +207,7 @@ func (rs *Remains) changedBy(term uint64, before, after *pb.VoterSet) bool {
 }
 
 // majority reports whether most of some voters have each synced a log that fits.
-func (rs *Remains) majority(set *pb.VoterSet, fits func(pastLog) bool) bool {
+func (rs *SurvivingLogs) majority(set *pb.VoterSet, fits func(pastLog) bool) bool {
 	count := 0
 	for _, voter := range set.Voters {
 		if rs.anyLog(func(log pastLog) bool { return log.Replica == voter && log.durable && fits(log) }) {
@@ -215,4 +217,6 @@ func (rs *Remains) majority(set *pb.VoterSet, fits func(pastLog) bool) bool {
 	return count > len(set.Voters)/2
 }
 
-func (rs *Remains) anyLog(fits func(pastLog) bool) bool { return slices.ContainsFunc(rs.logs, fits) }
+func (rs *SurvivingLogs) anyLog(fits func(pastLog) bool) bool {
+	return slices.ContainsFunc(rs.logs, fits)
+}

@@ -1,4 +1,4 @@
-package replica
+package anchoredlog
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 // Any replica that goes must have stopped, and none that is new may start before.
 func (l *Log) Reshape(ctx context.Context, roster *pb.Record) bool {
 	anchored := l.rt.NewSignal()
-	l.submit(&write{roster: roster, done: func(*write) {
+	l.Submit(&Write{roster: roster, Done: func(*Write) {
 		l.roster.Store(roster)
 		anchored.Notify()
 	}})

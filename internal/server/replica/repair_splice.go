@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // If every replica's log is damaged, each in another place, none keeps its promise, though every entry has a good copy.
@@ -74,12 +73,12 @@ func (r *Replica) fragments() []*wal.Record {
 	if r.former != nil {
 		return r.former.Fragments
 	}
-	return r.Log.wal.Fragments(r.shard)
+	return r.Log.WAL.Fragments(r.shard)
 }
 
 // findOverlooked adds to the fragments what a start could not read.
 func (r *Replica) findOverlooked() {
-	if err := r.Log.wal.FindOverlooked(r.promise); err != nil {
+	if err := r.Log.WAL.FindOverlooked(r.promise); err != nil {
 		r.Logger.Warn("cannot search the older segments of the log", "error", err)
 	}
 }
@@ -113,8 +112,8 @@ func (r *Replica) pieceTogether(stored store.Point) (hardState, []*raftpb.Entry,
 }
 
 // repairFromPieces reports whether the replica has put its promised log together, and adopted it.
-func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
-	if r.promise.Stamp == nil || r.opens { // A store that is aside comes back first.
+func (r *repairer) repairFromPieces(ctx context.Context) (bool, error) {
+	if r.promise.Stamp == nil || r.retained == retainsFallback { // A store that is quarantined comes back first.
 		return false, nil
 	}
 	r.findOverlooked()
@@ -129,7 +128,7 @@ func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
 			stores, asides = append(stores, storeSource{m.Node, 0, index}), append(asides, storeSource{m.Node, 1, math.MaxUint64})
 		}
 	}
-	// What no log has may be in a peer's store, or even in one that it has put aside since some table is missing.
+	// What no log has may be in a peer's store, or even in one that it has quarantined since some table is missing.
 	entries, missing, ok := all.splice(stored, r.promise)
 	for _, source := range append(stores, asides...) {
 		if ok || source.index < missing || source.index <= stored.Index {
@@ -149,7 +148,7 @@ func (r *Replica) repairFromPieces(ctx context.Context) (bool, error) {
 }
 
 // fetchPieces adds all that a peer sends of its entries after an index, and returns where its store ends.
-func (r *Replica) fetchPieces(ctx context.Context, node uint32, after uint64, into pieces) (storeIndex uint64, answers bool) {
+func (r *repairer) fetchPieces(ctx context.Context, node uint32, after uint64, into pieces) (storeIndex uint64, answers bool) {
 	source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: unkeepable(r.shard), Applied: after, Pieces: true})
 	if err != nil {
 		return 0, false
@@ -161,37 +160,14 @@ func (r *Replica) fetchPieces(ctx context.Context, node uint32, after uint64, in
 	return source.first.Offer.GetStoreIndex(), true
 }
 
-// servePieces answers fetchPieces. A replica that is uninitialized since it has lost its store still has its log.
-func (r *Replica) servePieces(conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
-	if _, last := r.tail.end(); r.uninitialized() && last.Index == 0 && len(r.fragments()) == 0 {
-		return errUninitialized
-	}
-	stored := r.store.Load().Stored()
-	log, _ := r.tail.offer(stored, request)
-	if err := send(&pb.Transfer{Offer: log}); err != nil {
-		return err
-	}
-	for list := r.ownPieces(stored, request.Applied); len(list) > 0; {
-		n := 0
-		for size := 0; n < len(list) && size < transferFrame; n++ {
-			size += list[n].SizeVT()
-		}
-		if err := send(&pb.Transfer{Pieces: list[:n]}); err != nil {
-			return err
-		}
-		list = list[n:]
-	}
-	return sendLast(conn, &pb.Transfer{End: true})
-}
-
-// storeSource is a peer's store, or one that it may have put aside.
+// storeSource is a peer's store, or one that it may have quarantined.
 type storeSource struct {
 	node, aside uint32
 	index       uint64 // The store holds nothing beyond this index.
 }
 
 // copyStore brings the replica's store up to a peer's, whatever that one's log holds. A store is a committed prefix, so that is always safe.
-func (r *Replica) copyStore(ctx context.Context, from storeSource) error {
+func (r *repairer) copyStore(ctx context.Context, from storeSource) error {
 	s := r.store.Load()
 	request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Applied: s.Stored().Index, Aside: from.aside, PastDamage: true}
 	source, err := r.ask(ctx, from.node, request)

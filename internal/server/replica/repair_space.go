@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -39,27 +40,27 @@ type copyRoom struct {
 	worked     time.Duration // This is the time of the copy since it last started, without its waits for room.
 	resumed    time.Duration // The time since this moment is not in worked yet.
 	// unmeasured is the number of bytes that the copy has taken since the disk was last measured.
-	measured   *Disk
+	measured   *anchoredlog.Disk
 	unmeasured int64
 }
 
 // fitsRows reports whether a copy may take in one more frame. A short one may use the reserve, as after a restart.
 // The copy holds some bytes of entries, with this frame's. No measurement shows those, since it writes them at its end.
-func (r *Replica) fitsRows(log *pb.Offer, size int, held int64) bool {
+func (r *repairer) fitsRows(log *pb.Offer, size int, held int64) bool {
 	disk := r.Log.Disk()
 	switch needed := !r.newcomer() && !r.uninitialized() || r.ready || log.Bequest || r.Shard().Loss != nil; {
 	case size == 0, int64(r.copied+size) <= min(smallRound, disk.Batch()):
 		return true
 	case needed:
-		return !disk.exhausted() && disk.fitsEntries(held)
+		return !disk.Exhausted() && disk.FitsEntries(held)
 	}
 	return disk.FitsCopy(max(int64(size), held))
 }
 
 // awaitRoom returns once the disk has room for a frame, or the copy has to start again.
 // The source may have given up by then, and the copy goes on from there with the next.
-func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Offer, frame *pb.Transfer, held int64) error {
-	if disk := r.Log.Disk(); disk.Reserve > 0 && disk.spare() < unwrittenRows {
+func (r *repairer) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Offer, frame *pb.Transfer, held int64) error {
+	if disk := r.Log.Disk(); disk.Reserve > 0 && disk.Spare() < unwrittenRows {
 		if err := rows.Flush(); err != nil {
 			return err
 		}
@@ -101,7 +102,7 @@ func (r *Replica) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Off
 }
 
 // awaitMeasurement keeps a fast copy from filling a small disk between two measurements.
-func (r *Replica) awaitMeasurement(ctx context.Context, size int) {
+func (r *repairer) awaitMeasurement(ctx context.Context, size int) {
 	if last := r.measured; last != nil && last.Reserve > 0 && r.unmeasured > last.Reserve/8 {
 		r.poll(ctx, func() bool { return r.Log.Disk() != last })
 	}
@@ -112,10 +113,10 @@ func (r *Replica) awaitMeasurement(ctx context.Context, size int) {
 }
 
 // collectMeanwhile takes a step of collection in the replica's own store, and reports whether more may be due.
-func (r *Replica) collectMeanwhile() (bool, error) {
+func (r *repairer) collectMeanwhile() (bool, error) {
 	s := r.store.Load()
 	// A sweep would let go of segments that a replica with a damaged disk still holds.
-	if r.holding || !r.advise(s) || !r.fitsCheckpoint(0) {
+	if r.retained != retainsNothing || !r.advise(s) || !r.fitsCheckpoint(0) {
 		return false, nil
 	}
 	err := r.tidy(s.Collect)
@@ -123,7 +124,7 @@ func (r *Replica) collectMeanwhile() (bool, error) {
 }
 
 // sourcesSwept returns the furthest position up to which a source of this replica has swept its contents.
-func (r *Replica) sourcesSwept(ctx context.Context) (swept uint64) {
+func (r *repairer) sourcesSwept(ctx context.Context) (swept uint64) {
 	ask := func(node, shard uint32) {
 		if source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: unkeepable(shard), Applied: math.MaxUint64}); err == nil {
 			swept = max(swept, source.first.Progress.GetSwept())
@@ -147,7 +148,7 @@ func unkeepable(shard uint32) *pb.Promise {
 }
 
 // restartCopy gives back the space of the unfinished copy, and ends its transfer.
-func (r *Replica) restartCopy(rows *store.Import) error {
+func (r *repairer) restartCopy(rows *store.Import) error {
 	r.Logger.Info("a copy starts again, since its sources have dropped contents")
 	r.importing = nil
 	r.copyRoom = copyRoom{leastSwept: math.MaxUint64, restarts: r.restarts + 1}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -23,8 +24,8 @@ type leftLog struct {
 	ends   []*pb.Promise
 }
 
-func remainsOf(logs ...leftLog) *Remains {
-	rs := NewRemains(1)
+func remainsOf(logs ...leftLog) *SurvivingLogs {
+	rs := NewSurvivingLogs(1)
 	for i, log := range logs {
 		frame := &pb.Transfer{
 			Offer:   &pb.Offer{Term: log.term, Commit: 1, LastIndex: 1, LastTerm: 1},
@@ -40,7 +41,7 @@ func remainsOf(logs ...leftLog) *Remains {
 	return rs
 }
 
-func committedTerms(rs *Remains) string {
+func committedTerms(rs *SurvivingLogs) string {
 	entries, _ := rs.Committed()
 	terms := []uint64{}
 	for _, e := range entries {
@@ -74,7 +75,7 @@ func TestASalvageCountsOnlyWhatNoLeaderCouldHaveUndone(t *testing.T) {
 }
 
 // withChanges turns the first entries into changes of the members, which leave these voters.
-func withChanges(rs *Remains, voters ...[]uint64) *Remains {
+func withChanges(rs *SurvivingLogs, voters ...[]uint64) *SurvivingLogs {
 	for _, e := range rs.pieces {
 		if i := int(e.Index - 2); i < len(voters) {
 			members := must.Get((&pb.Members{Voters: voters[i]}).MarshalVT())
@@ -144,12 +145,12 @@ func TestASalvageKeepsAnEntryWhoseSuccessorWasReplaced(t *testing.T) {
 func TestAWriteOfALaterTermAcknowledgesNothingToTheEarlierLeader(t *testing.T) {
 	machine.NewWorld(t, 1).NewMachine("node").Do(pki.Identity{}, time.Minute, func(p *machine.Process) {
 		m := &member{Replica: &Replica{promise: new(pb.Promise)}}
-		m.Runtime, m.Log = p, NewLog(p, nil, nil)
+		m.Runtime, m.Log = p, anchoredlog.New(p, nil, nil)
 		vote := &raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), Term: new(uint64(3))}
 		m.persist(&raftpb.Message{
 			Term: vote.Term, Entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(2))}},
 			Responses: []*raftpb.Message{{Type: raftpb.MsgAppResp.Enum(), Term: new(uint64(2))}, vote},
 		})
-		must.Equal(t, slices.Equal(m.writes[0].responses, []*raftpb.Message{vote}), true)
+		must.Equal(t, slices.Equal(m.writes[0].Responses, []*raftpb.Message{vote}), true)
 	})
 }

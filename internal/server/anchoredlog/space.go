@@ -1,4 +1,4 @@
-package replica
+package anchoredlog
 
 import (
 	"math"
@@ -13,14 +13,14 @@ import (
 //	1 reserve       leading, if it can hand over. It is now short of space, and counts toward no majority for new commits.
 //	0.5 reserves    following a group that does without it, and catching up
 
-// maxReserve is several times what a node's checkpoints and compactions can write at once, however large its stores are.
-const maxReserve = 2 << 30
+// MaxReserve is several times what a node's checkpoints and compactions can write at once, however large its stores are.
+const MaxReserve = 2 << 30
 
 // plenty stands for the free space of a disk whose size is not known.
 const plenty = math.MaxInt64 / 4
 
 // ReserveOf returns the reserve for a disk of some size.
-func ReserveOf(size int64) int64 { return min(size/4, maxReserve) }
+func ReserveOf(size int64) int64 { return min(size/4, MaxReserve) }
 
 // Disk is a measurement of a node's disk, in bytes.
 type Disk struct {
@@ -57,17 +57,17 @@ func (n Inodes) Short() bool { return n.spare() < n.Reserve/8 }
 // Exhausted reports whether the few that are left must stay for the log.
 func (n Inodes) Exhausted() bool { return n.Reserve > 0 && n.Free < inodesPerCheckpoint }
 
-// spare is what commits may still use. It is negative once the reserve is in use.
-func (d *Disk) spare() int64 { return d.Free + d.Ballast - d.Reserve }
+// Spare is what commits may still use. It is negative once the reserve is in use.
+func (d *Disk) Spare() int64 { return d.Free + d.Ballast - d.Reserve }
 
 // FitsCopy reports whether a new replica has room for so many more bytes.
-func (d *Disk) FitsCopy(size int64) bool { return d.spare()-size >= d.Reserve/4 }
+func (d *Disk) FitsCopy(size int64) bool { return d.Spare()-size >= d.Reserve/4 }
 
-// fitsEntries reports whether a quarter of the reserve would be left after so many bytes of entries. A retention needs that.
-func (d *Disk) fitsEntries(size int64) bool { return d.Free+d.Ballast-size >= d.Reserve/4 }
+// FitsEntries reports whether a quarter of the reserve would be left after so many bytes of entries. A retention needs that.
+func (d *Disk) FitsEntries(size int64) bool { return d.Free+d.Ballast-size >= d.Reserve/4 }
 
-// exhausted reports whether half of the reserve is gone.
-func (d *Disk) exhausted() bool { return d.spare() < -d.Reserve/2 }
+// Exhausted reports whether half of the reserve is gone.
+func (d *Disk) Exhausted() bool { return d.Spare() < -d.Reserve/2 }
 
 // Batch is the most that the node should owe its disk at once, as in entries that await a checkpoint.
 func (d *Disk) Batch() int64 { return d.Free / 8 }
@@ -95,8 +95,8 @@ func (l *Log) NoteDiskAndInodes(size, free, ballast int64, inodes Inodes) {
 		d = new(unmeasured)
 	}
 	// A shortage ends only with some room to spare, so that it doesn't end and begin with each checkpoint.
-	d.Short = d.spare() < 0 || l.Disk().Short && d.spare() < d.Reserve/8
+	d.Short = d.Spare() < 0 || l.Disk().Short && d.Spare() < d.Reserve/8
 	d.Short = d.Short || d.Inodes.spare() < 0 || l.Disk().Short && d.Inodes.Short()
 	l.latest.Store(d)
-	l.wal.LimitSegments(d.Batch() / 2)
+	l.WAL.LimitSegments(d.Batch() / 2)
 }

@@ -1,4 +1,4 @@
-package replica
+package scrub
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // A split or a move ends without a replica that is down, and takes placeholders for the contents that only that one has.
@@ -22,23 +21,23 @@ type search struct {
 	keepers []uint32 // These nodes have yet to answer. Chunks share the slice, so it is never changed.
 }
 
-// MendFromElsewhere asks those stores for the contents that Mend has just sought in vain.
-func (r *Replica) MendFromElsewhere(ctx context.Context, m *pb.ClusterMap) {
-	r.scrubbing.Lock()
-	due := slices.DeleteFunc(slices.Clone(r.unmended), func(u unmended) bool { return u.count == 0 || u.askedAt <= r.searchedAt })
-	r.scrubbing.Unlock()
+// MendFromOtherStores asks those stores for the contents that Mend has just sought in vain.
+func (sc *Scrubber) MendFromOtherStores(ctx context.Context, m *pb.ClusterMap) {
+	sc.mu.Lock()
+	due := slices.DeleteFunc(slices.Clone(sc.unmended), func(u unmended) bool { return u.count == 0 || u.askedAt <= sc.searchedAt })
+	sc.mu.Unlock()
 	if len(due) == 0 {
 		return
 	}
-	r.searchedAt = r.Runtime.Elapsed()
-	round := searchRound{Replica: r, store: r.store.Load(), due: due}
-	first := r.Shard().First
+	sc.searchedAt = sc.Runtime.Elapsed()
+	round := searchRound{Scrubber: sc, store: sc.Replica.Store(), due: due}
+	first := sc.Replica.Shard().First
 	lineage := slices.DeleteFunc(slices.Clone(m.Shards), func(s *pb.ShardInfo) bool {
-		return s.Id != r.shard && (first <= s.Last || s.AsMade().Last < first)
+		return s.Id != sc.ShardID && (first <= s.Last || s.AsMade().Last < first)
 	})
 	for _, shard := range lineage {
 		for _, member := range shard.Members {
-			if shard.Id != r.shard {
+			if shard.Id != sc.ShardID {
 				round.askReplica(ctx, member.Node, shard.Id)
 			}
 		}
@@ -51,14 +50,14 @@ func (r *Replica) MendFromElsewhere(ctx context.Context, m *pb.ClusterMap) {
 		}
 	}
 	if round.mended > 0 {
-		r.syncMended(round.store)
-		r.Logger.Warn("found damaged contents", "mended_from_other_stores", round.mended)
+		sc.syncMended(round.store)
+		sc.Logger.Warn("found damaged contents", "mended_from_other_stores", round.mended)
 	}
-	r.scrubbing.Lock()
-	defer r.scrubbing.Unlock()
-	r.counts.mended += uint64(round.mended)
-	for i := range r.unmended {
-		if u := &r.unmended[i]; slices.ContainsFunc(due, func(asked unmended) bool { return asked.chunk == u.chunk }) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	sc.counts.mended += uint64(round.mended)
+	for i := range sc.unmended {
+		if u := &sc.unmended[i]; slices.ContainsFunc(due, func(asked unmended) bool { return asked.chunk == u.chunk }) {
 			u.othersAnswered, u.begun, u.keepers = !round.unsure, true, keepers
 		}
 	}
@@ -66,7 +65,7 @@ func (r *Replica) MendFromElsewhere(ctx context.Context, m *pb.ClusterMap) {
 
 // searchRound is one call of MendFromElsewhere.
 type searchRound struct {
-	*Replica
+	*Scrubber
 	store  *store.Store
 	due    []unmended
 	mended int
@@ -76,13 +75,12 @@ type searchRound struct {
 // askReplica asks a node's replica of an ancestor.
 func (s *searchRound) askReplica(ctx context.Context, node, shard uint32) {
 	for _, u := range s.due {
-		source, err := s.ask(ctx, node, &pb.TransferRequest{Promise: &pb.Promise{Shard: shard}, Chunk: uint64(u.chunk), Unhurried: true})
+		frame, err := s.Replica.Ask(ctx, node, &pb.TransferRequest{Promise: &pb.Promise{Shard: shard}, Chunk: uint64(u.chunk), Unhurried: true})
 		if err != nil {
 			s.unsure = true
 			return
 		}
-		source.close()
-		s.take(u.chunk, source.first)
+		s.take(u.chunk, frame)
 	}
 }
 
@@ -91,17 +89,17 @@ func (s *searchRound) askKeeper(ctx context.Context, node uint32, shards []*pb.S
 	for _, shard := range shards {
 		promise := &pb.Promise{Shard: shard.Id, Replica: shard.MemberOn(node).GetReplica()}
 	stores:
-		for number := uint32(FirstKept); ; number++ {
+		for number := uint32(pb.FirstKept); ; number++ {
 			for _, u := range s.due {
-				source, err := s.ask(ctx, node, &pb.TransferRequest{Promise: promise, Chunk: uint64(u.chunk), Aside: number, Unhurried: true})
+				frame, err := s.Replica.Ask(ctx, node, &pb.TransferRequest{Promise: promise, Chunk: uint64(u.chunk), Aside: number, Unhurried: true})
 				if err != nil {
 					s.unsure = true
 					return false
 				}
-				if source.close(); !s.take(u.chunk, source.first) {
+				if !s.take(u.chunk, frame) {
 					return false
 				}
-				if source.first.Offer == nil { // It has no store with that number.
+				if frame.Offer == nil { // It has no store with that number.
 					break stores
 				}
 			}
@@ -113,26 +111,11 @@ func (s *searchRound) askKeeper(ctx context.Context, node uint32, shards []*pb.S
 // take mends a chunk with an answer, and reports whether there is no need to ask again.
 func (s *searchRound) take(chunk store.Chunk, frame *pb.Transfer) (done bool) {
 	mended, err := s.store.MendFromAncestor(chunk, frame.Rows)
-	if s.note(s.store, err, false); mended > 0 && err == nil {
+	if s.Note(s.store, err, false); mended > 0 && err == nil {
 		s.mended += mended
 		s.toMend(unmended{chunk: chunk}) // Mend counts again what is left.
 	}
 	done = err == nil && !frame.Unsure
 	s.unsure = s.unsure || !done
 	return done
-}
-
-// ServeKeptContents answers askKeeper from a kept store, which is nil if there is none with that number.
-// Settled says that the node knows which stores those are.
-func ServeKeptContents(conn *transport.Conn, request *pb.TransferRequest, kept *store.Config, settled bool) error {
-	frame := &pb.Transfer{Unsure: !settled}
-	if kept != nil {
-		s, err := store.OpenReadOnly(*kept)
-		if err == nil {
-			frame.Rows, err = s.Contents(store.Chunk(request.Chunk))
-			_ = s.Close() // It was only read.
-		}
-		frame.Offer, frame.Unsure = &pb.Offer{Aside: request.Aside}, err != nil && !store.IsDamage(err)
-	}
-	return sendLast(conn, frame)
 }

@@ -14,16 +14,16 @@ import (
 
 // ownDisk is what one transfer has opened and read for that. It belongs to the replica's goroutine.
 type ownDisk struct {
-	searching bool
-	asides    []searchedAside
-	kept      []string // These directories have been marked.
-	extents   []extent
+	searching   bool
+	quarantined []quarantinedStore
+	kept        []string // These directories have been marked.
+	extents     []extent
 	// logged has the requests of the segment that was read last, by the index of their entry, as rows without keys.
 	logged   map[uint64][]*pb.Transfer_Row
 	loggedIn wal.SegmentID
 }
 
-type searchedAside struct {
+type quarantinedStore struct {
 	*store.Store
 	place store.Config
 }
@@ -35,7 +35,7 @@ type extent struct {
 }
 
 // recoverLost replaces the placeholders among some rows with what the replica's own disk has, and has the rest mended later.
-func (r *Replica) recoverLost(rows []*pb.Transfer_Row) error {
+func (r *repairer) recoverLost(rows []*pb.Transfer_Row) error {
 	for _, row := range rows {
 		chunk, lost := store.Lost(row)
 		if !lost {
@@ -46,14 +46,14 @@ func (r *Replica) recoverLost(rows []*pb.Transfer_Row) error {
 			return fmt.Errorf("cannot search the disk for lost contents: %w", err)
 		}
 		if !found {
-			r.toMend(unmended{chunk: chunk, imported: true})
+			r.Scrubber.Imported(chunk)
 		}
 	}
 	return nil
 }
 
-func (r *Replica) searchOwnDisk(lost *pb.Transfer_Row, chunk store.Chunk) (bool, error) {
-	if !r.holding {
+func (r *repairer) searchOwnDisk(lost *pb.Transfer_Row, chunk store.Chunk) (bool, error) {
+	if r.retained == retainsNothing {
 		return false, nil
 	}
 	if !r.searching {
@@ -62,7 +62,7 @@ func (r *Replica) searchOwnDisk(lost *pb.Transfer_Row, chunk store.Chunk) (bool,
 		}
 	}
 	var unsearched []store.Config // These could not be read wherever the contents may be.
-	for _, aside := range r.asides {
+	for _, aside := range r.quarantined {
 		rows, err := aside.Contents(chunk)
 		if store.Replace(lost, rows) {
 			return true, nil
@@ -89,7 +89,7 @@ func (r *Replica) searchOwnDisk(lost *pb.Transfer_Row, chunk store.Chunk) (bool,
 }
 
 // keepUnsearched keeps the files in which contents that were not found may still be.
-func (r *Replica) keepUnsearched(asides []store.Config) error {
+func (r *repairer) keepUnsearched(asides []store.Config) error {
 	for _, c := range asides {
 		if !slices.Contains(r.kept, c.Dir) {
 			r.Logger.Warn("keeping a damaged store, since it may hold contents that no peer has", "dir", c.Dir)
@@ -107,7 +107,7 @@ func (r *Replica) keepUnsearched(asides []store.Config) error {
 	return nil
 }
 
-func (r *Replica) openOwnDisk() error {
+func (r *repairer) openOwnDisk() error {
 	r.searching = true
 	asides, err := store.Asides(r.Store)
 	if err != nil {
@@ -116,7 +116,7 @@ func (r *Replica) openOwnDisk() error {
 	for _, c := range asides {
 		s, err := store.OpenReadOnly(c)
 		if err == nil {
-			r.asides = append(r.asides, searchedAside{s, c})
+			r.quarantined = append(r.quarantined, quarantinedStore{s, c})
 			continue
 		}
 		r.Logger.Warn("keeping a damaged store that does not open, since it may hold contents that no peer has", "dir", c.Dir, "error", err)
@@ -124,9 +124,9 @@ func (r *Replica) openOwnDisk() error {
 			return err
 		}
 	}
-	for _, segment := range r.Log.wal.Segments() {
+	for _, segment := range r.Log.WAL.Segments() {
 		var indexes []uint64
-		err := r.Log.wal.Search(r.shard, segment, func(record *wal.Record) {
+		err := r.Log.WAL.Search(r.shard, segment, func(record *wal.Record) {
 			for _, e := range record.Entries {
 				indexes = append(indexes, e.GetIndex())
 			}
@@ -141,12 +141,12 @@ func (r *Replica) openOwnDisk() error {
 	return nil
 }
 
-func (r *Replica) readRequests(segment wal.SegmentID) error {
+func (r *repairer) readRequests(segment wal.SegmentID) error {
 	if r.logged != nil && r.loggedIn == segment {
 		return nil
 	}
 	r.logged, r.loggedIn = map[uint64][]*pb.Transfer_Row{}, segment
-	return r.Log.wal.Search(r.shard, segment, func(record *wal.Record) {
+	return r.Log.WAL.Search(r.shard, segment, func(record *wal.Record) {
 		for _, e := range record.Entries {
 			requests, _ := RequestsIn(toTransfer(e)) // An entry that does not decode has committed none.
 			for _, request := range requests {
@@ -156,8 +156,8 @@ func (r *Replica) readRequests(segment wal.SegmentID) error {
 	})
 }
 
-func (r *Replica) closeOwnDisk() {
-	for _, s := range r.asides {
+func (r *repairer) closeOwnDisk() {
+	for _, s := range r.quarantined {
 		_ = s.Close() // It was only read.
 	}
 	r.ownDisk = ownDisk{}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/scrub"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// This file connects a replica to its scrubber, and answers other replicas' scrubbers.
+
+// scrubbed is a replica as its scrubber sees it.
+type scrubbed struct{ r *Replica }
+
+func (s scrubbed) Store() *store.Store    { return s.r.store.Load() }
+func (s scrubbed) Shard() *pb.ShardInfo   { return s.r.Shard() }
+func (s scrubbed) Peers() []*pb.Member    { return s.r.peers() }
+func (s scrubbed) Joined() bool           { return s.r.Status().Joined }
+func (s scrubbed) KeepsQuorum() bool      { return s.r.keepsQuorum() }
+func (s scrubbed) ReportDamage(err error) { s.r.put(event{damaged: err}) }
+func (s scrubbed) ConfirmRetention()      { s.r.confirmWithPeers() }
+
+func (scrubbed) RequestsIn(e *raftpb.Entry) ([]store.Request, error) {
+	return RequestsIn(toTransfer(e))
+}
+
+func (s scrubbed) Ask(ctx context.Context, node uint32, request *pb.TransferRequest) (*pb.Transfer, error) {
+	source, err := s.r.ask(ctx, node, request)
+	if err != nil {
+		return nil, err
+	}
+	defer source.close()
+	return source.first, nil
+}
+
+// serveContents answers a peer's scrubber.
+func (r *Replica) serveContents(ctx context.Context, conn *transport.Conn, chunk store.Chunk) error {
+	s := r.store.Load()
+	if !s.Holds(chunk) {
+		r.flush(ctx)
+	}
+	return r.sendContents(conn, s, chunk)
+}
+
+// sendContents marks its frame as the end if the store has been searched, and no other copy on this disk may have more.
+func (r *Replica) sendContents(conn *transport.Conn, s *store.Store, chunk store.Chunk) error {
+	status, holds := r.Status(), s.Holds(chunk)
+	rows, err := s.Contents(chunk)
+	r.Scrubber.Note(s, err, false)
+	frame := &pb.Transfer{Rows: rows}
+	frame.Unsure = !status.Joined || !holds && chunk.Index() <= status.Last || scrub.FailedToRead(err) || errors.Is(err, store.ErrClosed)
+	if frame.End = holds && !frame.Unsure; frame.End && err == nil {
+		dropped, _ := s.Dropped(chunk) // After an error there are none, and the peer asks again.
+		frame.Dropped = uint32(dropped)
+	}
+	r.Scrubber.NoteAsked()
+	return sendLast(conn, frame)
+}
+
+// ServeKeptContents answers a scrubber from a kept store, which is nil if there is none with that number.
+// Settled says that the node knows which stores those are.
+func ServeKeptContents(conn *transport.Conn, request *pb.TransferRequest, kept *store.Config, settled bool) error {
+	frame := &pb.Transfer{Unsure: !settled}
+	if kept != nil {
+		s, err := store.OpenReadOnly(*kept)
+		if err == nil {
+			frame.Rows, err = s.Contents(store.Chunk(request.Chunk))
+			_ = s.Close() // It was only read.
+		}
+		frame.Offer, frame.Unsure = &pb.Offer{Aside: request.Aside}, err != nil && !store.IsDamage(err)
+	}
+	return sendLast(conn, frame)
+}
+
+// suspectOlderLog has a log searched that may be older than the store, even if no damage is noted. Earlier releases noted none.
+func (r *Replica) suspectOlderLog(disk *wal.Record) {
+	s := r.store.Load()
+	stored, behind := s.Stored().Index, r.diskStamp.Compare(r.promise.Stamp) < 0
+	if behind && r.shard != 0 && stored > 0 && (disk == nil || disk.Promise.LastIndex <= stored) { // The control group has no contents.
+		r.Scrubber.SearchWholeLog(s)
+	}
+}

@@ -1,0 +1,392 @@
+// Package scrub finds and mends the damage in a replica's store that no caller is waiting on. It runs
+// in a goroutine of the node's.
+//
+// Contents are mended in place: from a peer (scrub.go), from an ancestor's or a former replica's store
+// (other_stores.go), or from the node's own log (own_log.go). Other damage takes a new store, but that
+// waits while a peer is copying this one: the peer's own may be damaged too, and need what is left here.
+package scrub
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
+	"github.com/ledgerlock/ledgerlock/internal/server/background"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+const (
+	maxUnmended = 1 << 15 // This counts chunks. The next scrub finds the rest.
+	// mendStep is the most chunks that a replica mends in one election time-out.
+	mendStep = 128
+	// These are in election time-outs.
+	MendAgainAfter, ServingGrace     = 10, 10
+	firstScrubAfter, scrubAgainAfter = 10, 12000
+	// scrubStep is what a node reads in one election time-out.
+	scrubStep = 1 << 20
+)
+
+// DamageTimeout is how many election time-outs a replica lives with damage that no peer could mend.
+const DamageTimeout = 200
+
+// Replica is what a Scrubber needs of its replica.
+type Replica interface {
+	// Store returns the store that is in use. A repair may replace it at any time.
+	Store() *store.Store
+	// Shard returns the group as the newest map has it, and Peers its other members.
+	Shard() *pb.ShardInfo
+	Peers() []*pb.Member
+	// Joined reports whether the replica is taking part in Raft.
+	Joined() bool
+	// KeepsQuorum reports whether the group would lose its majority without the replica.
+	KeepsQuorum() bool
+	// ReportDamage asks the replica to replace its store.
+	ReportDamage(error)
+	// ConfirmRetention lets the replica ask its peers which retention is in force.
+	ConfirmRetention()
+	// Ask sends a node a request, and returns the first frame of the answer.
+	Ask(ctx context.Context, node uint32, request *pb.TransferRequest) (*pb.Transfer, error)
+	// RequestsIn decodes an entry of the log.
+	RequestsIn(*raftpb.Entry) ([]store.Request, error)
+}
+
+// Config is what a Scrubber runs on.
+type Config struct {
+	Runtime         host.Runtime
+	Logger          *slog.Logger
+	Log             *anchoredlog.Log
+	Background      *background.Share
+	ElectionTimeout time.Duration
+	ShardID         uint32
+	Replica         Replica
+}
+
+// Scrubber looks after one replica's store. One goroutine calls Scrub and the Mend methods, and any
+// may call the others.
+type Scrubber struct {
+	Config
+	// searchedAt is when MendFromOtherStores last had work. It belongs to the goroutine that mends.
+	searchedAt time.Duration
+
+	mu            sync.Mutex
+	noting        sync.Mutex // Whoever saves the list of unmended chunks holds this. It is taken before mu.
+	unmended      []unmended
+	logSearch     *logSearch        // This is nil unless the node's log is held for a search.
+	found         error             // This is damage that only a new store can repair.
+	foundIn       *store.Store      // This is the store in which that damage was found.
+	notBefore     time.Duration     // The replica does not act on that damage before this time.
+	foundAt       time.Duration     // This is when that damage was found.
+	sent          map[uint64]uint64 // This is the furthest that each peer has come in copying the store since then.
+	neededUntil   time.Duration     // A peer has asked for contents, and may ask again until this time.
+	nextScrub     time.Duration     // This is 0 at first.
+	nextComplaint time.Duration     // No failed read is logged before this time.
+	counts        struct{ scrubs, mended uint64 }
+}
+
+type unmended struct {
+	chunk    store.Chunk
+	count    int
+	retry    time.Duration
+	imported bool          // The chunk arrived as a placeholder.
+	askedAt  time.Duration // The last attempt to mend it ended then. This is 0 before the first.
+	unheard  bool          // Some peer could not say then whether it has the contents.
+	search
+}
+
+// elections returns the time that is n election time-outs from now.
+func (sc *Scrubber) elections(n int) time.Duration {
+	return sc.Runtime.Elapsed() + time.Duration(n)*sc.ElectionTimeout
+}
+
+// TakesOn reports whether an error is damage that can be mended in place, and if so queues that.
+func (sc *Scrubber) TakesOn(err error) bool {
+	damage, ok := errors.AsType[*store.ContentsError](err)
+	if ok {
+		sc.toMend(unmended{chunk: damage.Chunk})
+	}
+	return ok
+}
+
+// Imported takes on a chunk that a copy has brought with a placeholder.
+func (sc *Scrubber) Imported(chunk store.Chunk) { sc.toMend(unmended{chunk: chunk, imported: true}) }
+
+// NoteAsked records that a peer has just asked for contents.
+func (sc *Scrubber) NoteAsked() {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	sc.neededUntil = sc.elections(2 * MendAgainAfter)
+}
+
+// NeededUntil is the time until which that peer may ask again.
+func (sc *Scrubber) NeededUntil() time.Duration {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	return sc.neededUntil
+}
+
+// toMend puts a chunk first in line, since a caller may be waiting for it.
+func (sc *Scrubber) toMend(u unmended) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if i := slices.IndexFunc(sc.unmended, func(other unmended) bool { return other.chunk == u.chunk }); i >= 0 {
+		u.count, u.askedAt, u.unheard, u.search = sc.unmended[i].count, sc.unmended[i].askedAt, sc.unmended[i].unheard, sc.unmended[i].search
+		sc.unmended = slices.Delete(sc.unmended, i, i+1)
+	}
+	sc.unmended = slices.Insert(sc.unmended[:min(len(sc.unmended), maxUnmended-1)], 0, u)
+}
+
+// Opened looks, in a store that has just been opened, for the damage that should not wait for a scrub.
+func (sc *Scrubber) Opened(s *store.Store) {
+	damaged, err := s.Suspect()
+	sc.Note(s, err, false)
+	noted, unread := s.NotedDamage()
+	sc.Note(s, unread, false)
+	damaged = append(noted, damaged...)
+	slices.Sort(damaged)
+	damaged = slices.Compact(damaged)
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	sc.unmended = nil
+	for _, chunk := range damaged[:min(len(damaged), maxUnmended)] {
+		sc.unmended = append(sc.unmended, unmended{chunk: chunk})
+	}
+	sc.beginLogSearch(s, err != nil || unread != nil)
+}
+
+// Note takes the outcome of a read that was for a scrub or a peer.
+func (sc *Scrubber) Note(s *store.Store, err error, forPeer bool) {
+	if s != sc.Replica.Store() {
+		return
+	}
+	damaged := errors.Is(err, store.ErrCorrupt) && !sc.TakesOn(err)
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	switch {
+	case damaged && sc.foundIn != s:
+		sc.Logger.Error("found a damaged store", "error", err)
+		sc.foundAt, sc.sent = sc.Runtime.Elapsed(), map[uint64]uint64{}
+	case FailedToRead(err) && sc.Runtime.Elapsed() >= sc.nextComplaint:
+		sc.Logger.Error("cannot read the store, and will try again", "error", err)
+		sc.nextComplaint = sc.elections(MendAgainAfter)
+	}
+	if forPeer || damaged && sc.foundIn != s {
+		// At random, since replicas that give up their stores together have nothing to copy.
+		sc.notBefore = max(sc.notBefore, sc.elections(ServingGrace+int(host.Random()%(4*ServingGrace))))
+	}
+	if damaged {
+		sc.found, sc.foundIn = err, s
+	}
+}
+
+// Advances reports whether a frame takes a peer further than it has come before. One that only tries again must not
+// keep a damaged store in its place for ever.
+func (sc *Scrubber) Advances(s *store.Store, peer uint64, p *pb.Progress) bool {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if sc.foundIn != s {
+		return true
+	}
+	before := sc.sent[peer]
+	sc.sent[peer] = max(before, p.Contents+p.Records)
+	return sc.sent[peer] > before
+}
+
+// FailedToRead reports whether an error is the machine's, such as a lack of file descriptors, and says nothing of the store.
+func FailedToRead(err error) bool {
+	return err != nil && !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrClosed) && !errors.Is(err, store.ErrSpent)
+}
+
+// Scrub reads a little more of the store, and reports whether that was due.
+func (sc *Scrubber) Scrub() bool {
+	if sc.nextScrub == 0 {
+		sc.nextScrub = sc.elections(firstScrubAfter)
+	}
+	if sc.Runtime.Elapsed() < sc.nextScrub {
+		return false
+	}
+	s := sc.Replica.Store()
+	began := sc.Runtime.Elapsed()
+	step, err := s.Scrub(scrubStep)
+	sc.nextScrub = sc.Runtime.Elapsed() + sc.Background.NewJob().Charge(background.Routine, sc.Runtime.Elapsed()-began)
+	sc.Note(s, err, false)
+	for _, chunk := range step.Damaged {
+		sc.toMend(unmended{chunk: chunk})
+	}
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	if step.Finished {
+		sc.counts.scrubs, sc.nextScrub = sc.counts.scrubs+1, sc.elections(scrubAgainAfter)
+		for i := range sc.unmended {
+			sc.unmended[i].begun = false
+		}
+		if sc.found != nil { // The damaged store may be reinstated, and must then be scrubbed again.
+			sc.nextScrub = sc.elections(DamageTimeout)
+		}
+	}
+	return true
+}
+
+// Mend deals with the damage that has been found.
+func (sc *Scrubber) Mend(ctx context.Context) {
+	now, s := sc.Runtime.Elapsed(), sc.Replica.Store()
+	sc.mu.Lock()
+	due := slices.DeleteFunc(slices.Clone(sc.unmended), func(u unmended) bool { return now < u.retry })
+	if sc.foundIn != s {
+		sc.found, sc.foundIn = nil, nil
+	}
+	found, early, foundFor := sc.found, now < sc.notBefore, now-sc.foundAt
+	if found != nil && !early {
+		sc.notBefore = sc.elections(ServingGrace)
+	}
+	sc.mu.Unlock()
+	if found != nil && !early && (foundFor > scrubAgainAfter*sc.ElectionTimeout || !sc.Replica.KeepsQuorum()) {
+		sc.Replica.ReportDamage(found)
+	}
+	sc.Replica.ConfirmRetention()
+	peers := sc.Replica.Peers()
+	all := len(peers)
+	var allMended, newlyLeft int
+	var failed []store.Chunk
+	for _, u := range due[:min(len(due), mendStep)] {
+		asked, held := len(peers), s.Holds(u.chunk)
+		mended, left, answers, err := sc.mendChunk(ctx, s, u.chunk, &peers)
+		if len(peers) < asked {
+			failed = append(failed, u.chunk)
+		}
+		u.askedAt, u.unheard = sc.Runtime.Elapsed(), answers.complete < all || err != nil
+		if sc.Note(s, err, false); err != nil { // What was known still holds.
+			left = u.count
+		}
+		if left > u.count {
+			u.search = search{}
+		}
+		u.peersAnswered = answers.sure == all && err == nil
+		allMended, newlyLeft = allMended+mended, newlyLeft+max(left-u.count, 0)
+		sc.mu.Lock()
+		sc.counts.mended += uint64(mended)
+		sc.unmended = slices.DeleteFunc(sc.unmended, func(other unmended) bool { return other.chunk == u.chunk })
+		// A store that is still being copied may not have written a placeholder yet.
+		if left > 0 || err != nil || u.imported && !held {
+			u.count, u.retry = left, sc.elections(MendAgainAfter)
+			sc.unmended = append(sc.unmended, u)
+		}
+		sc.mu.Unlock()
+	}
+	sc.mendLast(failed)
+	if allMended > 0 {
+		sc.syncMended(s)
+	}
+	if len(due) > 0 {
+		sc.saveUnmended(s)
+	}
+	if allMended > 0 || newlyLeft > 0 {
+		sc.Logger.Warn("found damaged contents", "mended_from_peers", allMended, "still_damaged", newlyLeft)
+	}
+}
+
+// mendLast moves some chunks to the end of the line. A peer that fails is asked for no more in that step, and may fail on the same chunk each time.
+func (sc *Scrubber) mendLast(chunks []store.Chunk) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	for _, chunk := range chunks {
+		if i := slices.IndexFunc(sc.unmended, func(u unmended) bool { return u.chunk == chunk }); i >= 0 {
+			u := sc.unmended[i]
+			sc.unmended = append(slices.Delete(sc.unmended, i, i+1), u)
+		}
+	}
+}
+
+func (sc *Scrubber) syncMended(s *store.Store) {
+	if !sc.Log.Disk().Short { // A short disk's room is kept for the next checkpoint.
+		sc.Note(s, s.SyncMended(), false)
+	}
+}
+
+// saveUnmended lets the next start know of the damage at once. A scrub may take hours to find it again.
+// The list is left as it is while a search of the log has to go to its end, so that the next start searches again.
+func (sc *Scrubber) saveUnmended(s *store.Store) {
+	sc.mu.Lock()
+	searching := sc.logSearch != nil && sc.logSearch.toTheEnd
+	sc.mu.Unlock()
+	if !sc.Log.Disk().Short && !searching {
+		sc.Note(s, sc.noteUnmended(s), false)
+	}
+}
+
+func (sc *Scrubber) noteUnmended(s *store.Store) error {
+	sc.noting.Lock()
+	defer sc.noting.Unlock()
+	var chunks []store.Chunk
+	sc.mu.Lock()
+	for _, u := range sc.unmended {
+		chunks = append(chunks, u.chunk)
+	}
+	sc.mu.Unlock()
+	return s.NoteDamage(chunks)
+}
+
+// Unmendable reports whether a read has failed on contents that the replica has just asked its peers for in vain.
+// If so, everywhere says that all of them have answered, so no replica has those contents.
+func (sc *Scrubber) Unmendable(err error) (asked, everywhere bool) {
+	damage, ok := errors.AsType[*store.ContentsError](err)
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	for _, u := range sc.unmended {
+		if ok && u.chunk == damage.Chunk && u.askedAt != 0 && sc.Runtime.Elapsed()-u.askedAt < 2*sc.ElectionTimeout {
+			return true, u.count > 0 && !u.unheard
+		}
+	}
+	return false, false
+}
+
+// answers counts the peers that have sent all that they have of a chunk. Others may be sure that they have none of it.
+type answers struct{ complete, sure int }
+
+// mendChunk asks peers until none of a chunk's contents is damaged. It takes those that fail off the list.
+// Contents that none has, and that a retention has dropped, are dropped here too.
+func (sc *Scrubber) mendChunk(ctx context.Context, s *store.Store, chunk store.Chunk, peers *[]*pb.Member) (mended, left int, heard answers, err error) {
+	var dropped store.Positions
+	mended, left, err = s.Mend(chunk, nil)
+	for i := 0; i < len(*peers) && left > 0 && err == nil; i++ {
+		frame, failure := sc.Replica.Ask(ctx, (*peers)[i].Node, &pb.TransferRequest{Promise: &pb.Promise{Shard: sc.ShardID}, Chunk: uint64(chunk)})
+		if failure != nil {
+			*peers, i = slices.Delete(*peers, i, i+1), i-1
+			continue
+		}
+		if dropped |= store.Positions(frame.Dropped); frame.End {
+			heard.complete++
+		}
+		if !frame.Unsure {
+			heard.sure++
+		}
+		var more int
+		more, left, err = s.Mend(chunk, frame.Rows)
+		mended += more
+	}
+	if left > 0 && err == nil {
+		left, err = s.Forget(chunk, dropped)
+	}
+	return mended, left, heard, err
+}
+
+// DescribeStore adds the scrub's metrics.
+func (sc *Scrubber) DescribeStore(status *pb.StoreStatus) {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	status.Scrubs, status.Mended, status.Mending = sc.counts.scrubs, sc.counts.mended, len(sc.unmended) > 0
+	if sc.found != nil && sc.foundIn == sc.Replica.Store() {
+		status.Damage = sc.found.Error()
+	}
+	for _, u := range sc.unmended {
+		status.Unmended += uint64(u.count)
+		status.Seeking = status.Seeking || !u.peersAnswered || !u.othersAnswered || sc.logSearch != nil && sc.logSearch.untried > 0
+	}
+}
