@@ -15,12 +15,15 @@ import (
 // such a follower lacks more than its peers keep. Two rules stop a dead or really slow follower from holding the shard up:
 //
 //   - The leader waits only for a follower in step: one that has caught up, and has not since been silent, slow, short of space, or given up.
-//   - It waits only on credit. It earns credit while it has full entries under way, and spends it at all other times.
+//   - It waits only on credit. It earns credit while it has large entries under way, and spends it at all other times.
 //     So a leader with time to spare never waits, and an overloaded one is idle for at most a quarter of the time.
 //     An overload that follows a calm begins with all the credit, so one slow write of a follower does not use it up.
 //     When the credit runs out, it gives the follower up.
 //
 // This changes only when entries are proposed, so no safety rule depends on it.
+
+// An entry of largeEntry bytes shows that its leader has little time to spare.
+const largeEntry = 192 << 10
 
 // workPerWait is how long a leader must be busy for each unit of time that it may wait.
 const workPerWait = 3
@@ -32,19 +35,19 @@ const headStart = 8
 func (m *member) maxCredit() time.Duration { return 3 * min(m.Timeout(), 2*m.ElectionTimeout) }
 
 type throttle struct {
-	inStep   []uint64 // These are the followers that the leader would wait for.
-	credit   time.Duration
-	earning  bool          // A full entry was under way at the last look.
-	lookedAt time.Duration // This is the time of that look.
-	calmAt   time.Duration // An overload after this time is a new one.
-	lastFull uint64        // This is the index of the newest full entry.
+	inStep    []uint64 // These are the followers that the leader would wait for.
+	credit    time.Duration
+	earning   bool          // A large entry was under way at the last look.
+	lookedAt  time.Duration // This is the time of that look.
+	calmAt    time.Duration // An overload after this time is a new one.
+	lastLarge uint64        // This is the index of the newest large entry.
 }
 
-// noteEntries sees the entries that are added to the log. With a very short log in memory, less counts as full.
+// noteEntries sees the entries that are added to the log. With a very short log in memory, less counts as large.
 func (m *member) noteEntries(entries []*raftpb.Entry) {
 	for _, e := range entries {
-		if len(e.Data) >= min(fullEntry, m.Sizes.Keep/8) {
-			m.lastFull = e.GetIndex()
+		if len(e.Data) >= min(largeEntry, m.Sizes.Keep/8) {
+			m.lastLarge = e.GetIndex()
 		}
 	}
 }
@@ -69,16 +72,16 @@ func (m *member) throttled() bool {
 	if m.credit = min(max(had+gain, 0), m.maxCredit()); had > 0 && m.credit == 0 {
 		m.reviewFollowers() // By the next tick it would have earned some again.
 	}
-	m.earning, m.lookedAt = m.term != 0 && m.lastFull > m.applied.Load(), now
+	m.earning, m.lookedAt = m.term != 0 && m.lastLarge > m.applied.Load(), now
 	if m.term == 0 || m.credit == 0 {
 		return false
 	}
 	return m.tooFarBehind(m.slowestInStep())
 }
 
-// overloaded reports whether the leader has all the entries under way that it may, and calls for another full one.
+// overloaded reports whether the leader has all the entries under way that it may, and calls for another large one.
 func (m *member) overloaded() bool {
-	return m.earning && len(m.proposals) >= m.maxProposals() && m.Backlog() >= fullEntry
+	return m.earning && len(m.proposals) >= m.maxProposals() && m.Backlog() >= largeEntry
 }
 
 // tooFarBehind reports whether a follower that has the log up to an index lacks nearly as much as every replica keeps.
