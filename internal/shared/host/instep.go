@@ -7,13 +7,13 @@ import "time"
 //
 // So the crowded nodes of a machine keep in step, by its clock. All read their requests at the start of a round, and propose at once
 // for all their shards. All sync a little later, when the entries have reached the followers. A commit then waits for only one round,
-// which can be nearly twice as long. journal/many-nodes.md has the measurements.
+// which can be longer. journal/many-nodes.md has the measurements.
 
 const (
 	// steppedRound is the one round of nodes that are in step. They take it up where their round would be half of maxRound.
-	steppedRound = 14 * time.Millisecond
+	steppedRound = 10 * time.Millisecond
 	// syncPhase is how long after a round's start the logs are synced.
-	syncPhase = 4 * time.Millisecond
+	syncPhase = 3 * time.Millisecond
 )
 
 // InStep reports whether the node keeps in step with the others on its machine.

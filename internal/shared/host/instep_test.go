@@ -32,7 +32,7 @@ func TestBusyCrowdedNodesReadTogetherAndSyncTogetherAfterwards(t *testing.T) {
 	a, b := node(true, 1003*ms, 3*ms), node(true, 2010*ms, 9*ms)
 	must.Equal(t, a.ReadRest(ms), b.ReadRest(2*ms))
 	must.Equal(t, a.SyncRest(ms), b.SyncRest(5*ms))
-	must.Equal(t, (a.SyncRest(0)-a.ReadRest(0)+a.Round())%a.Round(), 4*ms)
+	must.Equal(t, (a.SyncRest(0)-a.ReadRest(0)+a.Round())%a.Round(), 3*ms)
 	must.Equal(t, a.SyncRest(time.Second) <= 0, true) // A slow disk has gathered enough.
 	must.Equal(t, node(true, time.Second, ms).Round(), 0)
 	must.Equal(t, node(false, time.Second, 9*ms).InStep(), false)
