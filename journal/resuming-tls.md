@@ -22,7 +22,7 @@ A fleet that starts cold gains nothing. It pays for a ticket, which was 3.3% of 
 | Question | Answer |
 |---|---|
 | Should nodes share their ticket keys? | No. Whoever has such a key can be any client, and it would have to travel and be stored. So the keys stay in one process. |
-| How does a client then come back to the same node? | In each round of an outage it dials that node 50 ms ahead of the next address. That also keeps it at its leader. At first that dial was given up when the next began. In a storm of 2,400 on a busy machine, 38% then came back to their nodes, and 70% once it ran on. |
+| How does a client then come back to the same node? | In each round of an outage it dials that node 50 ms ahead of the next address. That also keeps it at its leader. At first that dial was given up when the next began. In a storm of 2,400 on a busy machine, at most 38% then came back to their nodes, and 70% once it ran on. |
 | Who resumes? | Only clients. A ticket stands in for the private key, and an admin's or a node's is worth far more. The listener decides, and not the dialer. |
 | What is remembered of a certificate? | Only that one CA signed it, which can't change. The set is dropped with that CA. Expiry, the former CA's list and the revocations are judged each time. |
 | What if the client's certificate is renewed? | It drops its tickets, or it would go on with its old rights and its old expiry. |
