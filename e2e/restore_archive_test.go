@@ -61,12 +61,15 @@ func TestADamagedArchiveIsRefusedUntilTheAdminGivesUpItsEnd(t *testing.T) {
 	t.Parallel()
 	c, dest := start(t, local.Options{}), t.TempDir()
 	admin, keys := c.admin(), c.Path("node-1/root-keys")
-	admin.run(ok, "backup", "create", dest) // No node has signed this, so it must never stand in for the archive.
+	unsigned := t.TempDir()
+	admin.run(ok, "backup", "create", unsigned)
+	admin.run(failed, "backup", "follow", unsigned).says("holds a backup")
 	follower := c.archiver().archiveTo(dest)
 	segments := func() []string { return must(filepath.Glob(dest + "/epoch-*/*/*/[0-9]*")) }
 	admin.put("config", "one")
 	follower.catchesUp()
 	sound := len(segments())
+	check(t, os.CopyFS(dest, os.DirFS(unsigned))) // It must never stand in for the archive.
 	rehearse := []string{"restore", "--from", dest, "--dir", t.TempDir(), "--root-keys", keys, "--rehearsal"}
 	token := admin.token(rehearse...)
 	for i := 0; len(segments()) < sound+3; i++ {

@@ -169,6 +169,9 @@ func (f *Follower) survey(ctx context.Context) (ready, next *tip, _ error) {
 		return nil, nil, err
 	}
 	bases, err := listBases(ctx, f.Store)
+	if err == nil && len(bases) == 0 {
+		err = f.checkNoBackup(ctx)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -208,6 +211,18 @@ func (f *Follower) survey(ctx context.Context) (ready, next *tip, _ error) {
 func (f *Follower) askEpoch(ctx context.Context) (epoch uint32, confirmed bool, _ error) {
 	p, err := f.askControl(ctx, &pb.ReadControl{MapVersion: new(uint64(math.MaxUint64)), AccessAfter: math.MaxUint64, Confirm: true})
 	return p.control.GetEpoch(), err == nil && p.control.Confirmation != nil, err
+}
+
+// checkNoBackup refuses a place that holds a backup, since no command reads one that is beside an archive.
+func (f *Follower) checkNoBackup(ctx context.Context) error {
+	for object, err := range f.Store.List(ctx, backup.Manifest, "") {
+		if err != nil {
+			return err
+		} else if object.Name == backup.Manifest {
+			return fatalError{fmt.Errorf("%s holds a backup, which an archive would hide: follow into another place", f.Store)}
+		}
+	}
+	return nil
 }
 
 // errReplaced is fatal if the control group confirms that the archive has a later epoch than the cluster. A restore would take that one.
