@@ -12,7 +12,7 @@ import (
 )
 
 // If no copy can read some records, a salvage goes on past them, and their range is a hole. The part is then written again,
-// with a record for each run of versions that the hole has taken (store/bridge.go). See journal/salvaging-past-holes.md.
+// with a record for each run of versions that the hole has taken (store/salvage_bridge.go). See journal/salvaging-past-holes.md.
 
 // scavenge takes what any copy has left of the damaged records at which the source has stopped, and has the source go on after that.
 // The thinned frames are those of lenders that can read there, but may have dropped some rows.

@@ -21,6 +21,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
 	"github.com/ledgerlock/ledgerlock/internal/server/shard"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -274,7 +275,7 @@ func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config
 	if h.Runtime == host.Real { // Compactions and flushes run in Pebble's own goroutines, which a simulated runtime can't suspend.
 		compactions := h.background.NewJob()
 		stores.Rest = func(busy time.Duration) { compactions.Rest(h.Ctx, background.Routine, busy) }
-		stores.FS = store.WaitingForRoom(stores.FS, h.Sleep)
+		stores.FS = pebblefs.WaitingForRoom(stores.FS, h.Sleep)
 	}
 	return g.Configure(replica.Config{
 		Runtime: h.Clock, Logger: stores.Logger, Log: h.Log, ElectionTimeout: h.Election, Timeout: h.Timeout, Health: h.Health, Store: stores,

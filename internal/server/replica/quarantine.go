@@ -75,7 +75,7 @@ func (r *Replica) Damaged(err error) {
 
 // openStore opens the store. One that was quarantined when the node stopped comes first, unless it has been replaced.
 func (r *Replica) openStore() error {
-	asides, err := store.Asides(r.Store)
+	asides, err := store.Quarantined(r.Store)
 	if err == nil {
 		err = r.orReplace(r.openInPlace())
 	}
@@ -137,7 +137,7 @@ func (r *Replica) quarantine(cause error, opens bool) error {
 	}
 	r.Logger.Error("putting a damaged store aside", "error", cause)
 	r.Close()
-	if err := store.PutAside(r.Store); err != nil {
+	if err := store.Quarantine(r.Store); err != nil {
 		return err
 	}
 	if r.Runtime.Elapsed() < r.quietUntil {
@@ -154,7 +154,7 @@ func (r *Replica) quarantine(cause error, opens bool) error {
 func (r *Replica) reinstate() error {
 	r.Logger.Warn("going back to a damaged store, since nothing has replaced it")
 	r.Close()
-	if err := store.PutBack(r.Store); err != nil {
+	if err := store.Reinstate(r.Store); err != nil {
 		return err
 	}
 	r.retained, r.quietUntil = retainsSegments, r.Runtime.Elapsed()+scrub.DamageTimeout*r.ElectionTimeout
@@ -167,7 +167,7 @@ func (r *Replica) dropQuarantined() error {
 		return nil
 	}
 	r.retained = retainsNothing
-	return r.store.Load().DropAside(r.Store)
+	return r.store.Load().DropQuarantined(r.Store)
 }
 
 // keepsQuorum reports whether the group has a leader, and would have no majority without this replica.

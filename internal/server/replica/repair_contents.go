@@ -94,7 +94,7 @@ func (r *repairer) keepUnsearched(asides []store.Config) error {
 		if !slices.Contains(r.kept, c.Dir) {
 			r.Logger.Warn("keeping a damaged store, since it may hold contents that no peer has", "dir", c.Dir)
 			r.kept = append(r.kept, c.Dir)
-			if err := store.KeepAside(c); err != nil {
+			if err := store.KeepQuarantined(c); err != nil {
 				return err
 			}
 		}
@@ -109,7 +109,7 @@ func (r *repairer) keepUnsearched(asides []store.Config) error {
 
 func (r *repairer) openOwnDisk() error {
 	r.searching = true
-	asides, err := store.Asides(r.Store)
+	asides, err := store.Quarantined(r.Store)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (r *repairer) openOwnDisk() error {
 			continue
 		}
 		r.Logger.Warn("keeping a damaged store that does not open, since it may hold contents that no peer has", "dir", c.Dir, "error", err)
-		if err := store.KeepAside(c); err != nil {
+		if err := store.KeepQuarantined(c); err != nil {
 			return err
 		}
 	}

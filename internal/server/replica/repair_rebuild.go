@@ -17,7 +17,7 @@ import (
 // it copies the store that it has quarantined, and takes only the rows that it can't read from its peers, whether their stores are
 // in place or quarantined. The result is the store as it was, at the same entry, so no rule of Raft's or of the repair is involved.
 //
-// A complete store can be rebuilt if each of its records has one intact copy (store/borrow.go), and each value has one of its two rows,
+// A complete store can be rebuilt if each of its records has one intact copy (store/lending.go), and each value has one of its two rows,
 // or a peer's (store/patch.go). Its heads are remade from the records (store/remake.go). Every replica tries, and the others then copy the first that succeeds.
 
 // patchRounds is how often a rebuild asks each peer for the same rows. A peer's store may be on its way into quarantine, or back.
@@ -29,7 +29,7 @@ func (r *repairer) rebuild(ctx context.Context) (rebuilt bool, err error) {
 	if r.retained == retainsNothing || began < r.nextRebuild {
 		return false, nil
 	}
-	asides, err := store.Asides(r.Store)
+	asides, err := store.Quarantined(r.Store)
 	for _, c := range asides {
 		if err = r.rebuildFrom(ctx, c); !errors.As(err, new(sourceError)) {
 			rebuilt = err == nil

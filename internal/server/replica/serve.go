@@ -126,13 +126,13 @@ func (r *Replica) prepareCut(ctx context.Context, request *pb.TransferRequest) e
 func offerToChild(cut *store.Cut) *pb.Offer {
 	return &pb.Offer{
 		Term: cut.Term, Commit: cut.Index, LastIndex: cut.Index, LastTerm: cut.Term, StoreIndex: cut.Index, StoreTerm: cut.Term,
-		Bequest: cut.Bequest != nil,
+		Bequest: cut.SplitSnapshot != nil,
 	}
 }
 
 // serveQuarantined is Serve for a store that has been quarantined. If there is none with that number, it sends nothing.
 func (r *Replica) serveQuarantined(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
-	asides, err := store.Asides(r.Store)
+	asides, err := store.Quarantined(r.Store)
 	number := int(request.Aside)
 	if r.former != nil && number >= pb.FirstKept { // It is ServeKept's.
 		asides, number = []store.Config{r.Store}, 1

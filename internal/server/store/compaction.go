@@ -8,12 +8,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 )
 
 // Pebble has no limit on the speed of a compaction, so a compaction rests as it writes its tables.
 
 const (
-	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 	// compactionStep is the number of bytes that a compaction writes between two rests.
 	compactionStep = 512 << 10
 	// maxSublevels is where compactions stop resting, since each look-up reads a table of every sublevel.
@@ -44,7 +45,7 @@ func (d *db) compact(p *pebble.DB, from, to []byte) error {
 	if errors.Is(err, context.Canceled) {
 		return d.pastFailure()
 	}
-	if errors.Is(err, errPutOff) {
+	if errors.Is(err, pebblefs.ErrPutOff) {
 		return nil
 	}
 	return err
@@ -76,7 +77,7 @@ type pacedFS struct {
 
 func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err != nil || category != compactionCategory || fs.compactions.rest == nil {
+	if err != nil || category != pebblefs.CompactionCategory || fs.compactions.rest == nil {
 		return f, err
 	}
 	return &pacedFile{File: f, compactions: fs.compactions, began: fs.compactions.elapsed()}, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
@@ -35,7 +36,7 @@ func TestAStoreTakesWritesAfterACompactionHasMetDamage(t *testing.T) {
 	}
 	must.Do(checkpoint(value))
 	must.Do(checkpoint(nil))
-	for _, name := range slices.DeleteFunc(must.Get(files.List("shard")), func(name string) bool { return !isTable(name) }) {
+	for _, name := range slices.DeleteFunc(must.Get(files.List("shard")), func(name string) bool { return !pebblefs.IsTable(name) }) {
 		table := must.Get(files.OpenReadWrite("shard/"+name, vfs.WriteCategoryUnspecified))
 		if at := bytes.Index(must.Get(io.ReadAll(table)), value); at >= 0 {
 			must.Get(table.WriteAt([]byte{0}, int64(at)))

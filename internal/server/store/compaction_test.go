@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -30,7 +31,7 @@ func TestReclaimingSpaceEndsWhenACompactionMeetsDamage(t *testing.T) {
 		must.Do(d.write(0, true, func(_ *pebble.DB, b *pebble.Batch) error { return b.Set(key, row, nil) }))
 	}
 	must.Do(d.close())
-	for _, name := range slices.DeleteFunc(must.Get(files.List("shard")), func(name string) bool { return !isTable(name) }) {
+	for _, name := range slices.DeleteFunc(must.Get(files.List("shard")), func(name string) bool { return !pebblefs.IsTable(name) }) {
 		table := must.Get(files.OpenReadWrite("shard/"+name, vfs.WriteCategoryUnspecified))
 		if at := bytes.Index(must.Get(io.ReadAll(table)), value); at >= 0 {
 			must.Get(table.WriteAt([]byte{0}, int64(at)))

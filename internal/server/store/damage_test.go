@@ -230,18 +230,18 @@ func TestOnlyAReplacementDeletesAStoreThatIsAside(t *testing.T) {
 	for _, through := range []uint64{5, 8} { // The first replacement is damaged too.
 		r.apply(through)
 		r.checkpoint()
-		reopen(store.PutAside)
+		reopen(store.Quarantine)
 	}
-	reopen(store.PutBack)
-	must.Do(r.DropAside(r.config))
+	reopen(store.Reinstate)
+	must.Do(r.DropQuarantined(r.config))
 	r.holds(5)
-	second := must.Get(store.OpenReadOnly(must.Get(store.Asides(r.config))[0]))
+	second := must.Get(store.OpenReadOnly(must.Get(store.Quarantined(r.config))[0]))
 	must.Equal(t, second.Stored().Index, 8)
 	must.Do(second.Close())
 
-	reopen(store.PutAside)
-	must.Do(r.DropAside(r.config))
-	must.Equal(t, len(must.Get(store.Asides(r.config))), 0)
+	reopen(store.Quarantine)
+	must.Do(r.DropQuarantined(r.config))
+	must.Equal(t, len(must.Get(store.Quarantined(r.config))), 0)
 }
 
 func TestAStoreIsReadOnlyAsOfOneCheckpointWhereverItsManifestIsCut(t *testing.T) {
@@ -273,9 +273,9 @@ func TestAReplacedStoreStaysDeletedAfterACrash(t *testing.T) {
 	r.config.Dir = "/stores/shard"
 	r.restart()
 	r.close()
-	must.Do(store.PutAside(r.config))
+	must.Do(store.Quarantine(r.config))
 	must.Do(r.open())
-	must.Do(r.DropAside(r.config))
+	must.Do(r.DropQuarantined(r.config))
 	r.restart()
-	must.Equal(t, len(must.Get(store.Asides(r.config))), 0)
+	must.Equal(t, len(must.Get(store.Quarantined(r.config))), 0)
 }

@@ -19,12 +19,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // ErrCorrupt means that the store's files are damaged, and the replica must get its state from a peer.
-var ErrCorrupt = errors.New("the state store is damaged")
+var ErrCorrupt = pebblefs.ErrCorrupt
 
 // ErrClosed is the answer of a store that has been closed.
 var ErrClosed = errors.New("the state store is closed")
@@ -78,7 +79,7 @@ type db struct {
 
 	options *pebble.Options
 	dir     string
-	sparing *sparingFS
+	sparing *pebblefs.Sparing
 	refund  cacheRefund
 
 	snapshots sync.Map // The keys are the open snapshots.
@@ -99,19 +100,17 @@ type db struct {
 	cancel context.CancelFunc
 }
 
-const pebbleFormat = pebble.FormatValueSeparation
-
 func openDB(c Config) (*db, error) {
-	files := sectorFS{optionlessFS{copyingFS{c.FS}}}
+	files := pebblefs.Guarded(c.FS)
 	names, err := files.List(c.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, classify(err)
 	}
-	d := &db{failed: make(chan struct{}), compactions: compactions{rest: c.Rest, elapsed: c.Elapsed}, sparing: holdAll(files, names)}
+	d := &db{failed: make(chan struct{}), compactions: compactions{rest: c.Rest, elapsed: c.Elapsed}, sparing: pebblefs.HoldAll(files, names)}
 	d.sound, d.cancel = context.WithCancel(context.Background())
 	options := &pebble.Options{
-		FS: pacedFS{bufferedFS{d.sparing}, &d.compactions}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
-		FormatMajorVersion: pebbleFormat,
+		FS: pacedFS{pebblefs.Buffered(d.sparing), &d.compactions}, Cache: c.Cache, FileCache: c.Files, Logger: pebbleLogger{c.Logger}, DisableWAL: true,
+		FormatMajorVersion: pebblefs.FormatVersion,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,
 			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // Whoever was reading gets the error.
@@ -152,7 +151,7 @@ func openDB(c Config) (*db, error) {
 		_ = d.close()
 		return nil, classify(err)
 	}
-	d.sparing.releaseListed(d.pebble)
+	d.sparing.ReleaseListed(d.pebble)
 	return d, nil
 }
 
@@ -174,7 +173,7 @@ func checkSequence(p *pebble.DB) error {
 }
 
 func (d *db) fail(err error) {
-	if errors.Is(err, errPutOff) {
+	if errors.Is(err, pebblefs.ErrPutOff) {
 		return
 	}
 	d.failOnce.Do(func() {

@@ -7,13 +7,13 @@
 // The files, by subject:
 //
 //	Rows       keys, applied, author, missing
-//	Memory     store, table, records, objects, cache, values, fences, live, live_authors
+//	Memory     store, table, records, objects, cache, values, fences, live
 //	Writing    checkpoint, ingest, index, contents, pins
-//	Reading    find, searched, list, scan, nearby
-//	Dropping   collect, superseded, sweep, splitoff
+//	Reading    find, search_cache, list, scan, sequential_reads
+//	Dropping   collect, superseded, sweep
 //	Copying    snapshot, split, import, size
-//	Pebble     db, memtables, buffer, compaction, full, blockcheck, sector, manifest, manifestcopy, mended, unlisted
-//	Damage     scrub, mend, lost, dropped, noted, hidden, aside, readonly
-//	Rebuilding lending, borrow, remake, patch, correct, correct_records
-//	Backups    check, excerpt, scavenge, passed_over, bridge, refill, holes
+//	Pebble     db, block_cache, compaction, and package pebblefs for its files
+//	Damage     scrub, mend, placeholder, dropped, raw_tables, quarantine, readonly
+//	Rebuilding lending, remake, patch, bitflip
+//	Backups    check, assemble, spill, excerpt, and those that start with salvage_
 package store

@@ -8,10 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-// incoming is a file that Pebble has yet to take over. One that a crash leaves is replaced by the next.
-const incoming = "incoming.tmp"
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
+)
 
 // rows passes on rows with positions, all of one kind and in order.
 type rows func(set func(key, row []byte))
@@ -34,7 +33,7 @@ func into(b *pebble.Batch) func(key, row []byte) {
 // ingest gives rows a file of their own. If they follow all others of their kind, it joins the last level.
 // So they are written once, where a batch's are copied, sorted, flushed and compacted.
 func (d *db) ingest(p *pebble.DB, all rows) error {
-	fs, path := d.options.FS, d.options.FS.PathJoin(d.dir, incoming)
+	fs, path := d.options.FS, d.options.FS.PathJoin(d.dir, pebblefs.Incoming)
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

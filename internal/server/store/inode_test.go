@@ -15,7 +15,7 @@ import (
 func TestAStoreWithADamagedInodeIsReplaced(t *testing.T) {
 	r := storedThrough(t, 12)
 	must.Do(r.Close())
-	r.config.Dir = "/shard" // A store is put aside in its parent directory.
+	r.config.Dir = "/shard" // A store is quarantined in its parent directory.
 	r.config.FS = errorfs.Wrap(r.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpRemoveAll || op.Kind == errorfs.OpStat && strings.HasSuffix(op.Path, ".sst") {
 			return syscall.EBADMSG
@@ -24,8 +24,8 @@ func TestAStoreWithADamagedInodeIsReplaced(t *testing.T) {
 	}))
 	_, err := store.Open(r.config)
 	must.Equal(t, errors.Is(err, store.ErrCorrupt), true)
-	must.Do(store.PutAside(r.config))
+	must.Do(store.Quarantine(r.config))
 	r.Store = must.Get(store.Open(r.config))
-	must.Do(r.DropAside(r.config))
-	must.Equal(t, len(must.Get(store.Asides(r.config))), 0)
+	must.Do(r.DropQuarantined(r.config))
+	must.Equal(t, len(must.Get(store.Quarantined(r.config))), 0)
 }

@@ -13,7 +13,7 @@ import (
 // It lies where the last of them did, and links to the receipt before the first. So a chain is whole, whatever is missing from it.
 // It has only an object, the Head of the last version, and First. That head's hash is zero if it is not known.
 //
-// Only a salvage makes one (bridge.go), and only for a new epoch: its floor makes every ID without a record too old to tell.
+// Only a salvage makes one (salvage_bridge.go), and only for a new epoch: its floor makes every ID without a record too old to tell.
 // The kind is also the first byte of the record's body, which needs feature level 2.
 const Missing proof.Kind = 0x82
 

@@ -1,12 +1,16 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
-	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 )
 
@@ -71,8 +75,84 @@ func nextSequence(p *pebble.DB) pebble.SeqNum {
 	return p.Metrics().Snapshots.EarliestSeqNum
 }
 
-// locklessFS lets Pebble do without its lock file. The node has locked the whole data directory,
-// and a reader that made that file could keep a store from being deleted.
-type locklessFS struct{ vfs.FS }
+// openMended opens a store's database for reading.
+func openMended(c Config) (*db, error) {
+	files := pebblefs.Mend(c.FS, true)
+	d, err := openThrough(files, c)
+	if err != nil && files.WentOn {
+		return openThrough(pebblefs.Mend(c.FS, false), c)
+	}
+	return d, err
+}
 
-func (locklessFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+func openThrough(m *pebblefs.Mended, c Config) (*db, error) {
+	tune := c.Tune
+	c.FS, c.Tune = m, func(o *pebble.Options) {
+		if tune != nil {
+			tune(o)
+		}
+		o.ReadOnly, o.DisableConsistencyCheck, o.DisableAutomaticCompactions = true, true, true
+	}
+	d, err := openDB(c)
+	if err != nil || !m.WentOn && !m.Unflipped {
+		return d, err
+	}
+	if err := d.use(func(p *pebble.DB) error { return d.confirmTables(p, m.Unflipped) }); err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	return d, nil
+}
+
+// confirmTables fails unless each table that the manifest lists is there, with the size that it gives, and if wanted with those keys.
+func (d *db) confirmTables(p *pebble.DB, keys bool) error {
+	levels, err := p.SSTables()
+	if err != nil {
+		return err
+	}
+	next := nextSequence(p)
+	for _, table := range slices.Concat(levels...) {
+		name := table.BackingSSTNum.String() + ".sst"
+		file, err := d.options.FS.Stat(d.options.FS.PathJoin(d.dir, name))
+		if err != nil {
+			return err
+		}
+		mismatch := corrupt(name + " is not as its mended manifest says")
+		if uint64(file.Size()) != table.Size || table.LargestSeqNum >= next {
+			return mismatch
+		}
+		if !keys {
+			continue
+		}
+		err = d.readTable(name, func(rows sstable.Iterator) error {
+			if kv := rows.First(); kv != nil && bytes.Compare(kv.K.UserKey, table.Smallest.UserKey) < 0 || rows.Error() != nil {
+				return cmp.Or(rows.Error(), mismatch)
+			}
+			if kv := rows.Last(); kv != nil && bytes.Compare(kv.K.UserKey, table.Largest.UserKey) > 0 {
+				return mismatch
+			}
+			return rows.Error()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAgainstCopy is checkManifest for a store that has yet to be opened. A manifest that is shorter than its copy is damaged
+// only if the copy leads to later rows, and has their tables.
+func checkAgainstCopy(c Config, files vfs.FS, names []string) error {
+	reach := func(goOn bool) pebble.SeqNum {
+		d, err := openThrough(pebblefs.Mend(c.FS, goOn), c)
+		if err != nil {
+			return 0
+		}
+		defer func() { _ = d.close() }() // It is only read.
+		return nextSequence(d.pebble)
+	}
+	err := pebblefs.CheckManifest(files, c.Dir, names)
+	if errors.Is(err, pebblefs.ErrShorterThanCopy) && reach(true) <= reach(false) {
+		return nil
+	}
+	return err
+}

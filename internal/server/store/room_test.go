@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -28,7 +29,7 @@ func TestAStoreOutlastsADiskThatIsFullAtEveryWrite(t *testing.T) {
 		}
 		return nil
 	}))
-	r.config.FS = store.WaitingForRoom(full, func(time.Duration) bool { waits.Add(1); time.Sleep(100 * time.Microsecond); return true })
+	r.config.FS = pebblefs.WaitingForRoom(full, func(time.Duration) bool { waits.Add(1); time.Sleep(100 * time.Microsecond); return true })
 	r.config.Tune = func(o *pebble.Options) { o.L0CompactionThreshold = 1 }
 	r.Store = must.Get(store.Open(r.config))
 	for index := uint64(1); index <= 12; index++ {

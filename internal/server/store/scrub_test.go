@@ -153,7 +153,7 @@ func TestNotedDamageOutlastsACrash(t *testing.T) {
 	}
 }
 
-// A peer may ask for a store that is aside while that is being deleted. A new file would make the deletion fail.
+// A peer may ask for a store that is quarantined while that is being deleted. A new file would make the deletion fail.
 func TestAReaderMakesNoFileInAStore(t *testing.T) {
 	r := newRig(t, 0)
 	r.apply(3)

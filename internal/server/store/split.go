@@ -19,7 +19,7 @@ import (
 // A child's store is a copy of the rows of its range, at the same positions, and its log goes on from the entry of
 // the split. Those rows don't change after that entry, so any later state of any of the parent's stores gives the
 // same child. The parent keeps them, but once its child needs them no more it leaves them out of what it sends,
-// and a retention drops their contents (splitoff.go).
+// and a retention drops their contents (sweep.go).
 
 const splitSnapshotPrefix = "heir/"
 
@@ -136,11 +136,11 @@ var ErrSpent = errors.New("the split is over")
 // Cut is a snapshot of the rows of a range of hashes.
 type Cut struct {
 	*Snapshot
-	// Bequest is set if the cut is where a child's log starts.
-	Bequest     *pb.Bequest
-	first, last uint64
-	forChild    bool
-	decoder     pb.RequestDecoder
+	// SplitSnapshot is set if the cut is where a child's log starts.
+	SplitSnapshot *pb.Bequest
+	first, last   uint64
+	forChild      bool
+	decoder       pb.RequestDecoder
 }
 
 // Cut prepares the rows after the entry at an index: those of a child's range, or if that is nil, the shard's own.
@@ -153,13 +153,13 @@ func (s *Store) Cut(since uint64, child *pb.ShardInfo) (*Cut, error) {
 	err = s.db.use(func(*pebble.DB) error {
 		return eachSplitSnapshot(snapshot.snapshot, func(name string, _ uint64, b *pb.Bequest) {
 			if child != nil && name == splitSnapshotName(child.Id) {
-				c.Bequest = b
+				c.SplitSnapshot = b
 			} else if b.Spent {
 				c.last = min(c.last, b.First-1)
 			}
 		})
 	})
-	if err == nil && c.Bequest.GetSpent() {
+	if err == nil && c.SplitSnapshot.GetSpent() {
 		err = ErrSpent
 	}
 	if err != nil {
@@ -169,8 +169,8 @@ func (s *Store) Cut(since uint64, child *pb.ShardInfo) (*Cut, error) {
 	if child != nil {
 		c.first, c.last = child.First, child.Last
 	}
-	if c.Bequest != nil {
-		c.Point = Point{c.Bequest.Index, c.Bequest.Term}
+	if c.SplitSnapshot != nil {
+		c.Point = Point{c.SplitSnapshot.Index, c.SplitSnapshot.Term}
 	}
 	return c, nil
 }
@@ -209,7 +209,7 @@ func (c *Cut) Narrow(rows []*pb.Transfer_Row, failure error) ([]*pb.Transfer_Row
 		}
 	}
 	if c.Done() {
-		for _, v := range c.Bequest.GetValues() {
+		for _, v := range c.SplitSnapshot.GetValues() {
 			kept = append(kept, ValueRow(c.Point, v.Name, v.Data))
 		}
 	}

@@ -19,7 +19,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 var (
 	shared = under("shared", [][]string{{"compression", "host", "keycommand", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}, {"adminlog"}})
 	server = under("server", [][]string{
-		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "wal"}, {"anchoredlog", "store"}, {"scrub"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
+		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "store/pebblefs", "wal"}, {"anchoredlog", "store"}, {"scrub"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
 		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"access"}, {"adminapi", "contact", "issuer", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
 	client = append(under("client", [][]string{{"tpm"}, {"intent", "link", "profile"}, {"fleet", "records", "renewal", "setup"}}), []string{adminLibrary}, []string{library})

@@ -14,11 +14,11 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// A damaged store moves to a directory beside its own, whose name has asideSuffix. If its replacement is
+// A damaged store moves to a directory beside its own, whose name has quarantineSuffix. If its replacement is
 // damaged too, that gets the same name and a number. Either may be the last copy of something, so only
-// DropAside deletes them.
+// DropQuarantined deletes them.
 
-const asideSuffix = ".damaged"
+const quarantineSuffix = ".damaged"
 
 // unreadableSuffix takes its place once a store has been replaced, if that is kept for what it may still hold.
 const unreadableSuffix = ".unreadable"
@@ -26,11 +26,11 @@ const unreadableSuffix = ".unreadable"
 // asideNumber is what may follow it. A directory with any other name is an operator's.
 var asideNumber = regexp.MustCompile(`^(-[0-9]+)?$`)
 
-func (c Config) aside() string { return c.Dir + asideSuffix }
+func (c Config) quarantined() string { return c.Dir + quarantineSuffix }
 
-// Stem returns the name that a store had before it was put aside. Any other name stays as it is.
+// Stem returns the name that a store had before it was quarantined. Any other name stays as it is.
 func Stem(name string) string {
-	if stem, suffix, _ := strings.Cut(name, asideSuffix); asideNumber.MatchString(suffix) {
+	if stem, suffix, _ := strings.Cut(name, quarantineSuffix); asideNumber.MatchString(suffix) {
 		return stem
 	}
 	return name
@@ -42,15 +42,15 @@ func UnreadableStem(name string) (stem string, ok bool) {
 	return stem, found && asideNumber.MatchString(suffix)
 }
 
-// Asides returns the places of the stores that have been put aside. The first is the one that PutBack takes.
-func Asides(c Config) (asides []Config, err error) {
+// Quarantined returns the places of the stores that have been quarantined. The first is the one that Reinstate takes.
+func Quarantined(c Config) (asides []Config, err error) {
 	parent := c.FS.PathDir(c.Dir)
 	names, err := c.FS.List(parent)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if suffix, ok := strings.CutPrefix(name, c.FS.PathBase(c.aside())); ok && asideNumber.MatchString(suffix) {
+		if suffix, ok := strings.CutPrefix(name, c.FS.PathBase(c.quarantined())); ok && asideNumber.MatchString(suffix) {
 			aside := c
 			aside.Dir = c.FS.PathJoin(parent, name)
 			asides = append(asides, aside)
@@ -59,11 +59,11 @@ func Asides(c Config) (asides []Config, err error) {
 	return asides, err
 }
 
-// PutAside moves a closed, damaged store out of the way, so that Open makes an empty one.
+// Quarantine moves a closed, damaged store out of the way, so that Open makes an empty one.
 // All segments stay, since it may point into any.
-func PutAside(c Config) error {
+func Quarantine(c Config) error {
 	c.Log.PinAll()
-	return moveToNew(c, c.FS.PathBase(c.aside()))
+	return moveToNew(c, c.FS.PathBase(c.quarantined()))
 }
 
 // moveToNew renames a store within its parent directory. If the name is taken, it adds a number.
@@ -80,9 +80,9 @@ func moveToNew(c Config, name string) error {
 	return move(c, c.Dir, c.FS.PathJoin(parent, to))
 }
 
-// PutBack undoes the first PutAside. The store in its place must be closed, and hold no entry.
-func PutBack(c Config) error {
-	asides, err := Asides(c)
+// Reinstate undoes the first Quarantine. The store in its place must be closed, and hold no entry.
+func Reinstate(c Config) error {
+	asides, err := Quarantined(c)
 	if err != nil || len(asides) == 0 {
 		return err
 	}
@@ -108,11 +108,11 @@ func syncDir(files vfs.FS, path string) error {
 	return dir.Sync()
 }
 
-// wantedFile, in a store that is aside, says that it may hold contents which its replacement lacks.
+// wantedFile, in a store that is quarantined, says that it may hold contents which its replacement lacks.
 const wantedFile = "WANTED"
 
-// KeepAside marks one of the Asides, so that only an operator deletes it. It stays in its place until it has been replaced.
-func KeepAside(aside Config) error {
+// KeepQuarantined marks one of the Quarantined, so that only an operator deletes it. It stays in its place until it has been replaced.
+func KeepQuarantined(aside Config) error {
 	f, err := aside.FS.Create(aside.FS.PathJoin(aside.Dir, wantedFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func KeepAside(aside Config) error {
 	return errors.Join(f.Close(), syncDir(aside.FS, aside.Dir))
 }
 
-// dropOrKeep deletes one of the Asides, or renames it if it is marked. A file with a damaged inode can't be deleted, so that is renamed too.
+// dropOrKeep deletes one of the Quarantined, or renames it if it is marked. A file with a damaged inode can't be deleted, so that is renamed too.
 func dropOrKeep(aside Config) error {
 	switch _, err := aside.FS.Stat(aside.FS.PathJoin(aside.Dir, wantedFile)); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -130,15 +130,15 @@ func dropOrKeep(aside Config) error {
 	case err != nil:
 		return err
 	}
-	stem, _, _ := strings.Cut(aside.FS.PathBase(aside.Dir), asideSuffix)
+	stem, _, _ := strings.Cut(aside.FS.PathBase(aside.Dir), quarantineSuffix)
 	return moveToNew(aside, stem+unreadableSuffix)
 }
 
-// DropAside deletes the stores that this one has replaced, if any, and lets go of all segments but its own.
+// DropQuarantined deletes the stores that this one has replaced, if any, and lets go of all segments but its own.
 // One that was put back has replaced nothing, since it is damaged itself. No checkpoint may be under way.
-func (s *Store) DropAside(c Config) error {
-	asides, err := Asides(c)
-	if len(asides) > 0 && asides[0].Dir != c.aside() {
+func (s *Store) DropQuarantined(c Config) error {
+	asides, err := Quarantined(c)
+	if len(asides) > 0 && asides[0].Dir != c.quarantined() {
 		return err
 	}
 	for _, aside := range asides {
@@ -156,3 +156,17 @@ func (s *Store) DropAside(c Config) error {
 	})
 	return nil
 }
+
+// HasUnlisted reports whether the store has tables that its manifest does not list (pebblefs/unlisted.go).
+func (s *Store) HasUnlisted() bool { return s.db.sparing.HasUnlisted() }
+
+// KeepUnlisted keeps them until an operator deletes them.
+func (s *Store) KeepUnlisted() error {
+	if err := s.db.sparing.KeepUnlisted(s.db.dir); err != nil {
+		return err
+	}
+	return syncDir(s.db.sparing, s.db.dir)
+}
+
+// DropUnlisted deletes those that are not kept.
+func (s *Store) DropUnlisted() { s.db.sparing.DropUnlisted() }

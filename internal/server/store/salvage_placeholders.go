@@ -9,7 +9,7 @@ import (
 )
 
 // PassedOver gives a placeholder to each receipt whose contents a salvage has passed over, since those would read as dropped.
-// Only receipts lead past damaged contents (scavenge.go), and a copy that has one may answer only later.
+// Only receipts lead past damaged contents (salvage_scavenge.go), and a copy that has one may answer only later.
 // It takes all the salvage's frames (Note, Finish), and then those again (Edit).
 type PassedOver struct {
 	ranges  Holes

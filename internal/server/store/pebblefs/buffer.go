@@ -1,4 +1,4 @@
-package store
+package pebblefs
 
 import (
 	"bufio"
@@ -19,7 +19,7 @@ type bufferedFS struct{ vfs.FS }
 
 func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") && fs.PathBase(name) != incoming {
+	if err != nil || !strings.HasSuffix(name, ".sst") && fs.PathBase(name) != Incoming {
 		return f, err
 	}
 	buffer := tableBuffers.Get().(*bufio.Writer)
@@ -54,3 +54,6 @@ func (f *bufferedFile) Close() (err error) {
 	}
 	return errors.Join(err, f.File.Close())
 }
+
+// Incoming is a file that Pebble has yet to take over. One that a crash leaves is replaced by the next.
+const Incoming = "incoming.tmp"

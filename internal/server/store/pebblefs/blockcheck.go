@@ -1,4 +1,4 @@
-package store
+package pebblefs
 
 import (
 	"encoding/binary"

@@ -1,10 +1,11 @@
-package store
+package pebblefs
 
 import (
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 )
 
 // A look-up goes through every table whose range has its key. So one damaged block of a sweep's deletions can hide nearly
@@ -73,7 +75,7 @@ func (d *db) readRanges() error {
 		return err
 	}
 	ranges := tableRanges{}
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !isTable(name) }) {
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !pebblefs.IsTable(name) }) {
 		var r [2][]byte
 		err := d.readTable(name, func(rows sstable.Iterator) error {
 			if kv := rows.First(); kv != nil {

@@ -1,4 +1,4 @@
-package store
+package pebblefs
 
 import (
 	"encoding/binary"
@@ -31,7 +31,7 @@ const (
 	wholePiece, firstPiece, lastPiece = 1, 2, 4
 )
 
-func isTable(name string) bool {
+func IsTable(name string) bool {
 	return strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, keptPrefix)
 }
 
@@ -45,13 +45,17 @@ func lastWith(names []string, prefix string) (last string) {
 	return last
 }
 
-var errShorterThanCopy = corrupt("its manifest is shorter than its copy")
+// HasManifestMarker reports whether the files of a directory name its manifest.
+func HasManifestMarker(names []string) bool { return lastWith(names, manifestMarker) != "" }
 
-// checkManifest fails if Pebble would take damage to the files of a directory for an earlier state.
-func checkManifest(files vfs.FS, dir string, names []string) error {
+// ErrShorterThanCopy is damage, unless a running directory was copied. Only the tables can tell.
+var ErrShorterThanCopy = corrupt("its manifest is shorter than its copy")
+
+// CheckManifest fails if Pebble would take damage to the files of a directory for an earlier state.
+func CheckManifest(files vfs.FS, dir string, names []string) error {
 	marker := lastWith(names, manifestMarker)
 	if marker == "" {
-		if slices.ContainsFunc(names, isTable) {
+		if slices.ContainsFunc(names, IsTable) {
 			return corrupt("it has tables, and no marker that names its manifest")
 		}
 		return nil
@@ -65,12 +69,12 @@ func checkManifest(files vfs.FS, dir string, names []string) error {
 		return corrupt(name + " has a damaged record")
 	}
 	if m.longer != nil {
-		return errShorterThanCopy
+		return ErrShorterThanCopy
 	}
 	return err
 }
 
-func readFile(files vfs.FS, path string) ([]byte, error) {
+func ReadFile(files vfs.FS, path string) ([]byte, error) {
 	f, err := files.Open(path)
 	if err != nil {
 		return nil, err
@@ -117,7 +121,7 @@ func pieceAt(b []byte) (piece []byte, difference uint32) {
 	if end > len(b) {
 		return nil, 0
 	}
-	return b[:end], checksumDifference(b[pieceHeader-1:end], binary.LittleEndian.Uint32(b))
+	return b[:end], ChecksumDifference(b[pieceHeader-1:end], binary.LittleEndian.Uint32(b))
 }
 
 func intactPiece(b []byte) []byte {
@@ -137,7 +141,7 @@ func unflip(b []byte) bool {
 		b[bit/8] ^= 1 << (bit % 8)
 	}
 	piece, difference := pieceAt(b)
-	return piece != nil && unflipBy(piece[pieceHeader:], difference)
+	return piece != nil && UnflipBy(piece[pieceHeader:], difference)
 }
 
 // recordFollows reports whether a record starts anywhere after a bad piece, whose length may be what is damaged.

@@ -1,4 +1,4 @@
-package store
+package pebblefs
 
 import (
 	"errors"
@@ -19,26 +19,26 @@ import (
 // keptPrefix starts the names of those that only an operator deletes.
 const keptPrefix = "unlisted-"
 
-// sparingFS puts off the deletion of some files of one directory.
-type sparingFS struct {
+// Sparing puts off the deletion of some files of one directory.
+type Sparing struct {
 	vfs.FS
 	mu     sync.Mutex
 	held   map[string]bool // These are names.
 	spared []string        // These are the paths of those that Pebble has asked to delete.
 }
 
-// holdAll returns one that holds every table and manifest, since it does not know yet which are in use.
-func holdAll(files vfs.FS, names []string) *sparingFS {
-	s := &sparingFS{FS: files, held: map[string]bool{}}
+// HoldAll returns one that holds every table and manifest, since it does not know yet which are in use.
+func HoldAll(files vfs.FS, names []string) *Sparing {
+	s := &Sparing{FS: files, held: map[string]bool{}}
 	for _, name := range names {
-		if isTable(name) || strings.HasPrefix(name, manifestPrefix) {
+		if IsTable(name) || strings.HasPrefix(name, manifestPrefix) {
 			s.held[name] = true
 		}
 	}
 	return s
 }
 
-func (s *sparingFS) Remove(path string) error {
+func (s *Sparing) Remove(path string) error {
 	s.mu.Lock()
 	held := s.held[s.PathBase(path)]
 	if held {
@@ -51,8 +51,8 @@ func (s *sparingFS) Remove(path string) error {
 	return s.FS.Remove(path)
 }
 
-// releaseListed lets go of the tables that are in use. If Pebble can't list them, as when one is missing, all stay held.
-func (s *sparingFS) releaseListed(p *pebble.DB) {
+// ReleaseListed lets go of the tables that are in use. If Pebble can't list them, as when one is missing, all stay held.
+func (s *Sparing) ReleaseListed(p *pebble.DB) {
 	levels, _ := p.SSTables()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -62,38 +62,37 @@ func (s *sparingFS) releaseListed(p *pebble.DB) {
 }
 
 // unlisted returns the names of the files that are held, if there is a table among them.
-func (s *sparingFS) unlisted() []string {
+func (s *Sparing) unlisted() []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if names := slices.Sorted(maps.Keys(s.held)); slices.ContainsFunc(names, isTable) {
+	if names := slices.Sorted(maps.Keys(s.held)); slices.ContainsFunc(names, IsTable) {
 		return names
 	}
 	return nil
 }
 
 // HasUnlisted reports whether the store has tables that it does not read.
-func (s *Store) HasUnlisted() bool { return s.db.sparing.unlisted() != nil }
+func (s *Sparing) HasUnlisted() bool { return s.unlisted() != nil }
 
 // KeepUnlisted gives them, and the manifests, second names that DropUnlisted leaves alone.
-func (s *Store) KeepUnlisted() error {
-	files := s.db.sparing
-	for _, name := range files.unlisted() {
-		err := files.Link(files.PathJoin(s.db.dir, name), files.PathJoin(s.db.dir, keptPrefix+name))
+// The caller syncs the directory.
+func (s *Sparing) KeepUnlisted(dir string) error {
+	for _, name := range s.unlisted() {
+		err := s.Link(s.PathJoin(dir, name), s.PathJoin(dir, keptPrefix+name))
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
-	return syncDir(files, s.db.dir)
+	return nil
 }
 
 // DropUnlisted deletes them. What it fails to delete is found again at the next open.
-func (s *Store) DropUnlisted() {
-	files := s.db.sparing
-	files.mu.Lock()
-	spared := files.spared
-	files.held, files.spared = nil, nil
-	files.mu.Unlock()
+func (s *Sparing) DropUnlisted() {
+	s.mu.Lock()
+	spared := s.spared
+	s.held, s.spared = nil, nil
+	s.mu.Unlock()
 	for _, path := range spared {
-		_ = files.FS.Remove(path)
+		_ = s.FS.Remove(path)
 	}
 }

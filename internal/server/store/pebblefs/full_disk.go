@@ -1,4 +1,4 @@
-package store
+package pebblefs
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -21,7 +22,7 @@ const (
 	compactionPause = time.Second
 )
 
-var errPutOff = errors.New("a compaction is put off")
+var ErrPutOff = errors.New("a compaction is put off")
 
 // WaitingForRoom returns a file system for stores whose writes outlast a full disk. Sleep returns false once they should fail.
 func WaitingForRoom(files vfs.FS, sleep func(time.Duration) bool) vfs.FS {
@@ -45,14 +46,14 @@ func (fs waitingFS) putOff(write func() error) error {
 	err := write()
 	if host.NoRoom(err) {
 		fs.sleep(compactionPause)
-		return fmt.Errorf("%w: %w", errPutOff, err)
+		return fmt.Errorf("%w: %w", ErrPutOff, err)
 	}
 	return err
 }
 
 func (fs waitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f := waitingFile{try: fs.retry}
-	if category == compactionCategory {
+	if category == CompactionCategory {
 		f.try = fs.putOff
 	}
 	err := f.try(func() (err error) {

@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
-	"math/bits"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Receipts and wrapped keys can't be remade, so one flipped bit in their last copy would cost a block of verdicts, or the whole shard.
@@ -90,12 +92,12 @@ type unflipper struct {
 }
 
 func (u *unflipper) unflip(data, checksum []byte) {
-	difference := checksumDifference(data, binary.LittleEndian.Uint32(checksum))
+	difference := pebblefs.ChecksumDifference(data, binary.LittleEndian.Uint32(checksum))
 	if difference == 0 {
 		return
 	}
 	before, at := bytes.Clone(data), 0
-	if !unflipBy(data, difference) && !unflipChecksum(data, checksum) {
+	if !pebblefs.UnflipBy(data, difference) && !pebblefs.UnflipChecksum(data, checksum) {
 		return
 	}
 	for at < len(data) && data[at] == before[at] {
@@ -133,33 +135,92 @@ func (t unflippingTable) ReadAt(b []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// unflipChecksum flips the bit of a stored checksum that keeps it from matching some data, if there is one.
-func unflipChecksum(data, checksum []byte) bool {
-	for bit := range 32 {
-		if other := binary.LittleEndian.Uint32(checksum) ^ 1<<bit; checksumDifference(data, other) == 0 {
-			binary.LittleEndian.PutUint32(checksum, other)
-			return true
-		}
+// correctRecords is Correct for a bit in a receipt, whose chain shows that the bit was wrong.
+func (s *Snapshot) correctRecords(size int) (rows []*pb.Transfer_Row, moved bool) {
+	if s.contents >= firstOf(s.Index+1) {
+		rows, s.records = s.confirmedRecords(s.records, size)
+		return rows, len(rows) > 0
 	}
-	return false
+	// Only their receipts lead past contents that are damaged as well.
+	records := slices.DeleteFunc(s.corrected, func(row *pb.Transfer_Row) bool { return positionIn(row.Key) < s.contents })
+	if len(records) == 0 {
+		records, s.correctedTo = s.confirmedRecords(s.contents, size)
+	}
+	if s.corrected = records; len(records) == 0 {
+		return nil, false
+	}
+	var f frame
+	if err := s.store.db.use(func(p *pebble.DB) error {
+		_, err := s.readChunkOrLost(p, records[0].Key, records[0].Value, func(at position, contents []byte) { f.add(at.key(contentsRow), contents) })
+		return err
+	}); err != nil {
+		return nil, false
+	}
+	if s.contents = s.correctedTo; len(records) > 1 {
+		s.contents = positionIn(records[1].Key)
+	}
+	return f.rows, true
 }
 
-// checksumDifference compares the checksum of some bytes with one that Pebble has stored.
-func checksumDifference(data []byte, stored uint32) uint32 {
-	const mask = 0xa282ead8 // Pebble stores a CRC-32C rotated, and with this added.
-	return Checksum(data) ^ bits.RotateLeft32(stored-mask, 15)
+// confirmedRecords returns rows of records from a position on, and the position that follows them. It returns none if it would have to guess.
+func (s *Snapshot) confirmedRecords(from position, size int) (confirmed []*pb.Transfer_Row, next position) {
+	next = from
+	s.unflipped(func(view *Snapshot, u *unflipper) {
+		var rows []*pb.Transfer_Row
+		for view.contents, view.records = firstOf(s.Index+1), from; size > 0 && !view.AtNamed(); {
+			more, err := view.Next(1)
+			for _, row := range more {
+				rows, size = append(rows, row), size-len(row.Value)
+			}
+			if _, damage := s.store.read(view.records); err != nil || damage == nil && len(rows) > 0 {
+				break
+			}
+		}
+		if u.allProved(rows, func(row *pb.Transfer_Row, bit undoneBit) bool {
+			return bit.liesIn(row.Value) && view.store.chainConfirms(row, bit)
+		}) {
+			confirmed, next = rows, view.records
+		}
+	})
+	return confirmed, next
 }
 
-// unflipBy flips the bit that explains a difference in the checksum of bytes that end with some data, if there is one.
-// A CRC-32C tells every flipped bit from every other, and from any two.
-func unflipBy(data []byte, difference uint32) bool {
-	effect := uint32(crc32.Castagnoli) // This is what flipping a bit does to the checksum, starting with the last bit.
-	for bit := 8*len(data) - 1; bit >= 0; bit-- {
-		if effect == difference {
-			data[bit/8] ^= 1 << (bit % 8)
-			return true
+// chainConfirms reports whether a bit lies in one of a row's receipts, which has its place in a chain with the bit undone, and none without.
+func (s *Store) chainConfirms(row *pb.Transfer_Row, bit undoneBit) (confirmed bool) {
+	err := eachRecord(row.Key, row.Value, func(r *Found) {
+		stored, err := proof.ParseBody(bit.flippedIn(r.AppendBody(nil)))
+		if err == nil && r.Kind == proof.Receipt && (stored.Head != r.Head || stored.Object != r.Object) {
+			confirmed = s.isInChain(r)
 		}
-		effect = effect>>1 ^ (effect&1)*crc32.Castagnoli
+	})
+	return confirmed && err == nil
+}
+
+// isInChain reports whether the head of a receipt's object, or the next receipt, has its hash and its position.
+func (s *Store) isInChain(receipt *Found) bool {
+	row, err := s.db.getNamed(objectRow, receipt.Object)
+	if err != nil {
+		return false
 	}
-	return false
+	o, err := parseObject(receipt.Object, row)
+	at, hash := o.headAt, o.Head.Hash
+	for err == nil && at > receipt.position {
+		var later Found
+		if later, err = s.read(at); later.previous >= at {
+			return false
+		}
+		at, hash = later.previous, later.Previous
+	}
+	return err == nil && at == receipt.position && hash == receipt.Head.Hash
+}
+
+// flippedIn returns some bytes of the block as the disk has them, or nil if the bit does not lie in them.
+func (b undoneBit) flippedIn(part []byte) []byte {
+	if !b.liesIn(part) {
+		return nil
+	}
+	from := max(b.at-len(part)+1, 0)
+	stored := bytes.Clone(part)
+	stored[b.at-from-bytes.Index(b.block[from:], part)] = b.was
+	return stored
 }

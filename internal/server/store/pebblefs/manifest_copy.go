@@ -1,4 +1,4 @@
-package store
+package pebblefs
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -81,8 +82,8 @@ type manifestFile struct {
 }
 
 func readManifest(files vfs.FS, path string) (m manifestFile, err error) {
-	second, _ := readFile(files, copyOf(files, path)) // This comes first, since the manifest may be growing.
-	data, err := readFile(files, path)
+	second, _ := ReadFile(files, copyOf(files, path)) // This comes first, since the manifest may be growing.
+	data, err := ReadFile(files, path)
 	switch {
 	case host.Damaged(err) && errors.Is(err, ErrCorrupt) && len(second) > 0: // The manifest has a bad sector.
 		return manifestFile{data: second, filled: true}, nil
