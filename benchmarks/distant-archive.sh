@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Usage: distant-archive.sh LEDGERLOCK [SHARDS] [COMMITS]
 #
-# Makes COMMITS commits of 1 KiB (600000), at 20,000 a second, on three nodes with SHARDS shards (3). It then times an archive's first base:
-# from nearby and from 60 ms away, to a directory, to a bucket, and to one that takes 200 ms for each write.
+# Makes COMMITS commits of 1 KiB (600000), at RATE a second (20000), on three nodes with SHARDS shards (3). Meanwhile it follows them
+# from 60 ms away, to a bucket that takes 200 ms for each write. It then times a first base, from nearby and from there, to each kind of place.
 # The link is emulated, in a network namespace of its own. It needs versitygw.
 set -euo pipefail
 
@@ -27,7 +27,15 @@ source "$(dirname "$0")/linked-cluster.sh" 60ms 0
 mkdir -p "$state/s3/bucket"
 versitygw --port 127.0.0.1:7420 --access tester --secret not-a-secret --quiet --keep-alive posix "$state/s3" >/dev/null &
 "$work/slowbucket" &
-"$ledgerlock" bench --rate 20000 --objects 60000 --duration "$((commits / 20))ms" >/dev/null || true # A slow machine makes fewer.
+
+AWS_ENDPOINT_URL_S3=http://127.0.0.1:7421 "${across_link[@]}" "$ledgerlock" backup follow s3://bucket/archive --metrics 127.0.0.1:7422 2>"$state/log" &
+follower=$! rate=${RATE:-20000}
+until grep --quiet "base is ready" "$state/log"; do kill -0 $follower && sleep 0.1 || exit; done
+"$ledgerlock" bench --rate "$rate" --objects 60000 --duration "$((commits * 1000 / rate))ms" >"$state/load" 2>/dev/null &
+while sleep 0.2 && kill -0 $! 2>/dev/null; do curl --silent --noproxy '*' http://127.0.0.1:7422/metrics; done >"$state/samples"
+awk -v commits="$(cut -d ' ' -f 2,4 "$state/load")" '/^ledgerlock_archive_lag/ && $NF > lag { lag = $NF } END { printf "following: lag up to %.1f s, %s\n", lag, commits }' "$state/samples"
+kill $follower && wait $follower
+rm -r "$state/s3/bucket/archive"
 
 # base LABEL DEST PORT [WRAPPER...] prints its rate, and the follower's processor time and peak memory.
 base() {

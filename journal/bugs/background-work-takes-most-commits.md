@@ -16,7 +16,8 @@ We took that out again. By the code, short steps keep each write under the 20 ms
 A job rests for at most one time-out, so three jobs with long steps take more than their share. With rests of up to two time-outs the writer made 25 to 37 commits, and with three or four 24 to 38 (16 seeds each).
 With two, and a repair's share cut to a third or a quarter as well, it made 23 to 50. So some runs still stayed under a third, and the work took longer. We kept none of it.
 
-**Test.** `TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork` in `internal/testing/scenario` is expected to fail. It makes up to 30 tries, and needed at most 6 with seeds 1 to 10.
+**Test.** `TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork` in `internal/testing/scenario` is expected to fail. With one backup it once needed at most 6 tries, and at `e5db4824` it needed 140: the writer then made 29 to 44 commits in ten tries.
+We did not find which change did that. So it now runs eight backups, as many copies as a backup of many shards has. The writer then made 14 to 25 in four tries.
 `TestCommitsKeepTheirShareOfTheDiskBesideARepairASplitAndABackup` requires a fifth.
 
 **Cost.** None.
