@@ -39,6 +39,14 @@ A run could add appliances to such a wave by itself, but it would then commit to
 A cut link sends no word, so its agent counts as online until its heartbeat is overdue. A watch of 30 s would pass every appliance that it had cut off. So when the time is up, the run waits to hear once more from each that has applied the change.
 That costs up to one heartbeat for each wave. Those that stay unheard are recorded, and so is a wave that has passed, so that an appliance which is switched off next week is not held against it. An interrupted watch starts over, since going on would need a clock.
 
+## A million agents
+
+`go run ./rollouts -objects 1000000 -online 900000 -waves 1%,10%,100%`, in benchmarks/, has 900,000 connected agents report each commit, while the rest are off.
+On 32 quiet cores, two runs took 82.6 and 85.3 s, and 508 and 521 MB. That misses the goal of 60 s and 500 MB. Creating the same objects, without waves or reports, took 21 s.
+
+Before those runs, four changes were made together, so their gains are not known one by one. Questions about contacts go in batches. The index of reports is updated in place and holds the readings, and a commit keeps 8 bytes of its hash. The pause between counts no longer includes the time to read reports.
+In a profile of 250,000 on two cores, about a third of the time went to commits, a quarter to reading reports, and most of the rest to listings and their pauses. Following the prefix in place of listing it, and reading reports during the commits, were not tried.
+
 ## Checks
 
 `internal/testing/rollouts/waves.go` draws nine appliances' fates, and works out the wave that must not pass. In the simulator, eight runs with wrong clocks overlap or are killed, nodes restart, and a last run must agree with it.
