@@ -3,38 +3,22 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/cli/clustercmd"
+	"github.com/ledgerlock/ledgerlock/internal/cli/fleetcmd"
+	"github.com/ledgerlock/ledgerlock/internal/cli/identitycmd"
+	"github.com/ledgerlock/ledgerlock/internal/cli/objectcmd"
+	"github.com/ledgerlock/ledgerlock/internal/cli/recoverycmd"
 	"github.com/ledgerlock/ledgerlock/internal/server/daemon"
 	"github.com/ledgerlock/ledgerlock/internal/server/monitor"
 	"github.com/ledgerlock/ledgerlock/internal/shared/logqueue"
 )
-
-// exitCode is an error that has been reported already, and ends the program with that code.
-type exitCode int
-
-const (
-	exitError   exitCode = 1
-	exitUsage   exitCode = 2
-	exitClosed  exitCode = 3
-	exitUnknown exitCode = 4
-	exitReused  exitCode = 5
-)
-
-func (c exitCode) Error() string { return fmt.Sprintf("exit code %d", int(c)) }
-
-// usageError is a mistake on the command line.
-type usageError struct{ error }
-
-func usageErrorf(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
 func main() {
 	if len(os.Args) > 1 && os.Args[1] == "serve" {
@@ -42,46 +26,9 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal kills the process.
-	code := run(ctx)
+	code := cli.Run(ctx, rootCommand())
 	logqueue.Flush()
 	os.Exit(int(code))
-}
-
-func run(ctx context.Context) exitCode {
-	root := rootCommand()
-	parsed := false // Any error before this is set is about the command line.
-	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
-		if err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
-			return err
-		}
-		parsed = true
-		catchHangups(cmd)
-		ctx = cmd.Context()
-		if err := refuseURLs(cmd, args); err != nil {
-			return err
-		}
-		return resolvePaths(cmd, args)
-	}
-	results := &resultWriter{Writer: os.Stdout}
-	root.SetOut(results)
-	cmd, err := root.ExecuteContextC(ctx)
-	if code, reported := errors.AsType[exitCode](err); reported || err == nil {
-		return code
-	}
-	exit, code := exitError, codeOf(err, context.Cause(ctx))
-	misused := !parsed || errors.As(err, new(usageError))
-	err = errors.New(renewal.HideTokens(err.Error())) // A token may have been given in place of a file or a name.
-	if misused {
-		exit, code = exitUsage, codeUsage
-		note(cmd, "%s", strings.ReplaceAll(err.Error(), "\n\t", "\n  ")) // Cobra indents its suggestions with tabs.
-		fmt.Fprintf(cmd.ErrOrStderr(), "See: %s --help\n", cmd.CommandPath())
-	} else {
-		note(cmd, "%v", err)
-	}
-	if asksForJSON(cmd, os.Args[1:], parsed) {
-		printError(cmd, results, code, err)
-	}
-	return exit
 }
 
 func rootCommand() *cobra.Command {
@@ -103,44 +50,16 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 			root.AddCommand(cmd)
 		}
 	}
-	group("Running a cluster:", demoCommand(), initCommand(), serveCommand(), upCommand(), resumeCommand())
-	group("Administration:", statusCommand(), pageCommand(), keysCommand(), finishUpgradeCommand())
-	group("Storage and disasters:", retentionCommand(), quotaCommand(), backupCommand(), acceptLossCommand(), restoreCommand(), acknowledgeCommand())
-	group("Identity:", tokenCommand(), joinCommand(), issuerCommand(), enrollCommand(), requestCommand(), renewCommand(), revokeCommand(), clientsCommand(), revocationsCommand())
-	group("Growing and shrinking:", nodeCommand(), shardCommand(), anchorCommand(), zoneCommand(), moveCommand())
-	group("Objects:", idCommand(), commitCommand(), deleteCommand(), lookupCommand(), resolveCommand(), reconcileCommand(), getCommand(), logCommand(), verifyCommand())
-	group("Following objects:", listCommand(), watchCommand(), agentCommand(), localCommand())
-	group("Many objects:", rolloutCommand(), rolloutsCommand(), fleetCommand(), auditCommand())
-	group("For programs in other languages:", gatewayCommand())
-	root.AddCommand(benchCommand(), versionCommand())
-	useDecimalFlags(root)
+	group("Running a cluster:", clustercmd.DemoCommand(), clustercmd.InitCommand(), clustercmd.ServeCommand(), clustercmd.UpCommand(), clustercmd.ResumeCommand())
+	group("Administration:", clustercmd.StatusCommand(), clustercmd.PageCommand(), identitycmd.KeysCommand(), clustercmd.FinishUpgradeCommand())
+	group("Storage and disasters:", clustercmd.RetentionCommand(), clustercmd.QuotaCommand(), recoverycmd.BackupCommand(), recoverycmd.AcceptLossCommand(), recoverycmd.RestoreCommand(), recoverycmd.AcknowledgeCommand())
+	group("Identity:", identitycmd.TokenCommand(), identitycmd.JoinCommand(), identitycmd.IssuerCommand(), identitycmd.EnrollCommand(), identitycmd.RequestCommand(), identitycmd.RenewCommand(), identitycmd.RevokeCommand(), identitycmd.ClientsCommand(), identitycmd.RevocationsCommand())
+	group("Growing and shrinking:", clustercmd.NodeCommand(), clustercmd.ShardCommand(), clustercmd.AnchorCommand(), clustercmd.ZoneCommand(), clustercmd.MoveCommand())
+	group("Objects:", objectcmd.IDCommand(), objectcmd.CommitCommand(), objectcmd.DeleteCommand(), objectcmd.LookupCommand(), objectcmd.ResolveCommand(), objectcmd.ReconcileCommand(), objectcmd.GetCommand(), objectcmd.LogCommand(), objectcmd.VerifyCommand())
+	group("Following objects:", objectcmd.ListCommand(), objectcmd.WatchCommand(), fleetcmd.AgentCommand(), fleetcmd.LocalCommand())
+	group("Many objects:", fleetcmd.RolloutCommand(), fleetcmd.RolloutsCommand(), fleetcmd.FleetCommand(), fleetcmd.AuditCommand())
+	group("For programs in other languages:", fleetcmd.GatewayCommand())
+	root.AddCommand(clustercmd.BenchCommand(), versionCommand())
+	cli.UseDecimalFlags(root)
 	return root
-}
-
-// arguments accepts exactly the named arguments.
-func arguments(names ...string) cobra.PositionalArgs {
-	return func(_ *cobra.Command, args []string) error {
-		switch {
-		case len(args) < len(names):
-			return fmt.Errorf("%s is missing", names[len(args)])
-		case len(args) > len(names):
-			return fmt.Errorf("unexpected argument %s", quote(args[len(names)]))
-		}
-		return nil
-	}
-}
-
-// parentCommand only holds other commands.
-func parentCommand(name, short string, commands ...*cobra.Command) *cobra.Command {
-	var names []string
-	for _, cmd := range commands {
-		names = append(names, cmd.Name())
-	}
-	last := len(names) - 1
-	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
-		_, path, _ := strings.Cut(cmd.CommandPath(), " ")
-		return usageErrorf("%s needs a command: %s or %s", path, strings.Join(names[:last], ", "), names[last])
-	}}
-	cmd.AddCommand(commands...)
-	return cmd
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -71,7 +72,7 @@ func reference() string {
 // helpText returns a command's help, without the common flags.
 func helpText(cmd *cobra.Command) string {
 	common := new(cobra.Command)
-	addClientFlags(common)
+	cli.AddClientFlags(common)
 	parts := []string{cmd.UseLine(), cmd.Long}
 	if cmd.Long == "" {
 		parts[1] = cmd.Short + "."

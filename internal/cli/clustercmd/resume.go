@@ -1,0 +1,206 @@
+package clustercmd
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/operator/place"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+func ResumeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "resume",
+		Short: "Start a cluster for the first time, or after its anchors' hosts have rebooted together",
+		Long: `An anchor vouches only for what it has in memory, since a disk can't show that it is the newest. When most anchors
+of a set have rebooted together, and at a cluster's first start, the nodes wait for your word that no disk has been put back.
+
+Start the nodes and the anchors first. Without --confirm, this shows the evidence, and changes nothing.
+It refuses if anything shows a rollback, or a later restore.`,
+		Args: cli.Arguments(),
+	}
+	f, call := cli.AddClientFlags(cmd), new(pb.Resume)
+	cmd.Flags().StringVar(&call.Confirm, "confirm", "", "the `token` that was shown with the evidence")
+	cmd.Flags().StringSliceVar(&call.Without, "without", nil, "go on without these `anchors`, which are dead or were put back, even if a bare majority is left")
+	cmd.Flags().BoolVar(&call.Moved, "moved", false, "the anchors whose data is a copy were only moved, and their originals are off for good")
+	archived := cmd.Flags().String("archive", "", "refuse if the disks are behind this `archive`: a directory, or s3://bucket/prefix")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return f.WithClient(cmd, func(c *cli.Invocation) error {
+			admin, err := f.LoadProfile()
+			if err != nil {
+				return err
+			}
+			if cmd.Flags().Changed("archive") {
+				store, err := place.Open(*archived)
+				if err != nil {
+					return err
+				}
+				if call.Archive, err = archive.Reach(c.Ctx, store, admin.Credentials.CA); err != nil {
+					return err
+				}
+			}
+			r, err := deploy.Resume(c.Ctx, admin, c.Directory.LatestProofs, call)
+			if err != nil {
+				return err
+			}
+			return errors.Join(f.Print(cmd, resumptionJSON(r), describeResumption(r, call)), resumptionError(cmd, r, call))
+		})
+	}
+	return cmd
+}
+
+// resumptionError says why the cluster still waits, if it does.
+func resumptionError(cmd *cobra.Command, r *deploy.Resumption, call *pb.Resume) error {
+	switch {
+	case r.Replaced:
+		return cli.CodeRefused.Errorf("nothing has been changed, because %s.\nStop its machines, and use the restored cluster", strings.Join(r.Vetoes, ";\nand "))
+	case len(r.Vetoes) > 0:
+		return cli.CodeRefused.Errorf("nothing has been changed, because %s.\nPut back the newer disks, if there are any. Otherwise salvage the cluster, and restore it: ledgerlock restore --help",
+			strings.Join(r.Vetoes, ";\nand "))
+	case r.Token != "" && r.Token != call.Confirm:
+		flags := append([]string{"--confirm", r.Token}, cli.GivenFlags(cmd, "archive")...)
+		if len(call.Without) > 0 {
+			flags = append(flags, "--without", strings.Join(call.Without, ","))
+		}
+		if call.Moved {
+			flags = append(flags, "--moved")
+		}
+		return cli.Unconfirmed(call.Confirm, cli.Suggest(cmd, "resume", nil, flags...))
+	case len(r.Obstacles) > 0:
+		return cli.CodeUnavailable.Errorf("some nodes still wait: %s", strings.Join(r.Obstacles, ";\nand "))
+	case slices.ContainsFunc(r.Anchors, func(a *pb.ResumePlan_Anchor) bool {
+		return a.NeedsWord && a.State != pb.StateWarm && a.State != pb.StateLevel1
+	}):
+		return cli.CodeUnavailable.Errorf("the anchors have your word, and some have yet to fill themselves. Check that they can reach each other, and see: %s", cli.Suggest(cmd, "status", nil))
+	}
+	return nil
+}
+
+func resumptionJSON(r *deploy.Resumption) any {
+	anchors, shards := []any{}, []any{}
+	for _, a := range r.Anchors {
+		anchors = append(anchors, map[string]any{"name": a.Name, "state": a.State, "detail": a.Detail, "needs_word": a.NeedsWord, "last_write": timeOrNil(a.WrittenMs)})
+	}
+	for _, s := range r.Shards {
+		shards = append(shards, map[string]any{"shard": s.Id, "anchored_index": s.Anchored, "disk_index": s.OnDisk, "time": timeOrNil(s.TimeMs)})
+	}
+	list := func(texts []string) []string { return append([]string{}, texts...) }
+	return map[string]any{
+		"anchors": anchors, "shards": shards, "silent_nodes": list(r.SilentNodes), "restored_nodes": list(r.RestoredNodes), "clients": r.Clients,
+		"vetoes": list(r.Vetoes), "obstacles": list(r.Obstacles), "first_start": r.FirstStart, "confirm": r.Token, "resumed": r.Given,
+	}
+}
+
+func timeOrNil(millis int64) *time.Time {
+	if millis == 0 {
+		return nil
+	}
+	return new(time.UnixMilli(millis).UTC())
+}
+
+func dateOrDash(millis int64) string {
+	if millis == 0 {
+		return "-"
+	}
+	return cli.Date(time.UnixMilli(millis))
+}
+
+func describeResumption(r *deploy.Resumption, call *pb.Resume) string {
+	var anchors cli.Table
+	anchors.Row("ANCHOR", "STATE", "LAST WRITE", "")
+	for _, a := range r.Anchors {
+		anchors.Row(a.Name, a.State, dateOrDash(a.WrittenMs), a.Detail)
+	}
+	text := anchors.String() + "\n"
+	switch waiting := slices.ContainsFunc(r.Anchors, (*pb.ResumePlan_Anchor).GetNeedsWord); {
+	case r.Given:
+		return text + "The anchors have your word. Their nodes join by themselves."
+	case !waiting && len(r.Obstacles)+len(r.Vetoes) == 0:
+		return text + "No anchor waits for an admin."
+	case !waiting:
+		return strings.TrimSpace(text)
+	case r.FirstStart:
+		text += "No machine that answers holds any history, so this would be the cluster's first start.\n"
+	default:
+		text += describeEvidence(r)
+	}
+	if len(r.SilentNodes) > 0 {
+		text += fmt.Sprintf("NO EVIDENCE from %s, which can't be reached.\n", strings.Join(r.SilentNodes, ", "))
+	}
+	if r.Token == "" {
+		return strings.TrimSpace(text)
+	}
+	for _, obstacle := range r.Obstacles {
+		text += "THIS LEAVES OUT a set that is not ready: " + obstacle + "\n"
+	}
+	if !r.FirstStart {
+		text += describeReach(call.Archive)
+	}
+	return text + "\n" + describeWord(r, call.Moved)
+}
+
+// describeReach says what an archive, which may be nil, has ruled out.
+func describeReach(reach *pb.ArchiveReach) string {
+	if reach == nil {
+		return "If the cluster has an archive, `resume --archive` compares the disks with that too.\n"
+	}
+	var latest int64
+	for _, l := range reach.Logs {
+		latest = max(latest, l.TimeMs)
+	}
+	return fmt.Sprintf("The archive shows no rollback. It ends at %s, and can't tell of anything later.\n", dateOrDash(latest))
+}
+
+func describeEvidence(r *deploy.Resumption) string {
+	var shards cli.Table
+	shards.Row("SHARD", "ANCHORED UP TO", "ON DISKS UP TO", "MADE AT")
+	for _, s := range r.Shards {
+		shards.Row(map[bool]any{true: "control", false: s.Id}[s.Id == 0], s.Anchored, s.OnDisk, dateOrDash(s.TimeMs))
+	}
+	text := shards.String() + "\nCompare these times with the start of the outage. If the cluster was busy after them, it has been rolled back.\n"
+	text += fmt.Sprintf("The waiting nodes have asked %s for proofs.\n", cli.Plural(int(r.Clients), "client"))
+	if len(r.RestoredNodes) > 0 {
+		text += fmt.Sprintf("The disks of %s are behind their anchors. Those nodes repair themselves if a peer has the newer data.\n", strings.Join(r.RestoredNodes, ", "))
+	}
+	if !r.Recorded {
+		text += "No " + profile.RegisterDir + " beside this profile knows the cluster, so check yourself that no restore has replaced it.\n"
+	}
+	return text
+}
+
+// describeWord says what the admin states by confirming.
+func describeWord(r *deploy.Resumption, moved bool) string {
+	if r.FirstStart {
+		return "By confirming, you state that these folders have never served, and that no other cluster with this CA will serve again."
+	}
+	var names []string
+	var budget uint32
+	for _, a := range r.Anchors {
+		if a.NeedsWord {
+			if len(names) == 0 || a.Budget < budget {
+				budget = a.Budget
+			}
+			names = append(names, a.Name)
+		}
+	}
+	limit := "none"
+	if budget > 0 {
+		limit = fmt.Sprintf("no more than %d in any set", budget)
+	}
+	text := fmt.Sprintf("By confirming, you state this of %s. Since they were last ok:\n"+
+		"  - %s was put back from a snapshot, emptied, or copied from one that may still run;\n"+
+		"  - no other copy of this cluster has served", strings.Join(names, ", "), limit)
+	if moved {
+		text += ";\n  - each copy was made after its original last ran, and that original is off for good"
+	}
+	return text + ".\nIf that is false, the cluster can report a committed change as closed."
+}

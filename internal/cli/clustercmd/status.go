@@ -1,0 +1,156 @@
+package clustercmd
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+)
+
+func StatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show nodes, anchors, shards and keys",
+		Long: `Show nodes, anchors, shards and keys, with the reason for anything unhealthy.
+With zones, it also says what the loss of each would leave, and how to replace machines that don't answer.
+It exits 0 only if every shard serves and every replica has joined.`,
+		Args: cli.Arguments(),
+	}
+	f := cli.AddClientFlags(cmd)
+	wait := cmd.Flags().Duration("wait", 0, "wait this long, in place of --timeout, for the cluster to be healthy")
+	strict := cmd.Flags().Bool("strict", false, "fail on any problem, a lost anchor or a broken link included: use it before stopping a machine")
+	good := func(s *admin.Status) bool {
+		return s.Healthy() && (!*strict || len(s.Problems()) == 0 && !s.AccessUnconfirmed)
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *wait > 0 {
+			f.Timeout = *wait
+			f.AwaitProfile(cmd)
+		}
+		return f.WithClient(cmd, func(c *cli.Invocation) error {
+			status, err := local.AwaitStatus(c.Ctx, c.Client, func(s *admin.Status) bool { return *wait <= 0 || good(s) })
+			if err != nil {
+				return err
+			}
+			noteAddresses(f, status)
+			report := struct {
+				Healthy bool `json:"healthy"`
+				*admin.Status
+			}{status.Healthy(), status}
+			if err := f.Print(cmd, report, describeStatus(status)+cli.DescribeReplacements(status, f.Profile)); err != nil || good(status) {
+				return err
+			}
+			if report.Healthy {
+				return cli.CodeUnhealthy.Errorf("the cluster serves, but has problems")
+			}
+			return cli.CodeUnhealthy.Errorf("the cluster is not healthy")
+		})
+	}
+	return cmd
+}
+
+// noteAddresses lets a later restore look for the machines where they are now. The status stands even if they can't be noted.
+func noteAddresses(f *cli.ClientFlags, s *admin.Status) {
+	var nodes, anchors []string
+	for _, n := range s.Nodes {
+		nodes = append(nodes, n.Address)
+	}
+	for _, a := range s.Anchors {
+		anchors = append(anchors, a.Address)
+	}
+	if p, err := f.LoadProfile(); err == nil {
+		_ = enrolment.NoteAddresses(p, nodes, anchors)
+	}
+}
+
+func describeStatus(s *admin.Status) string {
+	var machines, shards cli.Table
+	state := func(good bool) string { return map[bool]string{true: "ok", false: "PROBLEM"}[good] }
+	machineState := func(problem string, slow *admin.Slowness) string {
+		if problem == "" && slow != nil && !slow.Recovering {
+			return "slow"
+		}
+		return state(problem == "")
+	}
+	machine := func(name, address, zone, state string) {
+		if len(s.Zones) == 0 {
+			machines.Row(name, address, state)
+		} else {
+			machines.Row(name, address, state, cmp.Or(zone, "-"))
+		}
+	}
+	machine("MACHINE", "ADDRESS", "ZONE", "STATE")
+	for _, n := range s.Nodes {
+		shown := machineState(n.Problem, n.Slow)
+		if n.Leaving && n.Problem == "" {
+			shown = "leaving"
+		}
+		machine(n.Name, n.Address, n.Zone, shown)
+	}
+	for _, a := range s.Anchors {
+		machine(a.Name, a.Address, a.Zone, machineState(a.Problem, a.Slow))
+	}
+	shards.Row("SHARD", "LEADER", "JOINED", "KEY GENERATION", "STATE")
+	for _, shard := range s.Shards {
+		joined := 0
+		for _, r := range shard.Replicas {
+			if r.Joined {
+				joined++
+			}
+		}
+		generation := "-" // The control group has no generation, and a shard that is down reports none.
+		if shard.KeyGeneration > 0 {
+			generation = fmt.Sprint(shard.KeyGeneration)
+		}
+		shards.Row(shard.Name(), cmp.Or(shard.Leader, "-"), fmt.Sprintf("%d of %d", joined, len(shard.Replicas)), generation, state(shard.Serving && shard.Problem == ""))
+	}
+	text := fmt.Sprintf("Cluster %s\n\n%s%s\n%s\n%s", s.Cluster, &machines, cli.DescribeZoneLosses(s.Zones), &shards, cli.DescribeKeys(s.Keys))
+	if s.LeaderZone != "" {
+		text += "\nLeaders are kept in the zone " + cli.Quote(s.LeaderZone) + ", where they can be."
+	}
+	text += describeExpiries(s.Nodes) + describeDamagedVersions(s.Shards)
+	if s.AccessUnconfirmed {
+		text += "\n\nThe cluster was restored, and serves only admin.toml until its access is confirmed. Run: ledgerlock clients"
+	}
+	if s.UpgradeUnfinished {
+		text += "\n\nThe upgrade is not finished, so this release's protections are off. Once every machine runs it, run: ledgerlock finish-upgrade"
+	}
+	if slow := s.SlowMachines(); len(slow) > 0 {
+		text += "\n\nSlow:\n  " + strings.Join(slow, "\n  ")
+	}
+	if problems := s.Problems(); len(problems) > 0 {
+		text += "\n\nProblems:\n  " + strings.Join(problems, "\n  ")
+	}
+	return text
+}
+
+// describeExpiries names the clients that the alert on expiring certificates can't.
+func describeExpiries(nodes []admin.NodeStatus) (text string) {
+	const soon = 30 * 24 * time.Hour
+	for _, n := range nodes {
+		line := fmt.Sprintf("\nThe certificate of %q, which is connected, expires at %s.", n.ExpiringClient, n.ClientExpires.Format(time.RFC3339))
+		if n.ExpiringClient != "" && time.Until(n.ClientExpires) < soon && !strings.Contains(text, line) {
+			text += line
+		}
+	}
+	return text
+}
+
+// describeDamagedVersions is no problem for --strict, once every node has been asked, since losing a machine then makes it no worse.
+func describeDamagedVersions(shards []admin.ShardStatus) (text string) {
+	for _, shard := range shards {
+		for _, r := range shard.Replicas {
+			if r.DamagedVersions > 0 {
+				text += fmt.Sprintf("\nOn %s, %d versions of %s have damaged contents that no peer could supply. audit names them.", r.Node, r.DamagedVersions, shard.Name())
+			}
+		}
+	}
+	return text
+}

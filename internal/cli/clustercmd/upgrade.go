@@ -1,0 +1,29 @@
+package clustercmd
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+)
+
+func FinishUpgradeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "finish-upgrade",
+		Short: "Turn on this release's features, once every machine runs it",
+		Long: `Put this release's feature level in use. From then on no machine can go back to an earlier release.
+It names any machine that still runs one, and then changes nothing. It is safe to repeat.`,
+		Args: cobra.NoArgs,
+	}
+	f := cli.AddClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return f.WithClient(cmd, func(c *cli.Invocation) error {
+			level, err := c.Admin().FinishUpgrade(c.Ctx)
+			if err != nil {
+				return err
+			}
+			c.NoteAccess()
+			return c.Print(cmd, map[string]uint32{"level": level}, "The upgrade is finished. No machine can go back to an earlier release.")
+		})
+	}
+	return cmd
+}

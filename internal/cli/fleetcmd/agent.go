@@ -1,0 +1,98 @@
+package fleetcmd
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/agent"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+func AgentCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "agent OBJECT --file PATH [--check CMD] [--exec CMD] [--confirm-within D] [--report OBJECT]",
+		Short: "Keep a file equal to an object's verified head",
+		Long: `Keep PATH equal to the object's verified head, and run --exec after each change.
+
+The file is replaced atomically and durably, and keeps its mode, owner and ACL.
+While the cluster is out of reach, it keeps the last version.
+
+Both commands run in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set.
+
+--check runs before a new version is installed, and the old file stays if it fails. It gets the new contents on
+standard input, and in a file that both "$LEDGERLOCK_FILE" and "$1" name.
+
+--exec runs again for the same version only if it failed, if the agent was killed before it had recorded the
+success, or if the file or the state directory was restored, edited or lost.
+
+If --exec fails three times on a new version, the agent puts the last good one back, runs --exec on that, and rejects
+the new one. With --confirm-within it does the same unless a new connection reaches the cluster that soon after --exec.
+The file gets no other older version. "ledgerlock local" holds the file, or has a rejected version tried again.
+
+--report commits, as JSON, whether each version was applied, or why not. Give each appliance an object of its own,
+with any name that its profile may write. rollouts show and rollout --waves find it by themselves, and rollouts
+pass it by.` + cli.ReportFormat,
+		Example: `  ledgerlock agent fleet/a1/config --file /etc/app.toml --check 'app --test "$1"' \
+    --exec 'systemctl reload app' --report fleet/a1/status`,
+		Args: cli.Arguments("OBJECT"),
+	}
+	f, config := cli.AddFollowFlags(cmd), agent.Config{}
+	f.AddCompressFlag(cmd)
+	cmd.Flags().StringVar(&config.File, "file", "", "the `path` to keep")
+	cmd.Flags().StringVar(&config.Check, "check", "", "a shell `command` that new contents must pass before they are installed")
+	cmd.Flags().StringVar(&config.Report, "report", "", "commit what was applied, or why not, to this `object`")
+	cmd.Flags().StringVar(&config.Hook, "exec", "", "a shell `command` to run after each change")
+	cmd.Flags().DurationVar(&config.HookTimeout, "exec-timeout", 5*time.Minute, "kill either command after so long, and count it as failed")
+	cmd.Flags().DurationVar(&config.ConfirmWithin, "confirm-within", 0, "go back unless a new connection reaches the cluster so soon after a change")
+	cobra.CheckErr(cmd.MarkFlagRequired("file"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if config.File == "" || config.HookTimeout <= 0 {
+			return cli.UsageErrorf("--file needs a path, and --exec-timeout must be positive")
+		}
+		if cmd.Flags().Changed("confirm-within") && config.ConfirmWithin < time.Second {
+			return cli.UsageErrorf("--confirm-within is at least 1s")
+		} else if config.ConfirmWithin > 0 && f.Patience(cmd) > 0 {
+			return cli.UsageErrorf("--confirm-within can't go with --timeout, since the agent must outlast an outage to go back")
+		}
+		if err := cli.RefuseEmpty(cmd, "check", "report"); err != nil {
+			return err
+		}
+		cli.QueueOutput(cmd)
+		config.HookOutput = cli.QueueTo(os.Stderr) // The hook has its own queue, so that it can't crowd out what the agent says.
+		return f.Follow(cmd, func(c *cli.Invocation) error {
+			config.Object, config.Heartbeat, config.Patience = args[0], f.Heartbeat, f.Patience(cmd)
+			config.Uncompressed = f.NoCompress
+			return runAgent(c, config)
+		})
+	}
+	return cmd
+}
+
+func runAgent(c *cli.Invocation, config agent.Config) error {
+	c.Timer.Stop()
+	profile, err := c.LoadProfile()
+	if err = cmp.Or(err, proof.CheckObject(config.Object)); err != nil {
+		return err
+	}
+	if who := profile.Credentials.Identity; !who.CanRead(config.Object) {
+		return fmt.Errorf("%w: %s may not read %q", ledgerlock.ErrDenied, who, config.Object)
+	}
+	if config.StateDir, err = c.StateDir(); err != nil {
+		return err
+	}
+	config.Profile, config.Trouble = profile, c.Trouble
+	config.Note = func(format string, args ...any) { cli.Note(c.Cmd, format, args...) }
+	config.Installed = func(v agent.Version) {
+		// A full log must not stop the configuration.
+		_ = c.Print(c.Cmd, v, fmt.Sprintf("%s holds version %d, ID %s", cli.Quote(v.File), v.Version, v.ID))
+	}
+	agent.SaveMemory()
+	config.Idle = agent.ReleaseMemory
+	return agent.Run(c.Ctx, config)
+}

@@ -1,0 +1,186 @@
+package fleetcmd
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+)
+
+// A rollout in waves that stops for its appliances has an outcome and an exit code of its own.
+const (
+	outcomeStopped              = "stopped"
+	exitStopped    cli.ExitCode = 6
+)
+
+const noReports = "no appliance has reported on this rollout. Each agent needs --report OBJECT, and this profile must be able to read those objects"
+
+type waveFlags struct {
+	waves     string
+	maxFailed int
+	watch     time.Duration
+}
+
+func (w *waveFlags) addWaveFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&w.waves, "waves", "", "commit in these `steps`, such as 1%,10%,100% or 3,50%,100%, and wait for the agents' reports after each")
+	cmd.Flags().IntVar(&w.maxFailed, "max-failed", 0, "with --waves, stop once more than this `number` of appliances have failed or gone silent (default 0)")
+	cmd.Flags().DurationVar(&w.watch, "watch", 0, "with --waves, watch each wave for this `time` once it has reported: a late failure or loss of contact counts")
+}
+
+func (w *waveFlags) parseWaves(cmd *cobra.Command) ([]ledgerlock.RolloutWave, error) {
+	switch given := cmd.Flags().Changed; {
+	case w.maxFailed < 0:
+		return nil, cli.UsageErrorf("--max-failed can't be negative")
+	case !given("waves") && given("max-failed"):
+		return nil, cli.UsageErrorf("--max-failed needs --waves, such as --waves 1%%,10%%,100%%")
+	case given("watch") && w.watch <= 0:
+		return nil, cli.UsageErrorf("--watch must be a positive time, such as 10m")
+	case !given("waves") && given("watch"):
+		return nil, cli.UsageErrorf("--watch needs --waves, such as --waves 1%%,10%%,100%%")
+	case !given("waves"):
+		return nil, nil
+	}
+	waves, err := fleet.ParseWaves(w.waves)
+	if err != nil {
+		return nil, cli.UsageErrorf("--waves %s: %w", cli.Quote(w.waves), err)
+	}
+	return waves, nil
+}
+
+func noteWaves(cmd *cobra.Command, waves []ledgerlock.RolloutWave, objects int) {
+	var sizes []string
+	for _, w := range waves {
+		sizes = append(sizes, fmt.Sprint(w.Size(objects)))
+	}
+	cli.Note(cmd, "the waves would end at these numbers of objects: %s", strings.Join(sizes, ", "))
+}
+
+func showWave(bar *cli.ProgressBar, n ledgerlock.RolloutCounts) {
+	wave := fmt.Sprintf("wave %d of %d: ", n.Wave, n.Waves)
+	switch reported := n.Applied + n.Failed + n.Held; {
+	case !n.Watching:
+		bar.Show(wave+"waiting for reports", reported, reported+n.Silent)
+	case n.Watched < n.Watch:
+		bar.Show(wave+"watching", int(n.Watched.Seconds()), int(n.Watch.Seconds()))
+	default:
+		bar.Show(wave+"waiting for the next heartbeats", int(n.Watch.Seconds()), int(n.Watch.Seconds()))
+	}
+}
+
+// reportCounts divide the committed objects by what became of the change on their appliances.
+type reportCounts struct {
+	Applied    int `json:"applied"`
+	Failed     int `json:"failed"`
+	RolledBack int `json:"rolled_back"`
+	Silent     int `json:"silent"`
+	Off        int `json:"off"`
+	Held       int `json:"held"`
+}
+
+func (n reportCounts) String() string {
+	unlessNone := func(format string, count int) string {
+		if count == 0 {
+			return ""
+		}
+		return fmt.Sprintf(format, count)
+	}
+	return fmt.Sprintf("%d applied, %d failed, %d silent", n.Applied, n.Failed, n.Silent) +
+		unlessNone(", %d off", n.Off) + unlessNone(", %d held", n.Held) + unlessNone(" (%d of the failed rolled back)", n.RolledBack)
+}
+
+// wavesResult is what a run in waves adds to its result.
+type wavesResult struct {
+	Wave int `json:"wave"`
+	Of   int `json:"of"`
+	reportCounts
+	Stopped ledgerlock.RolloutStop `json:"stopped,omitzero"`
+	// FailedObjects are the first few. rollouts show lists them all.
+	FailedObjects []ledgerlock.RolloutStatus `json:"failed_objects"`
+
+	silent, off, held []ledgerlock.RolloutStatus // These are the first few too.
+}
+
+func (w *wavesResult) add(o ledgerlock.RolloutStatus) {
+	var first *[]ledgerlock.RolloutStatus
+	switch o.Report {
+	case ledgerlock.RolloutFailed:
+		first = &w.FailedObjects
+	case ledgerlock.RolloutSilent:
+		first = &w.silent
+	case ledgerlock.RolloutOff:
+		first = &w.off
+	case ledgerlock.RolloutHeld:
+		first = &w.held
+	default:
+		return
+	}
+	if len(*first) < maxNamed {
+		*first = append(*first, o)
+	}
+}
+
+func (n *rolloutResult) setWaves(w *wavesResult) {
+	n.WaveResult, w.Wave, w.Of, w.Stopped = w, n.Wave, n.Waves, n.Stopped
+	w.reportCounts = reportCounts{n.Applied, n.Failed, n.RolledBack, n.Silent, n.Off, n.Held}
+	if n.Stopped != "" && n.Stopped != ledgerlock.StoppedUnfinished {
+		n.Outcome = outcomeStopped
+	}
+}
+
+func (w *wavesResult) mention(cmd *cobra.Command) {
+	for _, o := range w.FailedObjects {
+		cli.Note(cmd, "%s", failure(o))
+	}
+	for _, o := range slices.Concat(w.silent, w.off, w.held) {
+		cli.Note(cmd, "%s: %q%s", o.Report, o.Object, remark(o))
+	}
+}
+
+// failure quotes the reason, which is an appliance's own text.
+func failure(o ledgerlock.RolloutStatus) string {
+	return fmt.Sprintf("failed: %q: %q%s", o.Object, o.Error, remark(o))
+}
+
+// remark says what else is known of an appliance that has failed or is silent.
+func remark(o ledgerlock.RolloutStatus) string {
+	switch {
+	case o.RolledBack:
+		return " (rolled back)"
+	case o.Silence == fleet.Unconfirmed:
+		return " (it took the change, and has not confirmed it)"
+	case o.Silence == fleet.AfterApplying:
+		return " (it applied the change, and then lost contact)"
+	case o.Silence == fleet.MaybeOff:
+		return " (it is not known whether it was off before its wave)"
+	}
+	return ""
+}
+
+func (r *rolloutFlags) adviseStopped(c *cli.Invocation, n rolloutResult, again string) {
+	const widen = "No --max-failed passes that: wait for them, or give --waves in which this wave has more appliances"
+	explained := slices.ContainsFunc(n.WaveResult.silent, func(o ledgerlock.RolloutStatus) bool { return o.Silence != "" })
+	switch {
+	case n.Stopped == ledgerlock.StoppedFailed:
+		cli.Note(c.Cmd, "stopped, since %d failed and --max-failed is %d", n.Failed, n.MaxFailed)
+	case n.Stopped == ledgerlock.StoppedSilent && n.Applied+n.Failed+n.Held == 0 && !explained:
+		cli.Note(c.Cmd, "stopped, since %s. %s", noReports, widen)
+	case n.Stopped == ledgerlock.StoppedSilent && n.Failed+n.Silent > n.MaxFailed:
+		cli.Note(c.Cmd, "stopped, since %d failed, %d stayed silent for %s (--timeout), and --max-failed is %d", n.Failed, n.Silent, c.Timeout, n.MaxFailed)
+	case n.Unsent == 0:
+		cli.Note(c.Cmd, "no object is left, but the last wave has not passed, since none of its appliances has applied the change")
+	default:
+		cli.Note(c.Cmd, "stopped, since no appliance of wave %d has applied the change. %s", n.Wave, widen)
+	}
+	rollouts := func(verb string, flags ...string) string {
+		return cli.Suggest(c.Cmd, "rollouts", []string{verb, n.ID.String()}, flags...)
+	}
+	undo := rollouts("revert", append(c.CompressFlag(), "--id", "NEW")...)
+	cli.Note(c.Cmd, "to see every appliance:\n  %s\nTo undo it, with a new ID for NEW:\n  %s\n"+
+		"To carry on, once they have been mended or with --waves and a higher --max-failed:\n  %s", rollouts("show", "--list"), undo, again)
+}

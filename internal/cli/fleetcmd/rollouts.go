@@ -1,0 +1,331 @@
+package fleetcmd
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+)
+
+// The states that a command counts, in the order in which it prints them.
+var (
+	rolloutStates = []ledgerlock.RolloutState{
+		ledgerlock.RolloutCommitted, ledgerlock.RolloutClosed, ledgerlock.RolloutMoved, ledgerlock.RolloutPending,
+		ledgerlock.RolloutReused, ledgerlock.RolloutTooOld, ledgerlock.RolloutUnknown,
+	}
+	revertStates = []ledgerlock.RolloutState{
+		ledgerlock.RolloutReverted, ledgerlock.RolloutMoved, ledgerlock.RolloutCreated, ledgerlock.RolloutDropped,
+		ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed, ledgerlock.RolloutTooOld, ledgerlock.RolloutReused, ledgerlock.RolloutUnknown,
+	}
+)
+
+// leftByRevert says why a revert has not put an object's earlier contents back.
+var leftByRevert = map[ledgerlock.RolloutState]string{
+	ledgerlock.RolloutMoved:   "has changed since the rollout, and is left alone",
+	ledgerlock.RolloutCreated: "keeps the rollout's contents, since it has no earlier version",
+	ledgerlock.RolloutDropped: "keeps the rollout's contents, since the retention has dropped the earlier ones",
+	ledgerlock.RolloutDamaged: "keeps the rollout's contents, since the earlier ones are damaged on every replica",
+	ledgerlock.RolloutClosed:  "keeps the rollout's contents, since the revert's ID is closed there",
+	ledgerlock.RolloutTooOld:  "keeps the rollout's contents, since the revert's ID is too old there: revert again under a new ID",
+	ledgerlock.RolloutReused:  "has the revert's ID for other contents",
+}
+
+func RolloutsCommand() *cobra.Command {
+	return cli.ParentCommand("rollouts", "Plan, list, show, abort or revert rollouts",
+		planRolloutCommand(), listRolloutsCommand(), showRolloutCommand(), abortRolloutCommand(), revertRolloutCommand())
+}
+
+func listRolloutsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list [PREFIX]", Short: "Print the IDs, prefixes, authors and messages of the latest rollouts, newest first", Args: cobra.MaximumNArgs(1)}
+	f, limit := cli.AddClientFlags(cmd), cmd.Flags().Uint16("limit", 20, "print at most this `number`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return f.WithClient(cmd, func(c *cli.Invocation) error {
+			recent, err := c.RecentRollouts(c.Ctx, strings.Join(args, ""), int(*limit))
+			for i := 0; err == nil && i < len(recent); i++ {
+				text := fmt.Sprintf("%s  %s", recent[i].ID, cli.Quote(recent[i].Prefix))
+				if reverts := recent[i].Reverts; reverts != (ledgerlock.ID{}) {
+					text += fmt.Sprint("  reverts ", reverts)
+				}
+				if author := recent[i].Author; author != "" {
+					text += "  by " + cli.Quote(author)
+				}
+				if message := recent[i].Message; message != "" {
+					text += fmt.Sprintf("  %q", message)
+				}
+				err = c.PrintItem(recent[i], text)
+			}
+			return err
+		})
+	}
+	return cmd
+}
+
+func showRolloutCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "show ID",
+		Short: "Count a rollout's objects, and the appliances that have applied it",
+		Long: `Count the objects where the rollout has committed, where its ID is closed, that have moved (another change
+came first), and that are pending. It changes nothing.
+
+Each committed object is also applied, failed, held or silent, by what agent --report has said about its version,
+or off if a run in waves has recorded that its agent was off before the change.
+Reports are found under any name that this profile may read. --list prints each object, and why it failed.` + cli.ShowFormat,
+	}
+	r := addReportFlags(cmd, rolloutStates)
+	r.countsReports = true
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		return r.run(args[0], func(c *cli.Invocation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
+			return c.ShowRollout(c.Ctx, q)
+		})
+	}
+	return cmd
+}
+
+func abortRolloutCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "abort ID",
+		Short: "Close a rollout's ID wherever it has not committed",
+		Long: `Close the ID on every object of the plan where it has not committed, so that no run of the rollout ever does.
+An ID that has no plan yet can't get one afterwards.
+
+Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again, 3 the plan is lost, so
+a run that is under way may still create objects.`,
+	}
+	r := addReportFlags(cmd, rolloutStates)
+	var openPrefix bool
+	cli.AddOpenPrefixFlag(cmd, &openPrefix)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		return r.run(args[0], func(c *cli.Invocation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
+			if !openPrefix {
+				if err := c.CheckQueryReach(q); err != nil {
+					return ledgerlock.RolloutReport{}, err
+				}
+			}
+			return c.AbortRollout(c.Ctx, q)
+		})
+	}
+	return cmd
+}
+
+func revertRolloutCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revert ID {--id NEW | --id-file PATH}",
+		Short: "Abort a rollout, and put back each object's own earlier contents",
+		Long: `Abort the rollout. Then commit each object's own contents from before it, under the ID NEW, wherever the rollout's
+version is still the head. Running it again with the same IDs, from any machine, finishes the job and repeats nothing.
+
+Exit codes: 0 the rollout's version is the head nowhere. Otherwise the first that applies: 5 NEW belongs to other
+contents, 4 some object has no proof yet, 3 some object could not be put back, and is named, or the plan is lost.` + cli.RevertFormat,
+	}
+	r := addReportFlags(cmd, revertStates)
+	r.AddCompressFlag(cmd)
+	var rate float64
+	addRateFlag(cmd, &rate)
+	var openPrefix bool
+	cli.AddOpenPrefixFlag(cmd, &openPrefix)
+	var message string
+	addMessageFlag(cmd, &message)
+	r.revertIDs = cli.AddIDFlags(cmd, "the revert's own")
+	cmd.MarkFlagsOneRequired("id", "id-file")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := cmp.Or(r.revertIDs.Parse(cmd), checkRate(cmd, rate)); err != nil {
+			return err
+		}
+		return r.run(args[0], func(c *cli.Invocation, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error) {
+			if !openPrefix {
+				if err := c.CheckQueryReach(q); err != nil {
+					return ledgerlock.RolloutReport{}, err
+				}
+			}
+			q.Message = message
+			return c.RevertRollout(c.Ctx, q, r.revertIDs.ID, rate)
+		})
+	}
+	return cmd
+}
+
+// reportFlags belong to a command that reports the states of a rollout's objects.
+type reportFlags struct {
+	*cli.ClientFlags
+	cmd           *cobra.Command
+	states        []ledgerlock.RolloutState
+	prefix        string
+	list          bool
+	countsReports bool
+	anyReport     bool         // Something is known of the agent of some object.
+	revertIDs     *cli.IDFlags // This is nil unless the command is a revert.
+}
+
+func addReportFlags(cmd *cobra.Command, states []ledgerlock.RolloutState) *reportFlags {
+	r := &reportFlags{ClientFlags: cli.AddClientFlags(cmd), cmd: cmd, states: states}
+	cmd.Flags().StringVar(&r.prefix, "prefix", "", "only the objects whose names start with this `text` (default: all of the rollout)")
+	cmd.Flags().BoolVar(&r.list, "list", false, "print each object with its state, before the counts")
+	cmd.Args = cli.Arguments("ID")
+	return r
+}
+
+func (r *reportFlags) reverts() bool { return r.revertIDs != nil }
+
+func (r *reportFlags) run(idText string, call func(*cli.Invocation, ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error)) error {
+	id, err := cli.ParseID(idText)
+	if err = cmp.Or(err, cli.RefuseEmpty(r.cmd, "prefix")); err != nil {
+		return err
+	}
+	return r.WithClient(r.cmd, func(c *cli.Invocation) error {
+		if c.BoundMemory(); r.reverts() {
+			if own, err := c.LoadID(r.revertIDs); err != nil {
+				return err
+			} else if own == id {
+				return cli.UsageErrorf("a revert needs an ID of its own, which ledgerlock id makes")
+			}
+		}
+		c.Timer.Stop()
+		out := bufio.NewWriterSize(r.cmd.OutOrStdout(), 64<<10) // Its Flush returns the first error.
+		r.cmd.SetOut(out)
+		defer r.cmd.SetOut(nil)
+		bar, counts, objects := cli.NewProgressBar(r.cmd), map[ledgerlock.RolloutState]int{}, 0
+		report, err := call(c, ledgerlock.RolloutQuery{ID: id, Prefix: r.prefix, Patience: r.Timeout, Progress: bar.Show, Each: func(o ledgerlock.RolloutStatus) {
+			objects++
+			r.take(o, counts, bar)
+		}})
+		bar.Clear()
+		switch {
+		case errors.Is(err, ledgerlock.ErrIDInUse):
+			cli.Note(r.cmd, "%v", err)
+			return cli.ExitReused
+		case err != nil && objects == 0 && !errors.Is(err, ledgerlock.ErrPartial):
+			return err
+		case err != nil:
+			cli.Note(r.cmd, "%v", err)
+		case objects == 0 && report.Prefix == "" && !r.reverts():
+			cli.Note(r.cmd, "no rollout had this ID. It is closed now, so none can begin with it")
+		}
+		if report.NoPlan && counts[ledgerlock.RolloutPending] > 0 {
+			cli.Note(r.cmd, "the rollout has lost its plan, or never had one, so no new run will commit to the pending objects, and some may have changed since it began")
+		}
+		if report.Unstored {
+			cli.Note(r.cmd, "the cluster could not store a plan for this revert, so rollouts list lacks it, and a command about it needs --prefix")
+		}
+		if len(report.Others) > 0 {
+			cli.Note(r.cmd, "left alone: %s on which the ID has committed other contents than this rollout's, such as %q", cli.Plural(len(report.Others), "object"), report.Others[0])
+		}
+		if r.countsReports && counts[ledgerlock.RolloutSilent] > 0 && !r.anyReport {
+			cli.Note(r.cmd, "%s", noReports)
+		}
+		r.printSummary(id, report, objects, counts)
+		if err := out.Flush(); err != nil {
+			cli.Note(r.cmd, "%v", err) // The error changes no verdict, so it must not change the exit code.
+		}
+		return r.exit(counts, err)
+	})
+}
+
+// take counts one object, and prints it if need be.
+func (r *reportFlags) take(o ledgerlock.RolloutStatus, counts map[ledgerlock.RolloutState]int, bar *cli.ProgressBar) {
+	if counts[o.State]++; o.RolledBack {
+		counts[fleet.RolledBack]++
+	}
+	r.anyReport = r.anyReport || o.Report != "" && (o.Report != ledgerlock.RolloutSilent || o.Silence != "")
+	if counts[o.Report]++; counts[o.State] <= maxNamedMoved+1 {
+		bar.Clear()
+	}
+	if r.mention(o, counts[o.State]); r.list {
+		_ = r.Print(r.cmd, o, statusLine(o))
+	} else if o.Report == ledgerlock.RolloutFailed && counts[o.Report] <= maxNamed {
+		cli.Note(r.cmd, "%s", failure(o))
+	}
+}
+
+// mention names the first few objects of each state that needs attention.
+func (r *reportFlags) mention(o ledgerlock.RolloutStatus, nth int) {
+	why, left := leftByRevert[o.State]
+	switch {
+	case o.State == ledgerlock.RolloutUnknown && nth <= maxNamed:
+		cli.Note(r.cmd, "unknown: %q: %v", o.Object, o.Cause)
+	case !left || !r.reverts() || r.list:
+	case nth <= maxNamedMoved:
+		cli.Note(r.cmd, "%s: %q %s", o.State, o.Object, why)
+	case nth == maxNamedMoved+1:
+		cli.Note(r.cmd, "and more: --list prints every object")
+	}
+}
+
+func statusLine(o ledgerlock.RolloutStatus) string {
+	line := strings.TrimSpace(fmt.Sprintf("%s %s %s", o.State, cli.Quote(o.Object), o.Report))
+	if o.Error != "" {
+		line += fmt.Sprintf(" %q", o.Error)
+	}
+	return line + remark(o)
+}
+
+func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutReport, objects int, counts map[ledgerlock.RolloutState]int) {
+	summary := map[string]any{"id": id, "prefix": report.Prefix, "aborted": report.Aborted, "no_plan": report.NoPlan, "objects": objects}
+	var parts []string
+	for i, state := range r.states {
+		if summary[string(state)] = counts[state]; i < 4 || counts[state] > 0 { // The states after the fourth are rare.
+			parts = append(parts, fmt.Sprintf("%d %s", counts[state], strings.ReplaceAll(string(state), "_", " ")))
+		}
+	}
+	if r.countsReports {
+		for _, report := range []fleet.State{fleet.Applied, fleet.Failed, fleet.RolledBack, fleet.Silent, fleet.Off, fleet.Held} {
+			summary[string(report)] = counts[report]
+		}
+		n := reportCounts{counts[fleet.Applied], counts[fleet.Failed], counts[fleet.RolledBack], counts[fleet.Silent], counts[fleet.Off], counts[fleet.Held]}
+		parts[len(parts)-1] += "; of the committed, " + n.String()
+	}
+	title := fmt.Sprint("rollout ", id)
+	if r.reverts() {
+		summary["id"], summary["reverts"] = r.revertIDs.ID, id
+		title = fmt.Sprintf("revert %s of %s", r.revertIDs.ID, title)
+	} else if report.Aborted {
+		title += " (aborted)"
+	}
+	text := fmt.Sprintf("%s: %s under %s: %s", title, cli.Plural(objects, "object"), cli.Quote(report.Prefix), strings.Join(parts, ", "))
+	if report.Author != "" {
+		summary["author"], summary["message"] = report.Author, report.Message
+		if summary["match"] = report.Match; report.Match != "" {
+			text += "; --match " + cli.Quote(report.Match)
+		}
+		if len(report.Waves) > 0 {
+			waves := strings.ReplaceAll(strings.Trim(fmt.Sprint(report.Waves), "[]"), " ", ",")
+			summary["waves"], summary["max_failed"] = waves, report.MaxFailed
+			text += fmt.Sprintf("; --waves %s --max-failed %d", waves, report.MaxFailed)
+		}
+		if report.Watch > 0 {
+			summary["watch_seconds"] = report.Watch.Seconds()
+			text += fmt.Sprint(" --watch ", report.Watch)
+		}
+		if text += "; planned by " + cli.Quote(report.Author); report.Message != "" {
+			text += fmt.Sprintf(": %q", report.Message)
+		}
+	}
+	_ = r.Print(r.cmd, summary, text)
+}
+
+func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, err error) error {
+	has := func(states ...ledgerlock.RolloutState) bool {
+		return slices.ContainsFunc(states, func(s ledgerlock.RolloutState) bool { return counts[s] > 0 })
+	}
+	partial := errors.Is(err, ledgerlock.ErrPartial)
+	unfinished := has(ledgerlock.RolloutUnknown) || err != nil && !partial
+	if unfinished {
+		cli.Note(r.cmd, "to finish, run the same command again")
+	}
+	switch {
+	case r.reverts() && has(ledgerlock.RolloutReused):
+		return cli.ExitReused
+	case unfinished:
+		return cli.ExitUnknown
+	case partial, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed, ledgerlock.RolloutTooOld):
+		return cli.ExitClosed
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package cli
+
+// These end the help of the commands whose output has more fields than a script's author could guess.
+const (
+	RolloutFormat = `
+
+With --json the result has id, prefix, dry_run, aborted and these:
+  outcome           stopped, or else reused, unknown or closed if any object is, or else committed
+  objects           the sum of committed, closed, reused and unknown
+  earlier           those of committed that another run had committed
+  unsent            those of unknown for which this run sent no commit; in a dry run, those that would change
+  too_old           those of unknown on which a retention or a loss keeps the ID from committing
+  moved             those of closed that had changed since the plan, whose names are in moved_objects
+  unchanged         the objects that --from skips, which are not among objects
+  contents_changed  whether the ID belongs to another plan, and difference says how
+  waves             wave, of, the counts, up to five failed_objects, and why it stopped: failed, silent,
+                    unproven (none of the wave has applied it) or unfinished (a signal or an error)
+A line of --diff has object, any creates, and either diff or same_as, which names an earlier object with that diff.`
+
+	ShowFormat = `
+
+An object may also be reused (the ID belongs to other contents), too_old (to tell) or unknown (no answer: exit code 4).
+
+With --json, a line of --list has object, state, report, and any version, report_object, error, rolled_back and silence.
+A silence is unconfirmed, after_applying, or maybe_off if the nodes could not tell before its wave.
+The last line has id, prefix, aborted, no_plan, objects, a count for each state, and the plan's author, message, match,
+waves, max_failed and watch_seconds. rollouts abort and rollouts revert print the states and counts in the same form.`
+
+	RevertFormat = `
+
+It counts only the objects where the rollout committed, and changes only those that it counts as reverted. The others have
+moved on, were created by the rollout, or have earlier contents that are dropped or damaged, or else NEW is closed, reused,
+too_old or unknown there. With --json, reverts in the last line is the rollout's ID.`
+
+	FleetFormat = `
+
+With --json, the last line has the counts, and the others have these:
+  object, report_object
+  wanted, applied        the head, and the last version that the agent applied or went back to, or 0
+  state                  as above, with any error and rolled_back; unknown means that the report is damaged
+  contact                online, off or unknown
+  last_contact           when a node last heard from it, with its name and address; or contact_detail says why that is not known
+  cloned, clones         whether two processes keep its report, or two Linux machines use its name, and where
+A clone shows within two heartbeats. A copy of a running machine's memory does not show.`
+
+	AuditFormat = `
+
+With --json, a finding has object, version and problem. The last line has the result (sound, broken or unfinished), objects,
+versions, opened (those whose contents were checked), dropped (those that a retention has taken) and findings.`
+
+	ReportFormat = `
+
+A report, whose name may have up to 480 bytes, has format, object, version, id, hash, epoch and these:
+  status                applied, failed, held, or confirming, which --confirm-within reports before it installs
+  step, error           what failed (check, write, hook or confirm), and why
+  rolled_back, back_to  the version is rejected, and the file holds that earlier one
+  earlier               the same for up to seven earlier versions
+  last_applied          the last version that has succeeded, if no other field shows it`
+
+	AdminLogFormat = `
+
+With --admin, each event has one of these actions:
+  Names      enrolled (also by renew), joined, renewed, revoked, saw_unregistered, made_token, revoked_token,
+             set_grace, allowed_renewal
+  Keys       rotated_keys, rotated_root_key, rotated_ca, listed_former_clients, retired_ca, made_issuer, retired_issuer
+  Settings   set_retention, set_quota, finished_upgrade, and changed_map for any other
+  Machines   added_node, began_removing_node, kept_node, removed_node, added_anchor, replaced_anchor, removed_anchor,
+             moved, set_zone, preferred_zone, split_shard
+  Disasters  resumed, restored, restored_from, confirmed_access, accepted_loss, released_shard, acknowledged_for,
+             acknowledged_for_all
+An event marked reported, such as a resume, happened outside the control group, and was recorded just afterwards.
+One that is carried_over is from before an upgrade, and has no author. An offline enrolment appears when the first admin next connects.`
+)

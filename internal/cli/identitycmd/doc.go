@@ -1,0 +1,2 @@
+// Package identitycmd has the commands that manage clients, certificates and keys.
+package identitycmd

@@ -1,0 +1,73 @@
+package identitycmd
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+)
+
+func RenewCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "renew {PATH... | --self}",
+		Short: "Renew certificates, expired or not",
+		Long: `Renew certificates in place. A PATH is a profile, a machine's folder, a copy of its certificate.pem or
+signer-certificate.pem, or a directory of profiles and folders. It needs admin.toml and ca.key, and no running cluster.
+
+The key, the name and the prefixes stay, and so does a revocation. Put each file back where it came from:
+running machines and clients take it with no restart.
+
+With --self a client has the running cluster renew its own profile now, with the rights that the register has for its name.`,
+	}
+	self := cmd.Flags().Bool("self", false, "renew this client's own profile, by the online issuer")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *self {
+			return cli.Arguments()(cmd, args)
+		}
+		return cli.Arguments("PATH")(cmd, args[:min(len(args), 1)])
+	}
+	f := cli.AddClientFlags(cmd)
+	var term cli.Lifetime
+	cmd.Flags().Var(&term, "valid-for", "how long the certificates last, such as 90d or 12h (default: as long as each one did)")
+	cmd.Flag("valid-for").DefValue = "0" // The help leaves out a default of 0.
+	cmd.MarkFlagsMutuallyExclusive("self", "valid-for")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *self {
+			return f.WithClient(cmd, renewSelf)
+		}
+		admin, err := f.LoadProfile()
+		if err != nil {
+			return err
+		}
+		files, err := enrolment.Certificates(args)
+		if err != nil {
+			return err
+		}
+		registrar, err := cli.OpenRegistrar(cmd, admin)
+		if err != nil {
+			return err
+		}
+		var expires time.Time
+		renewed, took, err := cli.ShowProgress(cmd, func(p *enrolment.Progress) (err error) {
+			expires, err = registrar.Renew(cmd.Context(), files, time.Duration(term), p)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return f.Print(cmd, map[string]any{"renewed": renewed, "expires": expires, "seconds": took.Seconds()},
+			fmt.Sprintf("Certificates renewed: %d, in %s. The first expires at %s.", renewed, took, expires.Format(time.RFC3339)))
+	}
+	return cmd
+}
+
+func renewSelf(c *cli.Invocation) error {
+	expires, err := c.Renew(c.Ctx)
+	if err != nil {
+		return err
+	}
+	return c.Print(c.Cmd, map[string]any{"renewed": 1, "expires": expires.UTC()}, fmt.Sprintf("The new certificate expires at %s.", cli.Date(expires)))
+}

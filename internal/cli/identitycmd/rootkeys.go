@@ -1,0 +1,155 @@
+package identitycmd
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/keycommand"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+func rootKeysCommand() *cobra.Command {
+	cmd := cli.ParentCommand("root", "Change the root key, which wraps all other keys", rootNewCommand(), rootUseCommand(), rootStatusCommand(), rootEncryptCommand())
+	cmd.Long = `Change the root key, while the cluster serves:
+
+  1. ledgerlock keys root new > new.key
+  2. Append new.key to the file root-keys in every node's folder.
+  3. ledgerlock keys root use ID
+  4. Remove the old key's line from every root-keys. Keep it with the backups that were made under it.`
+	return cmd
+}
+
+func rootNewCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "new", Short: "Print a new root key, as a line for the file root-keys", Args: cli.Arguments(),
+	}
+	output := cli.AddJSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		// A shell has made that file, usually for all to read.
+		if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+			if err := os.Stdout.Chmod(0o600); err != nil {
+				cli.Note(cmd, "others may be able to read the key's file: %v", err)
+			}
+		}
+		key := seal.NewRootKey()
+		data, err := folder.MarshalRootKeys(seal.RootKeys{key})
+		if err != nil {
+			return err
+		}
+		line := strings.TrimSpace(string(data))
+		cli.Note(cmd, "the new root key's ID is %s", key.ID())
+		// The line end before it keeps it apart from a last line that has none.
+		return output.Print(cmd, map[string]string{"id": key.ID(), "line": line}, "\n"+line)
+	}
+	return cmd
+}
+
+func rootEncryptCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "encrypt FILE", Short: "Encrypt a file of root keys in place, with the command in $" + keycommand.EncryptVariable, Args: cli.Arguments("FILE"),
+	}
+	output := cli.AddJSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := deploy.EncryptRootKeys(args[0]); err != nil {
+			return err
+		}
+		return output.Print(cmd, map[string]string{"encrypted": args[0]}, describeEncrypted(args[0]))
+	}
+	return cmd
+}
+
+func describeEncrypted(path string) string {
+	return fmt.Sprintf("%s is encrypted. Whatever reads it needs %s.", cli.Quote(path), keycommand.DecryptVariable)
+}
+
+func rootUseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "use ID",
+		Short: "Wrap all keys under a root key that every node has, and wait until none needs another",
+		Args:  cli.Arguments("ID"),
+	}
+	f := cli.AddClientFlags(cmd)
+	f.Timeout, cmd.Flag("timeout").DefValue = 2*time.Minute, "2m" // The command waits for every replica's next checkpoint.
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id := strings.ToLower(args[0])
+		if len(id) != len(seal.RootKey{}.ID()) { // The argument may be the key itself, so it is not shown.
+			return cli.UsageErrorf("that is not a root key's ID: see ledgerlock keys root status")
+		}
+		return f.WithClient(cmd, func(c *cli.Invocation) error {
+			status, err := c.Admin().RootKeys(c.Ctx)
+			if err != nil {
+				return err
+			}
+			profile, err := f.LoadProfile()
+			if err != nil {
+				return err
+			}
+			warn := func(err error) {
+				if err != nil {
+					cli.Note(cmd, "to restore an earlier backup, you will have to give --use-root-key %s, since the change can't be noted beside the profile: %v", id, err)
+				}
+			}
+			if f.Piped != nil {
+				warn(cli.ErrPiped)
+			}
+			warn(deploy.NoteRootKeyAsked(profile, status.InUse, id, time.Now(), f.Timeout))
+			for _, n := range status.Nodes {
+				if !slices.Contains(n.Keys, id) {
+					cli.Note(cmd, "waiting for %s to have the root key %s", n.Name, id)
+				}
+			}
+			cli.Note(cmd, "once every node has the key, this takes a few seconds")
+			if err := c.Admin().UseRootKey(c.Ctx, id); err != nil {
+				return err
+			}
+			warn(deploy.NoteRootKey(profile, id, time.Now()))
+			c.NoteAccess()
+			return f.Print(cmd, map[string]any{"in_use": id, "settled": true}, describeRoot(id, true))
+		})
+	}
+	return cmd
+}
+
+func rootStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Show each node's root keys, and which are needed", Args: cli.Arguments()}
+	f := cli.AddClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return f.WithClient(cmd, func(c *cli.Invocation) error {
+			status, err := c.Admin().RootKeys(c.Ctx)
+			if err != nil {
+				return err
+			}
+			if profile, err := f.LoadProfile(); err == nil {
+				_ = deploy.NoteRootKeySeen(profile, status.InUse, time.Now()) // Whoever only looks may be unable to write there.
+			}
+			return f.Print(cmd, status, describeRootKeys(status))
+		})
+	}
+	return cmd
+}
+
+func describeRootKeys(s *admin.RootKeyStatus) string {
+	var nodes cli.Table
+	nodes.Row("NODE", "ROOT KEYS", "STATE")
+	for _, n := range s.Nodes {
+		nodes.Row(n.Name, cmp.Or(strings.Join(n.Keys, " "), "-"), cmp.Or(n.Problem, "ok"))
+	}
+	return fmt.Sprintf("%s\n%s", &nodes, describeRoot(s.InUse, s.Settled))
+}
+
+func describeRoot(id string, settled bool) string {
+	if settled {
+		return fmt.Sprintf("Root key %s is in use, and no node needs any other.", id)
+	}
+	return fmt.Sprintf("Root key %s is in use. Keep the older ones for now.", id)
+}

@@ -1,0 +1,136 @@
+package objectcmd
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+)
+
+// prefixWatch is watch --prefix.
+type prefixWatch struct {
+	query   ledgerlock.FollowQuery
+	cursor  string // This is the path of its file, or empty.
+	fromNow bool
+}
+
+func addPrefixWatchFlags(cmd *cobra.Command) *prefixWatch {
+	w, flags := new(prefixWatch), cmd.Flags()
+	flags.StringVar(&w.query.Prefix, "prefix", "", "print the versions of all objects under this `prefix`")
+	flags.StringVar(&w.cursor, "cursor", "", "with --prefix: go on from the place in this `file`, and keep it up to date")
+	flags.BoolVar(&w.fromNow, "from-now", false, "with --prefix: unless there is a cursor, leave out what has been committed so far")
+	flags.BoolVar(&w.query.Once, "once", false, "with --prefix: stop after what has been committed so far")
+	return w
+}
+
+func (w *prefixWatch) checkArguments(cmd *cobra.Command, args []string) error {
+	switch given := cmd.Flags().Changed; {
+	case !given("prefix") && (given("cursor") || given("from-now") || given("once")):
+		return errors.New("--cursor, --from-now and --once go with --prefix. The empty prefix covers every object")
+	case !given("prefix"):
+		return cli.Arguments("OBJECT")(cmd, args)
+	case len(args) > 0 || given("from") || given("heartbeat"):
+		return errors.New("--prefix takes no object, --from or --heartbeat")
+	case given("cursor") && given("count"):
+		return errors.New("a cursor can't stop after any version, so it does not go with --count: use --once")
+	case given("cursor") && w.cursor == "":
+		return errors.New("--cursor is empty")
+	case strings.HasSuffix(w.query.Prefix, "*"):
+		return errors.New("a prefix is plain text, and covers every name that starts with it: leave out the *")
+	}
+	return nil
+}
+
+// run stops after so many versions, unless that is 0. With --once it has the usual time-out, and a signal is a failure.
+func (w *prefixWatch) run(cmd *cobra.Command, f *cli.FollowFlags, count uint) error {
+	talk := func(c *cli.Invocation) error { return w.print(c, count) }
+	if w.query.Once {
+		w.query.GiveUpAfter = f.Timeout
+		return f.WithClient(cmd, talk)
+	}
+	w.query.GiveUpAfter = f.Patience(cmd)
+	return f.Follow(cmd, talk)
+}
+
+func (w *prefixWatch) print(c *cli.Invocation, count uint) (err error) {
+	var file *cursorFile
+	if w.cursor != "" {
+		if file, w.query.After, err = openCursorFile(w.cursor); err != nil {
+			return err
+		}
+		defer func() { err = cmp.Or(file.close(), err) }()
+	}
+	isNew := w.query.After.IsZero()
+	if isNew && w.fromNow {
+		if w.query.After, err = c.CursorFromNow(c.Ctx, w.query.Prefix); err != nil {
+			return err
+		}
+	}
+	ctx, keep := c.Ctx, func(ledgerlock.Cursor, bool) {}
+	if file != nil {
+		if isNew { // Otherwise the run after a crash would start from a later now.
+			file.keep(w.query.After, false)
+		}
+		if err := cmp.Or(file.save(), endCutLine()); err != nil {
+			return err
+		}
+		ctx, keep = file.start(ctx), file.keep
+	}
+	w.query.OnTrouble = c.Trouble
+	var lines bytes.Buffer
+	for batch, err := range c.Follow(ctx, w.query) {
+		if c.Timer.Stop(); err != nil {
+			return err
+		}
+		last := count > 0 && uint(len(batch.Changes)) >= count
+		if last {
+			batch.Changes = batch.Changes[:count]
+		} else if count > 0 {
+			count -= uint(len(batch.Changes))
+		}
+		describeBatch(c.ClientFlags, &lines, batch)
+		printed, err := lines.WriteTo(c.Cmd.OutOrStdout())
+		if err != nil || last {
+			return err
+		}
+		keep(batch.Cursor, printed > 0)
+	}
+	return nil
+}
+
+// describeBatch gives gaps their lines among the others, since the cursor passes them too.
+func describeBatch(f *cli.ClientFlags, lines *bytes.Buffer, batch ledgerlock.Batch) {
+	encoder := json.NewEncoder(lines)
+	for _, gap := range batch.Gaps {
+		if f.JSON {
+			_ = encoder.Encode(gap) // A buffer takes every write.
+		} else {
+			fmt.Fprintf(lines, "gap: %s\n", cli.Harmless(gap.String()))
+		}
+	}
+	for i := range batch.Changes {
+		v := &batch.Changes[i]
+		if f.JSON {
+			_ = encoder.Encode(v)
+			continue
+		}
+		fmt.Fprintf(lines, "version %d  %s  %s  hash %x  shard %d  entry %d", v.Version, cli.Quote(v.Object), cli.Date(v.Time), v.Hash[:6], v.Shard, v.Index)
+		if v.ID != (ledgerlock.ID{}) {
+			lines.WriteString("  ID " + v.ID.String())
+		}
+		if v.Author != "" {
+			lines.WriteString("  author " + cli.Quote(v.Author))
+		}
+		if v.Deleted {
+			lines.WriteString("  deleted")
+		}
+		lines.WriteByte('\n')
+	}
+}

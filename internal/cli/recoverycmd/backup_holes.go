@@ -1,0 +1,52 @@
+package recoverycmd
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// holeReport is a run of entries, both ends included, of which a part may lack any record.
+type holeReport struct {
+	First uint64 `json:"first_entry"`
+	Last  uint64 `json:"last_entry"`
+}
+
+func reportHoles(part *pb.Part) (holes []holeReport) {
+	for _, hole := range part.Holes {
+		first, last := store.EntriesOf(hole)
+		holes = append(holes, holeReport{first, last})
+	}
+	return holes
+}
+
+// describeHoles has a line for each hole, and for the first of the versions that holes have taken.
+func describeHoles(part *pb.Part, c rescue.Census) string {
+	const maxNamed = 20
+	var b strings.Builder
+	for _, hole := range reportHoles(part) {
+		fmt.Fprintf(&b, "HOLE: no copy of shard %d could read the records of entries %d to %d. Their IDs become too old to tell.\n", part.Shard.GetId(), hole.First, hole.Last)
+	}
+	for _, m := range c.Missing[:min(len(c.Missing), maxNamed)] {
+		if m.First == m.Last {
+			fmt.Fprintf(&b, "NO RECEIPT: version %d of %q\n", m.First, m.Object)
+		} else {
+			fmt.Fprintf(&b, "NO RECEIPT: versions %d to %d of %q\n", m.First, m.Last, m.Object)
+		}
+	}
+	if len(c.Missing) > maxNamed {
+		fmt.Fprintf(&b, "NO RECEIPT: %d more, which `backup verify --json` lists\n", len(c.Missing)-maxNamed)
+	}
+	return b.String()
+}
+
+// butForHoles qualifies the claim that a part has every verdict up to some time.
+func butForHoles(part *pb.Part) string {
+	if part.NeedsLevel2() {
+		return " but those named below"
+	}
+	return ""
+}

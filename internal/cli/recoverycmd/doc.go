@@ -1,0 +1,2 @@
+// Package recoverycmd has the commands that back a cluster up, restore it, and accept a loss.
+package recoverycmd

@@ -1,0 +1,38 @@
+package recoverycmd
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestThePlanForAnUnbornChildNamesWhatItsReplicasStillHave(t *testing.T) {
+	for from, named := range map[uint32]bool{2: true, 3: false} { // Shard 2 is the parent.
+		plan := &rescue.Plan{
+			Shard: 3, Unborn: true, Backup: new(pb.Backup), Replicas: []rescue.Replica{{Node: "node-2", Committed: 22}},
+			Part: &pb.Part{Shard: &pb.ShardInfo{Id: from}, Log: &pb.Offer{LastIndex: 43}},
+		}
+		must.Equal(t, strings.Contains(describePlan(plan), "node-2 STILL HAS"), named)
+	}
+}
+
+// A parent's log goes on after a split, so its last entry says nothing of the child's verdicts.
+func TestAPlanDoesNotMeasureAChildByItsParentsLog(t *testing.T) {
+	for from, own := range map[uint32]bool{2: false, 3: true} {
+		plan := &rescue.Plan{
+			Shard: 3, Backup: new(pb.Backup), Promised: 50,
+			Part: &pb.Part{Shard: &pb.ShardInfo{Id: 3}, Source: &pb.ShardInfo{Id: from}, Log: &pb.Offer{LastIndex: 43}},
+		}
+		plan.Census.NewestMillis = 1
+		restore := &deploy.Restore{Backup: &pb.Backup{Parts: []*pb.Part{plan.Part}}, Censuses: []rescue.Census{plan.Census}}
+		must.Equal(t, strings.Contains(describePlan(plan), "every verdict"), own)
+		must.Equal(t, strings.Contains(describeSalvage(restore), "every verdict"), own)
+		must.Equal(t, strings.Contains(describeSalvage(restore), "entry 43 of shard 3"), own)
+		must.Equal(t, strings.Contains(describePlan(plan), "entries 44 to 50"), own)
+		must.Equal(t, planJSON(plan).(map[string]any)["backup_shard"], any(from))
+	}
+}

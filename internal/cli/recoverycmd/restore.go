@@ -1,0 +1,229 @@
+package recoverycmd
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+const rehearsalConsequences = `This is a rehearsal, and changes nothing in the real cluster. It has a CA of its own, so the real profiles don't work with it,
+and its proofs count nowhere else. Enroll test clients with its admin.toml. It holds the real root keys and data, so guard it as well.`
+
+// restoreToken is the layout of the time by which an admin confirms what is missing.
+const restoreToken = "after-20060102T150405Z"
+
+func RestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore --from BACKUP --dir D --root-keys FILE",
+		Short: "Make a whole cluster's files again from a backup or an archive, with new nodes and anchors",
+		Long: `Make the files of a cluster that goes on from a backup or an archive, when the anchors or the control group are lost. It has the
+same CA, so clients keep their profiles, but new nodes and anchors, whose names get a tag. The profile is the old cluster's admin.toml.
+
+Stop the old nodes first, and leave the old anchors running. The restore retires those, so that the old cluster can never
+serve again. If too few of them answer, it needs --old-cluster-is-off, and then takes two minutes more.
+
+To practise, add --rehearsal. That cluster gets a CA of its own, so it may run beside the real one and take any writes.
+
+` + lossConsequences,
+		Args: cli.Arguments(),
+	}
+	f, layout := addSourceFlags(cmd), cli.AddMachineFlags(cmd)
+	from := cmd.Flags().String("from", "", cli.FromUsage)
+	var options deploy.RestoreOptions
+	cmd.Flags().StringVar(&options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
+	cmd.Flags().StringVar(&options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the last one known to have been in use)")
+	cmd.Flags().Var(&layout.KeepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
+	cmd.Flags().Var(&layout.KeepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
+	cmd.Flags().BoolVar(&options.Rehearsal, "rehearsal", false, "make a cluster that can't be mistaken for the real one, or harm it")
+	cmd.Flags().BoolVar(&options.OldClusterIsOff, "old-cluster-is-off", false, "state that no machine of the old cluster will ever run again, if its anchors can't be retired")
+	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return withRescue(f.ClientFlags, cmd, func(c *cli.Invocation, rescuer *rescue.Admin) error {
+			c.Timer.Stop() // Nothing here waits for a cluster.
+			progress := rescuer.Progress
+			rescuer.Progress = func(step string) { progress(step); c.Timer.Stop() }
+			if f.Piped != nil {
+				return fmt.Errorf("%w, and a restore takes later revocations and settings from beside it: give the path of admin.toml itself", cli.ErrPiped)
+			}
+			profile, err := f.LoadProfile()
+			if err != nil {
+				return err
+			}
+			t, err := layout.Machines(cmd)
+			if err == nil {
+				err = deploy.MustBeFree(layout.AdminProfile())
+			}
+			if err != nil {
+				return err
+			}
+			if cmd.Flags().Changed("contents-retention") {
+				options.ContentsRetention = new(layout.KeepContents.Duration())
+			}
+			if cmd.Flags().Changed("history-retention") {
+				options.HistoryRetention = new(layout.KeepHistory.Duration())
+			}
+			options.Topology, options.Progress = t, showSteps(cmd)
+			source, err := f.open(c.Ctx, *from)
+			if err != nil {
+				return err
+			}
+			manifest, err := source.Load()
+			if err != nil {
+				return err
+			}
+			taken := time.UnixMilli(manifest.TakenMs)
+			token := taken.UTC().Format(restoreToken)
+			// An archive goes on growing beside a rehearsal.
+			shownAt, malformed := time.Parse(restoreToken, *confirm)
+			confirmed := *confirm == token || options.Rehearsal && reportArchive(source) != nil && malformed == nil && shownAt.Before(taken)
+			if confirmed {
+				options.Dir = layout.Dir
+			}
+			r, err := deploy.PrepareRestore(c.Ctx, profile, source, options)
+			if err != nil {
+				return err
+			}
+			defer r.Close()
+			var unended error
+			consequences := rehearsalConsequences
+			if !options.Rehearsal {
+				var planned *pb.ClusterMap
+				if layout.Topology != "" { // It may be the old cluster's, and know of a move.
+					planned = t.ClusterMap()
+				}
+				if err := r.FindOld(c.Ctx, rescuer, planned); err != nil {
+					return err
+				}
+				unended, consequences = r.CheckEnding(), lossConsequences+"\n"+describeEnding(r)+" If this is only practice, add --rehearsal."
+			}
+			if !confirmed {
+				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago.",
+					cli.Date(taken), time.Since(taken).Round(time.Second))
+				shown := f.Print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token,
+					"parts": reportParts(r), "archive": reportArchive(source), "unreached_anchors": append([]string{}, r.Unreached()...)},
+					missing+describeSalvage(r)+"\n"+describeSource(source, taken)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
+				return errors.Join(shown, r.RootKeyDoubt, unended, cli.Unconfirmed(*confirm, "add --confirm "+token))
+			}
+			if unended != nil {
+				return errors.Join(r.RootKeyDoubt, cli.CodeRefused.Errorf("%w", unended))
+			}
+			r.Access.Origin = pb.NewAct("restored_from", *from, "whole_until", cli.Date(taken))
+			if err := r.Write(c.Ctx, t); err != nil {
+				return err
+			}
+			if r.Access.NeedsConfirmation() && !options.Rehearsal {
+				cli.Note(cmd, "%s", confirmationNeeded(r.Access))
+			}
+			return layout.Report(cmd, f.ClientFlags, t)
+		})
+	}
+	return advisingOnDamage(cmd)
+}
+
+// describeEnding says what becomes of the old cluster.
+func describeEnding(r *deploy.Restore) string {
+	text := "The old cluster must never serve again."
+	if names := r.Retiring(); len(names) > 0 {
+		text += " It will retire " + strings.Join(names, ", ") + " for good."
+	}
+	if names := r.Unreached(); len(names) > 0 {
+		text += " Only your word can end " + strings.Join(names, ", ") + ", which can't be reached."
+	}
+	if unknown := r.Unknown(); unknown != "" {
+		text += " Only your word can end " + unknown + ", whose addresses are not known here."
+	}
+	if r.Waits() {
+		text += fmt.Sprintf(" It will wait for %s, until their memory has expired.", deploy.MemoryWait)
+	}
+	return text
+}
+
+// describeInherited lists what the new cluster takes from the backup, and that an admin may have changed since.
+func describeInherited(r *deploy.Restore) string {
+	m := r.Backup.Map
+	text := fmt.Sprintf("It will use the root key %s.", r.Backup.RootKey)
+	if r.LaterRootKey != "" && r.LaterRootKey != r.Backup.RootKey {
+		text += fmt.Sprintf(" THAT KEY WAS GIVEN UP for %s after the backup. To go on under the later key, add it to the file.", cli.Harmless(r.LaterRootKey))
+	} else if len(r.SpareRootKeys) > 0 {
+		text += fmt.Sprintf(" The file also has %s. If one of those was put in use later, name it with --use-root-key.",
+			strings.Join(r.SpareRootKeys, ", "))
+	}
+	text += "\n" + describeAccess(r.Access)
+	kept := admin.Retention{
+		Contents: time.Duration(m.Settings.ContentsRetentionMs) * time.Millisecond, History: time.Duration(m.Settings.HistoryRetentionMs) * time.Millisecond,
+	}
+	if text += "\n" + cli.DescribeKept(kept); kept != (admin.Retention{}) {
+		text += " It drops what is older once it runs. To keep more, give --history-retention or --contents-retention."
+	}
+	return text
+}
+
+// describePlace says where clients will have to find the new cluster.
+func describePlace(layout *cli.LayoutFlags, t *topology.Topology) string {
+	if layout.Topology == "" {
+		return "Without --topology, this makes a development cluster on loopback."
+	}
+	return "It will be at " + strings.Join(t.Addresses, ", ") + ". A profile that leads to none of those needs its addresses changed."
+}
+
+// describeSalvage says how much older than the backup itself its salvaged shards may be, and what else they lack.
+func describeSalvage(r *deploy.Restore) (text string) {
+	for i, part := range r.Backup.Parts {
+		switch newest := r.Censuses[i].NewestMillis; {
+		case part.Current:
+		case part.Log.GetLastIndex() == 0:
+			text += fmt.Sprintf("\nMISSING TOO: ALL of shard %d, of which nothing was salvaged. An earlier backup would have more.", part.Shard.Id)
+		case part.LogOf().Id != part.Shard.Id:
+			text += fmt.Sprintf("\nMISSING TOO: all that shard %d decided itself. It goes on from entry %d of shard %d. Another backup may have more.",
+				part.Shard.Id, part.Log.LastIndex, part.LogOf().Id)
+		default:
+			text += fmt.Sprintf("\nMISSING TOO: whatever followed entry %d of shard %d, which was salvaged. An earlier backup may have more.", part.Log.LastIndex, part.Shard.Id)
+			if newest != 0 {
+				text += fmt.Sprintf(" This has every verdict up to %s%s.", cli.Date(time.UnixMilli(newest)), butForHoles(part))
+			}
+		}
+		if gaps := describeGaps(part, r.Censuses[i]); gaps != "" {
+			text += "\n" + strings.TrimSuffix(cli.Harmless(gaps), "\n")
+		}
+	}
+	return text
+}
+
+func reportParts(r *deploy.Restore) (parts []partReport) {
+	for i, part := range r.Backup.Parts {
+		parts = append(parts, reportPart(part, r.Censuses[i]))
+	}
+	return parts
+}
+
+// describeAccess says, in a restore's plan, what the new cluster takes of the old one's access.
+// It does not name the flag of `clients`, since scripts look in the plan for the restore's own.
+func describeAccess(a *rescue.Access) string {
+	return fmt.Sprintf("It will keep the %s that the backup and %s know of.%s Unless the old anchors prove that no change of access is missing, "+
+		"it serves only admin.toml until you have checked and confirmed its access with `ledgerlock clients`.", cli.Plural(a.Revoked, "revocation"), profile.RegisterDir, missingAccess(a))
+}
+
+// confirmationNeeded tells the admin of a cluster whose access could not be proven current what to do.
+func confirmationNeeded(a *rescue.Access) string {
+	return "the new cluster's access is not proven current, so it serves only admin.toml." + missingAccess(a) +
+		" Once it runs, check `ledgerlock clients`, repeat what is missing, and confirm it with the number that this shows"
+}
+
+func missingAccess(a *rescue.Access) string {
+	if have := a.State.GetNumber(); a.Latest > have {
+		return fmt.Sprintf(" MISSING: %s of access, after change %d.", cli.Plural(int(a.Latest-have), "change"), have)
+	}
+	return ""
+}
