@@ -64,7 +64,7 @@ func (s *stint) nextCall(t *track) (next *pageCall) {
 		t.drop()
 		next = s.send(t, r.Position, start+stride)
 	}
-	for t.behind && len(t.queue) < min(t.window, sharedAhead/(len(s.due)+s.reads)) {
+	for t.behind && len(t.queue) < min(t.window, sharedAhead/(len(s.due)+len(s.reads))) {
 		last := next
 		if len(t.queue) > 0 {
 			last = t.queue[len(t.queue)-1]

@@ -51,8 +51,8 @@ type stint struct {
 
 	tracks map[uint64]*track // These are keyed by their first hash.
 	due    []*track
-	// reads counts the calls for pages whose results have not been taken.
-	reads int
+	// reads says since when each range has awaited a page, until the result is taken.
+	reads map[*track]time.Duration
 	// slowness is four times as long as the last page took.
 	slowness time.Duration
 	calls    *host.Group
@@ -122,14 +122,14 @@ func (s *stint) round(hurried bool) (hurry bool, _ error) {
 	}
 	// A base's first confirmation names the root key that it is under, so it must come before any wrapped key.
 	if s.state.Confirmation != nil {
-		if err := s.readRanges(began); err != nil {
+		if err := s.readRanges(began, hurried); err != nil {
 			return false, err
 		}
 	}
 	if s.writes.Wait(); s.writeErr != nil {
 		return false, s.writeErr
 	}
-	hurry = len(s.annexes) > 0 && len(s.due)+s.reads > 0 || s.full()
+	hurry = len(s.annexes) > 0 && len(s.due)+len(s.reads) > 0 || s.full()
 	return hurry, s.endRound(s.nextStage(), s.current(began), hurry)
 }
 
@@ -203,14 +203,17 @@ func (s *stint) confirm() error {
 }
 
 // readRanges is a round's second step.
-func (s *stint) readRanges(began time.Duration) error {
+func (s *stint) readRanges(began time.Duration, hurried bool) error {
 	if _, err := s.takeResults(began); err != nil {
 		return err
 	}
 	s.chooseRanges(began)
-	end := s.Runtime.Elapsed() + interval
-	for own := 0; !s.full(); {
-		for ; len(s.due) > 0 && own < readsAtOnce && s.reads < maxReads; own++ {
+	end, since := s.Runtime.Elapsed()+interval, began
+	if hurried { // The last round has run out of time, so its last calls are not slow ones.
+		since -= interval
+	}
+	for own := s.readsSince(since); !s.full(); {
+		for ; len(s.due) > 0 && own < readsAtOnce && len(s.reads) < maxReads; own++ {
 			s.read(s.due[0])
 			s.due = s.due[1:]
 		}
@@ -218,12 +221,22 @@ func (s *stint) readRanges(began time.Duration) error {
 		if own == 0 || left <= 0 || !s.results.Wait(s.ctx, left) {
 			break
 		}
-		taken, err := s.takeResults(began)
+		taken, err := s.takeResults(since)
 		if own -= taken; err != nil {
 			return err
 		}
 	}
 	return context.Cause(s.ctx)
+}
+
+// readsSince counts those under way that began at a time or later.
+func (s *stint) readsSince(since time.Duration) (count int) {
+	for _, began := range s.reads {
+		if began >= since {
+			count++
+		}
+	}
+	return count
 }
 
 // chooseRanges makes due those that wait for no news, and those of the others that should sign a later time.
@@ -260,7 +273,7 @@ func (s *stint) limitFor(t *track) time.Duration {
 
 func (s *stint) read(t *track) {
 	r := result{track: t, sent: s.Runtime.Elapsed(), call: s.nextCall(t)}
-	s.reads++
+	s.reads[t] = r.sent
 	s.calls.Go(func() {
 		r.call.done.Wait(context.Background(), host.Forever) // The call ends with the stint.
 		s.results.Put(r)
@@ -320,7 +333,8 @@ func (s *stint) takeNews(r result) {
 
 func (s *stint) takePage(t *track, c *pageCall) error {
 	old, p, err := s.rangeOf(t), c.page.records, c.err
-	if s.reads, t.reading = s.reads-1, false; c.ahead && (err != nil || !follows(old, p)) {
+	delete(s.reads, t)
+	if t.reading = false; c.ahead && (err != nil || !follows(old, p)) {
 		t.missed(err)
 		s.makeDue(t)
 		return nil
