@@ -24,7 +24,7 @@ func AddFollowFlags(cmd *cobra.Command) *FollowFlags {
 	return f
 }
 
-// Follow is withClient for a command that runs until a signal.
+// Follow is WithClient for a command that runs until a signal.
 func (f *FollowFlags) Follow(cmd *cobra.Command, talk func(*Invocation) error) error {
 	if f.Heartbeat < ledgerlock.MinHeartbeat {
 		return UsageErrorf("--heartbeat is at least %s", ledgerlock.MinHeartbeat)

@@ -2,9 +2,6 @@ package enrolment
 
 import (
 	"crypto/rand"
-	"errors"
-	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -55,18 +52,8 @@ func NoteAddresses(admin *profile.Profile, nodes, anchors []string) error {
 
 // Addresses returns a map with a node or an anchor at each address that has been noted.
 func (r *Registrar) Addresses() (*pb.ClusterMap, error) {
-	path, saved := r.copyPath()+addressesSuffix, new(pb.ClusterMap)
 	if r.copyPath() == "" {
-		return saved, nil
+		return new(pb.ClusterMap), nil
 	}
-	data, err := profile.ReadFile(path, profile.MaxFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return saved, nil
-	} else if err != nil {
-		return nil, err
-	}
-	if err := register.Unpack(data, saved); err != nil {
-		return nil, fmt.Errorf("%s is damaged (%w): delete it, and check yourself that no old machine runs", path, err)
-	}
-	return saved, nil
+	return readMap(r.copyPath()+addressesSuffix, profile.MaxFile, "check yourself that no old machine runs")
 }

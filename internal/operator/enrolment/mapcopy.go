@@ -62,15 +62,21 @@ func fitting(m *pb.ClusterMap, values []*pb.Value) (some []*pb.Value) {
 // savedMap returns an empty map if there is no file.
 func (r *Registrar) savedMap() (*pb.ClusterMap, error) {
 	const maxCopy = 64 << 20
-	path, saved := r.copyPath(), new(pb.ClusterMap)
-	data, err := profile.ReadFile(path, maxCopy)
+	return readMap(r.copyPath(), maxCopy, "the cluster's copy will replace it")
+}
+
+// readMap returns the map in a file, or an empty one if there is no file. Advice says what follows
+// from deleting a damaged one.
+func readMap(path string, limit int64, advice string) (*pb.ClusterMap, error) {
+	saved := new(pb.ClusterMap)
+	data, err := profile.ReadFile(path, limit)
 	if errors.Is(err, fs.ErrNotExist) {
 		return saved, nil
 	} else if err != nil {
 		return nil, err
 	}
 	if err := register.Unpack(data, saved); err != nil {
-		return nil, fmt.Errorf("%s is damaged (%w): delete it, and the cluster's copy will replace it", path, err)
+		return nil, fmt.Errorf("%s is damaged (%w): delete it, and %s", path, err, advice)
 	}
 	return saved, nil
 }

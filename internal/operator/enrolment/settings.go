@@ -3,9 +3,6 @@ package enrolment
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -56,20 +53,10 @@ func later(a, b *pb.ClusterMap) bool {
 
 // readSettings returns an empty map if none has been kept.
 func (r *Registrar) readSettings() (*pb.ClusterMap, error) {
-	path, saved := r.copyPath()+settingsSuffix, new(pb.ClusterMap)
 	if r.copyPath() == "" {
-		return saved, nil
+		return new(pb.ClusterMap), nil
 	}
-	data, err := profile.ReadFile(path, 2*pb.MaxValues)
-	if errors.Is(err, fs.ErrNotExist) {
-		return saved, nil
-	} else if err != nil {
-		return nil, err
-	}
-	if err := register.Unpack(data, saved); err != nil {
-		return nil, fmt.Errorf("%s is damaged (%w): delete it, and check the retentions and quotas yourself", path, err)
-	}
-	return saved, nil
+	return readMap(r.copyPath()+settingsSuffix, 2*pb.MaxValues, "check the retentions and quotas yourself")
 }
 
 // writeSettings keeps those that the cluster has shown, unless later ones are kept. The caller holds the directory's lock.

@@ -53,7 +53,7 @@ type Former struct {
 	Failure error
 }
 
-// ServeKept is Serve and ServeRemains for such a store, which c names.
+// ServeKept is Serve and ServeSurvivingLog for such a store, which c names.
 func ServeKept(ctx context.Context, c Config, former *Former, conn *transport.Conn, request *pb.TransferRequest) error {
 	last := &pb.Promise{Shard: request.Source()}
 	if n := len(former.Fragments); n > 0 {

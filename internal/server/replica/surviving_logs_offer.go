@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// This file has the facts that a replica records and offers, from which a salvage tells what was committed (remains.go).
+// This file has the facts that a replica records and offers, from which a salvage tells what was committed (surviving_logs.go).
 
 // withoutEarlierAcks drops, from the responses to a write, the acknowledgements to leaders of terms before the write's own.
 // The disk will not show that the replica held those entries in the leader's term, so no commit may depend on them.

@@ -63,7 +63,7 @@ func (sc *Scrubber) MendFromOtherStores(ctx context.Context, m *pb.ClusterMap) {
 	}
 }
 
-// searchRound is one call of MendFromElsewhere.
+// searchRound is one call of MendFromOtherStores.
 type searchRound struct {
 	*Scrubber
 	store  *store.Store

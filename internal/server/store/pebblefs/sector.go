@@ -10,7 +10,7 @@ import (
 )
 
 // A read that fails twice in a row with an I/O error has met a bad sector or inode. That is damage, like a wrong checksum, whoever
-// was reading. A write's error says nothing of what the store holds, so this is decided here and not in classify.
+// was reading. A write's error says nothing of what the store holds, so this is decided here and not by the store.
 
 type sectorFS struct{ vfs.FS }
 
