@@ -173,6 +173,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [fixtures](fixtures.md): Fixtures that later releases can open.
 - [power-cuts](power-cuts.md): Power cuts on real machines.
 - [quick-ci](quick-ci.md): Running the tests side by side.
+- [plain-layout](plain-layout.md): What was split by subject, and what was not.
 
 ## Measurements
 

@@ -78,6 +78,37 @@ The connections did not spread out. 66 of the 96 nodes had called themselves slo
 Every promise was kept.
 ```
 
-## The third run
+## The third run, of `e9092237`
 
 The question: do the connections spread out now? A slow node keeps its clients until 5 s after any crowd, and is left empty only if it sends them away twice in ten minutes.
+
+**It passed,** with 1.19 handshakes each, on hosts that took 2 to 27%. The slowest appliance took 76 s, which is worse than before.
+**The connections still did not spread out within the two minutes.** The emptiest nodes were among the 50 that had called themselves slow. The others had 7,749 to 12,223, around a mean of 9,400.
+We stopped there. A node that is really starved should not get its clients back, and these hosts can't tell us how many of the 50 were.
+
+```
+10s measure
+    everyone:                    2003 verdicts/s, 0 closed, p50 36.0 ms, p99 103.0 ms, max 4679.3 ms
+20s power-off
+    everyone else:               2 verdicts/s, 0 closed, p50 79.8 ms, p99 385.7 ms, max 385.7 ms
+    their slowest second:        p50 79.8 ms, p99 385.7 ms, max 385.7 ms
+35s stop ...
+38s start ...
+55s rotate
+60s rotate
+70s power-on
+    new commits:                 1898 verdicts/s, 98 closed, p50 27.2 ms, p99 6942.1 ms, max 17466.2 ms
+    a head and every verdict:    99.97% of 900000 within 1m0s, p50 9983.0 ms, p99 25558.0 ms, max 75632.0 ms
+    for each appliance:          1.19 connections, 1.19 handshakes, of which 0.04 ended unanswered and 0.15 later
+    processor time for each:     2.42 ms of the nodes', 3.03 ms of its own
+    status, on a new connection: 22 answers, each from 61 nodes or more, p50 1440.7 ms, p99 6579.5 ms, max 6579.5 ms
+    the largest node:            811 MiB, with 12584 connections
+150s start ...
+    connections of a node:       831 to 12636 by the next step, with 96 nodes answering, and not spread out
+    without the 50 once slow:    7749 to 12223 by the next step, with 96 nodes answering, and not spread out
+    everyone:                    1999 verdicts/s, 0 closed, p50 28.2 ms, p99 67.7 ms, max 2378.9 ms
+    their slowest second:        p50 30.9 ms, p99 357.1 ms, max 1070.5 ms
+1713958 versions that the audit read
+900000 objects, 1713958 versions, 6064643 calls, 443351 unknown, 1713958 committed, 162666 closed, 144570 not sent, 3600098 answered
+Every promise was kept.
+```
