@@ -1,5 +1,7 @@
 # The archive: one signed chain of pages
 
+[A later entry](archive-throughput.md) lifts the limits on the rate and on the reader's memory that this one describes.
+
 ## The problem
 
 A backup was full, local and manual, so a fire took everything since the last one. The aim was a copy in a bucket that lags by at most 5 s at 20,000 commits a second, writes at most twice the new bytes,

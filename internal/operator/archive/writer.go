@@ -129,7 +129,8 @@ func (w *writer) work(ctx context.Context) error {
 	w.refreshed = w.Runtime.Elapsed()
 	s.trackRanges(s.state.Ranges, w.Runtime.Elapsed()-w.Status().Lag)
 	for hurry := false; ; {
-		next, err := w.Runtime.Elapsed()+interval, error(nil)
+		var err error
+		next := w.Runtime.Elapsed() + interval
 		switch hurry, err = s.round(hurry); {
 		case errors.Is(err, errOvertaken):
 			w.discard(ctx, s.annexes)
