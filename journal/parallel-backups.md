@@ -64,6 +64,19 @@ Tried or considered, and left:
 - Reading only the wanted ranges from a cold disk would cost one seek for each kilobyte. It would win only where the log is much larger than memory, and has hundreds of shards. That case still reads the log once for each shard.
 - A chain check by a multiset hash would need no memory for each object. A node that takes the seed holds all its heads anyway, and the errors would no longer name the object.
 
+## The third round
+
+These are for 256 shards and 900 MB, with all processes on six cores of a busy machine.
+
+| Step | Alone it gave |
+|---|---|
+| A node opens 16 stores at a time. It had spent most of its first start in creating them in turn, since Pebble steps a new one through each of its formats, with a sync for each. | With the next step, a first start of 19 s became 8.8 s. That is one run each, under different loads. |
+| A node takes in 16 seeds at a time. Before, it held most of the backup in memory. | 1,228 MB became 471 MB. |
+| A copy that has ended no longer counts in the share for background work | 9.5, 5.8 and 5.2 s for `backup create` became 8.0, 5.3 and 5.1 s, which is within the noise. |
+| Each part is verified as soon as it is copied | Nothing, so we took it out: 4.8, 5.0 and 4.4 s became 4.9, 5.0 and 4.5 s. With `--max-rate 130` both took 10 s, since the copies move in step. |
+
+We also guessed that one slow write left an idle node's share divided by four. A trace showed no division: the copies used 75 to 88% of the one goroutine's time that the share allows.
+
 ## What is left
 
 - With 256 shards on three nodes, the copies now spend half to three quarters of their time resting. A node gives background work one goroutine's time, and small scattered entries cost more of that. We kept the limit, since it protects commits.
