@@ -45,3 +45,45 @@ We have not traced why the full size costs twice that. We had guessed the backgr
 
 In the second run, 30,000/s already had a p99 of 75 to 101 ms, and 40,000/s was not kept up with. So callers that wait get more than the peak, after a first second at 88% of 30,000.
 We don't know why that run was a third slower than the first. Callers that give up got almost nothing, until they had [a gate](shedding-late-calls.md#the-gate).
+
+## What each rule gains, and what is left
+
+These are single runs on two quiet VMs of the same kind, after [the changes for a crowd](packets-of-a-crowd.md). The switches are in `e5a86e7a`.
+
+| `benchmarks/faults.sh partition-storm --duration 16s` | Verdicts' p99 | The others' p99 in their worst second |
+|---|--:|--:|
+| The first VM, `6592b57c`, under a profiler | 2.34 s | 81 ms |
+| Without the pace | 2.28 s | 96 ms |
+| The second VM, `e5a86e7a` | 2.63 s | 193 ms |
+| A commit is late after 15 ms, whatever the usual delay | 3.18 s | **36 ms** |
+| `a6a137e1`, with its own load, whose clients share caches | 2.78 s | 58 ms |
+
+- **As it is set, the pace gains nothing beyond the noise.** A limit of 15 ms keeps the others under 50, for half a second more. We did not keep it, since the trial ignores the usual delay, and was not run with distant sites or a returning fleet. It is the next thing to try.
+- Bringing more clients back to [their own nodes](resuming-tls.md) is what the second build adds. It showed no gain here.
+- **The floor.** The others' commits take the nodes about 4.5 of their 12 cores, and the anchors some more. 12,000 handshakes at about 1.1 ms then need nearly 2 s of all the rest. So on this machine both goals can hardly hold at once.
+
+| `benchmarks/faults.sh rotation-storm --duration 12s`, 60,000 clients | Scheduled rotations: p99, and in the worst second | p99 in the 1.5 s after each of three emergencies |
+|---|--:|--:|
+| Notices are spread out | 28 and 34 ms | 69, 40 and 45 ms |
+| All go at full speed | 39 and 55 ms | 45, 50 and 55 ms |
+
+An emergency's notices go at full speed in both rows. With 12,000 clients on a busy machine, sending them eight times more slowly closed 444 to 559 commits in place of 105 to 166, and the noise hid any gain. We kept the speed.
+
+## What a returning appliance costs a node
+
+`fleet-return --rate 200 --duration 4s --bound 60s` at `6592b57c` had 99% of 90,000 back in 12.5 s, which is 593 a second for each server core. Each took 1.00 handshakes, 1.34 ms of the nodes' time and 2.07 ms of the load's. The host held back 18 core-seconds.
+
+| Part | Of the nodes' time |
+|---|--:|
+| X25519 and ML-KEM | 18% |
+| Two checks of a signature, and signing | 16% |
+| The rest of the handshake, with its system calls and allocations | 21% |
+| The event loops | 9% |
+| The collector | 6% |
+| The scheduler | 5% |
+| Accepting, and the Hellos | 10% |
+| Signs of life | 3% |
+| Dialing the site that is down | 2% |
+
+Public-key work is thus 0.46 ms, which bounds a core at 2,200 a second, and the whole handshake bounds it at 1,350. No other part is large, so 1,000 would need most of them halved.
+The shares are the same with 15,000 appliances on two cores, where each took 0.97 ms. So size adds no cost of its own. We think that each core is simply slower when all 32 are busy.

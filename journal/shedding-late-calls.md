@@ -58,3 +58,17 @@ Each row is one run on a busy machine, with 14,000 clients of three objects each
   Holding resolves then failed `rotation-storm` on five cores: 104 callers lost whole time-outs at the gate, and waited over 30 s. Without that it passed three times in three, with a longest wait of 17 to 19 s.
 - **The first second or two are still poor.** A client learns of the queue only from a reply, so the whole fleet gets one request in. In this load most of those only fetch keys.
 - A gate opens by itself after three patiences, or 10 s, since its node may have died. So it can't halve the load of clients that each commit less often than that. Clients of the previous release, and the TypeScript one, have no gate.
+
+## At full size
+
+This is 60,000 clients on a 32-core VM, with four cores for the servers. For callers that wait, 28,000/s had a p99 of 25 to 31 ms there, and 32,000/s of 51 to 94, so the peak is about 30,000.
+The command is `SERVER_CPUS=0-3 LOAD_CPUS=4-31 benchmarks/ledgerlock.sh 24000 --fleet --isolated --overload --series --then 2s=60000,9s=8000 --duration 12s --patience 1s`. "Stolen" is the core-seconds that the host held back.
+
+| Servers | Stolen | Commits in each second of the overload, thousands | Mean, of the peak | p99 in the second and third seconds after it, ms |
+|---|--:|---|--:|--:|
+| `e5a86e7a` | 15 | 14, 9, 25, 29, 24, 12, 22 | 65% | 548, 19 |
+| `a6a137e1`, with the same clients | 4 | 19, 6, 2, 0, 0, 0, 0 | 13% | No commits |
+| `e5a86e7a` | 1 | 30, 31, 41, 40, 28, 30, 42 | 116% | 28, 17 |
+| `6592b57c` on another VM, at 90,000/s with `--objects-each 3` | 8 | 12, 5, 24, 31, 26, 32, 28, 17 | About 75% | 1,044, 20 |
+
+In the first run p99 was already 82 to 93 ms at 24,000/s, so its own peak was lower. The goal was met in one run of two, which does not count. The dips are 5 s apart, as the rotations are.
