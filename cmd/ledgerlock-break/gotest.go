@@ -45,7 +45,8 @@ func testsOf(rules ...rule) (args []string) {
 // The rest halves the cost of a rule, which is nearly all compiling. Only the two largest packages of tests go unoptimized.
 const buildFlags = `'-toolexec=nice env GOMAXPROCS=1 GOGC=400' '-gcflags=.../testing/scenario=-N -l' '-gcflags=.../ledgerlock/e2e=-N -l'`
 
-var logLine = regexp.MustCompile(`^\s*(\w+\.go:\d+|panic|fatal error): \S`)
+// logLine matches what a test logs, unless that ends in a colon, as the heading of a server's log does.
+var logLine = regexp.MustCompile(`^\s*(\w+\.go:\d+|panic|fatal error): .*[^:\s]\s*$`)
 
 // goTest runs go test with some files replaced. It returns the first test that fails or panics, or "" if all pass.
 // The test's last words follow its name, so that a reader can tell a catch from a test that a busy machine starved.
@@ -68,14 +69,28 @@ func goTest(root string, files map[string]string, args []string) (failed string,
 	if err := os.Chmod(dir, 0o755); err != nil {
 		return "", err
 	}
-	cmd := exec.Command("go", append([]string{"test", "-json", "-vet=off", "-count=1", "-failfast", "-timeout=5m"}, args...)...)
-	// The overlay is in the environment, so that tests which build the binary build the broken one. They keep it in dir.
-	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+buildFlags+" -overlay="+overlay,
-		"GOCACHE="+strings.TrimSpace(string(goCache)), "XDG_CACHE_HOME="+dir)
-	out, err := cmd.CombinedOutput()
+	goCommand := func(args ...string) ([]byte, error) {
+		cmd := exec.Command("go", args...)
+		// The overlay is in the environment, so that tests which build the binary build the broken one. They keep it in dir.
+		cmd.Dir, cmd.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+buildFlags+" -overlay="+overlay,
+			"GOCACHE="+strings.TrimSpace(string(goCache)), "XDG_CACHE_HOME="+dir)
+		return cmd.CombinedOutput()
+	}
+	// A test that builds the command fails if that does not compile, which must not pass for a catch.
+	for name := range files {
+		if out, err := goCommand("list", "-export", "./"+path.Dir(name)); err != nil {
+			return "", fmt.Errorf("it does not build: %s", bytes.TrimSpace(out))
+		}
+	}
+	out, err := goCommand(append([]string{"test", "-json", "-vet=off", "-count=1", "-failfast", "-timeout=5m"}, args...)...)
 	if err == nil {
 		return "", nil
 	}
+	return firstFailure(out)
+}
+
+// firstFailure reads the output of a go test -json that has failed.
+func firstFailure(out []byte) (string, error) {
 	var printed strings.Builder
 	running := map[string]string{} // the last test to start, by package
 	said := map[string]string{}    // the last line that each test logged

@@ -47,6 +47,13 @@ func TestOnlyAFailingTestCountsAsACatch(t *testing.T) {
 	must.Fail(t, err, "has 0 matches")
 }
 
+// The end-to-end tests don't import the command that they build.
+func TestABreakMustBuildEvenIfItsTestDoesNotImportIt(t *testing.T) {
+	text := "in internal/testing/spread/spread.go\nbreak it\nfrom package spread\nto package spread; import \"unsafe\"\ntest ./internal/shared/pki TestPermissions"
+	_, err := must.Get(parseRules("made up", text))[0].try(root, nil)
+	must.Fail(t, err, "does not build")
+}
+
 func TestARuleFindsItsTextInAFileAPackageOrAnywhere(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(os.CopyFS(dir, fstest.MapFS{

@@ -32,6 +32,19 @@ func (c *cluster) useRoot(root seal.RootKey) (err error) {
 	return err
 }
 
+// That replica would start again from its last checkpoint, whose keys are under the old root key.
+func TestAChangeOfTheRootKeyWaitsForEveryReplicasCheckpoint(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	c.giveRoots(c.nodes, oldRoot, newRoot)
+	c.c.stopCheckpoints()
+	must.Fail(t, c.useRoot(newRoot), "c: its disk still needs an older root key")
+	c.c.tableErr.Store(nil)
+	must.Do(c.useRoot(newRoot))
+	c.giveRoots(c.nodes, newRoot)
+	c.holds(1)
+}
+
 func TestOldRootKeyCanGoOnceTheChangeHasReturned(t *testing.T) {
 	c := newCluster(t)
 	for version := 1; version <= 3; version++ {
