@@ -110,7 +110,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	check(t, c.RestoreData("node-3", unfinished))
 	install(t, released, installed)
 	check(t, c.Restart("node-3"))
-	eventually(t, "it stops", func() bool { return strings.Contains(c.Log("node-3"), "upgrade this node") })
+	eventually(t, "it stops", func() bool { return !c.Running("node-3") && strings.Contains(c.Log("node-3"), "upgrade this node") })
 	oldAdmin.with("last").run(ok, "commit", site.object, "-", "--timeout", patience.String())
 }
 

@@ -80,3 +80,15 @@ func TestOnlyANewerMapIsLearnedAndGroupsOutliveIt(t *testing.T) {
 		must.Equal(t, router.ShardAt(first.Info().Last+1), 2)
 	})
 }
+
+func TestManyCallsThatARelayGivesBackMoveOnByOneRelay(t *testing.T) {
+	envtest.Run(t, func(r *envtest.Rig) {
+		router, _ := start(r)
+		g := router.Group(1)
+		g.relay.Store(2)
+		for _, node := range []uint32{3, 2, 2} {
+			g.missedRelay(node, 0)
+		}
+		must.Equal(t, g.relayMisses.Load(), 1)
+	})
+}

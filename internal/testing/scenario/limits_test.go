@@ -136,6 +136,12 @@ func (c *cluster) entriesIn(d time.Duration) uint64 {
 	return c.a.replica().GetApplied() - before
 }
 
+func TestAWatchOnVersion0WithAHashIsRefused(t *testing.T) {
+	c := newCluster(t)
+	reply := c.send(applianceID, c.b, watchRequest(1, object, &pb.Watch{Hash: bytes.Repeat([]byte{7}, len(proof.Hash{}))})).wait()
+	must.Equal(t, reply.GetStatus(), pb.Reply_INVALID)
+}
+
 // A watched shard commits an entry every few election time-outs, to show that its leader still leads.
 func TestNoWatchKeepsAShardBusy(t *testing.T) {
 	c := newCluster(t)

@@ -41,6 +41,17 @@ func TestDeposedLeaderAnswersNoRead(t *testing.T) {
 	c.isNotStale(read)
 }
 
+// A read that comes behind an unanswered request is proposed in an entry too.
+func TestDeposedLeaderAnswersNoReadFromItsSuccessorsEntry(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	earlier := c.sendAfter(2*moment, c.b.identity, c.a, resolveRequest(c.newID()))
+	read, heal := c.deposeUnawares()
+	heal()
+	c.isNotStale(read)
+	must.Equal(t, earlier.statement().Kind, 0)
+}
+
 // The followers have acknowledged an entry, but the leader hears of that only after it was deposed.
 // A read that shared that entry would be answered from the past.
 func TestReadDoesNotShareAnEntryProposedBeforeItArrived(t *testing.T) {
