@@ -132,10 +132,8 @@ func (w *writer) work(ctx context.Context) error {
 		var err error
 		next := w.Runtime.Elapsed() + interval
 		switch hurry, err = s.round(hurry); {
-		case errors.Is(err, errOvertaken):
-			w.discard(ctx, s.annexes)
-			return err
 		case err != nil:
+			w.discard(ctx, s.annexes)
 			return err
 		case w.tip.Load().closed():
 			w.successor.Load().wake.Notify()
@@ -169,6 +167,7 @@ func (w *writer) write(ctx context.Context, d draft) error {
 	hash := sha256.Sum256(encoded)
 	seal, err := w.askControl(ctx, &pb.ReadControl{Seal: hash[:]})
 	if err != nil {
+		w.discard(ctx, d.annexes)
 		return err
 	}
 	written := &tip{segment{SegmentHeader: header, hash: hash[:]}, d.after.ArchiveState}

@@ -58,6 +58,26 @@ func TestAFollowerThatLosesARaceLeavesNoAnnex(t *testing.T) {
 	loser := v.follow(smallPages)
 	c.RunFor(3 * time.Minute)
 	must.Equal(t, loser.Status().Segments > 0, true)
+	v.needsEveryAnnex(t)
+}
+
+func TestAFollowerThatGetsNoSealLeavesNoAnnex(t *testing.T) {
+	c := newCluster(t)
+	c.commitSealed(300, 5<<10)
+	v := c.newVault()
+	v.Delay = 4 * time.Second
+	for v.follow(smallPages); len(v.annexes("")) == 0; {
+		c.RunFor(time.Millisecond)
+	}
+	each(c.nodes, (*server).kill)
+	c.RunFor(3 * time.Minute)
+	each(c.nodes, (*server).start)
+	c.RunFor(5 * time.Minute)
+	v.Delay = 0
+	v.needsEveryAnnex(t)
+}
+
+func (v *vault) needsEveryAnnex(t *testing.T) {
 	for _, name := range v.annexes("") {
 		sound := v.object(name)
 		v.replace(name, nil)
