@@ -83,3 +83,16 @@ func TestAnAgentKeepsItsKeyInATPM(t *testing.T) {
 	a.reported("1 applied")
 	agent.terminate()
 }
+
+func TestProcessesShareATPMThatHasNoResourceManager(t *testing.T) {
+	t.Parallel()
+	socket, s := newTPMSocket(t), newShell(t, "")
+	socket.start(t.TempDir())
+	var all []*command
+	for range 24 {
+		all = append(all, s.spawn("request", "a1", "--key-type", "tpm:"+socket.path, "--key-file", filepath.Join(t.TempDir(), "key.pem")))
+	}
+	for _, request := range all {
+		request.exits(ok)
+	}
+}
