@@ -50,6 +50,8 @@ func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 		switch {
 		case n == nil:
 			node.Problem = "it does not answer"
+		case n.Unreadable != "":
+			node.Problem = link.Printable("it could not start again: " + n.Unreadable)
 		case len(n.MissingRootKeys) > 0:
 			node.Problem = link.Printable(fmt.Sprintf("its folder lacks the root key %s, so it could not start again", n.MissingRootKeys[0]))
 		case n.RootRevision < s.Keyring.GetRootRevision(), slices.ContainsFunc(n.NeededRootKeys, other):
@@ -82,6 +84,8 @@ func (c *Client) UseRootKey(ctx context.Context, id string) error {
 		}
 		for _, n := range status.Nodes {
 			switch {
+			case !begun && !slices.Contains(n.Keys, id) && n.Problem != "":
+				return fmt.Errorf("%s does not report the root key %s: %s", n.Name, id, n.Problem)
 			case !begun && !slices.Contains(n.Keys, id):
 				return fmt.Errorf("%s does not report the root key %s", n.Name, id)
 			case begun && n.Problem != "":

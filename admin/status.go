@@ -206,6 +206,9 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 	if missing := n.GetIdentity().GetMissingRootKeys(); len(missing) > 0 && s.Problem == "" {
 		s.Problem = link.Printable("it serves, but could not start again: its folder lacks the root key " + strings.Join(missing, ", "))
 	}
+	if why := n.GetIdentity().GetUnreadable(); why != "" && s.Problem == "" {
+		s.Problem = link.Printable("it serves, but could not start again: " + why)
+	}
 	if s.ClockSkew = time.Duration(n.GetClockSkewMs()) * time.Millisecond; s.ClockSkew != 0 && s.Problem == "" {
 		s.Problem = clock.Describe(s.ClockSkew)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 func TestRootKeyChangesUnderLoad(t *testing.T) {
@@ -48,4 +49,18 @@ func TestRootKeyChangesUnderLoad(t *testing.T) {
 	load.progress()
 	load.finish(0)
 	load.spans(5)
+}
+
+func TestANodeThatCannotReadItsRootKeysIsNotCalledSafeToStop(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, path := c.admin(), c.Path("node-1/root-keys")
+	sound := textOf(path)
+	check(t, os.WriteFile(path, []byte(sound+"encrypted:AAAA\n"), 0o600))
+	const cause = "LEDGERLOCK_DECRYPT"
+	eventually(t, "the cause is named", func() bool { return admin.run(ok, "keys", "root", "status").said(cause) })
+	admin.run(failed, "status", "--strict").says("could not start again", cause)
+	admin.spawn("keys", "root", "use", seal.NewRootKey().ID()).willSay(cause)
+	check(t, os.WriteFile(path, []byte(sound), 0o600))
+	admin.run(ok, "status", "--strict", "--wait", "1m")
 }

@@ -107,6 +107,9 @@ func rootUseCommand() *cobra.Command {
 				if !slices.Contains(n.Keys, id) {
 					cli.Note(cmd, "waiting for %s to have the root key %s", n.Name, id)
 				}
+				if n.Problem != "" {
+					note(cmd, "%s: %s", n.Name, n.Problem)
+				}
 			}
 			cli.Note(cmd, "once every node has the key, this takes a few seconds")
 			if err := c.Admin().UseRootKey(c.Ctx, id); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
@@ -57,7 +58,7 @@ func (s *Set) DescribeRoots(status *pb.NodeIdentity) {
 	for _, root := range s.RootKeys.Saved() {
 		status.RootKeys = append(status.RootKeys, root.ID())
 	}
-	status.RootRevision = math.MaxUint64
+	status.RootRevision, status.Unreadable = math.MaxUint64, strings.ToValidUTF8(s.RootKeys.Unreadable(), "?")
 	for g := range s.All() {
 		if !g.Hosted() {
 			continue

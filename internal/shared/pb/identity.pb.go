@@ -219,6 +219,7 @@ type NodeIdentity struct {
 	FormerClients     uint32   `protobuf:"varint,171,opt,name=former_clients,json=formerClients,proto3" json:"former_clients,omitempty"`              // the names that are connected with a certificate of a CA that has been replaced
 	FormerClientNames []string `protobuf:"bytes,172,rep,name=former_client_names,json=formerClientNames,proto3" json:"former_client_names,omitempty"` // the first few
 	ExpiresMs         int64    `protobuf:"varint,173,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`                          // the first to expire of the node's own two certificates
+	Unreadable        string   `protobuf:"bytes,174,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                                          // why its next start could not use its folder's root keys or certificates
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -323,6 +324,13 @@ func (x *NodeIdentity) GetExpiresMs() int64 {
 	return 0
 }
 
+func (x *NodeIdentity) GetUnreadable() string {
+	if x != nil {
+		return x.Unreadable
+	}
+	return ""
+}
+
 var File_identity_proto protoreflect.FileDescriptor
 
 const file_identity_proto_rawDesc = "" +
@@ -341,7 +349,7 @@ const file_identity_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12-\n" +
 	"\x12installed_revision\x18\x02 \x01(\x04R\x11installedRevision\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x12#\n" +
-	"\rroot_revision\x18\x04 \x01(\x04R\frootRevision\"\x84\x03\n" +
+	"\rroot_revision\x18\x04 \x01(\x04R\frootRevision\"\xa5\x03\n" +
 	"\fNodeIdentity\x12\x1b\n" +
 	"\troot_keys\x18\x01 \x03(\tR\brootKeys\x12*\n" +
 	"\x11missing_root_keys\x18\x02 \x03(\tR\x0fmissingRootKeys\x12#\n" +
@@ -354,7 +362,10 @@ const file_identity_proto_rawDesc = "" +
 	"\x0eformer_clients\x18\xab\x01 \x01(\rR\rformerClients\x12/\n" +
 	"\x13former_client_names\x18\xac\x01 \x03(\tR\x11formerClientNames\x12\x1e\n" +
 	"\n" +
-	"expires_ms\x18\xad\x01 \x01(\x03R\texpiresMsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"expires_ms\x18\xad\x01 \x01(\x03R\texpiresMs\x12\x1f\n" +
+	"\n" +
+	"unreadable\x18\xae\x01 \x01(\tR\n" +
+	"unreadableB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_identity_proto_rawDescOnce sync.Once

@@ -43,6 +43,8 @@ type Roots interface {
 	Current() RootKeys
 	// Saved returns those that its next start would have.
 	Saved() RootKeys
+	// Unreadable says why its next start could not read them or its certificates, or is empty.
+	Unreadable() string
 }
 
 // Current implements Roots, for keys that never change.
@@ -50,6 +52,9 @@ func (roots RootKeys) Current() RootKeys { return roots }
 
 // Saved implements Roots.
 func (roots RootKeys) Saved() RootKeys { return roots }
+
+// Unreadable implements Roots.
+func (RootKeys) Unreadable() string { return "" }
 
 // Named returns the key with an ID, or none.
 func (roots RootKeys) Named(id string) RootKeys {
