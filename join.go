@@ -19,7 +19,7 @@ import (
 // Store the key durably first. After any error the name may have joined, and only this key can then have it.
 // Calling Join again with that key is safe, and takes no second use. If the token has been revoked, use another with the same rights.
 //
-// The profile's Marshal method includes the key. For one that can't be exported, set KeyFile to any text first, and use [LoadProfileWithKey].
+// The profile's Marshal method includes the key, unless that can't be exported. Then load it with [LoadProfileWithKey].
 func Join(ctx context.Context, token, name string, key crypto.Signer, addresses []string, opts ...Option) (*Profile, error) {
 	t, err := renewal.ParseToken(token)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -174,10 +175,11 @@ func TestATechnicianHoldsTheFileAndReleasesIt(t *testing.T) {
 	a := start(t, local.Options{Nodes: 1}).appliance("config")
 	technician := newShell(t, "")
 	technician.run(failed, "local", "hold", a.file).says("no agent keeps that file")
+	technician.run(ok, "local", "hold", file(t, nil)).says("no running agent")
 	a.commit("one")
 	agent := a.agent("", "--report", "status")
 	a.reported("1 applied")
-	technician.run(ok, "local", "hold", a.file)
+	technician.run(ok, "local", "hold", a.file, "--json").says(fmt.Sprint(`"agent_seen":`, runtime.GOOS == "linux"))
 	check(t, os.WriteFile(a.file, []byte("mended"), 0o600))
 	a.reported("1 held")
 	agent.terminate()

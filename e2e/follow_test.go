@@ -105,6 +105,7 @@ func TestGatewayWatchesAPrefix(t *testing.T) {
 		t.Error(a.body)
 	}
 	commit.exits(ok)
+	g.curl("/v1/watch?prefix=a/*").is(400, "leave out the *")
 	g.curl("/v1/watch?prefix=a/2&cursor="+last.Cursor).is(400, "is for the prefix")
 	g.curl("/v1/watch").is(403, "may not follow")
 }

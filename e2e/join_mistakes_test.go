@@ -56,3 +56,42 @@ func TestAMisspeltPlaceForTheNameIsRefused(t *testing.T) {
 		sh.run(usage, "enroll", "a1", "--read", prefix, "--out", "a1.toml").says("exactly {name}")
 	}
 }
+
+func TestARepeatedJoinLeavesNoExpiredProfileInSilence(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	token := admin.makesToken("--valid-for", "2s")
+	a1 := token.joins("a1")
+	expiry := a1.ownCredentials().Identity.Expires
+	outlive(expiry)
+	token.repeats(a1, "a1").exits(failed).says("issuer grace")
+	admin.run(ok, "issuer", "grace", "1h")
+	token.repeats(a1, "a1").exits(ok)
+	if !a1.ownCredentials().Identity.Expires.After(expiry) {
+		t.Fatal("the profile has expired")
+	}
+}
+
+func TestAnExpiredJoinedClientIsToldOnlyOfTheGrace(t *testing.T) {
+	t.Parallel()
+	a1 := start(t, local.Options{Nodes: 1}).admin().makesToken("--valid-for", "2s").joins("a1")
+	outlive(a1.ownCredentials().Identity.Expires)
+	if get := a1.run(failed, "get", "fleet/a1/x").says("issuer grace"); get.said("ledgerlock renew") {
+		t.Fatal(get)
+	}
+}
+
+func TestRenewLeavesAJoinedProfileAmongOthersAlone(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	dir := filepath.Dir(admin.makesToken().joins("a1").profile)
+	admin.run(ok, "enroll", "a2", "--read", "a2/", "--out", filepath.Join(dir, "a2.toml"))
+	admin.run(ok, "renew", dir, "--json").says(`"renewed":1`, `"joined":1`)
+}
+
+func TestOutDoesNotMakeAFileNamedDash(t *testing.T) {
+	t.Parallel()
+	for _, line := range [][]string{{"join", "a1"}, {"enroll", "a1", "--read", "a/"}, {"backup", "extract", "backup", "a", "--root-keys", "k"}} {
+		newShell(t, "").run(usage, append(line, "--out", "-")...).says("standard output")
+	}
+}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -78,4 +79,13 @@ func TestTheCommandHasNoCodeThatAsksAMetadataService(t *testing.T) {
 			t.Errorf("the program contains %q", trace)
 		}
 	}
+}
+
+func TestABucketThatHangsEndsAVerificationAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	silent := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	s := newShell(t, "")
+	s.env = []string{"AWS_ACCESS_KEY_ID=a", "AWS_SECRET_ACCESS_KEY=b", "AWS_REGION=us-east-1", "AWS_ENDPOINT_URL_S3=http://" + silent.Addr().String()}
+	s.run(failed, "backup", "verify", "s3://bucket/a", "--timeout", "200ms").says("has not answered in 200ms")
 }

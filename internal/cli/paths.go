@@ -15,6 +15,9 @@ func resolvePaths(cmd *cobra.Command, args []string) error {
 	if cmd.Name() == "id" { // Its --from is text.
 		return nil
 	}
+	if out := cmd.Flag("out"); out != nil && out.Value.String() == "-" {
+		return UsageErrorf("--out takes a path, and can't write to standard output")
+	}
 	for _, name := range []string{"from", "archive", "out", "export", "token-file", "cert-file"} {
 		if flag := cmd.Flag(name); flag != nil && flag.Changed && !place.IsBucket(flag.Value.String()) {
 			path, err := host.Resolve(flag.Value.String())

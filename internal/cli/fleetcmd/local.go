@@ -41,7 +41,11 @@ func localFileCommand(name, short, long string, do func(path string) (result str
 		if err != nil {
 			return err
 		}
-		return output.Print(cmd, map[string]string{"file": args[0], "result": result}, fmt.Sprint(cli.Quote(args[0]), " ", result))
+		seen, text := agent.IsKept(args[0]), fmt.Sprint(cli.Quote(args[0]), " ", result)
+		if !seen {
+			text += ", but no running agent is known to keep that file: check the path"
+		}
+		return output.Print(cmd, map[string]any{"file": args[0], "result": result, "agent_seen": seen}, text)
 	}
 	return cmd
 }

@@ -164,13 +164,17 @@ func remark(o ledgerlock.RolloutStatus) string {
 
 func (r *rolloutFlags) adviseStopped(c *cli.Invocation, n rolloutResult, again string) {
 	const widen = "No --max-failed passes that: wait for them, or give --waves in which this wave has more appliances"
+	const tolerating = ", once they have been mended or with --waves and a higher --max-failed"
+	var how string
 	explained := slices.ContainsFunc(n.WaveResult.silent, func(o ledgerlock.RolloutStatus) bool { return o.Silence != "" })
 	switch {
 	case n.Stopped == ledgerlock.StoppedFailed:
+		how = tolerating
 		cli.Note(c.Cmd, "stopped, since %d failed and --max-failed is %d", n.Failed, n.MaxFailed)
 	case n.Stopped == ledgerlock.StoppedSilent && n.Applied+n.Failed+n.Held == 0 && !explained:
 		cli.Note(c.Cmd, "stopped, since %s. %s", noReports, widen)
 	case n.Stopped == ledgerlock.StoppedSilent && n.Failed+n.Silent > n.MaxFailed:
+		how = tolerating
 		cli.Note(c.Cmd, "stopped, since %d failed, %d stayed silent for %s (--timeout), and --max-failed is %d", n.Failed, n.Silent, c.Timeout, n.MaxFailed)
 	case n.Unsent == 0:
 		cli.Note(c.Cmd, "no object is left, but the last wave has not passed, since none of its appliances has applied the change")
@@ -182,5 +186,5 @@ func (r *rolloutFlags) adviseStopped(c *cli.Invocation, n rolloutResult, again s
 	}
 	undo := rollouts("revert", append(c.CompressFlag(), "--id", "NEW")...)
 	cli.Note(c.Cmd, "to see every appliance:\n  %s\nTo undo it, with a new ID for NEW:\n  %s\n"+
-		"To carry on, once they have been mended or with --waves and a higher --max-failed:\n  %s", rollouts("show", "--list"), undo, again)
+		"To carry on%s:\n  %s", rollouts("show", "--list"), undo, how, again)
 }

@@ -74,10 +74,32 @@ Other users of this machine can see --token in the list of processes. They can't
 			return err
 		}
 		who := p.Credentials.Identity
+		if time.Now().After(who.Expires) { // A repeat gets the first certificate's expiry.
+			if who.Expires, err = renewProfile(ctx, j.Path, *addresses); err != nil {
+				return fmt.Errorf("%s has joined before, and its profile has expired: %w", cli.Quote(who.Name), err)
+			}
+		}
 		return f.Print(cmd, map[string]any{"name": who.Name, "profile": j.Path, "expires_at": who.Expires.UTC()},
 			fmt.Sprintf("%s has joined, and may %s. Its profile is %s.", cli.Quote(who.Name), who.Rights(), cli.Quote(j.Path)))
 	}
 	return cmd
+}
+
+// renewProfile uses the profile's own addresses unless it is given others.
+func renewProfile(ctx context.Context, path string, addresses []string) (expires time.Time, _ error) {
+	p, err := ledgerlock.LoadProfile(path)
+	if err != nil {
+		return expires, err
+	}
+	if len(addresses) > 0 {
+		p.Addresses = addresses
+	}
+	client, err := ledgerlock.New(p)
+	if err != nil {
+		return expires, err
+	}
+	defer client.Close()
+	return client.Renew(ctx)
 }
 
 func samePath(a, b string) bool {

@@ -58,7 +58,11 @@ With --self a client has the running cluster renew its own profile now, with the
 		if err != nil {
 			return err
 		}
-		return f.Print(cmd, map[string]any{"renewed": renewed, "expires": expires, "seconds": took.Seconds()},
+		joined := len(files) - int(renewed)
+		if joined > 0 {
+			cli.Note(cmd, "left %s alone, since a client that has joined renews by itself", cli.Plural(joined, "profile"))
+		}
+		return f.Print(cmd, map[string]any{"renewed": renewed, "joined": joined, "expires": expires, "seconds": took.Seconds()},
 			fmt.Sprintf("Certificates renewed: %d, in %s. The first expires at %s.", renewed, took, expires.Format(time.RFC3339)))
 	}
 	return cmd

@@ -108,7 +108,7 @@ func rootUseCommand() *cobra.Command {
 					cli.Note(cmd, "waiting for %s to have the root key %s", n.Name, id)
 				}
 				if n.Problem != "" {
-					note(cmd, "%s: %s", n.Name, n.Problem)
+					cli.Note(cmd, "%s: %s", n.Name, n.Problem)
 				}
 			}
 			cli.Note(cmd, "once every node has the key, this takes a few seconds")

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
@@ -44,10 +45,12 @@ func archiveAt(ctx context.Context, where string) (backup.Store, error) {
 
 // open returns the backup or the archive in a place.
 func (f *sourceFlags) open(ctx context.Context, where string) (rescue.Source, error) {
-	store, err := archiveAt(ctx, where)
+	first, cancel := context.WithTimeoutCause(ctx, f.Timeout, link.Timeoutf("%s has not answered in %s", cli.Quote(where), f.Timeout))
+	defer cancel()
+	store, err := archiveAt(first, where)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, errors.Join(context.Cause(first), err)
 	case store == nil && f.upTo != "":
 		return nil, cli.UsageErrorf("--up-to is for an archive, and %s holds none", cli.Quote(where))
 	case store == nil:

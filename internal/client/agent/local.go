@@ -33,6 +33,12 @@ func Release(path string) (held bool, _ error) {
 	return t.isMarked(holdSuffix), t.unmark(holdSuffix)
 }
 
+// IsKept reports whether a running agent is known to keep a file. Only Linux can tell.
+func IsKept(path string) bool {
+	t, err := findTarget(path)
+	return err == nil && isClaimed(t.path)
+}
+
 func leaveMark(path, suffix string) error {
 	t, err := findTarget(path)
 	if err != nil {

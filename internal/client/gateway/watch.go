@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -65,6 +66,8 @@ func (g *gateway) cursorOf(r *request) (cursor ledgerlock.Cursor, err error) {
 	switch from := r.query.Get("from"); {
 	case r.query.Has("from") && from != "now":
 		return cursor, badRequest("the parameter from can only be now")
+	case strings.HasSuffix(r.query.Get("prefix"), "*"):
+		return cursor, badRequest("a prefix is plain text, and covers every name that starts with it: leave out the *")
 	case len(text) > 0:
 		err = cursor.UnmarshalText(text)
 	case from == "now":

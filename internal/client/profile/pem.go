@@ -3,6 +3,7 @@ package profile
 import (
 	"bytes"
 	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -27,6 +28,15 @@ const (
 // CertificatePEM encodes a certificate.
 func CertificatePEM(cert *x509.Certificate) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: cert.Raw})
+}
+
+// isEncodable reports whether KeyPEM takes a key.
+func isEncodable(key crypto.Signer) bool {
+	switch key.(type) {
+	case ed25519.PrivateKey, *ecdsa.PrivateKey, *tpm.Key:
+		return true
+	}
+	return false
 }
 
 // KeyPEM encodes a private key, as PKCS #8, or else the reference to one in a TPM.

@@ -222,8 +222,10 @@ func (p *Profile) Marshal() []byte {
 		Format: Format, Addresses: p.Addresses, CA: string(CertificatePEM(c.CA.Certificate)),
 		Certificate: string(certificatesPEM(c)), KeyFile: p.KeyFile,
 	}
-	if p.KeyFile == "" {
+	if p.KeyFile == "" && isEncodable(c.Key) {
 		f.Key = string(KeyPEM(c.Key))
+	} else if p.KeyFile == "" {
+		f.KeyFile = "held-by-the-program"
 	}
 	if p.CAKey != nil {
 		f.CAKey = string(KeyPEM(p.CAKey))

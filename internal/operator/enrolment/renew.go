@@ -3,6 +3,7 @@ package enrolment
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -69,6 +70,7 @@ func machineCertificates(home string) []string {
 
 // Renew replaces the certificate in each file with one of the current CA that expires later. A file is a profile, or a machine's
 // certificate in PEM. It needs no holder's private key, and writes nothing unless all can be renewed.
+// It passes over the profiles of clients that have joined, unless there are no other files.
 // If term is 0, each lasts as long as the one that it replaces. It returns when the first expires.
 func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duration, progress *Progress) (first time.Time, _ error) {
 	issuer, err := r.admin.Issuer()
@@ -85,6 +87,9 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 				}
 			}
 			return profile.ReplaceCertificate(profile.ReplaceCA(profile.Text(text), issuer.CA), func(der []byte) (*pki.Credentials, error) {
+				if isOnline(der) {
+					return nil, errJoined
+				}
 				old, err := r.renewable(issuer.CA, der)
 				if err != nil {
 					return nil, err
@@ -94,15 +99,32 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 				return issuer.Renew(old, now, renewed[i].Expires)
 			})
 		})
-		if err != nil {
+		if errors.Is(err, errJoined) {
+			return nil, nil
+		} else if err != nil {
 			return nil, err
 		}
 		info, err := os.Stat(files[i])
 		return &newFile{files[i], data, info}, err
 	}, func() error {
+		issued = slices.DeleteFunc(issued, func(i Issued) bool { return i.Name == "" })
+		if renewed = slices.DeleteFunc(renewed, func(id pki.Identity) bool { return id.Name == "" }); len(renewed) == 0 {
+			return fmt.Errorf("%s: %w", files[0], errJoined)
+		}
 		first = slices.MinFunc(renewed, func(a, b pki.Identity) int { return a.Expires.Compare(b.Expires) }).Expires
 		r.noteIssued(ctx, issued...)
 		return r.renewed(ctx, renewed)
 	})
 	return first, err
+}
+
+var errJoined = errors.New("its certificate is from the online issuer, where its client renews it by itself")
+
+func isOnline(der []byte) bool {
+	cert, err := x509.ParseCertificate(der)
+	if err != nil {
+		return false
+	}
+	id, err := pki.IdentityOf(cert)
+	return err == nil && id.Online != nil
 }

@@ -16,7 +16,11 @@ import (
 // TLS tells a peer only that its certificate is bad. This file names an expiry as the cause, at both ends.
 
 func errExpired(id pki.Identity) error {
-	return fmt.Errorf("the certificate of %s expired at %s: run ledgerlock renew", id, id.Expires.UTC().Format(time.RFC3339))
+	err := fmt.Errorf("the certificate of %s expired at %s", id, id.Expires.UTC().Format(time.RFC3339))
+	if id.Online != nil { // The online issuer's refusal says what to do.
+		return err
+	}
+	return fmt.Errorf("%w: run ledgerlock renew", err)
 }
 
 // expiryLog warns of expired peers. They dial again and again, so it writes at most a line a minute for each kind of peer.
