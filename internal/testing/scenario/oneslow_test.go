@@ -154,6 +154,17 @@ func TestANodeWith40FsyncsASecondGivesWayToBusyPeers(t *testing.T) {
 	must.Equal(t, c.a.status().GetSlowness().GetCause(), pb.Slowness_DISK)
 }
 
+// Its followers would take over only after half a time-out.
+func TestALeaderHandsOverAsSoonAsItFindsItselfSlow(t *testing.T) {
+	c, _ := newBusyCluster(t, time.Millisecond)
+	c.a.disk.SyncTime = 50 * time.Millisecond
+	for end := c.Now() + patience; c.a.status().GetSlowness() == nil; c.RunFor(5 * time.Millisecond) {
+		must.Equal(t, c.Now() < end, true)
+	}
+	c.RunFor(time.Duration(c.layout.Settings.ElectionTimeoutMs) * time.Millisecond / 3)
+	must.Equal(t, c.a.leads(), false)
+}
+
 func TestCallersDoNotSeeASlowAnchor(t *testing.T) {
 	for name, way := range slowWays {
 		t.Run(name, func(t *testing.T) {

@@ -47,12 +47,14 @@ func (c *cluster) salvagesNewEpoch() {
 	must.Equal(c.t, census.Receipts+census.LoggedCommits, 3)
 }
 
-// Node c has heard from a, which has as old a map, so it is in no hurry to ask b.
+// Node c has heard from a, which has as old a map, so it is in no hurry to ask b. And b can't pass its map on.
 func TestASalvageGoesByTheNewestMapOfAnyNode(t *testing.T) {
 	c, old := afterAcceptedLoss(t)
 	c.a.restore(c.empty())
 	c.c.restore(old)
 	c.RunFor(patience)
+	c.BlockDials(c.b.Machine, c.a.Machine)
+	c.BlockDials(c.b.Machine, c.c.Machine)
 	c.b.start()
 	c.salvagesNewEpoch()
 }

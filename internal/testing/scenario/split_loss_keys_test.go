@@ -62,8 +62,14 @@ func TestANewEpochTakesNoKeysOfASplitThatHadNotEnded(t *testing.T) {
 }
 
 // The salvage has node a's store, which is from before the split, and the others' logs. So the new shard makes the row itself.
+// At level 2 it also drops that row again.
 func TestNoCopyOfANewEpochHasTheKeysOfASplitInItsLog(t *testing.T) {
-	c := newRoomyCluster(t, inUpperHalf, controlOnA) // Its logs keep every entry.
+	t.Run("level 1", func(t *testing.T) { copiesNoKeysOfALoggedSplit(t, beingUpgraded) })
+	t.Run("level 2", func(t *testing.T) { copiesNoKeysOfALoggedSplit(t) })
+}
+
+func copiesNoKeysOfALoggedSplit(t *testing.T, changes ...func(*pb.ClusterMap)) {
+	c := newRoomyCluster(t, append(changes, inUpperHalf, controlOnA)...) // Its logs keep every entry.
 	c.fill(1, 1)
 	c.splitUnrecorded()
 	each(c.anchors, (*server).kill)
