@@ -67,7 +67,9 @@ func (l *Ledger) resumeAt(s *state, from *pb.RecordsPosition, end uint64) (start
 	}
 	b := new(bookmark)
 	note, _ := s.secret.OpenBookmark(from.Bookmark) // There is nothing to decode after a failure.
-	if _, err := binary.Decode(note, binary.BigEndian, b); err != nil {
+	if _, err := binary.Decode(note, binary.BigEndian, b); err != nil && from.Epoch < s.Epoch {
+		return 0, nil, nil // A loss that leaves nothing takes the secret too.
+	} else if err != nil {
 		return 0, nil, ErrForeignPosition
 	}
 	found, err := l.judgeMark(s, b, anyKind, start)

@@ -65,3 +65,15 @@ func TestARecordThatOnlyAnotherReplicaHasDroppedIsNoSignOfARollback(t *testing.T
 	must.Get(slow.pageAfter(quick.resealedFor(slow, quick.endOfRecords())))
 	must.Get(quick.pageAfter(slow.resealedFor(quick, slow.endOfRecords())))
 }
+
+// A restored control group has another secret than its shards, and gives that to one whose loss has left nothing.
+func TestACursorIsRewoundByALossThatHasTakenTheShardsSecret(t *testing.T) {
+	lost, empty := newShard(t), newShard(t)
+	lost.ask(open("1a", "0-"))
+	lost.versions(1, 2)
+	empty.succeed(0)
+	empty.releaseAt(1)
+	page, err := empty.pageAfter(lost.endOfRecords())
+	must.Equal(t, err, nil)
+	must.Equal(t, page.Gaps[0].Cause, pb.RecordPage_Gap_REWIND)
+}
