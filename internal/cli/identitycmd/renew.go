@@ -58,7 +58,7 @@ With --self a client has the running cluster renew its own profile now, with the
 		if err != nil {
 			return err
 		}
-		joined := len(files) - int(renewed)
+		joined := len(files) - renewed
 		if joined > 0 {
 			cli.Note(cmd, "left %s alone, since a client that has joined renews by itself", cli.Plural(joined, "profile"))
 		}
