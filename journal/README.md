@@ -53,6 +53,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [timer-slack](timer-slack.md): More timer slack for a server's threads.
 - [dormant-groups](dormant-groups.md): How a node repeats the heartbeats of its idle replicas.
 - [many-nodes](many-nodes.md): Keeping the nodes of one crowded machine in step.
+- [huge-pages](huge-pages.md): Huge pages for a node's heap.
 
 ## Clients and connections
 
@@ -88,6 +89,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [garbage-of-large-contents](garbage-of-large-contents.md): Why a node took 2 GiB under large contents.
 - [shedding-late-calls](shedding-late-calls.md): An overload from callers that give up.
 - [failover-under-load](failover-under-load.md): Deputies, catching up from the segments, and a node that wakes.
+- [packets-of-a-crowd](packets-of-a-crowd.md): A returning fleet that runs out of packets, and a status in time.
+- [starved-machines](starved-machines.md): A suspected regression on starved machines, with old and new builds crossed.
 
 ## Storage
 
