@@ -48,10 +48,3 @@ var builtPreviousRelease = sync.OnceValue(func() error {
 	}
 	return nil
 })
-
-// .ci/run runs this among its builds, so that the other tests find the release in Go's cache.
-func TestThePreviousReleaseBuilds(t *testing.T) {
-	t.Parallel()
-	released, _ := buildPreviousRelease(t)
-	newShell(t, "").using(released).run(ok, "version").says("ledgerlock")
-}

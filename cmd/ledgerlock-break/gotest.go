@@ -45,8 +45,11 @@ func testsOf(rules ...rule) (args []string) {
 // The rest halves the cost of a rule, which is nearly all compiling. Only the two largest packages of tests go unoptimized.
 const buildFlags = `'-toolexec=nice env GOMAXPROCS=1 GOGC=400' '-gcflags=.../testing/scenario=-N -l' '-gcflags=.../ledgerlock/e2e=-N -l'`
 
-// logLine matches what a test logs, unless that ends in a colon, as the heading of a server's log does.
-var logLine = regexp.MustCompile(`^\s*(\w+\.go:\d+|panic|fatal error): .*[^:\s]\s*$`)
+var (
+	logLine = regexp.MustCompile(`^\s*(\w+\.go:\d+|panic|fatal error): \S`)
+	// A test that has failed prints its servers' logs last, under such a heading.
+	serverLog = regexp.MustCompile(`: --- |machines' logs:`)
+)
 
 // goTest runs go test with some files replaced. It returns the first test that fails or panics, or "" if all pass.
 // The test's last words follow its name, so that a reader can tell a catch from a test that a busy machine starved.
@@ -104,7 +107,7 @@ func firstFailure(out []byte) (string, error) {
 			printed.WriteString(event.Output)
 		case strings.HasPrefix(event.Output, "panic: test timed out"):
 			return "", fmt.Errorf("%s never ends", event.Test)
-		case logLine.MatchString(event.Output):
+		case logLine.MatchString(event.Output) && !serverLog.MatchString(event.Output):
 			said[event.Test] = strings.TrimSpace(event.Output)
 		case event.Action == "run":
 			running[event.Package] = event.Test
