@@ -70,12 +70,14 @@ func (v durationValue) Set(text string) error {
 	return v.Value.Set(d.String())
 }
 
+// takesDays marks a Lifetime, and every flag that embeds one. Those must get the text as it was typed.
+func (*Lifetime) takesDays() {}
+
 func acceptDays(flag *pflag.Flag) {
-	switch flag.Value.(type) {
-	case *Lifetime, *Period:
-	default:
-		if flag.Value = (durationValue{flag.Value}); flag.DefValue == "0s" {
-			flag.DefValue = "0" // The help leaves out a default of 0.
-		}
+	if _, takes := flag.Value.(interface{ takesDays() }); takes {
+		return
+	}
+	if flag.Value = (durationValue{flag.Value}); flag.DefValue == "0s" {
+		flag.DefValue = "0" // The help leaves out a default of 0.
 	}
 }
