@@ -289,6 +289,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [damaged-record-salvages-nothing](bugs/damaged-record-salvages-nothing.md): A damaged record or key in a shard's last store made a salvage take nothing.
 - [damaged-store-not-deleted](bugs/damaged-store-not-deleted.md): Deleting a store that was aside could fail with "directory not empty".
 - [damaged-table-hides-earlier-records](bugs/damaged-table-hides-earlier-records.md): A damaged table hid the intact records before it.
+- [days-wrapper-hides-bare-minutes](bugs/days-wrapper-hides-bare-minutes.md): A wrapper for durations turned off the check for months.
 - [dead-calls-clog-the-uplink](bugs/dead-calls-clog-the-uplink.md): Calls that had timed out were still uploaded.
 - [delete-refuses-damaged-object](bugs/delete-refuses-damaged-object.md): `delete` refused an object whose contents were damaged.
 - [delete-with-id-stays-unknown](bugs/delete-with-id-stays-unknown.md): A repeated `delete --id` stayed unknown once another client had deleted the object.

@@ -62,3 +62,34 @@ The fixtures passed, and so did the short tests of every package but `e2e`, `fau
 | `TestNobodyGivesWayWhenAllAreSlow` | 40 commits in every run. Of seeds 1 to 33, seed 9 [still makes 38](bugs/all-slow-test-counts-noise.md). |
 
 `TestTwoFlippedBitsStopNoShardOnDisksThatAreOverHalfFull` shows [that bug's case](bugs/flipped-bit-on-half-full-disk.md). Its first form passed with the rule broken, since a copy's tables took no space on the simulated disk.
+
+## Compiling is most of the waiting
+
+These figures are from a busy machine, and each is one run.
+
+| Trial | Result |
+|---|---|
+| The previous release is built once for all tests, from a cache that the first stage fills | Twelve tests had each held a place while it compiled at a low priority, and then linked it again. On three cores the first two took 180 and 200 s. `-short` no longer builds it. |
+| That build as a test, after the tests' own build | It added 14 and 32 s to the first stage. It is now a step that starts with the others. |
+| The build for the race detector beside the tests, and not before them | We had guessed that it would hide there. It took 313 s beside the simulated tests, and the tests took 251. It is back in the first stage. |
+| `GOGC=400` and `GOMAXPROCS=2` for the compiler, on a cold build of the command | 317 processor seconds became 307 with either, and 290 with both. CI does without. |
+| The same with one thread, and no optimizer for the scenarios' package, on one broken rule | 50 processor seconds became 29. That package alone fell from 18 to 5. |
+| No optimizer in the builds for other systems, and one parse of the agent's report for each change | Kept, and not timed by themselves. The parses had been 13% of the agent's test of power cuts. |
+
+## Three cores
+
+The tests with real processes pass on three cores. Under the race detector `e2e` took 28 minutes there, and found two things.
+The upgrade test stopped a node that was already exiting with an error, and now waits for that exit.
+`TestATopologyGrowsAcrossZones` failed three times of three beside other tests, waiting for every node to lead. A leader hands nothing back to a node that looks slower, which may be the cause.
+Small machines now run one package at a time under the race detector, which has not been shown to be enough.
+
+## The first run of every broken rule
+
+Of about 1,050 rules, 18 survived, and one no longer compiled. None of those showed a fault in the product.
+
+| Why it survived | Examples | What changed |
+|---|---|---|
+| The substitution still matched, but the code had moved on | Reads no longer pass the line that was broken. Old keys are in pages. | A new substitution |
+| A later mechanism gave the scenario another way to its end | Early searches, a takeover by followers, a map that is passed on | A scenario that shuts that way, or a unit test |
+
+The command also counted a test that could not build `ledgerlock` as a catch. It now compiles the broken package first, and prints the check that failed.

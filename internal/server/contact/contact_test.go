@@ -54,6 +54,13 @@ func TestAnAgentThatNamesNoHeartbeatGetsTheLongest(t *testing.T) {
 	must.Equal(t, r.presenceAfter(time.Minute, 0), pb.Contact_OFF)
 }
 
+func TestAnAgentIsSeenFromItsWatchOnItsObject(t *testing.T) {
+	r := newRig()
+	c := &access.Client{Who: pki.Identity{Role: pki.Admin}, Origin: &access.Origin{Arrival: access.Arrival{Opened: r.clock.now}}}
+	r.NoteWatch(c, &pb.Request{Object: "config", Call: &pb.Request_Watch{Watch: &pb.Watch{Agent: markerOf(0)}}})
+	must.Equal(t, r.presenceAfter(0, 0), pb.Contact_ONLINE)
+}
+
 func TestAForgottenAgentIsNotOff(t *testing.T) {
 	r := newRig()
 	r.maxDepartures = 2
