@@ -59,6 +59,19 @@ Each row is one run on a busy machine, with 14,000 clients of three objects each
 - **The first second or two are still poor.** A client learns of the queue only from a reply, so the whole fleet gets one request in. In this load most of those only fetch keys.
 - A gate opens by itself after three patiences, or 10 s, since its node may have died. So it can't halve the load of clients that each commit less often than that. Clients of the previous release, and the TypeScript one, have no gate.
 
+## Gates in the simulator
+
+Work takes no time in the simulator, so no gate ever closed there. The scenarios now have a poller that makes a node's real loop fall behind (`scenario/behind_test.go`).
+Six impatient clients write through closed gates in ten scenes, and each answer is compared with the history. None was wrong, and no write outlasted its deadline. Two scripts found needless waits:
+
+| Finding | Change |
+|---|---|
+| A held write sent no ping. After its node lost power, was paused or was cut off, a client with a patience of 4 s made no commit for 10 s. | After 3 s of silence it watches the node as any call does. The client now commits after 4 s. |
+| `Close` did not end a write that had been called back too late to be sent. It waited for its deadline. | The pool lists those writes, and wakes them. |
+
+Watching from the start would notice sooner. But we estimate that 30,000 held clients would then ping away much of what the gate saves. A gate opens after 3 s anyway for a patience of 1 s, so such clients send no more than before.
+The pings' cost for more patient clients is not measured. The random simulator still closes no gate, and no scenario closes one through the count of calls under way.
+
 ## At full size
 
 This is 60,000 clients on a 32-core VM, with four cores for the servers. For callers that wait, 28,000/s had a p99 of 25 to 31 ms there, and 32,000/s of 51 to 94, so the peak is about 30,000.

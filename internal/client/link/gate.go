@@ -29,15 +29,35 @@ const (
 )
 
 // closedPatiences is how long a gate stays closed to a call, as a multiple of the time that the call has.
-// It never does for longer than maxBusy, since its node may have died.
+// It never does for longer than maxBusy.
 const closedPatiences = 3
+
+// heldSilence is how long a node may be silent before a held call watches it, as a call that was sent would.
+// Earlier pings would take much of the time that the gate saves the node.
+const heldSilence = 3 * time.Second
 
 // gate is what a connection's node has said of its queue. The zero value is open.
 type gate struct {
 	queue time.Duration
 	// closedAt is when the node first named a queue, since the gate last let a call through. It is 0 if the gate is open.
 	closedAt time.Duration
-	held     []*Holdback // The oldest is first. Later ones may have ended.
+	held     holdbacks
+}
+
+// holdbacks are calls that wait. The oldest is first. Some may have ended.
+type holdbacks []*Holdback
+
+func (list *holdbacks) add(h *Holdback) {
+	for len(*list) > 0 && (*list)[0].ended {
+		*list = (*list)[1:]
+	}
+	*list = append(*list, h)
+}
+
+func (list *holdbacks) wake() {
+	for _, h := range *list {
+		h.wake.Notify()
+	}
 }
 
 // noteQueue sees each reply and notice.
@@ -52,20 +72,19 @@ func (p *Pool) noteQueue(c *conn, reply *pb.Reply, now time.Duration) {
 }
 
 func (g *gate) open() {
-	for _, h := range g.held {
-		h.wake.Notify()
-	}
+	g.held.wake()
 	*g = gate{}
 }
 
 // Holdback is a call that waits at a gate. Its owner calls Advance as for a [Call], until that ends it.
 type Holdback struct {
 	pool     *Pool
-	gate     *gate
+	conn     *conn
 	wake     host.Notifier
 	patience time.Duration // The call had this much time when it came.
 	// The gate lets it through at until, whatever the node says.
 	until, deadline time.Duration
+	tooLate         bool // It is in the pool's list of that name.
 	ended           bool
 }
 
@@ -88,11 +107,8 @@ func (p *Pool) HoldBack(ctx context.Context, object string, errand Errand, wake 
 		g.closedAt = 0
 		return nil
 	}
-	h := &Holdback{pool: p, gate: g, wake: wake, patience: patience, until: until, deadline: now + patience}
-	for len(g.held) > 0 && g.held[0].ended {
-		g.held = g.held[1:]
-	}
-	g.held = append(g.held, h)
+	h := &Holdback{pool: p, conn: c, wake: wake, patience: patience, until: until, deadline: now + patience}
+	g.held.add(h)
 	return h
 }
 
@@ -103,18 +119,30 @@ func (h *Holdback) Advance(ctx context.Context) (wait time.Duration, err error) 
 	}
 	h.pool.mu.Lock()
 	defer h.pool.mu.Unlock()
-	switch g, now := h.gate, h.pool.rt.Elapsed(); {
+	switch g, now := &h.conn.gate, h.pool.rt.Elapsed(); {
 	case ctx.Err() != nil:
 		err = fmt.Errorf("the cluster is overloaded, so nothing was sent: %w", context.Cause(ctx))
 	case h.pool.closed:
 		err = ErrClosed
 	case g.queue != 0 && now < h.until:
-		return h.until - now, nil
+		return min(h.until-now, h.watchNode(now)), nil
 	case h.deadline-now < max(h.patience/4, time.Duration(WriteUnderWay)*g.queue): // It would probably end in doubt.
+		if !h.tooLate {
+			h.tooLate = true
+			h.pool.tooLate.add(h)
+		}
 		return host.Forever, nil
 	default:
 		g.closedAt = 0
 	}
 	h.ended = true
 	return 0, err
+}
+
+// watchNode leaves a node that has gone without closing its connection, which opens the gate. It returns how soon to look again.
+func (h *Holdback) watchNode(now time.Duration) time.Duration {
+	if left := h.conn.heardAt() + heldSilence - now; left > 0 {
+		return left
+	}
+	return h.pool.watch(h.conn, now)
 }

@@ -51,6 +51,7 @@ type Pool struct {
 	leaver   leaver
 
 	heardOfQueue atomic.Bool // Until this is set, no gate has ever been closed.
+	tooLate      holdbacks   // These calls have too little time left to be sent, and wait for their deadlines.
 
 	// What the authority has told this client.
 	clock    atomic.Int64 // This is the authority's Unix time when Elapsed was 0, in microseconds. It is 0 until the authority has said.
@@ -129,6 +130,7 @@ func (p *Pool) Close() {
 	p.stopSearch()
 	p.stopMoving(ErrClosed)
 	p.release(ErrClosed)
+	p.tooLate.wake()
 	for _, l := range p.routes.leaders {
 		if l.cancel != nil {
 			l.cancel()

@@ -1,0 +1,63 @@
+package scenario
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// crowdedTurn is how long a turn of an event loop takes while its node is behind.
+const crowdedTurn = 10 * time.Millisecond
+
+// crowdedPoller overloads a node's real event loop, although work takes no time in the simulator. While the node is behind,
+// each poll is slow and full, and each event waits for a rotation. Needless events of the first connection stand in for the crowd.
+type crowdedPoller struct {
+	transport.Poller
+	server  *server
+	sleep   host.Signal
+	waiting []waitingEvent // The oldest is first.
+	perTurn int            // A poll takes so many events. It is 0 until the loop has a connection.
+}
+
+type waitingEvent struct {
+	transport.Event
+	since time.Duration
+}
+
+func (s *server) newPoller(rt host.Runtime, wake host.Signal) (transport.Poller, error) {
+	poller, err := transport.NewGoroutinePoller(rt, wake)
+	return &crowdedPoller{Poller: poller, server: s, sleep: rt.NewSignal()}, err
+}
+
+func (p *crowdedPoller) Poll(events []transport.Event) []transport.Event {
+	if p.server.behind == 0 && len(p.waiting) == 0 {
+		return p.Poller.Poll(events)
+	}
+	p.sleep.Wait(context.Background(), crowdedTurn)
+	now := p.server.cluster.Now()
+	for _, e := range p.Poller.Poll(events) {
+		p.waiting, p.perTurn = append(p.waiting, waitingEvent{e, now}), cap(events)
+	}
+	for len(events) < p.perTurn {
+		var next transport.Event
+		if len(p.waiting) > 0 && now-p.waiting[0].since >= p.server.behind {
+			next, p.waiting = p.waiting[0].Event, p.waiting[1:]
+		}
+		events = append(events, next)
+	}
+	return events
+}
+
+func (p *crowdedPoller) Unread(events []transport.Event) []transport.Event {
+	events = p.Poller.Unread(events)
+	for _, e := range p.waiting {
+		events = append(events, e.Event)
+	}
+	return slices.Concat(events, make([]transport.Event, p.perTurn*int(p.server.behind/crowdedTurn)))
+}
+
+// fallBehind makes every node's clients wait so long to be read. 0 ends the overload.
+func (c *cluster) fallBehind(by time.Duration) { each(c.nodes, func(s *server) { s.behind = by }) }
