@@ -1,0 +1,16 @@
+# A returning fleet that fills the network costs shards their leaders
+
+Status: open
+
+**Found by:** `fleet-return` with 12,000 clients, on a loopback that was [limited to 20,000 packets a second](../packets-of-a-crowd.md).
+
+**How it showed.** Round trips took 1 s, a fifth of all packets were dropped, and shards lost their leaders. In two runs of four the fleet was not back after 55 s.
+In a simulated scene with 900 appliances and 1,500 packets a second, a client that was already connected waited 16 s for one commit. With 400 and 800, no node led the shard at consecutive looks for about 4 to 5 s, in each of three seeds.
+
+**Cause.** Raft's messages and the anchors' writes wait in the same queue as the fleet's packets, and are lost with them. Nodes pace handshakes by their processors, and not by the network.
+We think that the waiting clients' pings and retries then keep the network full, but did not confirm that.
+
+**Attempt.** Retries that back off by up to eight round trips (`3bc03783`) brought the fleet back after 31 s in one run. We did not keep that.
+
+**Test.** `scenario.TestAReturningFleetThatFillsTheNetworkCostsNoShardItsLeader` is expected to fail, and did with each of 16 seeds. It ends at the first loss of the leader.
+Its network has no congestion control, and charges nothing for a packet that is sent again. So it shows how the trouble starts, and not how long it would last.
