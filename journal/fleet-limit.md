@@ -152,3 +152,25 @@ p99 passes 50 ms at about 9.8 of 12 cores, which is 150,000/s at 65 µs. Twice V
 | Opening seals off the loop | No processor time. A third loop did not lower p99 either. |
 | Followers that apply and store nothing until they must | 5 µs, which a failover would have to make up. |
 | Overlapping an anchor's saves | About 0.4 ms at 20,000/s (estimate), for a third file and more syncs |
+
+### The result
+
+On one quiet host, trial builds with huge pages on some or all nodes held 130,000/s in five runs of five, of 10 or 15 s, with p99 37 to 44 ms at 67.5 to 71 µs. Each had other switches.
+`e9c57354` then met a starved host, so these runs neither confirm that nor rule out a regression. Cells have p50 and p99 in ms, and µs a commit. No answer was wrong.
+
+| Runs of 15 s | Turn 1 | Turn 2 | Turn 3 |
+|---|--:|--:|--:|
+| Core-seconds that the host took from the next five rows, in about 235 s | 166 | 296 | 134 |
+| A fleet at 130,000/s | 182; 788; 66 | 1,860; 3,355; 81 | 47; 3,523; 74 |
+| At 115,000/s | 50; 1,052; 80 | 47; 1,955; 76 | 21; 757; 75 |
+| At 20,000/s | 4.75; 9.6; 298 | 4.61; 9.4; 297 | 6.87; 14.8; 298 |
+| 200,000/s over few connections | 353; 3,256; 38 | 18; 1,436; 39 | 2,312; 2,972; 42 |
+| 130,000/s of text for 60 s: p99; µs | 135; 44 | 116; 43 | 182; 41 |
+| Core-seconds taken from the rest, in about 150 s | 995 | 298 | 3 |
+| `a6a137e1`: a fleet at 20,000/s, at 130,000/s, and 200,000/s over few connections | 30; 71; 201 | 1,176; 3,488; 84 | 19; 224; 40 |
+| `valkey-fleet` at 120,000, 110,000 and 100,000/s | 1,633; 3,373; 83 | 72; 620; 82 | 25; 191; 84 |
+| `valkey-gateway-fleet` at 130,000, 120,000 and 110,000/s | 3,031; 3,518; 80 | 55; 1,333; 75 | 16; 35; 81 |
+| `valkey` at 200,000/s | 2,304; 3,226; 31 | 20; 50; 35 | 17; 1,318; 30 |
+| 96 shards on 24 nodes, for 10 s | 20; 41; 362 | 38; 140; 372 | 16; 29.6; 322 |
+
+The next step is to repeat them on a quiet host. The text's tail was alike in all three turns, so it may be our own, and has not been traced.
