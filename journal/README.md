@@ -126,6 +126,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [buckets](buckets.md): Objects that are only created, and writes whose replies were lost.
 - [restoring-an-archive](restoring-an-archive.md): What the admin is told, and what the test of a total loss found.
 - [what-a-salvage-reads](what-a-salvage-reads.md): Every place in which a salvage looks for data.
+- [archive-throughput](archive-throughput.md): Reading a shard ahead, annexes, compression, and the reader's memory.
 
 ## Changing and running a cluster
 

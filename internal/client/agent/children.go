@@ -24,6 +24,10 @@ const relayScript = `cat || cat >&2 || while read -r line; do :; done`
 // If its input ends first, the agent has died, and the command must not go on beside the next agent's.
 const watchdogScript = `read -r pid && { read -r ended || kill -s KILL -- "-$pid" "$pid"; }`
 
+// The agent waits this long for the end of a command's output, which a daemon that the command has started may hold open.
+// The output of a failure is worth a longer wait, since it goes into the report.
+const outputWait, failureOutputWait = 100 * time.Millisecond, 3 * time.Second
+
 // killGrace is how long a command may take to go once it has been killed.
 const killGrace = 2 * time.Second
 
@@ -56,9 +60,13 @@ func (r *runner) run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, mea
 		r.survivor = pid
 	}
 	_, _ = fmt.Fprintln(watchdog, "ended")
-	select { // Wait, so that the command's output usually comes before what the agent says about it.
+	wait := outputWait
+	if status.ExitStatus() != 0 {
+		wait = failureOutputWait
+	}
+	select {
 	case <-copied:
-	case <-time.After(100 * time.Millisecond):
+	case <-time.After(wait):
 	}
 	switch {
 	case r.survivor != 0:
