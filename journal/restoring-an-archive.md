@@ -30,3 +30,21 @@ The archive had no position in the control group's log, so a rollback that lost 
 
 - It excused "too old" for any ID below a restore's floor, even one whose verdict was archived. A closure that the archive had dropped would have gone unnoticed. It no longer does, and the scenario asks again for every closure, and for every verdict near the end.
 - 6 of the 9 runs that ended during a split broke "a shard committed under a generation that it had left". The restored cluster had given a lost child's number to another shard, and the checker compared the indexes of those two logs. The product orders positions by epoch first, and two restores of one backup have always shared numbers. The checker now goes by epoch and number.
+
+## At full size
+
+These runs are of `3f6e94e6`, on a quiet machine. The 2,000 clients were asked for 20,000 calls a second, and did not reach that.
+
+| seed | verdicts/s | p99 ms | lost | archive whole until | recovery | archive | promises | core-seconds stolen |
+|---|---|---|---|---|---|---|---|---|
+| 1513 | 18,722 | 105 | 1.218 s, 22,263 verdicts | 1.255 s before | 9.4 s | 628 MB | all kept | 0.64 |
+| 23344 | 17,417 | 121 | 0.187 s, 4,055 | 0.239 s | 8.7 s | 569 MB | all kept | 0.46 |
+| 27879 | 15,974 | 139 | 0.148 s, 2,238 | 0.180 s | 9.5 s | 653 MB | all kept | 0.53 |
+
+Then, in the same runs: `DURATION=15 LOAD_CPUS=12-23 ARCHIVER_CPUS=24-27 benchmarks/archive.sh bases` (0 wrong, closed, unknown, errors)
+
+| commits/s | p99 ms | max ms | archiver's worst lag | written | its memory |
+|---|---|---|---|---|---|
+| 20,002 | 15.87 | 43.6 | 1.12 s | 1,566 MB | 177 MB |
+| 19,977 | 16.82 | 43.7 | 1.49 s | 1,568 MB | 202 MB |
+| 19,966 | 12.97 | 38.8 | 1.18 s | 1,638 MB | 187 MB |
