@@ -59,6 +59,22 @@ Each row is one run on a busy machine, with 14,000 clients of three objects each
 - **The first second or two are still poor.** A client learns of the queue only from a reply, so the whole fleet gets one request in. In this load most of those only fetch keys.
 - A gate opens by itself after three patiences, or 10 s, since its node may have died. So it can't halve the load of clients that each commit less often than that. Clients of the previous release, and the TypeScript one, have no gate.
 
+## `rotation-storm` on five cores passes narrowly
+
+`a79d2509` failed it three times in a row on a very busy machine, and `c325f93d` then passed there. We suspected a regression, and ran several builds side by side on a quieter one.
+Each figure is one run's longest call, in seconds. A bold run failed, since callers waited over 30 s for a verdict. No answer was wrong.
+
+| Build | Five cores of a very busy machine | Five cores, side by side | Four cores, side by side |
+|---|---|---|---|
+| `c325f93d` | 17 | 18, 20 | 27, 18 |
+| `cef5609b` | 19 | 18 | |
+| `a79d2509` | **57**, **47**, **55** | 17 | |
+| `41d4c068`, or nearly that | 33 | 19, 19, **28** | 17, 26 |
+| That without `29194b44`, `387ddbac`, or the room for garbage | | 19, 20, 18 | |
+
+These runs show no regression, but are too few to exclude a small one. One build's handshakes for each client ranged from 0.01 to 0.52, and the worst runs had the most. We did not find why those clients dial again.
+In one run the overloaded nodes also logged, wrongly, that links were broken and that large packets were lost.
+
 ## Gates in the simulator
 
 Work takes no time in the simulator, so no gate ever closed there. The scenarios now have a poller that makes a node's real loop fall behind (`scenario/behind_test.go`).
