@@ -63,3 +63,30 @@ func TestTheRoundFollowsTheWritesOfASmallNode(t *testing.T) {
 		}
 	}
 }
+
+func TestAFleetLengthensTheRoundOfANodeThatIsShortOfCores(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name                     string
+		cores, requests, sockets int
+		round                    time.Duration
+	}{
+		{"few connections", 3, 100_000, 2000, 5 * ms},
+		{"a fleet", 3, 100_000, 33_000, 7 * ms},
+		{"cores to spare", 16, 100_000, 33_000, 5 * ms},
+		{"one core", 1, 100_000, 33_000, 10 * ms},
+		{"pings alone", 1, 1000, 33_000, 0},
+	} {
+		clock := new(stoppedClock)
+		pace := host.NewPace(clock, 0)
+		pace.Cores = c.cores
+		for range 200 {
+			clock.now += ms
+			pace.CountSockets(c.sockets / 1000)
+			pace.Count(c.requests/1000, 0)
+		}
+		if got := pace.Round(); got != c.round {
+			t.Errorf("%s: the round is %v, want %v", c.name, got, c.round)
+		}
+	}
+}
