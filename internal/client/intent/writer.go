@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"io"
 	"io/fs"
 	"slices"
@@ -217,7 +218,7 @@ func (d *Directory) keepDrops(batch []change) {
 
 // gather spaces the writes of a busy client on a quick disk, so that its intents share them, and then their sends.
 func (d *Directory) gather() {
-	if left := d.log.wroteAt + host.Gather - d.rt.Elapsed(); left > 0 && d.busy() {
+	if left := d.log.wroteAt + host.Gather - d.rt.Elapsed(); left > 0 && d.busy() && len(d.state.intents) >= int(trial.Crowd.Load()) {
 		d.wait(context.Background(), d.rt.NewSignal(), left)
 	}
 	d.log.wroteAt = d.rt.Elapsed()

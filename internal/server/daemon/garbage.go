@@ -2,9 +2,11 @@ package daemon
 
 import (
 	"context"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"syscall"
 	"time"
 )
 
@@ -29,6 +31,16 @@ func garbagePercent(live, scanned uint64) int {
 
 // LimitGarbage keeps the process's collector in step with its heap until ctx ends, unless GOGC has set it.
 func LimitGarbage(ctx context.Context) {
+	if trial.Huge.Load() > 0 {
+		b := make([]byte, 2<<30)
+		syscall.Madvise(b, 14)
+		b = nil
+		debug.FreeOSMemory()
+	}
+	if r := trial.Room.Load(); r > 0 {
+		debug.SetGCPercent(int(r))
+		return
+	}
 	if os.Getenv("GOGC") != "" {
 		return
 	}

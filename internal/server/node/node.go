@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -114,6 +115,9 @@ type node struct {
 func Run(ctx context.Context, c Config) error {
 	defer c.Listener.Close()
 	c.Sizes, c.Limits = cmp.Or(c.Sizes, replica.DefaultSizes), cmp.Or(c.Limits, frontend.DefaultLimits)
+	if n := int(trial.Checkpoint.Load()); n > 0 {
+		c.Sizes.Checkpoint = n << 20
+	}
 	disk, logs, err := wal.Open(c.LogDir, c.Sizes.Segment)
 	if err != nil {
 		return fmt.Errorf("cannot read the log: %w", err)

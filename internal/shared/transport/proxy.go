@@ -28,7 +28,7 @@ func ClientTLS(credentials *pki.Credentials) TLS {
 
 // DialAsClient dials TCP, through the proxy that the environment names for the address, if there is one.
 func DialAsClient(ctx context.Context, address string) (net.Conn, error) {
-	return Proxied(&net.Dialer{KeepAlive: -1})(ctx, address)
+	return Proxied(&net.Dialer{KeepAlive: -1, Control: startUnpaced})(ctx, address)
 }
 
 // Proxied is DialAsClient with another dialer. The proxy carries TLS from end to end, so it can't read or change anything.

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"iter"
 	"math/rand/v2"
 	"time"
@@ -56,6 +57,7 @@ func (s Stream) arrivals(ctx context.Context, r *Recorder, lanes int) iter.Seq[t
 
 // poisson yields the arrivals between two times, and records those that are too late to start. It reports whether it reached the end.
 func poisson(ctx context.Context, r *Recorder, rate float64, due, until time.Time, yield func(time.Time) bool) bool {
+	a := newAlarm()
 	for {
 		gap := rand.ExpFloat64() / rate
 		if gap >= until.Sub(due).Seconds() {
@@ -63,6 +65,10 @@ func poisson(ctx context.Context, r *Recorder, rate float64, due, until time.Tim
 		}
 		due = due.Add(time.Duration(gap * float64(time.Second)))
 		late, wake := time.Since(due), due
+		if t := trial.Timer.Load(); t > 0 && late < 0 {
+			a.sleep(max(-late, time.Duration(t)*time.Microsecond))
+			late = 0
+		}
 		if late < 0 && rate > 1/tick.Seconds() {
 			wake = due.Add(max(tick+late, 0))
 		}
