@@ -17,11 +17,12 @@ for job in sys.argv[1:]:
         if s[0].isupper(): env[s.split('=')[0]] = s.split('=', 1)[1]
     if phases: env['X_FILE'] = d+'/x'
     p = subprocess.Popen([root+'/benchmarks/ledgerlock.sh', str(rate), '--keep', '--json', '--duration', f'{secs}s', '--interval', '250ms' if phases else '1s'] + flags, env=env, stdout=open(d+'/out', 'w'), stderr=open(d+'/err', 'w'))
-    samples = {}
+    samples, loads = {}, {}
     while p.poll() is None:
         t = int(time.time()+.05)+1; time.sleep(max(t-.04-time.time(), 0))
         if phases: open(d+'/x', 'w').write(phases[t % len(phases)])
         time.sleep(max(t-time.time(), 0))
+        loads[t] = cores(env.get('LOAD_CPUS', '12-31'))
         samples[t] = [cpu(open(f).read().strip()) for f in sorted(glob.glob(d+'/*.pid'))] + list(cores(env.get('SERVER_CPUS', '0-11')))
     try: r = json.load(open(d+'/out'))
     except ValueError: print(job, 'FAILED', open(d+'/err').read()[-300:]); continue
@@ -29,7 +30,11 @@ for job in sys.argv[1:]:
     used = [(b-a)/len(ts) for a, b in zip(samples[ts[0]], samples[ts[-1]+1])]; done = r['per_s']
     print(f"{rate} {x}/{even}: {done:.0f}/s {r['p50_ms']:.1f};{r['p99_ms']:.1f} {r['server_cpu_us_per_commit']}us {r['server']['memory_bytes']>>20}M load {r['load']['cores']:.1f} wrong {r['wrong']}",
           f"anchors {sum(used[:3])/done:.1f} nodes", *[f'{u/done:.2f}' for u in used[3:-2][:4]], f'idle {used[-2]:.1f} steal {used[-1]:.2f}')
-    if not phases: print('  ', *[f"{i['p99_ms']:.0f}" for i in r['intervals']])
+    if not phases:
+        print('   p99', *[f"{i['p99_ms']:.0f}" for i in r['intervals']])
+        if r['p99_ms'] > 45:
+            some = range(int(start)-1, int(start)+min(secs, 15))
+            print('   idle', *[f'{samples[t+1][-2]-samples[t][-2]:.1f}' for t in some], 'load idle', *[f'{loads[t+1][0]-loads[t][0]:.0f}' for t in some])
     for n, phase in enumerate(phases):
         mine = [i for i in r['intervals'] if int(start+i['at_s']) == int(start+i['at_s']+.25) and int(start+i['at_s']) % len(phases) == n]
         us = st.median(sum(samples[t+1][:-2])-sum(samples[t][:-2]) for t in ts if t % len(phases) == n)/rate
