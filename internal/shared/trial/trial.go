@@ -2,6 +2,7 @@
 package trial
 
 import (
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -18,6 +19,20 @@ var (
 	Crowd, Entries, AllAnchors, Round, Cubic, Checkpoint   = v("crowd"), v("entries"), v("all"), v("round"), v("cubic"), v("checkpoint")
 	Dsync, Yield, Full, Early                              = v("dsync"), v("yield"), v("full"), v("early")
 )
+
+var Read, Sync, Step = v("read"), v("sync"), v("step")
+
+var events, _ = os.OpenFile(os.Getenv("X_EVENTS"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+
+// Note records something that has taken long.
+func Note(kind string, took time.Duration) {
+	if took > 12*time.Millisecond && events != nil {
+		fmt.Fprintln(events, kind, time.Now().UnixMilli(), took.Milliseconds())
+	}
+}
+
+// Since is Note from a time.
+func Since(kind string, began time.Time) { Note(kind, time.Since(began)) }
 
 func set(s string) {
 	values := map[string]int{}
