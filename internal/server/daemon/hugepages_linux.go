@@ -10,7 +10,7 @@ import (
 )
 
 // A commit touches a few dozen pages that no recent commit has, and a virtual machine takes long to look each one up.
-// Huge pages save about a tenth of a busy node's processor time. Many systems give them only to memory that asks,
+// Huge pages save about 6% of a busy node's processor time. Many systems give them only to memory that asks,
 // and Go's heap never does. journal/huge-pages.md has the measurements.
 
 // hugeHeap is how much of the heap asks for huge pages. It is only address space until the heap grows into it.
