@@ -10,8 +10,12 @@ import (
 // headsPerWrite is how many heads a rewrite copies before it lets go of the directory's mutex.
 const headsPerWrite = 128
 
+// manyHeads take about a millisecond to copy, which no save should wait for.
+const manyHeads = 4 * headsPerWrite
+
 // rewrite replaces the log with the fewest records that add up to the state. It first copies the heads, which are most of
-// that, and then the intents. For a busy client a goroutine of its own copies the heads, while the writer appends to the old log.
+// that, and then the intents. If the client is busy or has many heads, a goroutine of its own copies those,
+// while the writer appends to the old log.
 //
 // Invariants: the writer holds the directory's lock throughout, and writes nothing from when the intents are copied until
 // the new log is durable under its name. So every intent that has been reported durable is in whichever log a crash leaves.

@@ -103,3 +103,22 @@ func TestSavesGoOnDuringARewriteAndNoHeadIsLeftBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuietClientWithManyHeadsSavesDuringARewrite(t *testing.T) {
+	w := machine.NewWorld(t, 1)
+	disk := w.NewDisk("state")
+	run(t, w, func(p *machine.Process) {
+		d := open(p, disk)
+		for i := range 2 * manyHeads {
+			d.Heads(fmt.Sprint("site/", i)).Printed(Mark{}, head(1))
+		}
+		for n := 1; d.log.rewrite == nil; n++ {
+			if err := d.Save(ctx, object, id(n), request(n, crowdRequest)); err != nil || n == 2000 {
+				t.Fatalf("none of %d saves ended during a rewrite: %v", n, err)
+			}
+			d.Settle(object, id(n))
+		}
+		host.Sleep(ctx, p, time.Second)
+		expectUnsettled(t, open(p, disk), "[]")
+	})
+}

@@ -261,7 +261,7 @@ func (d *Directory) write(batch []change, withHeads bool) (err error) {
 	l := &d.log
 	broken := l.edition == 0 || l.torn || l.failed
 	if l.rewrite == nil && (broken || l.end > d.tolerated() || d.crowdsTheDisk()) {
-		d.startRewrite(!broken && !withHeads && d.busy())
+		d.startRewrite(!broken && !withHeads && (d.busy() || len(d.state.all) > manyHeads))
 	}
 	d.writesBegun++
 	rewrites := l.rewrite != nil && (l.rewrite.waiting || broken || withHeads)
