@@ -53,7 +53,6 @@ directory, and wiping is emptying it.`,
 		} else {
 			runtime.MemProfileRate = 0 // Otherwise most entries of the log would each have their stack recorded.
 		}
-		go daemon.LimitGarbage(cmd.Context())
 		err := daemon.Serve(cmd.Context(), args[0], cmp.Or(*metrics, os.Getenv("LEDGERLOCK_METRICS")), *salvage)
 		if host.Damaged(err) {
 			err = fmt.Errorf("%w: the disk or its file system is damaged: check it with fsck, or replace it", err)

@@ -8,8 +8,16 @@ import (
 
 func TestOnlyALargeHeapOfContentsIsCollectedSooner(t *testing.T) {
 	const mib = 1 << 20
-	must.Equal(t, garbagePercent(450*mib, 20*mib), 100)
-	must.Equal(t, garbagePercent(2000*mib, 900*mib), 100) // Many connections make such a heap.
-	must.Equal(t, garbagePercent(900*mib, 20*mib), 50)
-	must.Equal(t, garbagePercent(8000*mib, 20*mib), 25)
+	must.Equal(t, garbagePercent(450*mib, 20*mib, 0), 100)
+	must.Equal(t, garbagePercent(2000*mib, 900*mib, 0), 100) // Many connections make such a heap.
+	must.Equal(t, garbagePercent(900*mib, 20*mib, 0), 50)
+	must.Equal(t, garbagePercent(8000*mib, 20*mib, 0), 25)
+}
+
+func TestABusyNodeGetsRoomForEachConnectionUpToALimit(t *testing.T) {
+	const mib = 1 << 20
+	must.Equal(t, garbagePercent(120*mib, 50*mib, 15_000), 750)
+	must.Equal(t, garbagePercent(450*mib, 100*mib, 15_000), 200)
+	must.Equal(t, garbagePercent(450*mib, 50*mib, 24), 100)
+	must.Equal(t, garbagePercent(2000*mib, 900*mib, 200_000), 100)
 }

@@ -26,6 +26,14 @@ func (v View) Health() *pb.NodeStatus { return v.node.health() }
 // Map is the cluster's layout.
 func (v View) Map() *pb.ClusterMap { return v.node.Map() }
 
+// BusyConnections is the number of connections that carry requests, or 0 unless the node's rate calls for rounds.
+func (v View) BusyConnections() int {
+	if !v.node.rounds.Busy() {
+		return 0
+	}
+	return v.node.clients.Served()
+}
+
 // AnchorsCold reports whether the node waits for an admin's word.
 func (v View) AnchorsCold() bool { return v.node.anchors.Cold() }
 
