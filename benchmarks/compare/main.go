@@ -36,6 +36,7 @@ var (
 	useText    = flag.Bool("text", false, "commit configurations, which a peer's clients compress too, in place of random bytes")
 	sameLoad   = flag.Bool("same-load", false, "load the servers of other builds with this build's bench, in place of their own")
 	diskRate   = flag.Float64("disk-rate", 500, "the `MB/s` that the disk sustains; a pause makes up for what a run writes beyond it, and 0 is no pause")
+	touch      = flag.Float64("touch", 0.5, "the `share` of the free memory to use once beforehand, which a new virtual machine needs")
 	serverCPUs = flag.String("server-cpus", "0-11", "the servers' `cores`")
 	loadCPUs   = flag.String("load-cpus", "12-31", "the load's `cores`")
 	basePort   = flag.Int("base-port", 22000, "the first of 100 loopback ports")
@@ -68,6 +69,9 @@ func run() error {
 		return errors.New("--runs and --clients must be at least 1, --resolution at least 0.02, and --duration positive")
 	}
 	binaries, err := prepare(ctx, searches)
+	if err == nil && *touch > 0 {
+		err = touchMemory(min(*touch, 0.9))
+	}
 	if err != nil || *onlyBuild {
 		return err
 	}
