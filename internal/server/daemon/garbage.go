@@ -22,13 +22,13 @@ const (
 	// The garbage may always grow to leastRoom bytes, and to roomPerScanned times the bytes that a collection must scan.
 	leastRoom, roomPerScanned  = 512 << 20, 3
 	usualPercent, leastPercent = 100, 25
-	// A busy node gets roomPerConnection for each connection, up to mostRoom.
-	roomPerConnection, mostRoom = 64 << 10, 1 << 30
+	// A busy node gets roomPerConnection for each connection, up to mostRoom. That keeps it within 1 GiB and 30 KiB a connection.
+	roomPerConnection, mostRoom = 48 << 10, 700 << 20
 )
 
 // garbagePercent is the value of GOGC for a heap. It changes in large steps, since setting it stops the process for a moment.
 func garbagePercent(live, scanned, busyConnections uint64) int {
-	const step = usualPercent / 2
+	const step = usualPercent / 4
 	if roomy := min(busyConnections*roomPerConnection, mostRoom) * 100 / max(live, 1<<20) / step * step; roomy >= usualPercent {
 		return int(roomy)
 	}

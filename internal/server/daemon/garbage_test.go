@@ -16,8 +16,8 @@ func TestOnlyALargeHeapOfContentsIsCollectedSooner(t *testing.T) {
 
 func TestABusyNodeGetsRoomForEachConnectionUpToALimit(t *testing.T) {
 	const mib = 1 << 20
-	must.Equal(t, garbagePercent(120*mib, 50*mib, 15_000), 750)
-	must.Equal(t, garbagePercent(450*mib, 100*mib, 15_000), 200)
+	must.Equal(t, garbagePercent(120*mib, 50*mib, 15_000), 575)
+	must.Equal(t, garbagePercent(450*mib, 100*mib, 15_000), 150)
 	must.Equal(t, garbagePercent(450*mib, 50*mib, 24), 100)
 	must.Equal(t, garbagePercent(2000*mib, 900*mib, 200_000), 100)
 }
