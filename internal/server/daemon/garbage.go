@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -65,6 +66,9 @@ func limitGarbage(ctx context.Context, v node.View) {
 		}
 		// It fades over a few seconds, so that a short stall does not bring on a collection.
 		busyConnections = max(uint64(v.BusyConnections()), busyConnections*63/64)
+		if trial.Room.Load() < 0 {
+			busyConnections = 0
+		}
 		metrics.Read(heap)
 		if percent := garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), busyConnections); percent != current {
 			debug.SetGCPercent(percent)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/background"
@@ -88,6 +89,7 @@ func (m *member) inBackground(write func() error) {
 	m.Runtime.Go(func() {
 		began := m.Runtime.Elapsed()
 		err := m.tidy(write)
+		trial.Note("ckpt", m.Runtime.Elapsed()-began)
 		m.inbox.Put(event{checkpointed: &checkpoint{err, m.Runtime.Elapsed() - began}})
 	})
 }

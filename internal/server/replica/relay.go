@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,14 +26,14 @@ func (l *Log) Distance() time.Duration {
 // Over a distance it allows for followers that can't relay, and so take two round trips.
 func (m *member) batchesUnderWay() int {
 	if m.Log.Distance() == 0 {
-		return maxUncommitted
+		return max(maxUncommitted, int(trial.Entries.Load()))
 	}
 	return maxUncommitted + 2*anchor.BatchesPerTrip
 }
 
 // batchSpacing is the least time from one entry, or one round of reads, to the next.
 func (m *member) batchSpacing() time.Duration {
-	if m.Log.pace.InStep() { // Calls come once in a round, and all shards propose them in the same turn.
+	if m.Log.pace.InStep() || trial.Early.Load() > 0 { // Calls come once in a round, and all shards propose them in the same turn.
 		return m.Log.Distance() / anchor.BatchesPerTrip
 	}
 	return max(m.Log.pace.Round(), m.Log.Distance()/anchor.BatchesPerTrip)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"net"
 	"strings"
 	"syscall"
@@ -23,6 +24,13 @@ const (
 func suitLink(conn net.Conn) (isDistant bool) {
 	control(conn, func(fd int) { isDistant = suitSocket(fd) })
 	return isDistant
+}
+
+func startUnpaced(_, _ string, raw syscall.RawConn) error {
+	if trial.Cubic.Load() == 0 {
+		return nil
+	}
+	return raw.Control(func(fd uintptr) { unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") })
 }
 
 // suitAgain is suitLink for a connection that may have closed.

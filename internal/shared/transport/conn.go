@@ -97,6 +97,7 @@ func (c *Conn) SendAfter(m Outgoing, gap time.Duration) {
 	defer c.mu.Unlock()
 	if c.startFrame(gap) {
 		*c.queued = AppendFrame(*c.queued, m, 0)
+		c.endFrame()
 	}
 }
 
@@ -112,11 +113,15 @@ func (c *Conn) startFrame(gap time.Duration) bool {
 		c.closeLocked(errBacklog)
 		return false
 	}
-	if c.gap = gap; !c.writing {
-		c.writing = true
-		c.rt.Go(c.flush)
-	}
+	c.gap = gap
 	return true
+}
+
+func (c *Conn) endFrame() {
+	if !c.writing {
+		c.writing = true
+		c.startWriting()
+	}
 }
 
 // requestBuffers are apart from the far larger ones of Raft and transfers, or each would have to grow to that size.

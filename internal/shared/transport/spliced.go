@@ -40,6 +40,7 @@ func (c *Conn) SendParts(parts ...[]byte) {
 		}
 	}
 	*c.queued = queued
+	c.endFrame()
 }
 
 // write sends a queue with its splices.
