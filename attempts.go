@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -29,7 +30,7 @@ const (
 // It is a state machine that does no I/O. Each step returns an action, which names the step that gets its result.
 // The driver (driver.go) carries the actions out, for a blocking call and a Pipeline alike. The usual commit goes:
 //
-//	start, attempt, ready, seal, send, saved, answered, next, conclude
+//	start, attempt, admitted, ready, seal, send, saved, answered, next, conclude
 type write struct {
 	call
 	kind     kind
@@ -158,6 +159,31 @@ func (w *write) next(r result) action {
 
 // attempt starts to build a request, unless the write may make no more.
 func (w *write) attempt() action {
+	if w.sent == nil && w.kind != kindPrepare && w.pool.MayHoldBack() {
+		return action{do: doTask, task: (*write).awaitGate, then: (*write).admitted}
+	}
+	return w.admitted(result{})
+}
+
+func (w *write) awaitGate(ctx context.Context) error {
+	return w.pool.AwaitGate(ctx, w.object, link.NewWrite)
+}
+
+func (w *write) awaitGateAgain(ctx context.Context) error {
+	return w.pool.AwaitGate(ctx, w.object, link.AdmittedWrite)
+}
+
+func (w *write) keyed(r result) action {
+	if r.err == nil && w.sent == nil && w.kind != kindPrepare && w.pool.MayHoldBack() {
+		return action{do: doTask, task: (*write).awaitGateAgain, then: (*write).ready}
+	}
+	return w.ready(r)
+}
+
+func (w *write) admitted(r result) action {
+	if r.err != nil {
+		return w.fail(r.err)
+	}
 	if w.number = 1; w.last != nil {
 		if w.number = w.last.Attempt + 1; w.single || w.made >= max(w.attempts, 1) || w.last.Attempt >= pb.MaxAttempt {
 			return w.giveUp()
@@ -201,7 +227,7 @@ func (w *write) freshenKeys() action {
 		w.provisional.under = w.view.keys.Next
 	default:
 		w.stale = false
-		return action{do: doPrepare, then: (*write).ready}
+		return action{do: doPrepare, then: (*write).keyed}
 	}
 	return w.ready(result{})
 }

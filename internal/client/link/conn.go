@@ -45,6 +45,7 @@ type conn struct {
 	took      time.Duration // The last reply took this long.
 	tookAt    time.Duration // The last reply came at this time.
 	busyUntil time.Duration // The node has said that it is behind, and may be silent until then.
+	gate      gate
 	ping      struct {
 		tag    uint64 // This is 0 if no pong is owed.
 		sentAt time.Duration
@@ -198,10 +199,14 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if reply.BusyForMs != 0 {
 		c.busyUntil = now + min(time.Duration(reply.BusyForMs)*time.Millisecond, maxBusy)
 	}
+	if reply.QueueMs != 0 || reply.Tag != 0 { // Other notices say nothing of the queue.
+		p.noteQueue(c, time.Duration(reply.QueueMs)*time.Millisecond, now)
+	}
 	if reply.MoveTo != "" {
 		p.spreadTo(c, reply.MoveTo, now)
 	}
 	w := c.pending[reply.Tag]
+	dbgReply(reply, w, now) //DBG
 	served := w != nil && reply.Status == pb.Reply_OK
 	recovered := served && p.search.stuck.clearedBy(w, now)
 	if reply.SlowNode {
@@ -303,6 +308,7 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 		}
 		p.lastTag++
 		c.ping.tag, c.ping.sentAt, c.ping.behind = p.lastTag, now, 0
+		dbg(">ping", 1) //DBG
 		for _, w := range c.pending {
 			c.ping.behind = max(c.ping.behind, w.size)
 		}

@@ -48,6 +48,8 @@ type Pool struct {
 	mover    mover
 	leaver   leaver
 
+	heardOfQueue atomic.Bool
+
 	// What the authority has told this client.
 	clock    atomic.Int64 // This is the authority's Unix time when Elapsed was 0, in microseconds. It is 0 until the authority has said.
 	earliest atomic.Int64 // This is the earliest date for a new ID, in milliseconds.

@@ -50,8 +50,9 @@ type overload struct {
 	behindSince        time.Duration
 	lastTurn           time.Duration // This is how long the turn before took.
 
-	answers answers
-	busyFor time.Duration // This is the patience that the loop asks for. It is 0 unless the loop is overloaded.
+	answers  answers
+	rotation time.Duration // This is the last survey's estimate. It is 0 unless the loop is overloaded.
+	busyFor  time.Duration // This is the patience that the loop asks for. It is 0 unless the loop is overloaded.
 	// The loop has made so many full polls since it fell behind, or since its last survey, which was then.
 	polls      int
 	surveyedAt time.Duration
@@ -110,7 +111,7 @@ func (l *loop) notePoll(full bool) {
 		l.Pace.NoteOverload(overloaded)
 	}
 	if !full {
-		l.busyFor, l.unread, l.steady = 0, nil, false
+		l.rotation, l.busyFor, l.unread, l.steady = 0, 0, nil, false
 		return
 	}
 	if l.overloaded && l.now-l.surveyedAt >= surveyEvery && len(l.conns) > 0 && (!l.steady || 4*l.polls*cap(l.events) >= len(l.unread)) {
@@ -128,7 +129,7 @@ func (l *loop) notePoll(full bool) {
 func (l *loop) survey() {
 	l.unread = l.poller.Unread(slices.Grow(l.unread[:0], len(l.conns)))
 	rotation := (l.now - l.surveyedAt) * time.Duration(len(l.unread)) / time.Duration(l.polls*cap(l.events))
-	if l.surveyedAt, l.polls, l.busyFor = l.now, 0, 0; rotation >= shortRotation {
+	if l.surveyedAt, l.polls, l.rotation, l.busyFor = l.now, 0, rotation, 0; rotation >= shortRotation {
 		l.busyFor = min(max(rotationsOfPatience*rotation, leastBusy), mostBusy)
 	}
 	told, retries := 0, 0
@@ -158,6 +159,10 @@ func (l *loop) survey() {
 func (l *loop) markBusy(c *Conn, reply *pb.Reply) {
 	if reply.BusyForMs = uint32(l.busyFor / time.Millisecond); l.busyFor > 0 {
 		c.busyUntil = l.now + l.busyFor
+	}
+	reply.QueueMs = 0
+	if queue := l.rotation + l.answers.queueTime(); queue >= shortRotation {
+		reply.QueueMs = uint32(queue / time.Millisecond)
 	}
 }
 

@@ -737,6 +737,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.SlowNode = m.SlowNode
 	r.CiphertextKept = m.CiphertextKept
 	r.BusyForMs = m.BusyForMs
+	r.QueueMs = m.QueueMs
 	r.MoveTo = m.MoveTo
 	r.Receiving = m.Receiving
 	r.EarliestMs = m.EarliestMs
@@ -2441,6 +2442,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if string(this.RecordPage) != string(that.RecordPage) {
+		return false
+	}
+	if this.QueueMs != that.QueueMs {
 		return false
 	}
 	if this.NoNewRecords != that.NoNewRecords {
@@ -4705,6 +4709,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.QueueMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueMs))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.RecordPage) > 0 {
 		i -= len(m.RecordPage)
 		copy(dAtA[i:], m.RecordPage)
@@ -6489,6 +6500,9 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.RecordPage)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QueueMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueMs))
 	}
 	if m.NoNewRecords {
 		n += 3
@@ -11905,6 +11919,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.RecordPage = []byte{}
 			}
 			iNdEx = postIndex
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueMs", wireType)
+			}
+			m.QueueMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoNewRecords", wireType)
@@ -18176,6 +18209,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecordPage = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 580:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueMs", wireType)
+			}
+			m.QueueMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoNewRecords", wireType)
