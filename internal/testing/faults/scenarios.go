@@ -378,6 +378,7 @@ func rotationStorm(r *run) {
 	r.rotate(false)
 	r.wait(r.Duration / 8)
 	r.latency("scheduled rotations", from, now(), everyone)
+	r.slowestSecond("scheduled rotations, in the worst second", from, now(), everyone)
 	for range 3 {
 		from = now()
 		r.rotate(true)
