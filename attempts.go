@@ -86,10 +86,11 @@ const (
 
 // action is what a write needs done before its next step. The zero action ends the write.
 type action struct {
-	do    verb
-	pause time.Duration
-	task  func(*write, context.Context) error
-	then  func(*write, result) action
+	do     verb
+	pause  time.Duration
+	errand link.Errand
+	task   func(*write, context.Context) error
+	then   func(*write, result) action
 }
 
 type verb byte
@@ -101,6 +102,7 @@ const (
 	doSettle                  // Drop the ID's request from the store.
 	doPrepare                 // Fetch the keys, head and fence.
 	doRead                    // Send the request of a read, until a node answers.
+	doGate                    // Wait for as long as the node holds the errand back.
 	doPause
 	doTask // Run a function that waits. The usual commit needs none.
 )
@@ -158,26 +160,14 @@ func (w *write) next(r result) action {
 }
 
 // attempt starts to build a request, unless the write may make no more.
-func (w *write) attempt() action {
-	if w.sent == nil && w.kind != kindPrepare && w.pool.MayHoldBack() {
-		return action{do: doTask, task: (*write).awaitGate, then: (*write).admitted}
+func (w *write) attempt() action { return w.atGate(link.NewWrite, (*write).admitted) }
+
+// atGate lets an overloaded node hold back a write that has sent nothing.
+func (w *write) atGate(errand link.Errand, then func(*write, result) action) action {
+	if w.sent != nil || w.kind == kindPrepare {
+		return then(w, result{})
 	}
-	return w.admitted(result{})
-}
-
-func (w *write) awaitGate(ctx context.Context) error {
-	return w.pool.AwaitGate(ctx, w.object, link.NewWrite)
-}
-
-func (w *write) awaitGateAgain(ctx context.Context) error {
-	return w.pool.AwaitGate(ctx, w.object, link.AdmittedWrite)
-}
-
-func (w *write) keyed(r result) action {
-	if r.err == nil && w.sent == nil && w.kind != kindPrepare && w.pool.MayHoldBack() {
-		return action{do: doTask, task: (*write).awaitGateAgain, then: (*write).ready}
-	}
-	return w.ready(r)
+	return action{do: doGate, errand: errand, then: then}
 }
 
 func (w *write) admitted(r result) action {
@@ -230,6 +220,13 @@ func (w *write) freshenKeys() action {
 		return action{do: doPrepare, then: (*write).keyed}
 	}
 	return w.ready(result{})
+}
+
+func (w *write) keyed(r result) action {
+	if r.err != nil {
+		return w.fail(r.err)
+	}
+	return w.atGate(link.WriteUnderWay, (*write).ready)
 }
 
 // ready makes sure of an ID, and that a Commit is not closed for a hint that is behind.

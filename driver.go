@@ -27,6 +27,7 @@ type driver struct {
 	started bool // The action is under way, as one of these:
 	saving  *intent.Saving
 	link    *link.Call
+	held    *link.Holdback
 	until   time.Duration
 	task    *task
 }
@@ -98,6 +99,12 @@ func (d *driver) perform() (result, time.Duration) {
 		return d.exchange()
 	case doSend:
 		return d.exchange()
+	case doGate:
+		if !d.started {
+			d.held = d.pool.HoldBack(d.ctx, d.object, d.action.errand, d.wake)
+		}
+		wait, err := d.held.Advance(d.ctx)
+		return result{err: err}, wait
 	case doPause:
 		if !d.started {
 			d.until = d.rt.Elapsed() + d.action.pause

@@ -199,9 +199,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if reply.BusyForMs != 0 {
 		c.busyUntil = now + min(time.Duration(reply.BusyForMs)*time.Millisecond, maxBusy)
 	}
-	if reply.QueueMs != 0 || reply.Tag != 0 { // Other notices say nothing of the queue.
-		p.noteQueue(c, time.Duration(reply.QueueMs)*time.Millisecond, now)
-	}
+	p.noteQueue(c, reply, now)
 	if reply.MoveTo != "" {
 		p.spreadTo(c, reply.MoveTo, now)
 	}
@@ -368,6 +366,7 @@ func (p *Pool) drop(c *conn, why error) {
 	}
 	c.failAll(fmt.Errorf("the connection to %s has ended: %w", c.address, why), false)
 	c.pending = nil
+	c.gate.open()
 	c.wire.CloseWith(why)
 	if p.keys.informant == c {
 		p.keys = keyNews{} // The next node may be in a cluster that was restored from a backup.

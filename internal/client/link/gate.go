@@ -4,88 +4,123 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
-	"strconv"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A commit whose caller gives up after it was sent is in doubt, and resolving it costs the cluster as much as a commit.
-// So an overload of impatient callers can be shed for free only here, before a write has its intent. A node with a queue
-// says how long that is, which closes the connection's gate for a while. See journal/shedding-late-calls.md.
+// So an overload of impatient callers can be shed for free only here, before a write has its intent.
+//
+// Each connection has a gate. Its node closes that by naming a queue, and opens it by saying that the queue has ended.
+// A gate that has long been closed lets calls through until the next reply. See journal/shedding-late-calls.md.
 
-func env(n string, d float64) float64 {
-	if v, err := strconv.ParseFloat(os.Getenv(n), 64); err == nil {
-		return v
-	}
-	return d
-}
-
-var closedQueues, patientQueues, resolveQueues, neededQueues = env("GC", 1.5), env("GP", 8), env("GR", 3), env("GN", 2)
-
-func mul(f float64, d time.Duration) time.Duration { return time.Duration(f * float64(d)) }
-
-// Errand is what a caller is about to send.
+// Errand says what a call is about to send. A closed gate holds the call back if it has less time left than so many queues.
 type Errand int
 
 const (
-	NewWrite Errand = iota
-	Resolving
-	AdmittedWrite
+	// NewWrite gives way first.
+	NewWrite Errand = pb.PatientQueues
+	// Resolving ends a caller's doubt.
+	Resolving Errand = 3
+	// WriteUnderWay has got through the gate, and then fetched keys.
+	WriteUnderWay Errand = 2
 )
+
+// closedPatiences is how long a gate stays closed to a call, as a multiple of the time that the call has.
+const closedPatiences = 3
 
 // gate is what a connection's node has said of its queue. The zero value is open.
 type gate struct {
 	queue time.Duration
-	// closedAt is when the node first spoke of a queue, since a call last got through. It is 0 if the gate is open.
+	// closedAt is when the node first named a queue, since the gate last let a call through. It is 0 if the gate is open.
 	closedAt time.Duration
+	held     []*Holdback // The oldest is first. Later ones may have ended.
 }
 
-func (p *Pool) noteQueue(c *conn, queue, now time.Duration) {
-	if queue == 0 {
-		c.gate = gate{}
-		return
+// noteQueue sees each reply and notice.
+func (p *Pool) noteQueue(c *conn, reply *pb.Reply, now time.Duration) {
+	switch g := &c.gate; {
+	case reply.QueueMs != 0:
+		g.queue, g.closedAt = time.Duration(reply.QueueMs)*time.Millisecond, cmp.Or(g.closedAt, now)
+		p.heardOfQueue.Store(true)
+	case g.queue != 0 && (reply.QueueEnded || reply.Tag != 0):
+		g.open()
 	}
-	c.gate = gate{queue, cmp.Or(c.gate.closedAt, now)}
-	p.heardOfQueue.Store(true)
 }
 
-// Delay returns how long a call must wait before it sends anything. That is 0 if it need not, and host.Forever if it would then be too late.
-func (p *Pool) Delay(ctx context.Context, object string, e Errand) (wait, queue time.Duration) {
+func (g *gate) open() {
+	for _, h := range g.held {
+		h.wake.Notify()
+	}
+	*g = gate{}
+}
+
+// Holdback is a call that waits at a gate. Its owner calls Advance as for a [Call], until that ends it.
+type Holdback struct {
+	pool     *Pool
+	gate     *gate
+	wake     host.Notifier
+	patience time.Duration // The call had this much time when it came.
+	deadline time.Duration
+	ended    bool
+}
+
+// HoldBack returns nil if a call on the object may go on at once. One without a deadline always may.
+func (p *Pool) HoldBack(ctx context.Context, object string, errand Errand, wake host.Notifier) *Holdback {
+	if !p.heardOfQueue.Load() {
+		return nil
+	}
 	deadline, limited := ctx.Deadline()
-	if !limited {
-		return 0, 0
-	}
+	patience, now := deadline.Sub(p.rt.Now()), p.rt.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := cmp.Or(p.routes.pick(proof.Locate(object)), p.main)
-	left := deadline.Sub(p.rt.Now())
-	if c == nil || c.gate.closedAt == 0 || left >= mul([]float64{patientQueues, resolveQueues, neededQueues}[e], c.gate.queue) {
-		return 0, 0
-	}
-	g := &c.gate
-	wait = max(g.closedAt+mul(closedQueues, left)-p.rt.Elapsed(), 0)
-	if wait > 0 && left-wait < mul(neededQueues, g.queue) {
-		return host.Forever, g.queue
-	}
-	if wait == 0 {
-		g.closedAt = 0
-	}
-	return wait, g.queue
-}
-
-func (p *Pool) MayHoldBack() bool { return p.heardOfQueue.Load() }
-
-func (p *Pool) AwaitGate(ctx context.Context, object string, e Errand) error {
-	wait, queue := p.Delay(ctx, object, e)
-	if wait == 0 {
+	if !limited || c == nil || c.gate.closedAt == 0 || patience >= time.Duration(errand)*c.gate.queue {
 		return nil
 	}
-	if p.rt.NewSignal().Wait(ctx, wait); ctx.Err() != nil {
-		return fmt.Errorf("the cluster is overloaded, with a queue of %v, so nothing was sent: %w", queue, context.Cause(ctx))
+	g := &c.gate
+	if now-g.closedAt >= time.Duration(gcK*float64(patience)) {
+		g.closedAt = 0
+		return nil
 	}
-	p.Delay(ctx, object, e)
-	return nil
+	h := &Holdback{pool: p, gate: g, wake: wake, patience: patience, deadline: now + patience}
+	for len(g.held) > 0 && g.held[0].ended {
+		g.held = g.held[1:]
+	}
+	g.held = append(g.held, h)
+	return h
+}
+
+// Advance returns how long to wait, which is 0 once the call may go on, or ctx has ended. The receiver may be nil.
+func (h *Holdback) Advance(ctx context.Context) (wait time.Duration, err error) {
+	if h == nil {
+		return 0, nil
+	}
+	h.pool.mu.Lock()
+	defer h.pool.mu.Unlock()
+	switch g, now := h.gate, h.pool.rt.Elapsed(); {
+	case ctx.Err() != nil:
+		err = fmt.Errorf("the cluster is overloaded, so nothing was sent: %w", context.Cause(ctx))
+	case h.pool.closed:
+		err = ErrClosed
+	case g.queue != 0, h.deadline-now < h.patience/4: // With so little time it would probably end in doubt.
+		return host.Forever, nil
+	}
+	h.ended = true
+	return 0, err
+}
+
+// AwaitGate is HoldBack for a goroutine that can wait.
+func (p *Pool) AwaitGate(ctx context.Context, object string, errand Errand) error {
+	signal := p.rt.NewSignal()
+	for h := p.HoldBack(ctx, object, errand, signal); ; {
+		wait, err := h.Advance(ctx)
+		if wait == 0 {
+			return err
+		}
+		signal.Wait(ctx, wait)
+	}
 }

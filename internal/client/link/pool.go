@@ -48,7 +48,7 @@ type Pool struct {
 	mover    mover
 	leaver   leaver
 
-	heardOfQueue atomic.Bool
+	heardOfQueue atomic.Bool // Until this is set, no gate has ever been closed.
 
 	// What the authority has told this client.
 	clock    atomic.Int64 // This is the authority's Unix time when Elapsed was 0, in microseconds. It is 0 until the authority has said.

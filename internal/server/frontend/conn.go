@@ -46,6 +46,7 @@ type Conn struct {
 	signers               []uint64
 
 	unread    unread
+	gate      gate
 	readLate  bool          // Its last request had little or no time left when it was read, so a retry will probably follow.
 	busyUntil time.Duration // The client has been told not to expect a reply before then.
 	progress  time.Duration // This is when bytes last moved, or when the connection began to hold a buffer.

@@ -160,10 +160,7 @@ func (l *loop) markBusy(c *Conn, reply *pb.Reply) {
 	if reply.BusyForMs = uint32(l.busyFor / time.Millisecond); l.busyFor > 0 {
 		c.busyUntil = l.now + l.busyFor
 	}
-	reply.QueueMs = 0
-	if queue := l.rotation + l.answers.queueTime(); queue >= shortRotation {
-		reply.QueueMs = uint32(queue / time.Millisecond)
-	}
+	l.markQueue(c, reply)
 }
 
 // endTurn reports how long turns take. It needs two long ones in a row, since a pause of the whole process says nothing about what follows it.

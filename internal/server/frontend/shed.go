@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -73,6 +74,7 @@ func (u *unread) leastAge(request *pb.Request, now time.Duration) time.Duration 
 // shed ends a call that would be served too late, and reports whether it has.
 func (l *loop) shed(call *Call) bool {
 	c, patience := call.Conn, time.Duration(call.Request.PatienceMs)*time.Millisecond
+	c.gate.patienceMs = cmp.Or(call.Request.PatienceMs, c.gate.patienceMs)
 	left := patience - c.unread.leastAge(call.Request, l.now)
 	c.readLate = left < patience/4
 	// Commits give way first. A Resolve ends a caller's doubt, so it may use all of its time.

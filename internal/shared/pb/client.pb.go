@@ -1980,7 +1980,8 @@ type Reply struct {
 	SlowNode             bool           `protobuf:"varint,221,opt,name=slow_node,json=slowNode,proto3" json:"slow_node,omitempty"`                   // the node that sends this has a slow network or processor, so the client is better off at another
 	CiphertextKept       bool           `protobuf:"varint,223,opt,name=ciphertext_kept,json=ciphertextKept,proto3" json:"ciphertext_kept,omitempty"` // the next attempt on this connection may use ciphertext_of
 	BusyForMs            uint32         `protobuf:"varint,460,opt,name=busy_for_ms,json=busyForMs,proto3" json:"busy_for_ms,omitempty"`              // also in a notice: the node is behind with its reading, so silence for this long is no sign of a failure
-	QueueMs              uint32         `protobuf:"varint,580,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`                      // also in a notice: a new request would wait about this long in the node that sends this; 0 if that is short
+	QueueMs              uint32         `protobuf:"varint,580,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`                      // also in a notice: requests wait about this long in the node that sends this, which is long for this client
+	QueueEnded           bool           `protobuf:"varint,581,opt,name=queue_ended,json=queueEnded,proto3" json:"queue_ended,omitempty"`             // in a notice: they no longer do
 	MoveTo               string         `protobuf:"bytes,461,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`                          // in a notice: the node at this address has far fewer clients
 	Receiving            bool           `protobuf:"varint,222,opt,name=receiving,proto3" json:"receiving,omitempty"`                                 // in a notice: a request is taking long to arrive, and more of it has just come
 	EarliestMs           int64          `protobuf:"varint,60,opt,name=earliest_ms,json=earliestMs,proto3" json:"earliest_ms,omitempty"`              // as in Hello; comes with keys, with TOO_OLD, and in a notice
@@ -2165,6 +2166,13 @@ func (x *Reply) GetQueueMs() uint32 {
 		return x.QueueMs
 	}
 	return 0
+}
+
+func (x *Reply) GetQueueEnded() bool {
+	if x != nil {
+		return x.QueueEnded
+	}
+	return false
 }
 
 func (x *Reply) GetMoveTo() string {
@@ -2888,7 +2896,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\x96\x0f\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xb8\x0f\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -2908,7 +2916,9 @@ const file_client_proto_rawDesc = "" +
 	"\tslow_node\x18\xdd\x01 \x01(\bR\bslowNode\x12(\n" +
 	"\x0fciphertext_kept\x18\xdf\x01 \x01(\bR\x0eciphertextKept\x12\x1f\n" +
 	"\vbusy_for_ms\x18\xcc\x03 \x01(\rR\tbusyForMs\x12\x1a\n" +
-	"\bqueue_ms\x18\xc4\x04 \x01(\rR\aqueueMs\x12\x18\n" +
+	"\bqueue_ms\x18\xc4\x04 \x01(\rR\aqueueMs\x12 \n" +
+	"\vqueue_ended\x18\xc5\x04 \x01(\bR\n" +
+	"queueEnded\x12\x18\n" +
 	"\amove_to\x18\xcd\x03 \x01(\tR\x06moveTo\x12\x1d\n" +
 	"\treceiving\x18\xde\x01 \x01(\bR\treceiving\x12\x1f\n" +
 	"\vearliest_ms\x18< \x01(\x03R\n" +

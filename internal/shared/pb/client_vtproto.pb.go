@@ -738,6 +738,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.CiphertextKept = m.CiphertextKept
 	r.BusyForMs = m.BusyForMs
 	r.QueueMs = m.QueueMs
+	r.QueueEnded = m.QueueEnded
 	r.MoveTo = m.MoveTo
 	r.Receiving = m.Receiving
 	r.EarliestMs = m.EarliestMs
@@ -2445,6 +2446,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.QueueMs != that.QueueMs {
+		return false
+	}
+	if this.QueueEnded != that.QueueEnded {
 		return false
 	}
 	if this.NoNewRecords != that.NoNewRecords {
@@ -4709,6 +4713,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.QueueEnded {
+		i--
+		if m.QueueEnded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.QueueMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueMs))
 		i--
@@ -6503,6 +6519,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.QueueMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueMs))
+	}
+	if m.QueueEnded {
+		n += 3
 	}
 	if m.NoNewRecords {
 		n += 3
@@ -11938,6 +11957,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 581:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QueueEnded = bool(v != 0)
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoNewRecords", wireType)
@@ -18228,6 +18267,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 581:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QueueEnded = bool(v != 0)
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoNewRecords", wireType)

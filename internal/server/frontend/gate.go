@@ -1,0 +1,57 @@
+package frontend
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// A loop names its queue to the clients whose patience is short beside it. Their libraries then hold new commits back,
+// which costs the node nothing, and leaves nobody in doubt. Whenever it has caught up, it calls a few of them back, oldest first.
+// See journal/shedding-late-calls.md.
+
+// A loop calls back so many clients in each such time.
+const callsBack, callBackEvery = 16, time.Millisecond
+
+// gates are the connections of a loop that have been told of its queue.
+type gates struct {
+	told         []*Conn // Each is here once at most. Some may have heard since that the queue has ended.
+	nextCallBack time.Duration
+}
+
+// gate is one connection's part in that.
+type gate struct {
+	patienceMs uint32 // This is from its last request that had any.
+	closed     bool   // The last that it was sent named a queue. Invariant: it is then listed.
+	listed     bool   // It is in told.
+}
+
+// markQueue sees each reply, and each notice that the loop is behind.
+func (l *loop) markQueue(c *Conn, reply *pb.Reply) {
+	g, queue := &c.gate, l.rotation+l.answers.queueTime()
+	patience := time.Duration(g.patienceMs) * time.Millisecond
+	g.closed = queue >= shortRotation && patience > 0 && patience < pb.PatientQueues*queue && c.account.key.role == pki.Client
+	if reply.QueueMs = 0; !g.closed {
+		return
+	}
+	if reply.QueueMs = uint32(queue / time.Millisecond); !g.listed {
+		g.listed, l.told = true, append(l.told, c)
+	}
+}
+
+// callBack follows each turn's reading.
+func (l *loop) callBack() {
+	if len(l.told) == 0 || l.now < l.nextCallBack || l.behind || l.answers.queueTime() >= shortRotation {
+		return
+	}
+	l.nextCallBack = l.now + callBackEvery
+	for called := 0; called < callsBack && len(l.told) > 0; {
+		c := l.told[0]
+		if l.told[0], l.told = nil, l.told[1:]; c.gate.closed && c.socket != nil {
+			l.push(c, &pb.Reply{QueueEnded: true}, nil)
+			called++
+		}
+		c.gate.closed, c.gate.listed = false, false
+	}
+}
