@@ -30,6 +30,7 @@ const (
 )
 
 // closedPatiences is how long a gate stays closed to a call, as a multiple of the time that the call has.
+// It never does for longer than maxBusy, since its node may have died.
 const closedPatiences = 3
 
 // gate is what a connection's node has said of its queue. The zero value is open.
@@ -64,8 +65,9 @@ type Holdback struct {
 	gate     *gate
 	wake     host.Notifier
 	patience time.Duration // The call had this much time when it came.
-	deadline time.Duration
-	ended    bool
+	// The gate lets it through at until, whatever the node says.
+	until, deadline time.Duration
+	ended           bool
 }
 
 // HoldBack returns nil if a call on the object may go on at once. One without a deadline always may.
@@ -82,11 +84,12 @@ func (p *Pool) HoldBack(ctx context.Context, object string, errand Errand, wake 
 		return nil
 	}
 	g := &c.gate
-	if now-g.closedAt >= time.Duration(gcK*float64(patience)) {
+	until := g.closedAt + min(time.Duration(gcK*float64(patience)), maxBusy)
+	if now >= until {
 		g.closedAt = 0
 		return nil
 	}
-	h := &Holdback{pool: p, gate: g, wake: wake, patience: patience, deadline: now + patience}
+	h := &Holdback{pool: p, gate: g, wake: wake, patience: patience, until: until, deadline: now + patience}
 	for len(g.held) > 0 && g.held[0].ended {
 		g.held = g.held[1:]
 	}
@@ -106,8 +109,12 @@ func (h *Holdback) Advance(ctx context.Context) (wait time.Duration, err error) 
 		err = fmt.Errorf("the cluster is overloaded, so nothing was sent: %w", context.Cause(ctx))
 	case h.pool.closed:
 		err = ErrClosed
-	case g.queue != 0, h.deadline-now < h.patience/4: // With so little time it would probably end in doubt.
+	case g.queue != 0 && now < h.until:
+		return h.until - now, nil
+	case h.deadline-now < max(h.patience/4, time.Duration(WriteUnderWay)*g.queue): // It would probably end in doubt.
 		return host.Forever, nil
+	default:
+		g.closedAt = 0
 	}
 	h.ended = true
 	return 0, err
