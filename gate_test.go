@@ -47,7 +47,7 @@ func TestGateHoldsBackNeitherPatientWritesNorResolvesNorReads(t *testing.T) {
 		func(s *stage, c *Client) { s.expect(Committed)(c.Put(s.deadlineIn(2*time.Second), object, nil)) },
 		func(s *stage, c *Client) {
 			id, _ := c.NewID(s.ctx)
-			s.expect(Closed)(c.Resolve(s.deadlineIn(time.Second), object, id))
+			s.expect(Closed)(c.Resolve(s.deadlineIn(300*time.Millisecond), object, id))
 		},
 		func(s *stage, c *Client) {
 			_, err := c.Head(s.deadlineIn(time.Second), object)
@@ -61,15 +61,6 @@ func TestGateHoldsBackNeitherPatientWritesNorResolvesNorReads(t *testing.T) {
 			s.equal("it was prompt", s.Now()-began < 200*time.Millisecond, true)
 		})
 	}
-}
-
-func TestResolveThatWouldExpireInTheQueueIsHeldBack(t *testing.T) {
-	play(t, func(s *stage) {
-		c := s.clientBehindQueue()
-		id, _ := c.NewID(s.ctx)
-		s.expect(Unknown)(c.Resolve(s.deadlineIn(300*time.Millisecond), object, id))
-		s.equal("requests", len(s.calls()), 0)
-	})
 }
 
 func TestHeldWriteGoesOnWhenTheQueueOrTheConnectionEnds(t *testing.T) {

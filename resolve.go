@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -85,9 +84,6 @@ func (k *call) settle(ctx context.Context, id ID, saved *Request) Verdict {
 }
 
 func (k *call) resolve(ctx context.Context, id ID) (*fact, error) {
-	if err := k.pool.AwaitGate(ctx, k.object, link.Resolving); err != nil {
-		return nil, err
-	}
 	_, facts, err := k.ask(ctx, &pb.Request{Call: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: id[:]}}})
 	if err != nil {
 		return nil, err

@@ -17,14 +17,13 @@ import (
 // Each connection has a gate. Its node closes that by naming a queue, and opens it by saying that the queue has ended.
 // A gate that has long been closed lets calls through until the next reply. See journal/shedding-late-calls.md.
 
-// Errand says what a call is about to send. A closed gate holds the call back if it has less time left than so many queues.
+// Errand says how far a write has got. A closed gate holds it back if it has less time left than so many queues.
+// No other call is held back, least of all one that ends a doubt.
 type Errand int
 
 const (
-	// NewWrite gives way first.
+	// NewWrite has cost the cluster nothing so far.
 	NewWrite Errand = pb.PatientQueues
-	// Resolving ends a caller's doubt.
-	Resolving Errand = 3
 	// WriteUnderWay has got through the gate, and then fetched keys.
 	WriteUnderWay Errand = 2
 )
@@ -118,16 +117,4 @@ func (h *Holdback) Advance(ctx context.Context) (wait time.Duration, err error) 
 	}
 	h.ended = true
 	return 0, err
-}
-
-// AwaitGate is HoldBack for a goroutine that can wait.
-func (p *Pool) AwaitGate(ctx context.Context, object string, errand Errand) error {
-	signal := p.rt.NewSignal()
-	for h := p.HoldBack(ctx, object, errand, signal); ; {
-		wait, err := h.Advance(ctx)
-		if wait == 0 {
-			return err
-		}
-		signal.Wait(ctx, wait)
-	}
 }
