@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -150,6 +151,9 @@ func (w *Call) Advance(ctx context.Context) (_ *pb.Reply, wait time.Duration, _ 
 			pause += host.Jitter(2 * min(time.Duration(w.reply.RetryAfterMs)*time.Millisecond, maxRetryAfter))
 		case status == pb.Reply_UNAVAILABLE || status == pb.Reply_NOT_LEADER:
 			w.last = fmt.Errorf("the shard is unavailable: %q", w.reply.Detail)
+			if os.Getenv("TRIPS") != "" {
+				pause += host.Jitter(time.Duration(min(2*w.tries, 8)) * w.pool.RoundTrip())
+			}
 		default:
 			return w.reply, 0, nil
 		}

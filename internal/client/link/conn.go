@@ -214,6 +214,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		p.spreadTo(c, reply.MoveTo, now)
 	}
 	w := c.pending[reply.Tag]
+	dbgReply(reply, w, now) //DBG
 	served := w != nil && reply.Status == pb.Reply_OK
 	recovered := served && p.search.stuck.clearedBy(w, now)
 	if reply.SlowNode {
@@ -315,6 +316,7 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 		}
 		p.lastTag++
 		c.ping.tag, c.ping.sentAt, c.ping.behind = p.lastTag, now, 0
+		dbg(">ping", 1) //DBG
 		for _, w := range c.pending {
 			c.ping.behind = max(c.ping.behind, w.size)
 		}

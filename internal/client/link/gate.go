@@ -83,7 +83,7 @@ func (p *Pool) HoldBack(ctx context.Context, object string, errand Errand, wake 
 		return nil
 	}
 	g := &c.gate
-	until := g.closedAt + min(closedPatiences*patience, maxBusy)
+	until := g.closedAt + min(time.Duration(gcK*float64(patience)), maxBusy)
 	if now >= until {
 		g.closedAt = 0
 		return nil

@@ -78,6 +78,7 @@ func (p *Pool) write(c *conn, w *Call, now time.Duration) {
 		w.request.SentMs = uint32(now / time.Millisecond)
 	}
 	w.copies++
+	dbgSend(w) //DBG
 	c.wire.SendAfter(w.message(), c.gap())
 }
 

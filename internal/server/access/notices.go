@@ -1,6 +1,8 @@
 package access
 
 import (
+	"os"
+	"strconv"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -19,6 +21,9 @@ const (
 
 // burstFor is the size of burst that tells so many connections in about a time, or as quickly as allowed if that is 0.
 func burstFor(connections int, within time.Duration) int {
+	if n, err := strconv.Atoi(os.Getenv("BURST")); err == nil {
+		return n
+	}
 	if within <= 0 {
 		return mostBurst
 	}

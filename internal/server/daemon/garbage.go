@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"strconv"
 	"time"
 )
 
@@ -21,6 +22,10 @@ const (
 // garbagePercent is the value of GOGC for a heap. It changes in large steps, since setting it stops the process for a moment.
 func garbagePercent(live, scanned uint64) int {
 	percent := uint64(usualPercent)
+	floor, _ := strconv.Atoi(os.Getenv("GCFLOOR"))
+	for percent < 800 && live*percent/100 < uint64(floor)<<20 {
+		percent *= 2
+	}
 	for percent > leastPercent && live*percent/100 > max(leastRoom, roomPerScanned*scanned) {
 		percent /= 2
 	}

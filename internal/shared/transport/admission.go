@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,8 @@ import (
 
 // Clients' handshakes wait in one line. The limiter bounds how many compute at once, and the pace in this file
 // how many begin in a second. See journal/admitting-handshakes.md.
+
+var noPace = os.Getenv("NOPACE") != ""
 
 // Strain says how the clients that are already connected to a machine are faring.
 type Strain int
@@ -58,6 +61,9 @@ func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	admitted := c.turn.begin(l.limiter, func() bool {
 		if accepted.hungUp() || unwelcome() {
 			return false
+		}
+		if noPace {
+			return true
 		}
 		time.Sleep(l.pace.next(time.Now(), l.strain(), cap(l.limiter.slots)))
 		return true
