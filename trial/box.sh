@@ -12,4 +12,5 @@ profiled() { benchmarks/faults.sh "${@:3}" 2>&1 | while read -r l; do echo "$l";
  perf report -i /tmp/perf.data --children -g none --stdio --sort sym 2>/dev/null | awk '{print $1,$4}' | grep -E 'Serve.func1$|ed25519.(sign|verify)$|serverSharedSecret$|loop\).(run|sign)$|gcBgMarkWorker$|gcAssistAlloc$|member\).run$|runtime.(mcall|sysmon|mallocgc|newstack)$|sendSigns|do_syscall_64|asm_exc_page|Dialer\).measure$|sendSessionTickets|node\).accept$|Listener\).Serve$|Conn\).write$|futex$|ReceiveRaft$|server/(anchor|wal|store|cluster|peer)\.' | sed 's|[^ ]*/||;s|[(*)%]||g' | head -32 | xargs; }
 brief() { grep -E '^(status|time to|cost of the|everyone|with no|Every|an emerg|scheduled|commits of|the largest)|rror|fail' | sed 's/ and every pending verdict//;s/connections and/c/;s/handshakes for each of/h/;s/all work took//;s/verdicts//;s/ ms//g' | cut -c1-150; }
 run() { benchmarks/faults.sh "$@" 2>&1 | brief; }
+away() { NODES=5 PARTS=4 benchmarks/failover.sh "$@" --fleet --keep --series 2>&1 | awk '/^ +[0-9]+ /{printf "%s:%.1f/%d ", $1, $3/1000, $6} /^offered|rror/{print}'; }
 echo "${!n}"; eval "${!n}"; exit 0

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,9 @@ func (l *lateness) judge(now time.Duration, usualDelay func() time.Duration) (st
 	counting := l.counts(now)
 	if l.until.Store(int64(now + timeCommitsFor)); !counting {
 		l.limit.Store(int64(max(lateAfter, usualDelays*usualDelay())))
+		if d, err := time.ParseDuration(os.Getenv("LATE")); err == nil {
+			l.limit.Store(int64(d))
+		}
 	}
 	if now-l.since >= strainWindow {
 		late, commits := l.late.Swap(0), l.commits.Swap(0)
