@@ -174,3 +174,15 @@ On one quiet host, trial builds with huge pages on some or all nodes held 130,00
 | 96 shards on 24 nodes, for 10 s | 20; 41; 362 | 38; 140; 372 | 16; 29.6; 322 |
 
 The next step is to repeat them on a quiet host. The text's tail was alike in all three turns, so it may be our own, and has not been traced.
+
+## Once more, on a quieter host
+
+These runs are of `98004ff4`, with no wrong answer. Valkey was to run in turns with them, but that command failed each time, and we had not kept its error.
+
+| Core-seconds stolen | 130,000/s: p50 and p99 in ms, and µs | 20,000/s: p50 and p99 in ms |
+|--:|---|---|
+| 13.5 | 24.2, 52.8, 73.6 | 5.24, 10.38 |
+| 1.0 | 20.8, 49.0, 71.2 | 4.57, 8.98 |
+| 1.7 | 20.7, 47.9, 71.5 | 5.06, 10.26 |
+
+So the seconds of the starved runs did not come back, and both goals are missed by a few percent.

@@ -101,3 +101,8 @@ The command is `SERVER_CPUS=0-3 LOAD_CPUS=4-31 benchmarks/ledgerlock.sh 24000 --
 | `6592b57c` on another VM, at 90,000/s with `--objects-each 3` | 8 | 12, 5, 24, 31, 26, 32, 28, 17 | About 75% | 1,044, 20 |
 
 In the first run p99 was already 82 to 93 ms at 24,000/s, so its own peak was lower. The goal was met in one run of two, which does not count. The dips are 5 s apart, as the rotations are.
+
+## The rotation storm on a quiet machine
+
+At `737d7379`, with everything on five cores and the data on a disk, it failed two runs of three, with 14 and 18 violations. Those that we saw were waits of up to 35 s, against the bound of 30.
+So other work on the machine is not the whole cause. We ran no earlier build there, and have not traced it.
