@@ -12,7 +12,7 @@ At 70% of the peak, a node that was away for 3 s made calls wait 3 to 15 s. The 
 
 | Part | How | What was rejected |
 |---|---|---|
-| A deputy for each group (`replica/succession.go`) | It is worked out from the map, so that one node's groups are dealt out evenly. It campaigns after 11 ticks, in place of 10 to 19. If a member with a longer log wins, that hands over at once. | Holding the other followers back. That slows the election whenever the deputy is dead or behind. |
+| A deputy for each group (`replica/election_deputy.go`) | It is worked out from the map, so that one node's groups are dealt out evenly. It campaigns after 11 ticks, in place of 10 to 19. If a member with a longer log wins, that hands over at once. | Holding the other followers back. That slows the election whenever the deputy is dead or behind. |
 | Catching up from the segments (`replica/history.go`, `catchup.go`) | A member remembers where it wrote each entry. Raft gets no old entry until a goroutine has read it back, so it never waits for the disk. | Keeping more in memory, which was the fix before: up to 384 MiB, or under 3 s of this load. It is deleted. |
 | Nothing stale after a pause (`nodeenv/standstill.go`) | For half a time-out after its process has stood still, a node answers "busy". | Dropping the requests of closed connections. The close may wait behind a full socket, or at a proxy. |
 | Nothing stale after a partition (`transport/abort.go`) | That node has not stood still. So whoever gives up a silent connection resets it, and the kernel sends nothing again. | |

@@ -17,7 +17,7 @@ Heartbeats and pings waited behind the entry on the one connection for Raft. The
 ## Fix
 
 A link counts as backlogged while parts of a long frame keep arriving and the sender's health report is overdue (`health/backlog.go`).
-A follower's election clock then stands still. Its node sends receipts, which keep the connection open and the leader in office (`peer/receipts.go`, `replica/backlog.go`).
+A follower's election clock then stands still. Its node sends receipts, which keep the connection open and the leader in office (`peer/receipts.go`, `replica/election_backlog.go`).
 A dead node sends no bytes, and the next report ends the excuse, so a dead replica on a busy node is still missed.
 
 We did not give heartbeats a connection of their own. Raft may send a probing append again for each answer to one, which would fill a slow link with copies.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** It woke to a write that had waited 385 ms, whose anchors' answers it had not read yet. Its followers' last reports were from before the trouble, so it took itself for stuck.
 
-**Fix.** The time by which a tick is late does not count towards that (`replica/slowness.go`). A write that really hangs is found at the next tick.
+**Fix.** The time by which a tick is late does not count towards that (`replica/handover_slow.go`). A write that really hangs is found at the next tick.
 
 **Test.** `scenario.TestALeaderDoesNotTakeAPauseForAHungDisk`.
 

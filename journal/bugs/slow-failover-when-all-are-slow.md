@@ -16,7 +16,7 @@ The time-outs stretch with the round trip, to at most 4.8 s. An election, its an
 
 ## Fix
 
-Split votes are fixed. A member that grants a rival's pre-vote puts off its own campaign, once in a term (`replica/rivals.go`).
+Split votes are fixed. A member that grants a rival's pre-vote puts off its own campaign, once in a term (`replica/election_rivals.go`).
 With round trips of 2 s, the first commit after a kill came after 23 to 49 s before, and after more than 34 s in 12 of 24 runs. It now comes after 22 to 29 s, in 60 runs.
 The rule holds on quick links too, where `TestALargeCallLeavesASilentLeaderOnceThereIsAnother` had met a split vote with seed 96. At first a follower also gave up a leader whose link was only backlogged, which added elections where all links are thin.
 

@@ -25,10 +25,10 @@ The margin now ends at four times the peers' delay, and 15 ms more. The nodes th
 A node whose round trips alone are far longer than its peers' gives way once it is twice as slow, however busy they are (`health/judge.go`). With 100 ms more delay, one had kept its shards beside peers that took 110 ms.
 
 The late handover showed with 5 of 100 seeds. It needs an acknowledgement and then an order to cross the lossy links, and it was given up and begun again when those took over 0.6 s.
-Now the healthy followers of a leader that reports itself slow elect one of themselves, if it still leads half a time-out later (`replica/takeover.go`). That needs no further message from it.
+Now the healthy followers of a leader that reports itself slow elect one of themselves, if it still leads half a time-out later (`replica/election_takeover.go`). That needs no further message from it.
 At first they also did so when its link was backlogged. With all links thin, each leader was then replaced in turn.
 
-In one more run, the lossy node deposed its healthy successor. Raft had counted a late answer to an earlier pre-vote for the next term. Such answers are now dropped (`replica/rivals.go`).
+In one more run, the lossy node deposed its healthy successor. Raft had counted a late answer to an earlier pre-vote for the next term. Such answers are now dropped (`replica/election_rivals.go`).
 
 ## Test
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A follower's election clock stood still for as long as the leader's long entries kept arriving. The leader could not hand over either, since no follower had caught up.
 
-**Fix.** After 20 election time-outs of backlog, a follower's clock runs again, if it has links to a majority that have not lately been backlogged (`replica/backlog.go`).
+**Fix.** After 20 election time-outs of backlog, a follower's clock runs again, if it has links to a majority that have not lately been backlogged (`replica/election_backlog.go`).
 An idle link does not show its width, so only trying another leader can tell. If that one's links are thin too, it stays.
 
 **Test.** `scenario.TestALeaderWhoseOwnLinksAloneAreThinIsReplaced` and `scenario.TestLeadersAreNotReplacedInTurnWhenAllLinksAreThin`. The case above took 6.1 s in one run.

@@ -5,7 +5,7 @@
 // (reports.go). If it is much slower than most of them, it says so until it has proved healthy (judge.go).
 // So each node has one judge, which is itself, and when all are slow, none is. The distance between sites counts in neither measurement.
 //
-// What follows from that is decided elsewhere: who leads (replica/slowness.go), and where clients connect (access/slow.go).
+// What follows from that is decided elsewhere: who leads (replica/handover_slow.go), and where clients connect (access/slow.go).
 // It changes only who does the work and when, so no safety rule depends on it. See journal/slow-machines.md.
 //
 // A node has one Judge, which any goroutine may use.

@@ -3,15 +3,18 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // The member applies entries itself for as long as that needs only memory, as it does for new commits. At the first
@@ -41,10 +44,6 @@ const (
 	slowRead = 250 * time.Microsecond
 	// parallelReads is about as many as keep a disk busy.
 	parallelReads = 32
-	// laggingHint, as the index in the answer to a heartbeat, says that the follower must not be made the leader:
-	// it is far behind in applying, its store is damaged, or its node is stopping.
-	// Raft ignores that field there.
-	laggingHint = 1
 )
 
 // applyState is how far the member is with the entry that it has last begun. An entry that needs the
@@ -62,18 +61,36 @@ const (
 	applyFailed
 )
 
-// midEntry reports whether the store holds only a part of an entry. Then neither a checkpoint nor
-// another entry may begin.
-func (a *applier) midEntry() bool { return a.applying == inBackground || a.applying == applyFailed }
-
+// applier passes committed entries, and complete rounds of reads, to the state machine.
 type applier struct {
-	committed []*raftpb.Entry // These wait to be applied. No element is overwritten, so a reader may look at them.
-	runs      []committedRun  // This is how Raft handed them over.
-	applying  applyState
-	overfull  bool // So much waits behind it that the member takes no more entries.
-	reader    reader
-	movedAt   time.Duration   // This is about when that goroutine last made progress.
-	lagging   map[uint64]bool // This is what each follower has last said of itself.
+	*group
+	replica interface {
+		fitsNewStore() bool
+		noteApplying(e *raftpb.Entry) wal.Place
+	}
+	proposer interface {
+		takeCalls(e *raftpb.Entry, serial uint64) (calls []Call)
+		takeReads(applied uint64) (_ []Call, ok bool)
+	}
+	checkpointer interface{ noteApplied(e *raftpb.Entry) }
+	membership   interface {
+		applyChange(index uint64, change *raftpb.ConfChange, members *pb.Members)
+	}
+	handover interface{ abdicate() }
+
+	machine    Machine
+	state      *store.Store
+	earlyReads *earlyReads
+	blockedAt  uint64 // The store could not apply this entry when the replica was last in its group. Otherwise it is 0.
+
+	entry       Entry // This is reused for each entry.
+	appliedTerm uint64
+	committed   []*raftpb.Entry // These wait to be applied. No element is overwritten, so a reader may look at them.
+	runs        []committedRun  // This is how Raft handed them over.
+	applying    applyState
+	overfull    bool // So much waits behind it that the member takes no more entries.
+	reader      reader
+	movedAt     time.Duration // This is about when that goroutine last made progress.
 	blockedEntry
 }
 
@@ -83,77 +100,152 @@ type committedRun struct {
 	response *raftpb.Message
 }
 
+// midEntry reports whether the store holds only a part of an entry. Then neither a checkpoint nor
+// another entry may begin.
+func (a *applier) midEntry() bool { return a.applying == inBackground || a.applying == applyFailed }
+
+// busy reports whether another goroutine is applying an entry.
+func (a *applier) busy() bool { return a.applying == inBackground }
+
+func (a *applier) isOverfull() bool { return a.overfull }
+
+// lastTerm is the term of the entry that was begun last.
+func (a *applier) lastTerm() uint64 { return a.appliedTerm }
+
 // queueCommitted takes Raft's request to apply some entries.
-func (m *member) queueCommitted(apply *raftpb.Message) {
-	if len(m.committed) == 0 {
-		m.committed = slices.Clip(apply.Entries)
+func (a *applier) queueCommitted(apply *raftpb.Message) {
+	if len(a.committed) == 0 {
+		a.committed = slices.Clip(apply.Entries)
 	} else {
-		m.committed = append(m.committed, apply.Entries...)
+		a.committed = append(a.committed, apply.Entries...)
 	}
-	m.runs = append(m.runs, committedRun{apply.Entries, m.Runtime.Elapsed(), apply.Responses[0]})
+	a.runs = append(a.runs, committedRun{apply.Entries, a.Runtime.Elapsed(), apply.Responses[0]})
 }
 
 // tellApplied brings Raft up to date, also in the middle of a run. It must come before Raft or a checkpoint does anything more:
 // Raft reads the entries that it takes to be unapplied, and silently drops a change of members while the last is among them.
-func (m *member) tellApplied() {
-	for len(m.runs) > 0 && m.runs[0].entries[0].GetIndex() <= m.applied.Load() {
-		run := &m.runs[0]
-		done := min(int(m.applied.Load()-run.entries[0].GetIndex())+1, len(run.entries))
+func (a *applier) tellApplied() {
+	for len(a.runs) > 0 && a.runs[0].entries[0].GetIndex() <= a.applied.Load() {
+		run := &a.runs[0]
+		done := min(int(a.applied.Load()-run.entries[0].GetIndex())+1, len(run.entries))
 		run.response.Entries, run.entries = run.entries[:done], run.entries[done:]
-		_ = m.raft.Step(run.response) // It refuses no message of its own.
+		_ = a.raft.Step(run.response) // It refuses no message of its own.
 		if len(run.entries) == 0 {
-			m.runs = slices.Delete(m.runs, 0, 1)
+			a.runs = slices.Delete(a.runs, 0, 1)
 		}
 	}
 }
 
-// applyCommitted applies entries until none is left, or one needs the disk.
-func (m *member) applyCommitted(ctx context.Context) error {
-	for len(m.committed) > 0 && !m.midEntry() {
-		e := m.committed[0]
-		m.committed = m.committed[1:]
-		err := m.applyAny(e)
+// applyQueued applies entries until none is left, or one needs the disk.
+func (a *applier) applyQueued(ctx context.Context) error {
+	for len(a.committed) > 0 && !a.midEntry() {
+		e := a.committed[0]
+		a.committed = a.committed[1:]
+		err := a.applyAny(e)
 		if errors.Is(err, ErrNeedsDisk) {
-			m.finishInBackground(ctx)
+			a.finishInBackground(ctx)
 		} else if err != nil {
-			m.applying = applyFailed
+			a.applying = applyFailed
 			return err
 		}
 	}
-	m.tellApplied()
-	m.noteLeader()
-	m.checkpointIfDue()
+	a.tellApplied()
 	return nil
 }
 
-func (m *member) finishInBackground(ctx context.Context) {
-	r, ahead := &m.reader, m.committed
-	m.applying, m.movedAt = inBackground, m.Runtime.Elapsed()
-	m.Runtime.Go(func() {
+// applyAny applies an entry of either type.
+func (a *applier) applyAny(e *raftpb.Entry) error {
+	if e.GetType() == raftpb.EntryNormal {
+		return a.apply(e)
+	}
+	change, members := new(raftpb.ConfChange), new(pb.Members)
+	if proto.Unmarshal(e.Data, change) != nil || members.UnmarshalVT(change.Context) != nil {
+		return fmt.Errorf("entry %d is malformed", e.GetIndex())
+	}
+	if err := a.apply(&raftpb.Entry{Index: e.Index, Term: e.Term}); err != nil {
+		return err
+	}
+	a.membership.applyChange(e.GetIndex(), change, members)
+	return nil
+}
+
+// apply passes a committed entry to the state machine.
+func (a *applier) apply(e *raftpb.Entry) error {
+	a.state.Begin(pointOf(e))
+	a.appliedTerm = e.GetTerm()
+	a.checkpointer.noteApplied(e)
+	place := a.replica.noteApplying(e)
+	if len(e.Data) > 0 { // A new leader's first entry is empty.
+		serial, err := a.entry.decode(e.GetIndex(), e.Data, place)
+		if err != nil {
+			return err
+		}
+		a.entry.Calls = a.proposer.takeCalls(e, serial)
+		if err := a.machine.Apply(&a.entry); err != nil {
+			return err
+		}
+	}
+	a.applied.Store(e.GetIndex())
+	return nil
+}
+
+// answerReads passes the rounds that are complete to the state machine, as an entry with no requests.
+func (a *applier) answerReads(ctx context.Context) error {
+	for !a.midEntry() {
+		applied := a.applied.Load()
+		calls, ok := a.proposer.takeReads(applied)
+		if !ok {
+			break
+		}
+		a.entry = Entry{Index: applied, TimeMillis: a.Runtime.Now().UnixMilli(), Requests: a.entry.Requests[:0], Calls: calls}
+		err := a.machine.Apply(&a.entry)
+		if errors.Is(err, ErrNeedsDisk) {
+			a.finishInBackground(ctx)
+		} else if err != nil {
+			a.applying = applyFailed
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *applier) finishInBackground(ctx context.Context) {
+	r, ahead := &a.reader, a.committed
+	a.applying, a.movedAt = inBackground, a.Runtime.Elapsed()
+	a.Runtime.Go(func() {
 		fetched := false
-		r.began = m.Runtime.Elapsed()
-		m.entry.beforeRead = func() {
-			if r.noteRead(m.Runtime); r.cold && !fetched {
-				m.prefetch(ctx, ahead)
-				fetched, r.cold, r.began = true, false, m.Runtime.Elapsed()
+		r.began = a.Runtime.Elapsed()
+		a.entry.beforeRead = func() {
+			if r.noteRead(a.Runtime); r.cold && !fetched {
+				a.prefetch(ctx, ahead)
+				fetched, r.cold, r.began = true, false, a.Runtime.Elapsed()
 			}
 		}
-		err := m.machine.Apply(&m.entry)
-		r.noteRead(m.Runtime)
-		m.inbox.Put(event{finished: &err})
+		err := a.machine.Apply(&a.entry)
+		r.noteRead(a.Runtime)
+		a.inbox.Put(event{finished: &err})
 	})
 }
 
 // finished takes the outcome of finishInBackground.
-func (m *member) finished(err error) error {
-	if m.overfull = false; err == nil {
-		m.applying = resumable
-		m.applied.Store(m.entry.Index)
-		m.tellApplied()
+func (a *applier) finished(err error) error {
+	if a.overfull = false; err == nil {
+		a.applying = resumable
+		a.applied.Store(a.entry.Index)
+		a.tellApplied()
 		return nil
 	}
-	m.applying = applyFailed
-	return m.failedToApply(err)
+	a.applying = applyFailed
+	return a.failedToApply(err)
+}
+
+// resume reports, once, that an entry has been finished in the background, so later ones may follow.
+func (a *applier) resume() bool {
+	if a.applying != resumable {
+		return false
+	}
+	a.applying = betweenEntries
+	return true
 }
 
 // reader is what the goroutines that finish entries know of the disk.
@@ -172,8 +264,8 @@ func (r *reader) noteRead(rt host.Runtime) {
 }
 
 // prefetch makes the reads for the rest of the current entry, and for some later ones.
-func (m *member) prefetch(ctx context.Context, ahead []*raftpb.Entry) {
-	r := &m.reader
+func (a *applier) prefetch(ctx context.Context, ahead []*raftpb.Entry) {
+	r := &a.reader
 	var later []store.Request
 	var decoded Entry
 	for _, e := range ahead {
@@ -182,8 +274,8 @@ func (m *member) prefetch(ctx context.Context, ahead []*raftpb.Entry) {
 			later, r.fetched = append(later, decoded.Requests...), e.GetIndex()
 		}
 	}
-	reads := m.machine.Prefetch(&m.entry, later)
-	goroutines := host.NewGroup(m.Runtime)
+	reads := a.machine.Prefetch(&a.entry, later)
+	goroutines := host.NewGroup(a.Runtime)
 	for first := range min(parallelReads, len(reads)) {
 		goroutines.Go(func() {
 			for i := first; i < len(reads) && ctx.Err() == nil; i += parallelReads {
@@ -224,42 +316,28 @@ func (e *earlyReads) waiting(now time.Duration) time.Duration {
 }
 
 // readWaiting is how long the member's entries, or its early reads, have stood still for the disk.
-func (m *member) readWaiting() time.Duration {
-	now := m.Runtime.Elapsed()
-	if m.applying != inBackground {
-		return m.earlyReads.waiting(now)
+func (a *applier) readWaiting() time.Duration {
+	now := a.Runtime.Elapsed()
+	if a.applying != inBackground {
+		return a.earlyReads.waiting(now)
 	}
-	return max(m.earlyReads.waiting(now), now-m.movedAt)
+	return max(a.earlyReads.waiting(now), now-a.movedAt)
 }
 
 // lags reports whether committed entries or early reads have waited so long that this member would keep callers waiting as a new leader.
-func (m *member) lags() bool {
-	now := m.Runtime.Elapsed()
-	return len(m.runs) > 0 && now-m.runs[0].at > m.ElectionTimeout/2 || m.earlyReads.waiting(now) > m.ElectionTimeout/2
+func (a *applier) lags() bool {
+	now := a.Runtime.Elapsed()
+	return len(a.runs) > 0 && now-a.runs[0].at > a.ElectionTimeout/2 || a.earlyReads.waiting(now) > a.ElectionTimeout/2
 }
 
 // reviewApplying runs on each tick.
-func (m *member) reviewApplying() {
-	if m.reader.moved.Swap(false) {
-		m.movedAt = m.Runtime.Elapsed()
+func (a *applier) reviewApplying() {
+	if a.reader.moved.Swap(false) {
+		a.movedAt = a.Runtime.Elapsed()
 	}
-	m.reviewBlockedEntry()
-	_, last := m.tail.end()
-	m.overfull = (m.applying == inBackground || m.blockedBy != nil) && m.tail.outweighs(m.applied.Load(), last.Index, 3*m.Sizes.Checkpoint)
-}
-
-// tellLag adds the hint to a message that is about to be sent.
-func (m *member) tellLag(message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgHeartbeatResp && (m.lags() || m.storeDamaged || m.retiring) {
-		message.Index = new(uint64(laggingHint))
-	}
-}
-
-// hearLag takes the hint from a message that has arrived.
-func (m *member) hearLag(message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgHeartbeatResp {
-		m.lagging[message.GetFrom()] = message.GetIndex() == laggingHint
-	}
+	a.reviewBlockedEntry()
+	_, last := a.tail.end()
+	a.overfull = (a.busy() || a.blocked()) && a.tail.outweighs(a.applied.Load(), last.Index, 3*a.Sizes.Checkpoint)
 }
 
 // An entry has a position for a record of each of its calls, beside those of one step of restating. Otherwise this does not compile.

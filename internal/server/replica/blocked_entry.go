@@ -6,8 +6,6 @@ import (
 	"math"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -44,52 +42,37 @@ func (r *Replica) fitsNewStore() bool {
 }
 
 // failedToApply returns the error with which the member leaves its group, or nil if it stays.
-func (m *member) failedToApply(err error) error {
-	if !errors.Is(err, store.ErrCorrupt) || m.fitsNewStore() {
+func (a *applier) failedToApply(err error) error {
+	if !errors.Is(err, store.ErrCorrupt) || a.replica.fitsNewStore() {
 		return err
 	}
-	blocked, leads := blockedEntryError{err, m.entry.Index}, m.raft.BasicStatus().RaftState == raft.StateLeader
+	blocked, leads := blockedEntryError{err, a.entry.Index}, a.isLeader()
 	switch {
-	case blocked.index == m.blockedAt && blocked.index > m.applied.Load(): // Otherwise it is a mere read.
-		m.blockedEntry = blockedEntry{blocked, m.Runtime.Elapsed() + host.Jitter(blockedFor*m.ElectionTimeout)}
+	case blocked.index == a.blockedAt && blocked.index > a.applied.Load(): // Otherwise it is a mere read.
+		a.blockedEntry = blockedEntry{blocked, a.Runtime.Elapsed() + host.Jitter(blockedFor*a.ElectionTimeout)}
 	case leads: // Its successor needs its vote, and has yet to hear that the entry is committed.
-		m.blockedEntry = blockedEntry{blocked, m.elections(1)}
+		a.blockedEntry = blockedEntry{blocked, a.elections(1)}
 	default:
 		return blocked
 	}
 	if leads {
-		m.abdicate()
+		a.handover.abdicate()
 	}
 	return nil
 }
 
-// abdicate hands over the lead without waiting for answers, to a sound follower if there is one.
-func (m *member) abdicate() {
-	var successor uint64
-	for _, id := range m.members.Voters {
-		if id != m.id && m.heardLately(id) && (successor == 0 || m.keepsUp(id)) {
-			successor = id
-		}
-	}
-	if successor != 0 {
-		m.handover = handover{retiring: m.retiring, successor: successor, ticksLeft: 2 * electionTicks, urgent: true}
-	}
-}
+// blocked reports whether the member stays in its group though it can't apply an entry.
+func (a *applier) blocked() bool { return a.blockedBy != nil }
 
 // reviewBlockedEntry runs on each tick.
-func (m *member) reviewBlockedEntry() {
-	if m.storeDamaged = m.storeDamaged || m.blockedAt != 0; m.blockedBy != nil && m.Runtime.Elapsed() >= m.stayUntil {
-		m.inbox.Put(event{damaged: m.blockedBy})
-	}
-	if m.storeDamaged && m.raft.BasicStatus().RaftState != raft.StateLeader {
-		for _, id := range m.members.Voters { // If it comes to lead, it first hears who is sound. Two such would trade the lead for ever.
-			m.lagging[id] = true
-		}
+func (a *applier) reviewBlockedEntry() {
+	if a.blocked() && a.Runtime.Elapsed() >= a.stayUntil {
+		a.inbox.Put(event{damaged: a.blockedBy})
 	}
 }
 
 // passDamage takes the store back to its last checkpoint, and then past an entry, if a peer's has got that far.
-func (r *repairer) passDamage(ctx context.Context, blocked blockedEntryError) error {
+func (r *Replica) passDamage(ctx context.Context, blocked blockedEntryError) error {
 	if r.blockedAt != blocked.index {
 		r.Logger.Error("catching up past a damaged row, since the disk has no room for a new store", "index", blocked.index, "error", blocked.error)
 	}
@@ -97,11 +80,17 @@ func (r *repairer) passDamage(ctx context.Context, blocked blockedEntryError) er
 	if err := r.openInPlace(); err != nil {
 		return r.orReplace(err)
 	}
-	r.blockedAt, r.importing, r.pastDamage = blocked.index, nil, false
+	r.blockedAt = blocked.index
 	r.Scrubber.Note(r.store.Load(), blocked.error, false) // This has the store replaced, once there is room.
-	for end := r.elections(blockedFor); r.Runtime.Elapsed() < end && r.store.Load().Stored().Index < blocked.index; {
+	return r.repairer.copyThrough(ctx, r.promise, blocked.index)
+}
+
+// copyThrough looks for a while for a peer whose store has reached an index, and copies from it.
+func (r *repairer) copyThrough(ctx context.Context, promise *pb.Promise, index uint64) error {
+	r.promise, r.importing, r.pastDamage = promise, nil, false
+	for end := r.elections(blockedFor); r.Runtime.Elapsed() < end && r.replica.currentStore().Stored().Index < index; {
 		for _, peer := range r.peers() {
-			if r.storedBy(ctx, peer.Node) < blocked.index {
+			if r.storedBy(ctx, peer.Node) < index {
 				continue
 			}
 			if err := r.copyFrom(ctx, peer.Node); !errors.As(err, new(sourceError)) {

@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 )
 
 // A follower that has been away under load lacks far more than its leader keeps in memory. If it had to copy a store, it would be
@@ -17,7 +19,11 @@ import (
 // expectedFor is for how many election time-outs a leader keeps the segments that a silent follower lacks.
 const expectedFor = 200
 
+// catchUp owns the history, and decides which segments the node keeps for followers.
 type catchUp struct {
+	*group
+	space interface{ isShort(follower uint64) bool }
+
 	history  history
 	joinedAt time.Duration
 	decoded  Entry  // This is scratch space for the history.
@@ -33,18 +39,27 @@ type loadedEntries struct {
 	err             error
 }
 
+// busy reports whether a goroutine is reading entries back.
+func (c *catchUp) busy() bool { return c.loading }
+
+// noteWritten takes each write of the member once it is anchored.
+func (c *catchUp) noteWritten(record *wal.Record) { c.history.note(record, &c.decoded) }
+
+// limitHistory bounds the memory that describes the entries before the tail.
+func (c *catchUp) limitHistory() { c.history.limit(c.Sizes.Keep / entryOverhead) }
+
 // loadForFollowers begins to read the next entries for a follower that is waiting for them. It runs in every turn of the member.
-func (m *member) loadForFollowers() {
-	h := &m.history
-	if m.loading || !h.wanted && len(h.loaded) == 0 {
+func (c *catchUp) loadForFollowers() {
+	h := &c.history
+	if c.loading || !h.wanted && len(h.loaded) == 0 {
 		return
 	}
 	var needed [][]*raftpb.Entry
 	var next loadedEntries
-	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		switch run := h.loadedFrom(p.Next); {
-		case p.Next > h.base.Index || p.Next <= h.first || m.silent(id):
-		case m.short[id]: // A copy waits for room, and leaves out what a retention has dropped.
+		case p.Next > h.base.Index || p.Next <= h.first || c.silent(id):
+		case c.space.isShort(id): // A copy waits for room, and leaves out what a retention has dropped.
 			h.forgetThrough(p.Next)
 		case p.State != tracker.StateReplicate:
 		case run != nil:
@@ -57,23 +72,23 @@ func (m *member) loadForFollowers() {
 		return
 	}
 	run := h.from(next.first)
-	m.loading = true
-	m.Runtime.Go(func() {
-		next.entries, next.err = readBack(m.Log.WAL, next.first, run)
-		m.inbox.Put(event{loaded: &next})
+	c.loading = true
+	c.Runtime.Go(func() {
+		next.entries, next.err = readBack(c.Log.WAL, next.first, run)
+		c.inbox.Put(event{loaded: &next})
 	})
 }
 
 // sendLoaded takes the entries that have been read back, and has Raft send them.
-func (m *member) sendLoaded(l *loadedEntries) {
-	if m.loading = false; l.err != nil {
-		m.Logger.Info("a follower must copy a store, since the log can't be read back", "follower_replica", l.follower, "error", l.err)
-		m.history.forgetThrough(l.first + uint64(len(l.entries)))
+func (c *catchUp) sendLoaded(l *loadedEntries) {
+	if c.loading = false; l.err != nil {
+		c.Logger.Info("a follower must copy a store, since the log can't be read back", "follower_replica", l.follower, "error", l.err)
+		c.history.forgetThrough(l.first + uint64(len(l.entries)))
 		return
 	}
-	m.history.loaded = append(m.history.loaded, l.entries)
-	if m.heardLately(l.follower) { // Raft looks for entries to send whenever a follower answers a heartbeat.
-		_ = m.raft.Step(Heartbeat{Answer: true, From: l.follower, To: m.id, Term: m.raft.BasicStatus().GetTerm()}.Message())
+	c.history.loaded = append(c.history.loaded, l.entries)
+	if c.heardLately(l.follower) { // Raft looks for entries to send whenever a follower answers a heartbeat.
+		_ = c.raft.Step(Heartbeat{Answer: true, From: l.follower, To: c.id, Term: c.raft.BasicStatus().GetTerm()}.Message())
 	}
 }
 
@@ -81,28 +96,37 @@ func (m *member) sendLoaded(l *loadedEntries) {
 // where none counts as heard before the time earliest.
 // One that lacks even the history's start counts as having that much: it is copying a store, and will need what follows.
 // The same goes for one that has been silent since before this leader's term.
-func (m *member) slowestHeardWithin(period, earliest time.Duration) uint64 {
+func (c *catchUp) slowestHeardWithin(period, earliest time.Duration) uint64 {
 	slowest := uint64(math.MaxUint64)
-	if m.raft.BasicStatus().RaftState != raft.StateLeader {
+	if !c.isLeader() {
 		return slowest
 	}
-	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if heardAt := max(m.heard[id], earliest); heardAt != 0 && m.Runtime.Elapsed()-heardAt < period && !m.short[id] {
-			slowest = min(slowest, max(p.Match, m.history.start()))
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if heardAt := max(c.heard[id], earliest); heardAt != 0 && c.Runtime.Elapsed()-heardAt < period && !c.space.isShort(id) {
+			slowest = min(slowest, max(p.Match, c.history.start()))
 		}
 	})
 	return slowest
 }
 
+// neededToCatchUp reports whether a follower may need the segments that only this leader keeps for it. A leader waits that long
+// for a follower that is catching up, but not for one that has been silent for awaitedTimeouts.
+func (c *catchUp) neededToCatchUp() bool {
+	return c.tooFarBehind(c.slowestHeardWithin(awaitedTimeouts*c.ElectionTimeout, 0))
+}
+
 // keepSegments tells the node's log which entries the followers lack, and reports whether that has freed any segments.
 // A disk that has less than another reserve to spare keeps none for them.
-func (m *member) keepSegments() (freed bool) {
-	slowest := m.slowestHeardWithin(expectedFor*m.ElectionTimeout, m.joinedAt)
-	if disk := m.Log.Disk(); slowest >= m.applied.Load() || disk.Spare() < disk.Reserve {
+func (c *catchUp) keepSegments() (freed bool) {
+	slowest := c.slowestHeardWithin(expectedFor*c.ElectionTimeout, c.joinedAt)
+	if disk := c.Log.Disk(); slowest >= c.applied.Load() || disk.Spare() < disk.Reserve {
 		slowest = math.MaxUint64
 	}
-	freed = m.keeping && slowest > m.keptFor
-	m.keeping, m.keptFor = slowest != math.MaxUint64, slowest
-	m.Log.WAL.KeepAfter(m.shard, slowest)
+	freed = c.keeping && slowest > c.keptFor
+	c.keeping, c.keptFor = slowest != math.MaxUint64, slowest
+	c.Log.WAL.KeepAfter(c.shard, slowest)
 	return freed
 }
+
+// releaseSegments is keepSegments, if any segments are being kept.
+func (c *catchUp) releaseSegments() (freed bool) { return c.keeping && c.keepSegments() }

@@ -4,7 +4,10 @@ import (
 	"context"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/background"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -18,7 +21,30 @@ const maxStartsHeld = 4
 // collectEvery is how often a store with a retention looks for what has become due, in election time-outs.
 const collectEvery = 3
 
+// checkpointer decides when the store takes what has been applied, and when it collects.
 type checkpointer struct {
+	*group
+	replica interface {
+		Leader() uint32
+		advise(s *store.Store) bool
+		noteRetentionConfirmed(at time.Duration)
+		tidy(write func() error) error
+	}
+	applier interface {
+		isOverfull() bool
+		midEntry() bool
+	}
+	catchUp interface {
+		keepSegments() (freed bool)
+		limitHistory()
+		releaseSegments() (freed bool)
+	}
+	throttle interface{ slowestInStep() uint64 }
+
+	state      *store.Store
+	collection *background.Job
+	retentionCheck
+
 	unstored      int           // This is the weight of the entries applied since the last checkpoint began.
 	limit         int           // The next checkpoint begins when unstored reaches this weight.
 	deadline      time.Duration // The next checkpoint begins at this time, if the limit is not reached first.
@@ -36,60 +62,72 @@ type checkpoint struct {
 	took time.Duration
 }
 
+// busy reports whether a checkpoint or a step of collection is running.
+func (c *checkpointer) busy() bool { return c.checkpointing }
+
+// noteApplied counts an entry towards the next checkpoint.
+func (c *checkpointer) noteApplied(e *raftpb.Entry) { c.unstored += weight(e) }
+
+// checkpointNow is checkpointIfDue without waiting for more entries to gather.
+func (c *checkpointer) checkpointNow() {
+	c.deadline = 0
+	c.checkpointIfDue()
+}
+
 // checkpointIfDue moves what has been applied into the store, in the background, and then compacts the log.
 // Between checkpoints it collects, so that neither a backlog nor an idle shard waits for them.
-func (m *member) checkpointIfDue() {
-	now := m.Runtime.Elapsed()
-	if m.unstored == 0 || m.limit == 0 {
+func (c *checkpointer) checkpointIfDue() {
+	now := c.Runtime.Elapsed()
+	if c.unstored == 0 || c.limit == 0 {
 		// At random, so that a node's replicas, and a shard's, take turns.
-		m.limit = m.Sizes.Checkpoint/2 + int(host.Random()%uint64(m.Sizes.Checkpoint/2+1))
-		m.deadline, m.taken = now+host.Jitter(checkpointEvery), m.Log.WAL.Taken()
+		c.limit = c.Sizes.Checkpoint/2 + int(host.Random()%uint64(c.Sizes.Checkpoint/2+1))
+		c.deadline, c.taken = now+host.Jitter(checkpointEvery), c.Log.WAL.Taken()
 	}
-	if !m.checkpointing && m.unstored-m.compacted > m.Sizes.Keep/4 {
-		m.compact()
+	if !c.checkpointing && c.unstored-c.compacted > c.Sizes.Keep/4 {
+		c.compact()
 	}
 	switch {
-	case m.checkpointing, m.midEntry():
-	case m.checkpointDue(now) && m.fitsCheckpoint(m.unstored):
-		m.unstored, m.limit, m.overdue = 0, 0, false
-		m.advise(m.state)
-		m.keepSegments()
-		write := m.state.Checkpoint()
-		m.inBackground(write)
-	case now >= m.nextCollect:
+	case c.checkpointing, c.applier.midEntry():
+	case c.checkpointDue(now) && c.fitsCheckpoint(c.unstored):
+		c.unstored, c.limit, c.overdue = 0, 0, false
+		c.replica.advise(c.state)
+		c.catchUp.keepSegments()
+		write := c.state.Checkpoint()
+		c.inBackground(write)
+	case now >= c.nextCollect:
 		// A store follows a retention only once that is durable, and whoever has just set one may be waiting for the space.
-		if contents := m.state.Retention().Contents; contents != m.contents {
-			m.contents, m.overdue = contents, m.overdue || m.unstored > 0
+		if contents := c.state.Retention().Contents; contents != c.contents {
+			c.contents, c.overdue = contents, c.overdue || c.unstored > 0
 		}
-		freed := m.keeping && m.keepSegments()
-		if m.nextCollect = m.elections(collectEvery); m.advise(m.state) && m.fitsCheckpoint(0) {
-			m.inBackground(m.state.Collect)
+		freed := c.catchUp.releaseSegments()
+		if c.nextCollect = c.elections(collectEvery); c.replica.advise(c.state) && c.fitsCheckpoint(0) {
+			c.inBackground(c.state.Collect)
 		} else if freed {
-			m.inBackground(func() error { return nil })
+			c.inBackground(func() error { return nil })
 		}
 	}
 }
 
 // nextChore is when a checkpoint or a step of collection may next be due, if no entry comes.
-func (m *member) nextChore() time.Duration {
-	if m.unstored > 0 {
-		return min(m.deadline, m.nextCollect)
+func (c *checkpointer) nextChore() time.Duration {
+	if c.unstored > 0 {
+		return min(c.deadline, c.nextCollect)
 	}
-	return m.nextCollect
+	return c.nextCollect
 }
 
 // checkpointDue also counts what the whole log has taken of a disk with little room, since one small entry can hold a segment.
-func (m *member) checkpointDue(now time.Duration) bool {
-	return m.unstored > 0 && (m.unstored >= min(m.limit, m.Sizes.Checkpoint) || now >= m.deadline || m.overdue ||
-		m.Log.WAL.Taken()-m.taken > m.Log.Disk().Batch())
+func (c *checkpointer) checkpointDue(now time.Duration) bool {
+	return c.unstored > 0 && (c.unstored >= min(c.limit, c.Sizes.Checkpoint) || now >= c.deadline || c.overdue ||
+		c.Log.WAL.Taken()-c.taken > c.Log.Disk().Batch())
 }
 
-func (m *member) inBackground(write func() error) {
-	m.checkpointing, m.answered = true, false
-	m.Runtime.Go(func() {
-		began := m.Runtime.Elapsed()
-		err := m.tidy(write)
-		m.inbox.Put(event{checkpointed: &checkpoint{err, m.Runtime.Elapsed() - began}})
+func (c *checkpointer) inBackground(write func() error) {
+	c.checkpointing, c.answered = true, false
+	c.Runtime.Go(func() {
+		began := c.Runtime.Elapsed()
+		err := c.replica.tidy(write)
+		c.inbox.Put(event{checkpointed: &checkpoint{err, c.Runtime.Elapsed() - began}})
 	})
 }
 
@@ -103,32 +141,32 @@ func (r *Replica) tidy(write func() error) error {
 	return r.Log.WAL.Collect()
 }
 
-func (m *member) checkpointed(c *checkpoint) error {
-	m.checkpointing, m.nextCollect = false, m.elections(collectEvery)
-	if m.state.Collecting() {
-		rest := max(m.collection.Charge(background.Routine, c.took), c.took) // Its steps are long.
-		if disk := m.Log.Disk(); disk.Spare() < disk.Reserve {               // Commits will soon wait for this very space.
-			rest = c.took
+func (c *checkpointer) checkpointed(done *checkpoint) error {
+	c.checkpointing, c.nextCollect = false, c.elections(collectEvery)
+	if c.state.Collecting() {
+		rest := max(c.collection.Charge(background.Routine, done.took), done.took) // Its steps are long.
+		if disk := c.Log.Disk(); disk.Spare() < disk.Reserve {                     // Commits will soon wait for this very space.
+			rest = done.took
 		}
-		m.nextCollect = m.Runtime.Elapsed() + rest
+		c.nextCollect = c.Runtime.Elapsed() + rest
 	}
-	m.compact()
-	return c.err
+	c.compact()
+	return done.err
 }
 
-func (m *member) compact() {
-	m.compacted = m.unstored
-	m.tail.compact(min(m.state.Stored().Index, m.slowestInStep()), m.Sizes.Keep)
-	m.history.limit(m.Sizes.Keep / entryOverhead)
+func (c *checkpointer) compact() {
+	c.compacted = c.unstored
+	c.tail.compact(min(c.state.Stored().Index, c.throttle.slowestInStep()), c.Sizes.Keep)
+	c.catchUp.limitHistory()
 }
 
 // swamped reports whether entries come much faster than they are applied, or than the store takes them.
 // The member then takes no more for a while, which bounds its memory.
-func (m *member) swamped() bool {
-	if m.Log.Disk().Short && m.unstored <= m.Sizes.Keep { // A checkpoint may be waiting for room, while reads and resolves go on.
-		return m.overfull
+func (c *checkpointer) swamped() bool {
+	if c.Log.Disk().Short && c.unstored <= c.Sizes.Keep { // A checkpoint may be waiting for room, while reads and resolves go on.
+		return c.applier.isOverfull()
 	}
-	return m.overfull || m.checkpointing && m.unstored > 3*m.Sizes.Checkpoint
+	return c.applier.isOverfull() || c.checkpointing && c.unstored > 3*c.Sizes.Checkpoint
 }
 
 // CheckpointSoon has the store take what has been applied, without waiting for more to gather.

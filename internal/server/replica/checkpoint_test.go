@@ -18,11 +18,11 @@ func TestACheckpointIsDueBeforeSmallWritesFillTheDisk(t *testing.T) {
 	t.Cleanup(func() { _ = w.Close() })
 	l := &anchoredlog.Log{WAL: w}
 	l.NoteDisk(64<<20, free, 0)
-	m := &member{Replica: &Replica{Config: Config{Log: l}}, Sizes: DefaultSizes}
-	m.unstored, m.limit, m.deadline = 1, DefaultSizes.Checkpoint, checkpointEvery
-	must.Equal(t, m.checkpointDue(0), false)
+	c := &checkpointer{group: &group{env: &env{Config: Config{Log: l}}, Sizes: DefaultSizes}}
+	c.unstored, c.limit, c.deadline = 1, DefaultSizes.Checkpoint, checkpointEvery
+	must.Equal(t, c.checkpointDue(0), false)
 	for range free / 4 / host.BlockSize {
 		must.Do(l.WAL.Write(1, []*wal.Record{{Kind: wal.Append, Promise: new(pb.Promise)}}))
 	}
-	must.Equal(t, m.checkpointDue(0), true)
+	must.Equal(t, c.checkpointDue(0), true)
 }

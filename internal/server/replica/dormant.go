@@ -121,17 +121,17 @@ func (m *member) stepRepeated(h Heartbeat) {
 
 // noteIdleness runs on each tick.
 func (m *member) noteIdleness() {
-	if m.idleTicks++; m.idleSerial != m.serial {
+	if m.idleTicks++; m.idleSerial != m.proposer.lastSerial() {
 		m.idleTicks = 0
 	}
-	m.idleSerial, m.repeated = m.serial, Heartbeat{}
+	m.idleSerial, m.repeated = m.proposer.lastSerial(), Heartbeat{}
 }
 
 // idle reports whether the member has nothing under way, and nothing to do on its next tick.
 func (m *member) idle() bool {
 	_, last := m.tail.end()
-	settled := last.Index == m.applied.Load() && len(m.writes) == 0 && m.voteAnchored() && !m.midEntry() && !m.stalled
-	return settled && !m.mustGo() && m.blockedBy == nil && !m.confirmsRetention() && m.Shard().Settled() && m.Map().LevelInUse() >= dormancyLevel
+	settled := last.Index == m.applied.Load() && !m.writer.busy() && m.writer.voteAnchored() && !m.applier.midEntry() && !m.stalled
+	return settled && !m.fitness.mustGo() && !m.applier.blocked() && !m.checkpointer.confirmsRetention() && m.Shard().Settled() && m.Map().LevelInUse() >= dormancyLevel
 }
 
 // exchangesAsFollower returns nil unless the leader is dormant.
@@ -145,8 +145,7 @@ func (m *member) exchangesAsFollower() []*exchange {
 
 // exchangesAsLeader returns nil unless a majority has the whole log and answers, and the others have long been silent.
 func (m *member) exchangesAsLeader() (exchanges []*exchange) {
-	awaitsCalls := len(m.rounds) == 0 && m.Backlog() == 0 && m.wakeOnCall.Load()
-	if !awaitsCalls || m.successor != 0 || m.rightfulLeader() != m.id || m.Lacking() != 0 {
+	if !m.proposer.awaitsCalls() || m.handover.underWay() || m.rightfulLeader() != m.id || m.replica.Lacking() != 0 {
 		return nil
 	}
 	answering, accounted := 1, true
@@ -156,7 +155,7 @@ func (m *member) exchangesAsLeader() (exchanges []*exchange) {
 		case id == m.id:
 			return
 		case m.silent(id):
-		case p.Match == m.applied.Load() && !p.IsLearner && !m.lagging[id] && !m.short[id]:
+		case p.Match == m.applied.Load() && !p.IsLearner && !m.fitness.isLagging(id) && !m.space.isShort(id):
 			answering, e.expects = answering+1, Heartbeat{Shard: m.shard, Answer: true, From: id, To: m.id, Term: m.term}
 		default:
 			accounted = false
@@ -184,13 +183,13 @@ func (m *member) lieDormant(ctx context.Context) bool {
 	for _, e := range d.exchanges {
 		e.heardAt.Store(int64(m.heard[e.sends.To]))
 	}
-	wait := m.nextChore() - m.Runtime.Elapsed()
-	if d.exchanges == nil || wait <= 0 || !m.mayStayDormant(d) {
+	wait := m.checkpointer.nextChore() - m.Runtime.Elapsed()
+	if d.exchanges == nil || wait <= 0 || !m.replica.mayStayDormant(d) {
 		return false
 	}
-	m.dormant.Store(d)
+	m.replica.dormant.Store(d)
 	m.inbox.Wait(ctx, wait)
-	m.dormant.Store(nil)
+	m.replica.dormant.Store(nil)
 	m.wake(d)
 	return true
 }
@@ -207,10 +206,10 @@ func (m *member) wake(d *dormancy) {
 	}
 	if missed := int((m.Runtime.Elapsed() - latest) * electionTicks / m.Timeout()); missed >= wakeAfter {
 		for range min(missed, wakeAfter+heartbeatTicks) {
-			m.tickRaft()
+			m.elector.tickRaft()
 		}
 	}
-	if m.Runtime.Elapsed() >= m.nextChore() {
+	if m.Runtime.Elapsed() >= m.checkpointer.nextChore() {
 		m.doChores()
 	}
 }

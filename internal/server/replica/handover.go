@@ -2,10 +2,13 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/health"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -21,68 +24,126 @@ const (
 // handover moves the leadership on purpose: to the group's preferred leader or its deputy, which spreads the work
 // over the nodes, or away from a replica that is leaving, stopping or slow. Calls wait meanwhile, so none is proposed twice.
 type handover struct {
-	retiring  bool
-	keptUp    int    // This counts the ticks for which a successor has been fit to lead. It is negative after a failed handover.
-	successor uint64 // This is set while a handover is under way.
-	ticksLeft int    // The handover is given up after this many ticks.
-	asked     bool   // Raft has been told to transfer the leadership.
-	urgent    bool   // The leader is slow, so it doesn't wait for its own answers. Those calls are proposed again.
-	rest      int    // The next urgent handover may begin after this many ticks.
+	*group
+	replica interface {
+		Lacking() uint32
+		Tenure() time.Duration
+	}
+	writer   interface{ hold(message *raftpb.Message) }
+	proposer interface {
+		drained() bool
+		proposeEmpty(now time.Duration)
+		quietSince() time.Duration
+	}
+	catchUp interface{ neededToCatchUp() bool }
+	space   interface {
+		hasRoom(follower uint64) bool
+		isShort(follower uint64) bool
+	}
+	fitness interface {
+		caughtUp(follower uint64) (caughtUp bool)
+		conditionOf(replica uint64) (_ health.Condition, known bool)
+		isRetiring() bool
+		isSlow(replica uint64) bool
+		keepsUp(follower uint64) bool
+		mustGo() bool
+		provedHealthy(follower uint64) bool
+	}
+
+	attempt
+	keptUp int // This counts the ticks for which a successor has been fit to lead. It is negative after a failed handover.
+	rest   int // The next urgent handover may begin after this many ticks.
+}
+
+// attempt is the handover that is under way. Invariant: successor is 0 exactly in the phase noHandover.
+type attempt struct {
+	phase     handoverPhase
+	successor uint64
+	ticksLeft int // The attempt is given up after this many ticks.
+}
+
+// handoverPhase is how far an attempt is. An orderly one leads from draining to transferring. An urgent one alternates
+// between urgentDue and urgentAsked. Each ends when the member no longer leads, or its ticks have run out.
+type handoverPhase byte
+
+const (
+	noHandover handoverPhase = iota
+	// draining means that the leader waits until all that it has proposed is answered.
+	draining
+	// transferring means that Raft has then been told to transfer the leadership.
+	transferring
+	// urgentDue means that the leader is slow, and tells Raft without waiting for its answers. Those calls are proposed again.
+	urgentDue
+	// urgentAsked means that it has done so since the last tick.
+	urgentAsked
+)
+
+func (h *handover) underWay() bool { return h.phase != noHandover }
+
+func (h *handover) begin(phase handoverPhase, successor uint64) {
+	h.attempt = attempt{phase, successor, 2 * electionTicks}
 }
 
 // balance runs on each tick.
-func (m *member) balance() {
-	if m.raft.BasicStatus().RaftState != raft.StateLeader {
-		m.handover = handover{retiring: m.retiring}
+func (h *handover) balance(tickLate time.Duration) {
+	if !h.isLeader() {
+		h.attempt, h.keptUp, h.rest = attempt{}, 0, 0
 		return
 	}
-	if m.successor != 0 {
-		m.asked = m.asked && !m.urgent // Over a slow network, Raft gives up too soon.
-		if m.ticksLeft--; m.ticksLeft == 0 {
-			m.handover = handover{retiring: m.retiring, keptUp: -10 * settleTicks, rest: electionTicks / 2}
+	if h.underWay() {
+		if h.phase == urgentAsked { // Over a slow network, Raft gives up too soon.
+			h.phase = urgentDue
+		}
+		if h.ticksLeft--; h.ticksLeft == 0 {
+			h.attempt, h.keptUp, h.rest = attempt{}, -10*settleTicks, electionTicks/2
 		}
 		return
 	}
-	if m.rest = max(m.rest-1, 0); m.rest == 0 {
-		m.successor, m.ticksLeft = m.quickerSuccessor(), 2*electionTicks
+	if h.rest = max(h.rest-1, 0); h.rest == 0 {
+		if successor := h.quickerSuccessor(tickLate); successor != 0 {
+			h.begin(urgentDue, successor)
+			return
+		}
 	}
-	if m.urgent = m.successor != 0; m.urgent || m.term == 0 {
+	if h.term == 0 {
 		return
 	}
-	successor := m.fitSuccessor()
+	successor := h.fitSuccessor()
 	if successor == 0 {
-		m.keptUp = min(m.keptUp+1, 0)
-	} else if m.keptUp++; m.keptUp >= settleTicks && !m.neededToCatchUp() || m.wonInPlaceOf(successor) || m.mustGo() || m.Log.Disk().Short {
-		m.successor, m.ticksLeft = successor, 2*electionTicks
+		h.keptUp = min(h.keptUp+1, 0)
+	} else if h.keptUp++; h.keptUp >= settleTicks && !h.catchUp.neededToCatchUp() || h.wonInPlaceOf(successor) || h.fitness.mustGo() || h.Log.Disk().Short {
+		h.begin(draining, successor)
 	}
 }
 
-// preferred is the replica that the map would have lead.
-func (m *member) preferred() uint64 { return m.Shard().Members[0].Replica }
+// abdicate hands over the lead without waiting for answers, to a sound follower if there is one.
+func (h *handover) abdicate() {
+	var successor uint64
+	for _, id := range h.members.Voters {
+		if id != h.id && h.heardLately(id) && (successor == 0 || h.fitness.keepsUp(id)) {
+			successor = id
+		}
+	}
+	if successor != 0 {
+		h.begin(urgentDue, successor)
+		h.keptUp, h.rest = 0, 0
+	}
+}
 
 // wonInPlaceOf reports whether this leader has just been elected, and a successor is the deputy that should have been.
-func (m *member) wonInPlaceOf(successor uint64) bool {
-	return successor != m.preferred() && m.keptUp > 0 && m.Tenure() < 2*m.Timeout()
+func (h *handover) wonInPlaceOf(successor uint64) bool {
+	return successor != h.preferred() && h.keptUp > 0 && h.replica.Tenure() < 2*h.Timeout()
 }
 
-// neededToCatchUp reports whether a follower may need the segments that only this leader keeps for it. A leader waits that long
-// for a follower that is catching up, but not for one that has been silent for awaitedTimeouts.
-func (m *member) neededToCatchUp() bool {
-	return m.tooFarBehind(m.slowestHeardWithin(awaitedTimeouts*m.ElectionTimeout, 0))
-}
-
-// mustGo reports whether any successor will do.
-func (m *member) mustGo() bool { return m.retiring || m.nextToGo || m.storeDamaged }
-
-func (m *member) fitSuccessor() (successor uint64) {
-	preferred, short := m.rightfulLeader(), m.Log.Disk().Short
-	if !m.mustGo() && !short && preferred == m.id {
+func (h *handover) fitSuccessor() (successor uint64) {
+	preferred, short := h.rightfulLeader(), h.Log.Disk().Short
+	if !h.fitness.mustGo() && !short && preferred == h.id {
 		return 0
 	}
-	for _, id := range m.members.Voters {
-		wanted := id == preferred && m.provedHealthy(id) && m.reachesGroup(id) && (m.hasRoom(id) || m.mustGo()) ||
-			(successor == 0 || m.isSlow(successor)) && m.relieves(id, short)
-		if id != m.id && wanted && m.keepsUp(id) {
+	for _, id := range h.members.Voters {
+		wanted := id == preferred && h.fitness.provedHealthy(id) && h.reachesGroup(id) && (h.space.hasRoom(id) || h.fitness.mustGo()) ||
+			(successor == 0 || h.fitness.isSlow(successor)) && h.relieves(id, short)
+		if id != h.id && wanted && h.fitness.keepsUp(id) {
 			successor = id
 		}
 	}
@@ -91,52 +152,39 @@ func (m *member) fitSuccessor() (successor uint64) {
 
 // reachesGroup reports whether a follower has a working link to every voter that is alive. One whose large packets
 // are lost keeps up as a follower, but would lose the lead again with its first large entry.
-func (m *member) reachesGroup(follower uint64) bool {
-	unreached := m.Health.Unreached(pb.NodeOf(follower), m.Runtime.Elapsed())
-	return !slices.ContainsFunc(m.members.Voters, func(id uint64) bool {
-		return slices.Contains(unreached, pb.NodeOf(id)) && (id == m.id || m.heardLately(id))
+func (h *handover) reachesGroup(follower uint64) bool {
+	unreached := h.Health.Unreached(pb.NodeOf(follower), h.Runtime.Elapsed())
+	return !slices.ContainsFunc(h.members.Voters, func(id uint64) bool {
+		return slices.Contains(unreached, pb.NodeOf(id)) && (id == h.id || h.heardLately(id))
 	})
 }
 
 // relieves reports whether a follower will do in place of a leader that must go, or that is short of disk space.
-func (m *member) relieves(follower uint64, short bool) bool {
-	return m.retiring || m.stays(follower) && (m.mustGo() || short && m.hasRoom(follower))
+func (h *handover) relieves(follower uint64, short bool) bool {
+	return h.fitness.isRetiring() || h.stays(follower) && (h.fitness.mustGo() || short && h.space.hasRoom(follower))
 }
 
-// keepsUp reports whether a follower has nearly all that is committed, applies it, and answers.
-func (m *member) keepsUp(follower uint64) bool {
-	return m.caughtUp(follower) && m.heardLately(follower)
-}
-
-func (m *member) caughtUp(follower uint64) (caughtUp bool) {
-	commit := m.raft.BasicStatus().GetCommit()
-	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		caughtUp = caughtUp || id == follower && p.State == tracker.StateReplicate && p.Match+closeEnough >= commit
-	})
-	return caughtUp && !m.lagging[follower]
-}
-
-// heardLately reports whether a replica has sent anything within two heartbeats.
-func (m *member) heardLately(replica uint64) bool {
-	return m.Runtime.Elapsed()-m.heard[replica] < 2*heartbeatTicks*m.Timeout()/electionTicks
-}
-
-// advanceHandover tells Raft, once all that was proposed has been answered.
-func (m *member) advanceHandover() {
-	if m.successor != 0 && !m.asked && (m.urgent || len(m.proposals) == 0) {
-		m.asked = true
-		m.tellCommit(m.successor)
-		m.raft.TransferLeader(m.successor)
+// advance tells Raft to transfer the leadership, once the phase allows it. It runs in every turn of the member.
+func (h *handover) advance() {
+	switch {
+	case h.phase == urgentDue:
+		h.phase = urgentAsked
+	case h.phase == draining && h.proposer.drained():
+		h.phase = transferring
+	default:
+		return
 	}
+	h.tellCommit(h.successor)
+	h.raft.TransferLeader(h.successor)
 }
 
 // tellCommit sends a follower a heartbeat out of turn. A successor then writes the commit index with its vote,
 // so a salvage still knows the last entries to be committed if the handover is cut short.
-func (m *member) tellCommit(follower uint64) {
-	status := m.raft.BasicStatus()
-	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+func (h *handover) tellCommit(follower uint64) {
+	status := h.raft.BasicStatus()
+	h.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == follower && status.RaftState == raft.StateLeader {
-			m.held = append(m.held, Heartbeat{From: m.id, To: id, Term: status.GetTerm(), Commit: min(p.Match, status.GetCommit())}.Message())
+			h.writer.hold(Heartbeat{From: h.id, To: id, Term: status.GetTerm(), Commit: min(p.Match, status.GetCommit())}.Message())
 		}
 	})
 }

@@ -25,9 +25,9 @@ func TestOnlyTheIntactLatestWriteOfAnEntryIsReadBack(t *testing.T) {
 	must.Equal(t, w.NewMachine("node").Do(pki.Identity{}, time.Minute, func(p *machine.Process) {
 		log, _, err := wal.Open(p.Dir(disk), 1<<20)
 		must.Do(err)
-		h, proposer := newHistory(new(tail)), &member{Replica: &Replica{Config: Config{Runtime: p}}}
+		h, encoder := newHistory(new(tail)), &proposer{group: &group{env: &env{Config: Config{Runtime: p}}}}
 		write := func(term uint64, requests ...Call) *wal.Record {
-			e := &raftpb.Entry{Index: new(uint64(1)), Term: &term, Data: bytes.Clone(proposer.encode(requests))}
+			e := &raftpb.Entry{Index: new(uint64(1)), Term: &term, Data: bytes.Clone(encoder.encode(requests))}
 			record := &wal.Record{Kind: wal.Append, Promise: &pb.Promise{Term: term, LastIndex: 1, LastTerm: term}, Entries: []*raftpb.Entry{e}}
 			must.Do(log.Write(1, []*wal.Record{record}))
 			h.note(record, new(Entry))

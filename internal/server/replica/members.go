@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -17,11 +16,12 @@ import (
 // The members are applied state like any other. They are in the store, so a repair takes them in one cut with the
 // snapshot, the log and its commit index, and no replica campaigns among members that are two changes old.
 type membership struct {
-	members           *pb.Members // These are the members as of the last entry applied.
-	changing          uint64      // This is the term in which this member proposed a change that is not yet applied, or 0.
-	nextToGo          bool        // This member leads, and is the only one left to remove.
-	awaitsFirstLeader bool        // The group was split from another, and has had no leader yet.
-	age               int         // This counts the ticks spent waiting for the first leader.
+	*group
+	fitness interface{ keepsUp(follower uint64) bool }
+
+	state    *store.Store
+	changing uint64 // This is the term in which this member proposed a change that is not yet applied, or 0.
+	nextToGo bool   // This member leads, and is the only one left to remove.
 }
 
 const membersName = "members"
@@ -51,35 +51,18 @@ func (r *Replica) founders() *pb.Members {
 	return members
 }
 
-func (m *member) votes(replica uint64) bool { return slices.Contains(m.members.Voters, replica) }
-
-// stays reports whether the map wants a replica.
-func (m *member) stays(replica uint64) bool {
-	member := m.Shard().MemberOn(pb.NodeOf(replica))
-	return member.GetReplica() == replica && !member.Leaving
-}
-
-// applyAny applies an entry of either type.
-func (m *member) applyAny(e *raftpb.Entry) error {
-	if e.GetType() == raftpb.EntryNormal {
-		return m.apply(e)
-	}
-	change, members := new(raftpb.ConfChange), new(pb.Members)
-	if proto.Unmarshal(e.Data, change) != nil || members.UnmarshalVT(change.Context) != nil {
-		return fmt.Errorf("entry %d is malformed", e.GetIndex())
-	}
-	if err := m.apply(&raftpb.Entry{Index: e.Index, Term: e.Term}); err != nil {
-		return err
-	}
+// applyChange takes a committed change, and the members after it.
+func (m *membership) applyChange(index uint64, change *raftpb.ConfChange, members *pb.Members) {
 	m.state.SetValue(membersName, change.Context)
 	m.raft.ApplyConfChange(change)
 	m.members, m.changing = members, 0
-	m.Logger.Debug("members changed", "index", e.GetIndex(), "voters", members.Voters, "learners", members.Learners)
-	return nil
+	m.Logger.Debug("members changed", "index", index, "voters", members.Voters, "learners", members.Learners)
 }
 
+func (m *membership) isNextToGo() bool { return m.nextToGo }
+
 // reconcile runs on each tick. A leader whose map is older than the one that the log has followed does nothing.
-func (m *member) reconcile() {
+func (m *membership) reconcile() {
 	shard := m.Shard()
 	if m.nextToGo = false; m.term == 0 || m.changing == m.term || shard.Settled() || shard.Version < m.members.Version {
 		return
@@ -100,7 +83,7 @@ func (m *member) reconcile() {
 }
 
 // nextStep returns a change that can be made now, if there is one, or that none is needed.
-func (m *member) nextStep(shard *pb.ShardInfo) (_ raftpb.ConfChangeType, replica uint64, reached bool) {
+func (m *membership) nextStep(shard *pb.ShardInfo) (_ raftpb.ConfChangeType, replica uint64, reached bool) {
 	for _, id := range m.members.Learners {
 		if !m.stays(id) {
 			return raftpb.ConfChangeRemoveNode, id, false
@@ -112,7 +95,7 @@ func (m *member) nextStep(shard *pb.ShardInfo) (_ raftpb.ConfChangeType, replica
 		case wanted.Leaving || m.votes(id):
 		case !slices.Contains(m.members.Learners, id):
 			return raftpb.ConfChangeAddLearnerNode, id, false
-		case m.keepsUp(id):
+		case m.fitness.keepsUp(id):
 			return raftpb.ConfChangeAddNode, id, false
 		default:
 			waiting = true
@@ -130,10 +113,10 @@ func (m *member) nextStep(shard *pb.ShardInfo) (_ raftpb.ConfChangeType, replica
 }
 
 // canDoWithout reports whether most of the other voters keep up.
-func (m *member) canDoWithout(voter uint64) bool {
+func (m *membership) canDoWithout(voter uint64) bool {
 	fit := 0
 	for _, id := range m.members.Voters {
-		if id != voter && (id == m.id || m.keepsUp(id)) {
+		if id != voter && (id == m.id || m.fitness.keepsUp(id)) {
 			fit++
 		}
 	}
@@ -141,7 +124,7 @@ func (m *member) canDoWithout(voter uint64) bool {
 }
 
 // proposeChange proposes one step, together with the members after it.
-func (m *member) proposeChange(kind raftpb.ConfChangeType, replica, version uint64) {
+func (m *membership) proposeChange(kind raftpb.ConfChangeType, replica, version uint64) {
 	next := m.members.CloneVT()
 	if next.FormerVoters = nil; m.Map().LevelInUse() >= formerVotersLevel {
 		next.FormerVoters = m.members.Voters

@@ -14,9 +14,9 @@ import (
 func TestOnlyAShardThatMayBeANewEpochWaitsForItsMap(t *testing.T) {
 	for shard, waits := range map[*pb.ShardInfo]bool{{Id: 2}: true, {Id: 2, Parent: 1}: false, {Id: 2, Last: 9, Version: 3}: false, {Id: 0}: false} {
 		must.Equal(t, machine.NewWorld(t, 1).NewMachine("node").Do(pki.Identity{}, time.Minute, func(p *machine.Process) {
-			r := &Replica{Config: Config{
+			r := newReplica(Config{
 				Runtime: p, ElectionTimeout: time.Second, Shard: func() *pb.ShardInfo { return shard }, LacksDate: func() bool { return false },
-			}}
+			}, new(pb.Promise))
 			ctx, cancel := p.WithTimeout(10 * time.Second)
 			defer cancel()
 			if started := r.awaitLoss(ctx); started == waits {

@@ -31,14 +31,14 @@ type pacing struct {
 
 // copyPacer is one end of a copy.
 type copyPacer struct {
-	replica  *Replica
+	runtime  host.Runtime
 	job      *background.Job
 	priority background.Priority
 	began    time.Duration // The work on the current frame began then.
 }
 
-func (r *Replica) newCopyPacer(routine bool) copyPacer {
-	p := copyPacer{replica: r, job: r.Background.NewJob(), priority: background.Repair}
+func (e *env) newCopyPacer(routine bool) copyPacer {
+	p := copyPacer{runtime: e.Runtime, job: e.Background.NewJob(), priority: background.Repair}
 	if routine {
 		p.priority = background.Routine
 	}
@@ -46,11 +46,11 @@ func (r *Replica) newCopyPacer(routine bool) copyPacer {
 }
 
 // begin says that the work on a frame begins. Waiting for the network is no work.
-func (p *copyPacer) begin() { p.began = p.replica.Runtime.Elapsed() }
+func (p *copyPacer) begin() { p.began = p.runtime.Elapsed() }
 
 // rest follows the work on a frame.
 func (p *copyPacer) rest(ctx context.Context, urgency pb.Transfer_Urgency, size int) {
-	busy := p.replica.Runtime.Elapsed() - p.began + time.Duration(size)*time.Second/frameRate
+	busy := p.runtime.Elapsed() - p.began + time.Duration(size)*time.Second/frameRate
 	switch urgency {
 	case pb.Transfer_AWAITED:
 		p.job.Charge(background.Awaited, busy)
@@ -64,6 +64,7 @@ func (p *copyPacer) rest(ctx context.Context, urgency pb.Transfer_Urgency, size 
 // sourcePacer is the end that sends.
 type sourcePacer struct {
 	copyPacer
+	replica       *Replica
 	request       *pb.TransferRequest
 	splitSnapshot bool  // The parent has given up the range that is being copied.
 	grownAt       int64 // This is what the replica had applied at the start.
@@ -71,7 +72,7 @@ type sourcePacer struct {
 }
 
 func (r *Replica) newSourcePacer(request *pb.TransferRequest) *sourcePacer {
-	return &sourcePacer{copyPacer: r.newCopyPacer(request.Unhurried), request: request, grownAt: r.grown.Load()}
+	return &sourcePacer{copyPacer: r.newCopyPacer(request.Unhurried), replica: r, request: request, grownAt: r.grown.Load()}
 }
 
 // mark gives a frame its urgency.
@@ -92,7 +93,7 @@ func (p *sourcePacer) mark(frame *pb.Transfer) {
 
 // rest follows the sending of a frame.
 func (p *sourcePacer) rest(ctx context.Context, frame *pb.Transfer) {
-	rt, size := p.replica.Runtime, frame.SizeVT()
+	rt, size := p.runtime, frame.SizeVT()
 	p.copyPacer.rest(ctx, frame.Urgency, size)
 	limited := p.request.Unhurried && !p.request.OwnRate
 	if early := p.began + time.Duration(size)*time.Second/unhurriedRate - rt.Elapsed(); early > 0 && limited && frame.Urgency == pb.Transfer_NONE {
@@ -103,8 +104,8 @@ func (p *sourcePacer) rest(ctx context.Context, frame *pb.Transfer) {
 // claimNode runs on each tick. While callers wait for this member to start or to apply, background work leaves it the machine.
 func (m *member) claimNode() {
 	leads := m.raft.BasicStatus().Lead == m.id
-	m.recovering.Store(leads && m.midEntry())
-	if electing := m.Leader() == 0 && m.Tenure() <= m.Timeout(); electing || leads && m.lags() {
+	m.replica.recovering.Store(leads && m.applier.midEntry())
+	if electing := m.replica.Leader() == 0 && m.replica.Tenure() <= m.Timeout(); electing || leads && m.applier.lags() {
 		m.recovery.Charge(background.Awaited, 0)
 	}
 }

@@ -37,22 +37,26 @@ type damage struct {
 	quarantineReaders atomic.Int32 // This many transfers are reading a store that is quarantined.
 }
 
+func (d *damage) retains() retained { return d.retained }
+
+// noteRebuilt records that the store has all that the quarantined one had, so that one is no longer worth reinstating.
+func (d *damage) noteRebuilt() { d.retained = retainsSegments }
+
 // judgeDamage returns a report of damage if the member should give up its store for it.
 func (m *member) judgeDamage(report error) error {
 	if errors.As(report, new(blockedEntryError)) {
 		return report
 	}
-	if m.Runtime.Elapsed() < m.quietUntil && !m.leaderless() {
+	if m.Runtime.Elapsed() < m.replica.quietUntil && !m.replica.leaderless() {
 		return nil
 	}
-	if m.fitsNewStore() {
+	if m.replica.fitsNewStore() {
 		return report
 	}
-	if !m.storeDamaged {
+	if m.fitness.noteDamage() {
 		m.Logger.Error("going on with a damaged store, since the disk has no room for a new one beside it", "error", report)
 	}
-	m.storeDamaged = true
-	m.Scrubber.Note(m.state, report, false) // This has it reported again, until there is room.
+	m.replica.Scrubber.Note(m.state, report, false) // This has it reported again, until there is room.
 	return nil
 }
 
@@ -61,9 +65,12 @@ func (r *Replica) leaderless() bool {
 	return r.Leader() == 0 && r.Tenure() > scrub.ServingGrace*r.ElectionTimeout
 }
 
-// mayReinstate reports whether the store that is quarantined is of more use in its place, once nothing has replaced it.
-func (r *Replica) mayReinstate() bool {
-	return r.retained == retainsFallback && r.store.Load().Stored().Index == 0 && r.Runtime.Elapsed() >= r.quarantinedUntil && r.quarantineReaders.Load() == 0
+// reinstateIfBetter puts the quarantined store back if it is of more use there, once nothing has replaced it.
+func (r *Replica) reinstateIfBetter() error {
+	if r.retained == retainsFallback && r.store.Load().Stored().Index == 0 && r.Runtime.Elapsed() >= r.quarantinedUntil && r.quarantineReaders.Load() == 0 {
+		return r.reinstate()
+	}
+	return nil
 }
 
 // Damaged reports damage that a reader found in the store. Checksums have kept it out of every answer.

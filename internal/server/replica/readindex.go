@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
@@ -27,10 +25,6 @@ type readRounds struct {
 	rounds      []readRound   // These are under way, oldest first.
 	queuedReads int           // The queue is known to start with this many reads.
 	nextReads   time.Duration // This is when the next round may begin.
-
-	// A follower has held back an answer for this confirmation since then.
-	heldBack   uint64
-	heldBackAt time.Duration
 }
 
 type readRound struct {
@@ -42,69 +36,59 @@ type readRound struct {
 }
 
 // onlyReadsWait reports whether the calls in the queue can do without an entry.
-func (m *member) onlyReadsWait() bool {
-	if len(m.proposals) > 0 {
+func (p *proposer) onlyReadsWait() bool {
+	if len(p.proposals) > 0 {
 		return false
 	}
-	for m.queuedReads < len(m.queue) && m.IsRead(m.queue[m.queuedReads]) {
-		m.queuedReads++
+	for p.queuedReads < len(p.queue) && p.IsRead(p.queue[p.queuedReads]) {
+		p.queuedReads++
 	}
-	return m.queuedReads == len(m.queue)
+	return p.queuedReads == len(p.queue)
 }
 
 // startReads begins a round for the queue's reads, and reports false if that has to wait.
-func (m *member) startReads() bool {
-	now := m.Runtime.Elapsed()
-	if len(m.rounds) >= m.batchesUnderWay() {
+func (p *proposer) startReads() bool {
+	now := p.Runtime.Elapsed()
+	if len(p.rounds) >= p.batchesUnderWay() {
 		return false
 	}
-	if now < m.nextReads {
-		m.restUntil = m.nextReads
+	if now < p.nextReads {
+		p.restUntil = p.nextReads
 		return false
 	}
-	m.serial, m.nextReads = m.serial+1, now+m.batchSpacing()
-	m.rounds = append(m.rounds, readRound{serial: m.serial, calls: m.dequeue(), began: now, confirmation: m.Log.Anchors().Confirm(m.inbox.Notify)})
-	m.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, m.serial))
+	p.serial, p.nextReads = p.serial+1, now+p.batchSpacing()
+	p.rounds = append(p.rounds, readRound{serial: p.serial, calls: p.dequeue(), began: now, confirmation: p.Log.Anchors().Confirm(p.inbox.Notify)})
+	p.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, p.serial))
 	return true
 }
 
-// noteReadIndexes takes the rounds that a majority has answered.
-func (m *member) noteReadIndexes(states []raft.ReadState) {
-	for _, state := range states {
-		m.noteRetentionIndex(state)
-		serial := binary.BigEndian.Uint64(state.RequestCtx)
-		if i := slices.IndexFunc(m.rounds, func(r readRound) bool { return r.serial == serial }); i >= 0 {
-			m.rounds[i].index = state.Index
-		}
+// noteReadIndex takes a round that a majority has answered.
+func (p *proposer) noteReadIndex(state raft.ReadState) {
+	serial := binary.BigEndian.Uint64(state.RequestCtx)
+	if i := slices.IndexFunc(p.rounds, func(r readRound) bool { return r.serial == serial }); i >= 0 {
+		p.rounds[i].index = state.Index
 	}
 }
 
-// answerReads passes the rounds that are complete to the state machine, as an entry with no requests.
-func (m *member) answerReads(ctx context.Context) error {
-	for len(m.rounds) > 0 && !m.midEntry() {
-		r, applied := m.rounds[0], m.applied.Load()
-		if r.index == 0 || r.index > applied || !m.Log.Anchors().Confirmed(r.confirmation) {
-			break
-		}
-		m.rounds = slices.Delete(m.rounds, 0, 1)
-		m.entry = Entry{Index: applied, TimeMillis: m.Runtime.Now().UnixMilli(), Requests: m.entry.Requests[:0], Calls: r.calls}
-		err := m.machine.Apply(&m.entry)
-		if errors.Is(err, ErrNeedsDisk) {
-			m.finishInBackground(ctx)
-		} else if err != nil {
-			m.applying = applyFailed
-			return err
-		}
+// takeReads removes the oldest round and returns its calls, if it is complete and its index has been applied.
+func (p *proposer) takeReads(applied uint64) (_ []Call, ok bool) {
+	if len(p.rounds) == 0 {
+		return nil, false
 	}
-	return nil
+	r := p.rounds[0]
+	if r.index == 0 || r.index > applied || !p.Log.Anchors().Confirmed(r.confirmation) {
+		return nil, false
+	}
+	p.rounds = slices.Delete(p.rounds, 0, 1)
+	return r.calls, true
 }
 
 // confirmationWaiting is how long the oldest round has waited for the leader's own anchors.
-func (m *member) confirmationWaiting() time.Duration {
-	if len(m.rounds) == 0 || m.Log.Anchors().Confirmed(m.rounds[0].confirmation) {
+func (p *proposer) confirmationWaiting() time.Duration {
+	if len(p.rounds) == 0 || p.Log.Anchors().Confirmed(p.rounds[0].confirmation) {
 		return 0
 	}
-	return m.Runtime.Elapsed() - m.rounds[0].began
+	return p.Runtime.Elapsed() - p.rounds[0].began
 }
 
 // vouchesForReads reports whether a message would count towards a round.
@@ -114,15 +98,15 @@ func vouchesForReads(message *raftpb.Message) bool {
 
 // sendOnceConfirmed sends such a message when the anchors allow. The leader repeats its heartbeat if that takes long.
 // Anchors on slow disks may take longer than the leader waits for a sign of life. So meanwhile it gets answers that count for no round.
-func (m *member) sendOnceConfirmed(message *raftpb.Message) {
-	send, anchors, now := m.Send, m.Log.Anchors(), m.Runtime.Elapsed()
-	waiting := !anchors.Confirmed(m.heldBack)
-	if waiting && now-m.heldBackAt > m.ElectionTimeout/3 {
+func (w *logWriter) sendOnceConfirmed(message *raftpb.Message) {
+	send, anchors, now := w.Send, w.Log.Anchors(), w.Runtime.Elapsed()
+	waiting := !anchors.Confirmed(w.heldBack)
+	if waiting && now-w.heldBackAt > w.ElectionTimeout/3 {
 		plain := proto.CloneOf(message)
 		plain.Context = nil
 		send(pb.NodeOf(plain.GetTo()), plain)
 	}
-	if number := anchors.Confirm(func() { send(pb.NodeOf(message.GetTo()), message) }, m.relaysOf(message)...); !waiting {
-		m.heldBack, m.heldBackAt = number, now
+	if number := anchors.Confirm(func() { send(pb.NodeOf(message.GetTo()), message) }, w.relaysOf(message)...); !waiting {
+		w.heldBack, w.heldBackAt = number, now
 	}
 }

@@ -15,34 +15,34 @@ import (
 
 // batchesUnderWay is how many entries may wait to be committed, or rounds of reads to be answered, before calls gather.
 // Over a distance it allows for followers that can't relay, and so take two round trips.
-func (m *member) batchesUnderWay() int {
-	if m.Log.Distance() == 0 {
+func (p *proposer) batchesUnderWay() int {
+	if p.Log.Distance() == 0 {
 		return maxUncommitted
 	}
 	return maxUncommitted + 2*anchor.BatchesPerTrip
 }
 
 // batchSpacing is the least time from one entry, or one round of reads, to the next.
-func (m *member) batchSpacing() time.Duration {
-	if m.Log.Pace.InStep() { // Calls come once in a round, and all shards propose them in the same turn.
-		return m.Log.Distance() / anchor.BatchesPerTrip
+func (p *proposer) batchSpacing() time.Duration {
+	if p.Log.Pace.InStep() { // Calls come once in a round, and all shards propose them in the same turn.
+		return p.Log.Distance() / anchor.BatchesPerTrip
 	}
-	return max(m.Log.Pace.Round(), m.Log.Distance()/anchor.BatchesPerTrip)
+	return max(p.Log.Pace.Round(), p.Log.Distance()/anchor.BatchesPerTrip)
 }
 
 // relaysOf returns the answers that are worth sending through the anchors, among some that wait only for those.
-func (m *member) relaysOf(answers ...*raftpb.Message) (relays []*pb.Relay) {
-	if m.Log.Distance() == 0 {
+func (w *logWriter) relaysOf(answers ...*raftpb.Message) (relays []*pb.Relay) {
+	if w.Log.Distance() == 0 {
 		return nil
 	}
 	for _, answer := range answers {
-		to := m.Map().Node(pb.NodeOf(answer.GetTo()))
-		if to == nil || answer.GetTo() == m.id || !acknowledges(answer) && !vouchesForReads(answer) {
+		to := w.Map().Node(pb.NodeOf(answer.GetTo()))
+		if to == nil || answer.GetTo() == w.id || !acknowledges(answer) && !vouchesForReads(answer) {
 			continue
 		}
-		m.tellSpace(answer)
+		w.space.tellSpace(answer)
 		if encoded, err := proto.Marshal(answer); err == nil {
-			relays = append(relays, &pb.Relay{To: to.Name, Shard: m.shard, Message: encoded})
+			relays = append(relays, &pb.Relay{To: to.Name, Shard: w.shard, Message: encoded})
 		}
 	}
 	return relays

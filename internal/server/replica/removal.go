@@ -29,8 +29,8 @@ func (m *member) noteGroup() {
 	if m.term != 0 {
 		at = m.Runtime.Elapsed()
 	}
-	if m.groupAt = max(m.groupAt, at); m.groupAt != 0 {
-		m.group = append(append(m.group[:0], m.members.Voters...), m.members.Learners...)
+	if m.replica.groupAt = max(m.replica.groupAt, at); m.replica.groupAt != 0 {
+		m.replica.group = append(append(m.replica.group[:0], m.members.Voters...), m.members.Learners...)
 	}
 }
 
@@ -59,7 +59,7 @@ func splitOff(child, from *pb.ShardInfo) bool {
 const awaitedFor = 4 * scrub.MendAgainAfter
 
 // awaitChildren lets those shards search a store that is quarantined, before it is deleted. Its replacement lacks their rows.
-func (r *repairer) awaitChildren(ctx context.Context) {
+func (r *Replica) awaitChildren(ctx context.Context) {
 	seeks := func(child *pb.ShardInfo) bool {
 		return splitOff(child, r.Shard()) && slices.ContainsFunc(child.Members, func(m *pb.Member) bool {
 			return replicaIn(r.StatusOf(m.Node), child.Id).GetStore().GetSeeking()

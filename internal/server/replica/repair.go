@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,8 +16,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// repairer is a replica while it is out of its group, as member is one while it takes part in Raft.
-// All of it belongs to the replica's goroutine. It tries these sources, in this order:
+// repairer brings a replica that is out of its group to a store and a log that keep its promise.
+// All of it but unkept belongs to the replica's goroutine. It tries these sources, in this order:
 //
 //	repair_seed.go     a part of a backup
 //	repair_copy.go     a peer's store and log, unless its own log will do
@@ -27,7 +28,14 @@ import (
 // Every copy waits for room (repair_space.go), and searches the disk for contents that its source
 // lacks (repair_contents.go).
 type repairer struct {
-	*Replica
+	*env
+	replica    repairTarget
+	quarantine quarantineView
+	scrubber   interface{ Imported(store.Chunk) }
+
+	promise *pb.Promise                // The current repair must keep this promise.
+	unkept  atomic.Pointer[pb.Promise] // This is set while the repair finds no log that keeps it.
+
 	importing   *store.Import // This holds what peers have sent so far in this repair. It may be nil.
 	copied      int           // The last transfer copied this many bytes.
 	pastDamage  bool          // No source can send all contents, so the repair accepts placeholders for the rest.
@@ -35,7 +43,33 @@ type repairer struct {
 	ready       bool          // The replica is a split child, and has told its parent that it may give up the range.
 	nextRebuild time.Duration // No rebuild begins before this time.
 	copyRoom
-	ownDisk
+}
+
+// repairTarget is the store and the log that a repairer replaces.
+type repairTarget interface {
+	newcomer() bool
+	uninitialized() bool
+	setCondition(problem string, copying *uint64) (changed bool)
+
+	currentStore() *store.Store
+	collectMeanwhile() (more bool, err error)
+	finishCopy(*store.Import, *pb.Offer) error
+
+	repairFromSelf() error
+	searchOwnLog() pieces
+	adopt(*pb.Offer, []*raftpb.Entry)
+}
+
+// quarantineView is what a repairer may do with the stores that its replica has quarantined.
+type quarantineView interface {
+	retains() retained
+	openQuarantined(store.Config) (*store.Store, error)
+	noteRebuilt()
+	reinstateIfBetter() error
+}
+
+func (r *repairer) setProblem(problem string) (changed bool) {
+	return r.replica.setCondition(problem, nil)
 }
 
 // keeps reports whether adopting a log keeps a promise. Either the log has all that the promised
@@ -49,7 +83,7 @@ func keeps(log *pb.Offer, p *pb.Promise) bool {
 }
 
 // adopt replaces the replica's log with one that keeps its promise, and that follows its store.
-func (r *repairer) adopt(log *pb.Offer, entries []*raftpb.Entry) {
+func (r *Replica) adopt(log *pb.Offer, entries []*raftpb.Entry) {
 	r.tail.reset(adoptedState(log, r.promise), r.store.Load().Stored(), entries)
 }
 
@@ -75,13 +109,13 @@ const repairPause = 200 * time.Millisecond
 
 // repair returns once the replica's tail and store keep its promise. Any intact log of the group will do,
 // a stale peer's and its own included, with or without a leader. If there is none, it keeps looking.
-func (r *repairer) repair(ctx context.Context, leader uint32) error {
-	if r.promise.Stamp == nil && (r.newcomer() || r.uninitialized()) {
+func (r *repairer) repair(ctx context.Context, promise *pb.Promise, leader uint32) error {
+	r.promise, r.importing, r.pastDamage = promise, nil, false
+	if r.promise.Stamp == nil && (r.replica.newcomer() || r.replica.uninitialized()) {
 		r.setProblem("new: looking for a peer to copy")
 	} else if leader == 0 {
 		r.setProblem("stale: its disk is behind its anchored promise")
 	}
-	r.importing, r.pastDamage = nil, false
 	defer r.unkept.Store(nil)
 	for nextSplice := time.Duration(0); ; {
 		if adopted, err := r.repairFromSeed(ctx); adopted || err != nil {
@@ -99,11 +133,11 @@ func (r *repairer) repair(ctx context.Context, leader uint32) error {
 			case node == pb.NodeOf(r.id) && metDamage && !r.pastDamage: // Its own log would leave it as far behind.
 				continue
 			case node == pb.NodeOf(r.id):
-				err = r.repairFromSelf()
+				err = r.replica.repairFromSelf()
 			default:
 				err = r.copyFrom(ctx, node)
 			}
-			if err == nil && r.uninitialized() {
+			if err == nil && r.replica.uninitialized() {
 				err = sourceError{errUninitialized}
 			}
 			if !errors.As(err, new(sourceError)) {
@@ -145,10 +179,8 @@ func (r *repairer) repair(ctx context.Context, leader uint32) error {
 		if !host.Sleep(ctx, r.Runtime, host.Jitter(repairPause)) {
 			return ctx.Err()
 		}
-		if r.mayReinstate() {
-			if err := r.reinstate(); err != nil {
-				return err
-			}
+		if err := r.quarantine.reinstateIfBetter(); err != nil {
+			return err
 		}
 	}
 }
@@ -165,7 +197,7 @@ func (r *repairer) sources(leader uint32) (nodes []uint32) {
 		}
 	}
 	switch {
-	case r.newcomer(), r.uninitialized():
+	case r.replica.newcomer(), r.replica.uninitialized():
 		return nodes
 	case leader != 0: // The replica's own log keeps its promise, but would leave it as far behind as before.
 		return append(nodes, self)
@@ -177,7 +209,7 @@ func unfit(log *pb.Offer) error {
 	return sourceError{fmt.Errorf("its log ends at entry %d of term %d", log.LastIndex, log.LastTerm)}
 }
 
-func (r *repairer) repairFromSelf() error {
+func (r *Replica) repairFromSelf() error {
 	stored := r.store.Load().Stored()
 	log, entries := r.tail.offer(stored, &pb.TransferRequest{Promise: r.promise, Applied: stored.Index})
 	if !keeps(log, r.promise) {

@@ -12,9 +12,14 @@ import (
 // A replica that rejoins deletes its damaged store, and the segments that only that one needed. If its source has
 // sent a placeholder, those may hold the last copy of the contents, so they are searched first.
 
-// ownDisk is what one transfer has opened and read for that. It belongs to the replica's goroutine.
-type ownDisk struct {
-	searching   bool
+// diskSearch is what one transfer has opened and read for that. It belongs to the replica's goroutine.
+type diskSearch struct {
+	*env
+	store    *store.Store // This is the store that the transfer fills.
+	retained retained
+	notFound func(store.Chunk)
+
+	opened      bool // The quarantined stores have been opened, and the extents listed.
 	quarantined []quarantinedStore
 	kept        []string // These directories have been marked.
 	extents     []extent
@@ -35,34 +40,34 @@ type extent struct {
 }
 
 // recoverLost replaces the placeholders among some rows with what the replica's own disk has, and has the rest mended later.
-func (r *repairer) recoverLost(rows []*pb.Transfer_Row) error {
+func (d *diskSearch) recoverLost(rows []*pb.Transfer_Row) error {
 	for _, row := range rows {
 		chunk, lost := store.Lost(row)
 		if !lost {
 			continue
 		}
-		found, err := r.searchOwnDisk(row, chunk)
+		found, err := d.find(row, chunk)
 		if err != nil {
 			return fmt.Errorf("cannot search the disk for lost contents: %w", err)
 		}
 		if !found {
-			r.Scrubber.Imported(chunk)
+			d.notFound(chunk)
 		}
 	}
 	return nil
 }
 
-func (r *repairer) searchOwnDisk(lost *pb.Transfer_Row, chunk store.Chunk) (bool, error) {
-	if r.retained == retainsNothing {
+func (d *diskSearch) find(lost *pb.Transfer_Row, chunk store.Chunk) (bool, error) {
+	if d.retained == retainsNothing {
 		return false, nil
 	}
-	if !r.searching {
-		if err := r.openOwnDisk(); err != nil {
+	if !d.opened {
+		if err := d.open(); err != nil {
 			return false, err
 		}
 	}
 	var unsearched []store.Config // These could not be read wherever the contents may be.
-	for _, aside := range r.quarantined {
+	for _, aside := range d.quarantined {
 		rows, err := aside.Contents(chunk)
 		if store.Replace(lost, rows) {
 			return true, nil
@@ -74,59 +79,59 @@ func (r *repairer) searchOwnDisk(lost *pb.Transfer_Row, chunk store.Chunk) (bool
 			unsearched = append(unsearched, aside.place)
 		}
 	}
-	for _, e := range r.extents {
+	for _, e := range d.extents {
 		if chunk.Index() < e.first || e.last < chunk.Index() {
 			continue
 		}
-		if err := r.readRequests(e.segment); err != nil {
+		if err := d.readRequests(e.segment); err != nil {
 			return false, err
 		}
-		if store.Replace(lost, r.logged[chunk.Index()]) {
+		if store.Replace(lost, d.logged[chunk.Index()]) {
 			return true, nil
 		}
 	}
-	return false, r.keepUnsearched(unsearched)
+	return false, d.keepUnsearched(unsearched)
 }
 
 // keepUnsearched keeps the files in which contents that were not found may still be.
-func (r *repairer) keepUnsearched(asides []store.Config) error {
+func (d *diskSearch) keepUnsearched(asides []store.Config) error {
 	for _, c := range asides {
-		if !slices.Contains(r.kept, c.Dir) {
-			r.Logger.Warn("keeping a damaged store, since it may hold contents that no peer has", "dir", c.Dir)
-			r.kept = append(r.kept, c.Dir)
+		if !slices.Contains(d.kept, c.Dir) {
+			d.Logger.Warn("keeping a damaged store, since it may hold contents that no peer has", "dir", c.Dir)
+			d.kept = append(d.kept, c.Dir)
 			if err := store.KeepQuarantined(c); err != nil {
 				return err
 			}
 		}
 	}
-	if s := r.store.Load(); s.HasUnlisted() && !slices.Contains(r.kept, r.Store.Dir) {
-		r.Logger.Warn("keeping tables that the store does not list, since they may hold contents that no peer has", "dir", r.Store.Dir)
-		r.kept = append(r.kept, r.Store.Dir)
-		return s.KeepUnlisted()
+	if d.store.HasUnlisted() && !slices.Contains(d.kept, d.Store.Dir) {
+		d.Logger.Warn("keeping tables that the store does not list, since they may hold contents that no peer has", "dir", d.Store.Dir)
+		d.kept = append(d.kept, d.Store.Dir)
+		return d.store.KeepUnlisted()
 	}
 	return nil
 }
 
-func (r *repairer) openOwnDisk() error {
-	r.searching = true
-	asides, err := store.Quarantined(r.Store)
+func (d *diskSearch) open() error {
+	d.opened = true
+	asides, err := store.Quarantined(d.Store)
 	if err != nil {
 		return err
 	}
 	for _, c := range asides {
 		s, err := store.OpenReadOnly(c)
 		if err == nil {
-			r.quarantined = append(r.quarantined, quarantinedStore{s, c})
+			d.quarantined = append(d.quarantined, quarantinedStore{s, c})
 			continue
 		}
-		r.Logger.Warn("keeping a damaged store that does not open, since it may hold contents that no peer has", "dir", c.Dir, "error", err)
+		d.Logger.Warn("keeping a damaged store that does not open, since it may hold contents that no peer has", "dir", c.Dir, "error", err)
 		if err := store.KeepQuarantined(c); err != nil {
 			return err
 		}
 	}
-	for _, segment := range r.Log.WAL.Segments() {
+	for _, segment := range d.Log.WAL.Segments() {
 		var indexes []uint64
-		err := r.Log.WAL.Search(r.shard, segment, func(record *wal.Record) {
+		err := d.Log.WAL.Search(d.shard, segment, func(record *wal.Record) {
 			for _, e := range record.Entries {
 				indexes = append(indexes, e.GetIndex())
 			}
@@ -135,30 +140,29 @@ func (r *repairer) openOwnDisk() error {
 			return err
 		}
 		if len(indexes) > 0 {
-			r.extents = append(r.extents, extent{segment, slices.Min(indexes), slices.Max(indexes)})
+			d.extents = append(d.extents, extent{segment, slices.Min(indexes), slices.Max(indexes)})
 		}
 	}
 	return nil
 }
 
-func (r *repairer) readRequests(segment wal.SegmentID) error {
-	if r.logged != nil && r.loggedIn == segment {
+func (d *diskSearch) readRequests(segment wal.SegmentID) error {
+	if d.logged != nil && d.loggedIn == segment {
 		return nil
 	}
-	r.logged, r.loggedIn = map[uint64][]*pb.Transfer_Row{}, segment
-	return r.Log.WAL.Search(r.shard, segment, func(record *wal.Record) {
+	d.logged, d.loggedIn = map[uint64][]*pb.Transfer_Row{}, segment
+	return d.Log.WAL.Search(d.shard, segment, func(record *wal.Record) {
 		for _, e := range record.Entries {
 			requests, _ := RequestsIn(toTransfer(e)) // An entry that does not decode has committed none.
 			for _, request := range requests {
-				r.logged[e.GetIndex()] = append(r.logged[e.GetIndex()], &pb.Transfer_Row{Value: request.Data})
+				d.logged[e.GetIndex()] = append(d.logged[e.GetIndex()], &pb.Transfer_Row{Value: request.Data})
 			}
 		}
 	})
 }
 
-func (r *repairer) closeOwnDisk() {
-	for _, s := range r.quarantined {
+func (d *diskSearch) close() {
+	for _, s := range d.quarantined {
 		_ = s.Close() // It was only read.
 	}
-	r.ownDisk = ownDisk{}
 }

@@ -34,13 +34,13 @@ func (r *repairer) copyFrom(ctx context.Context, node uint32) error {
 
 // repairFrom adopts a peer's log, if that keeps the promise. It goes on from where earlier peers broke off.
 func (r *repairer) repairFrom(ctx context.Context, node uint32) error {
-	s := r.store.Load()
+	s := r.replica.currentStore()
 	if r.importing == nil {
 		r.importing = s.Import()
 	}
 	stored := s.Stored()
 	source, err := r.ask(ctx, node, &pb.TransferRequest{
-		Promise: r.promise, Applied: stored.Index, Unhurried: r.newcomer(), Progress: r.importing.Progress(), PastDamage: r.pastDamage,
+		Promise: r.promise, Applied: stored.Index, Unhurried: r.replica.newcomer(), Progress: r.importing.Progress(), PastDamage: r.pastDamage,
 	})
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func (r *repairer) repairFrom(ctx context.Context, node uint32) error {
 	}
 	entries, err := r.receive(ctx, r.importing, log, fmt.Sprint("node ", node), source.next)
 	if err == nil {
-		r.adopt(log, entries)
+		r.replica.adopt(log, entries)
 	}
 	return err
 }
@@ -64,19 +64,20 @@ var errSourceDamaged = errors.New("its store is damaged")
 
 // receive reads the frames after an offer. It brings the store up to the source's, and returns the entries after that.
 func (r *repairer) receive(ctx context.Context, rows *store.Import, log *pb.Offer, from string, next func(transport.Incoming) error) (entries []*raftpb.Entry, err error) {
-	stored := r.store.Load().Stored().Index
+	stored := r.replica.currentStore().Stored().Index
 	rows.Restart()
-	defer r.closeOwnDisk()
+	search := diskSearch{env: r.env, store: r.replica.currentStore(), retained: r.quarantine.retains(), notFound: r.scrubber.Imported}
+	defer search.close()
 	r.copied, r.resumed = 0, r.Runtime.Elapsed()
-	pacer := r.newCopyPacer(r.newcomer() || r.uninitialized() && !r.ready)
+	pacer := r.newCopyPacer(r.replica.newcomer() || r.replica.uninitialized() && !r.ready)
 	var held int64
 	for frame := new(pb.Transfer); !frame.End; r.copied += frame.SizeVT() {
-		r.setCondition(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20), new(uint64(r.copied)))
+		r.replica.setCondition(fmt.Sprintf("%s: copying from %s, %d MiB so far", r.condition(), from, r.copied>>20), new(uint64(r.copied)))
 		frame.Reset()
 		if err := next(frame); err != nil {
 			return nil, sourceError{err}
 		}
-		if err := r.recoverLost(frame.Rows); err != nil {
+		if err := search.recoverLost(frame.Rows); err != nil {
 			return nil, err
 		}
 		for _, e := range frame.Entries {
@@ -109,7 +110,7 @@ func (r *repairer) receive(ctx context.Context, rows *store.Import, log *pb.Offe
 		return nil, unfit(log)
 	}
 	if log.StoreIndex > stored {
-		if err = r.finishCopy(rows, log); errors.Is(err, store.ErrBehind) {
+		if err = r.replica.finishCopy(rows, log); errors.Is(err, store.ErrBehind) {
 			return nil, sourceError{err}
 		}
 	}
@@ -119,7 +120,7 @@ func (r *repairer) receive(ctx context.Context, rows *store.Import, log *pb.Offe
 }
 
 // finishCopy completes an import. With a split snapshot come the child's founders, which is what makes a store initialized.
-func (r *repairer) finishCopy(rows *store.Import, log *pb.Offer) error {
+func (r *Replica) finishCopy(rows *store.Import, log *pb.Offer) error {
 	at := store.Point{Index: log.StoreIndex, Term: log.StoreTerm}
 	if log.Bequest {
 		founders, err := r.founders().MarshalVT()

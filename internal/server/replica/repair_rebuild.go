@@ -26,7 +26,7 @@ const patchRounds = 2
 // rebuild reports whether the replica has brought its store up to one that it had quarantined.
 func (r *repairer) rebuild(ctx context.Context) (rebuilt bool, err error) {
 	began := r.Runtime.Elapsed()
-	if r.retained == retainsNothing || began < r.nextRebuild {
+	if r.quarantine.retains() == retainsNothing || began < r.nextRebuild {
 		return false, nil
 	}
 	asides, err := store.Quarantined(r.Store)
@@ -40,19 +40,19 @@ func (r *repairer) rebuild(ctx context.Context) (rebuilt bool, err error) {
 	}
 	r.nextRebuild = r.elections(spliceAgainAfter) + spliceRest*(r.Runtime.Elapsed()-began)
 	if rebuilt {
-		r.Logger.Info("rebuilt a damaged store", "store_index", r.store.Load().Stored().Index)
-		r.retained = retainsSegments
+		r.Logger.Info("rebuilt a damaged store", "store_index", r.replica.currentStore().Stored().Index)
+		r.quarantine.noteRebuilt()
 	}
 	return rebuilt, err
 }
 
 func (r *repairer) rebuildFrom(ctx context.Context, c store.Config) error {
-	aside, err := r.openQuarantined(c)
+	aside, err := r.quarantine.openQuarantined(c)
 	if err != nil {
 		return sourceError{err}
 	}
 	defer aside.Close() // This closes its snapshots too.
-	s, at := r.store.Load(), aside.Stored()
+	s, at := r.replica.currentStore(), aside.Stored()
 	since := s.Stored().Index
 	if at.Index <= since {
 		return sourceError{store.ErrBehind}
@@ -124,15 +124,15 @@ func (r *repairer) readNamed(ctx context.Context, aside *store.Store, skip func(
 
 // patchNamed takes a snapshot past a failure among its heads or values, with a peer's, or else by correcting a wrapped key.
 // If it can't, it returns that failure.
-func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure error) (rows []*pb.Transfer_Row, _ error) {
+func (e *env) patchNamed(ctx context.Context, own *store.Snapshot, failure error) (rows []*pb.Transfer_Row, _ error) {
 	if !store.IsDamage(failure) || !own.AtNamed() {
 		return nil, failure
 	}
 	request := &pb.TransferRequest{
-		Promise: unkeepable(r.shard), Applied: math.MaxUint64,
+		Promise: unkeepable(e.shard), Applied: math.MaxUint64,
 		Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term, LastKept: own.Kept().GetLast()}},
 	}
-	if r.askForPatch(ctx, request, func(source answer) (moved bool) {
+	if e.askForPatch(ctx, request, func(source answer) (moved bool) {
 		rows, moved = own.TakePatch(store.Patch{Rows: source.first.Rows, Until: source.first.Progress.GetPatch().GetUntil(), Kept: source.first.Offer.GetKept()})
 		return moved
 	}) {
@@ -142,7 +142,7 @@ func (r *Replica) patchNamed(ctx context.Context, own *store.Snapshot, failure e
 	if !moved {
 		return nil, failure
 	}
-	r.Logger.Warn("undid a flipped bit in a wrapped key, which now unwraps")
+	e.Logger.Warn("undid a flipped bit in a wrapped key, which now unwraps")
 	return rows, nil
 }
 
@@ -176,11 +176,11 @@ func (r *repairer) nextPositioned(ctx context.Context, own *store.Cut, complete 
 }
 
 // askForPatch asks the store of each peer, and the one that it may have quarantined, until take reports that an answer has helped.
-func (r *Replica) askForPatch(ctx context.Context, request *pb.TransferRequest, take func(answer) bool) bool {
-	for _, m := range slices.Repeat(r.peers(), patchRounds) {
+func (e *env) askForPatch(ctx context.Context, request *pb.TransferRequest, take func(answer) bool) bool {
+	for _, m := range slices.Repeat(e.peers(), patchRounds) {
 		for aside := range uint32(2) {
 			request.Aside = aside
-			source, err := r.ask(ctx, m.Node, request)
+			source, err := e.ask(ctx, m.Node, request)
 			if err != nil {
 				continue
 			}

@@ -22,7 +22,7 @@ var errForeignSeed = errors.New("it is from another cluster or shard")
 
 // repairFromSeed reports whether the replica has adopted a seed. One that it can't adopt is used once.
 func (r *repairer) repairFromSeed(ctx context.Context) (bool, error) {
-	if r.retained == retainsFallback { // A store that was quarantined can be reinstated only if its place is empty.
+	if r.quarantine.retains() == retainsFallback { // A store that was quarantined can be reinstated only if its place is empty.
 		return false, nil
 	}
 	file, part, err := backup.OpenPart(backup.InDir(r.Seeds), backup.SeedName(r.shard))
@@ -38,7 +38,7 @@ func (r *repairer) repairFromSeed(ctx context.Context) (bool, error) {
 		err = sourceError{err}
 	}
 	if errors.As(err, new(sourceError)) {
-		r.Logger.Warn("a backup does not complete the repair", "reason", err, "store_index", r.store.Load().Stored().Index)
+		r.Logger.Warn("a backup does not complete the repair", "reason", err, "store_index", r.replica.currentStore().Stored().Index)
 		return false, r.dropSeed()
 	}
 	if err == nil {
@@ -64,7 +64,7 @@ func (r *repairer) importSeed(ctx context.Context, file *backup.Reader, part *pb
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	entries, err := r.receive(ctx, r.store.Load().Import(), log, "a backup", func(frame transport.Incoming) error {
+	entries, err := r.receive(ctx, r.replica.currentStore().Import(), log, "a backup", func(frame transport.Incoming) error {
 		err := file.Read(frame)
 		if part.NeedsNewEpoch() {
 			store.MarkSalvaged(frame.(*pb.Transfer), store.Point{Index: log.StoreIndex}, loss.Epoch, part.Holes)
@@ -74,7 +74,7 @@ func (r *repairer) importSeed(ctx context.Context, file *backup.Reader, part *pb
 	if err != nil {
 		return err
 	}
-	log.LastTerm = lastOf(r.store.Load().Stored(), entries).Term
+	log.LastTerm = lastOf(r.replica.currentStore().Stored(), entries).Term
 	if log.Term = log.LastTerm; !keeps(log, r.promise) {
 		return unfit(log)
 	}
@@ -83,12 +83,12 @@ func (r *repairer) importSeed(ctx context.Context, file *backup.Reader, part *pb
 			entries[i] = &raftpb.Entry{Index: e.Index, Term: e.Term}
 		}
 	}
-	r.adopt(log, entries)
+	r.replica.adopt(log, entries)
 	return nil
 }
 
-func (r *Replica) dropSeed() error {
-	if err := r.Seeds.Remove(backup.SeedName(r.shard)); !errors.Is(err, fs.ErrNotExist) {
+func (e *env) dropSeed() error {
+	if err := e.Seeds.Remove(backup.SeedName(e.shard)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

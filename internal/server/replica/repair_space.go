@@ -48,7 +48,7 @@ type copyRoom struct {
 // The copy holds some bytes of entries, with this frame's. No measurement shows those, since it writes them at its end.
 func (r *repairer) fitsRows(log *pb.Offer, size int, held int64) bool {
 	disk := r.Log.Disk()
-	switch needed := !r.newcomer() && !r.uninitialized() || r.ready || log.Bequest || r.Shard().Loss != nil; {
+	switch needed := !r.replica.newcomer() && !r.replica.uninitialized() || r.ready || log.Bequest || r.Shard().Loss != nil; {
 	case size == 0, int64(r.copied+size) <= min(smallRound, disk.Batch()):
 		return true
 	case needed:
@@ -81,7 +81,7 @@ func (r *repairer) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Of
 		if r.setProblem(fmt.Sprint(r.condition(), ": its copy waits for disk space")) {
 			r.Logger.Warn("a copy waits for disk space")
 		}
-		collecting, err := r.collectMeanwhile()
+		collecting, err := r.replica.collectMeanwhile()
 		if err != nil {
 			return err
 		}
@@ -113,7 +113,7 @@ func (r *repairer) awaitMeasurement(ctx context.Context, size int) {
 }
 
 // collectMeanwhile takes a step of collection in the replica's own store, and reports whether more may be due.
-func (r *repairer) collectMeanwhile() (bool, error) {
+func (r *Replica) collectMeanwhile() (bool, error) {
 	s := r.store.Load()
 	// A sweep would let go of segments that a replica with a damaged disk still holds.
 	if r.retained != retainsNothing || !r.advise(s) || !r.fitsCheckpoint(0) {

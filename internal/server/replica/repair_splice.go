@@ -93,6 +93,14 @@ func (r *Replica) ownPieces(stored store.Point, after uint64) []*pb.Transfer_Ent
 	return list
 }
 
+// searchOwnLog returns all entries after the store that the replica's disk has left, even in segments that a start passes over.
+func (r *Replica) searchOwnLog() pieces {
+	r.findOverlooked()
+	stored, all := r.store.Load().Stored(), pieces{}
+	all.add(r.ownPieces(stored, stored.Index))
+	return all
+}
+
 // pieceTogether returns the latest log after a state of a store that the replica's own disk still has all of,
 // if that is not the tail. Like the log of a disk that was rolled back, it is one that the replica once had.
 func (r *Replica) pieceTogether(stored store.Point) (hardState, []*raftpb.Entry, bool) {
@@ -113,12 +121,10 @@ func (r *Replica) pieceTogether(stored store.Point) (hardState, []*raftpb.Entry,
 
 // repairFromPieces reports whether the replica has put its promised log together, and adopted it.
 func (r *repairer) repairFromPieces(ctx context.Context) (bool, error) {
-	if r.promise.Stamp == nil || r.retained == retainsFallback { // A store that is quarantined comes back first.
+	if r.promise.Stamp == nil || r.quarantine.retains() == retainsFallback { // A store that is quarantined comes back first.
 		return false, nil
 	}
-	r.findOverlooked()
-	stored, all := r.store.Load().Stored(), pieces{}
-	all.add(r.ownPieces(stored, stored.Index))
+	stored, all := r.replica.currentStore().Stored(), r.replica.searchOwnLog()
 	var stores, asides []storeSource
 	for _, m := range r.Shard().Members {
 		if m.Replica == r.id {
@@ -137,11 +143,11 @@ func (r *repairer) repairFromPieces(ctx context.Context) (bool, error) {
 		if err := r.copyStore(ctx, source); err != nil && !errors.As(err, new(sourceError)) {
 			return false, err
 		}
-		stored = r.store.Load().Stored()
+		stored = r.replica.currentStore().Stored()
 		entries, missing, ok = all.splice(stored, r.promise)
 	}
-	if ok = ok && !r.uninitialized(); ok { // A child's replica that has lost its store needs a peer's first.
-		r.adopt(&pb.Offer{LastIndex: r.promise.LastIndex, LastTerm: r.promise.LastTerm}, entries)
+	if ok = ok && !r.replica.uninitialized(); ok { // A child's replica that has lost its store needs a peer's first.
+		r.replica.adopt(&pb.Offer{LastIndex: r.promise.LastIndex, LastTerm: r.promise.LastTerm}, entries)
 		r.Logger.Info("adopted a log that was put together from damaged ones", "promised_index", r.promise.LastIndex)
 	}
 	return ok, nil
@@ -168,7 +174,7 @@ type storeSource struct {
 
 // copyStore brings the replica's store up to a peer's, whatever that one's log holds. A store is a committed prefix, so that is always safe.
 func (r *repairer) copyStore(ctx context.Context, from storeSource) error {
-	s := r.store.Load()
+	s := r.replica.currentStore()
 	request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Applied: s.Stored().Index, Aside: from.aside, PastDamage: true}
 	source, err := r.ask(ctx, from.node, request)
 	if err != nil {

@@ -82,7 +82,7 @@ func TestRepairForgetsNoTermVoteOrCommit(t *testing.T) {
 		"a later, short, log": {source(t, 6, 0, 1, 1, 6), hardState{term: 6, vote: 0, commit: 2}},
 	} {
 		r := open(t, promised(), nil)
-		r.repairer.adopt(c.source.offerFor(promised()))
+		r.adopt(c.source.offerFor(promised()))
 		got, last := r.tail.end()
 		if _, want := c.source.tail.end(); got != c.want || last != want {
 			t.Errorf("%s: adopted %+v ending at %+v, want %+v ending at %+v", name, got, last, c.want, want)

@@ -29,28 +29,31 @@ type retentionCheck struct {
 }
 
 // confirmRetention runs on each tick.
-func (m *member) confirmRetention() {
-	switch now := m.Runtime.Elapsed(); {
-	case m.awaitIndex != 0 && m.awaitIndex <= m.applied.Load():
-		m.retentionAt.Store(new(m.askedAt))
-		m.retentionCheck, m.nextCollect = retentionCheck{answered: true}, 0
-	case m.awaitIndex == 0 && (m.question == nil || now-m.askedAt > 3*m.Timeout()) && m.Leader() != 0 && m.state.Unconfirmed() && !m.answered:
+func (c *checkpointer) confirmRetention() {
+	switch now := c.Runtime.Elapsed(); {
+	case c.awaitIndex != 0 && c.awaitIndex <= c.applied.Load():
+		c.replica.noteRetentionConfirmed(c.askedAt)
+		c.retentionCheck, c.nextCollect = retentionCheck{answered: true}, 0
+	case c.awaitIndex == 0 && (c.question == nil || now-c.askedAt > 3*c.Timeout()) && c.replica.Leader() != 0 && c.state.Unconfirmed() && !c.answered:
 		// No round of reads has the serial number 0.
-		m.question, m.askedAt = binary.BigEndian.AppendUint64(make([]byte, 8), host.Random()), now
-		m.raft.ReadIndex(m.question)
+		c.question, c.askedAt = binary.BigEndian.AppendUint64(make([]byte, 8), host.Random()), now
+		c.raft.ReadIndex(c.question)
 	}
 }
 
 // confirmsRetention reports whether confirmRetention has anything to do.
-func (m *member) confirmsRetention() bool {
-	return m.question != nil || m.state.Unconfirmed() && !m.answered
+func (c *checkpointer) confirmsRetention() bool {
+	return c.question != nil || c.state.Unconfirmed() && !c.answered
 }
 
-func (m *member) noteRetentionIndex(state raft.ReadState) {
-	if string(state.RequestCtx) == string(m.question) {
-		m.awaitIndex = state.Index
+func (c *checkpointer) noteRetentionIndex(state raft.ReadState) {
+	if string(state.RequestCtx) == string(c.question) {
+		c.awaitIndex = state.Index
 	}
 }
+
+// noteRetentionConfirmed records that the retention was in force at a time.
+func (r *Replica) noteRetentionConfirmed(at time.Duration) { r.retentionAt.Store(&at) }
 
 // confirmWithPeers takes the retention as confirmed if most of the group's nodes answer, and none knows of a later one or a later map.
 func (r *Replica) confirmWithPeers() {
@@ -69,7 +72,7 @@ func (r *Replica) confirmWithPeers() {
 		}
 	}
 	if 2*answered > len(peers)+1 {
-		r.retentionAt.Store(&asked)
+		r.noteRetentionConfirmed(asked)
 	}
 }
 

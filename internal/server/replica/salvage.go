@@ -76,14 +76,14 @@ func ServeKept(ctx context.Context, c Config, former *Former, conn *transport.Co
 }
 
 // patchForSalvage is patchNamed, which also gets past a flipped bit among the records, if a chain confirms it.
-func (r *Replica) patchForSalvage(ctx context.Context, own *store.Snapshot, failure error) ([]*pb.Transfer_Row, error) {
+func (e *env) patchForSalvage(ctx context.Context, own *store.Snapshot, failure error) ([]*pb.Transfer_Row, error) {
 	if store.IsDamage(failure) && !own.AtNamed() {
 		if rows, moved := own.Correct(transferFrame); moved {
-			r.Logger.Warn("undid a flipped bit in a receipt for a backup, which its chain has confirmed")
+			e.Logger.Warn("undid a flipped bit in a receipt for a backup, which its chain has confirmed")
 			return rows, nil
 		}
 	}
-	return r.patchNamed(ctx, own, failure)
+	return e.patchNamed(ctx, own, failure)
 }
 
 // Committed returns the store of a replica that was opened for a salvage, and the entries after it that its disk calls committed.

@@ -66,7 +66,7 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 	if request.Heir != nil {
 		log, entries = offerToChild(snapshot), nil
 	}
-	log.Leading, log.Unkept, log.Kept = leading, r.unkept.Load(), snapshot.Kept()
+	log.Leading, log.Unkept, log.Kept = leading, r.repairer.unkept.Load(), snapshot.Kept()
 	if log.Aside = request.Aside; request.Aside == 0 {
 		log.Unreadable = r.unreadable
 	}

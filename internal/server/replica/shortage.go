@@ -29,6 +29,11 @@ type shortage struct {
 
 // peerSpace is what a member has heard of its peers' disks.
 type peerSpace struct {
+	*group
+	replica  interface{ Lacking() uint32 }
+	proposer interface{ dropCalls() }
+
+	lacking       *atomic.Uint32  // This is where it publishes what Lacking returns.
 	short         map[uint64]bool // This says which followers are short of space, as heard since this member began to lead.
 	leaderRefuses bool
 }
@@ -45,13 +50,13 @@ func (r *Replica) Lacking() uint32 {
 func (r *Replica) Size() int64 { return r.store.Load().Size() + int64(r.unstoredAfter(0)) }
 
 // tellSpace adds the bit, or the weight, to a message that is about to be sent.
-func (m *member) tellSpace(message *raftpb.Message) {
+func (s *peerSpace) tellSpace(message *raftpb.Message) {
 	t := message.GetType()
-	if (t == raftpb.MsgHeartbeatResp || acknowledges(message)) && m.Log.Disk().Short || t == raftpb.MsgHeartbeat && m.Lacking() != 0 {
+	if (t == raftpb.MsgHeartbeatResp || acknowledges(message)) && s.Log.Disk().Short || t == raftpb.MsgHeartbeat && s.replica.Lacking() != 0 {
 		message.RejectHint = new(uint64(noRoomHint))
 	}
-	if t == raftpb.MsgApp && m.short[message.GetTo()] && m.Lacking() != 0 && message.GetCommit() <= message.GetIndex()+closeEnough {
-		message.RejectHint = new(m.tail.weigh(message.GetIndex(), message.GetCommit()))
+	if t == raftpb.MsgApp && s.short[message.GetTo()] && s.replica.Lacking() != 0 && message.GetCommit() <= message.GetIndex()+closeEnough {
+		message.RejectHint = new(s.tail.weigh(message.GetIndex(), message.GetCommit()))
 	}
 }
 
@@ -60,38 +65,38 @@ func acknowledges(message *raftpb.Message) bool {
 }
 
 // hearSpace takes the bit from a message that has arrived.
-func (m *member) hearSpace(message *raftpb.Message) {
+func (s *peerSpace) hearSpace(message *raftpb.Message) {
 	switch noRoom := message.GetRejectHint() == noRoomHint; message.GetType() {
 	case raftpb.MsgHeartbeat:
-		m.leaderRefuses = noRoom
+		s.leaderRefuses = noRoom
 	case raftpb.MsgHeartbeatResp:
-		m.noteShort(message.GetFrom(), noRoom)
+		s.noteShort(message.GetFrom(), noRoom)
 	default:
 		if noRoom && acknowledges(message) { // Only a heartbeat's answer says that there is room again.
-			m.noteShort(message.GetFrom(), true)
+			s.noteShort(message.GetFrom(), true)
 		}
 	}
 }
 
-func (m *member) noteShort(follower uint64, short bool) {
-	if m.short == nil {
-		m.short = map[uint64]bool{}
+func (s *peerSpace) noteShort(follower uint64, short bool) {
+	if s.short == nil {
+		s.short = map[uint64]bool{}
 	}
-	m.short[follower] = short
+	s.short[follower] = short
 }
 
 // reviewShortage follows an acknowledgement that may end or begin a refusal, which should not wait for the next tick.
-func (m *member) reviewShortage(message *raftpb.Message) {
-	if acknowledges(message) && (m.short[message.GetFrom()] || m.lacking.Load() != 0) {
-		m.noteShortage()
+func (s *peerSpace) reviewShortage(message *raftpb.Message) {
+	if acknowledges(message) && (s.short[message.GetFrom()] || s.lacking.Load() != 0) {
+		s.noteShortage()
 	}
 }
 
 // hasAnswered reports whether a follower has sent this leader anything that could say that it is short of space.
-func (m *member) hasAnswered(follower uint64) bool {
-	_, answered := m.short[follower]
+func (s *peerSpace) hasAnswered(follower uint64) bool {
+	_, answered := s.short[follower]
 	if !answered {
-		m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		s.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 			answered = answered || id == follower && p.Match > 0
 		})
 	}
@@ -99,50 +104,53 @@ func (m *member) hasAnswered(follower uint64) bool {
 }
 
 // noteShortage runs on each tick. A leader takes new commits while it has room, and most of the voters do.
-func (m *member) noteShortage() {
+func (s *peerSpace) noteShortage() {
 	var lacking uint32
-	if m.raft.BasicStatus().RaftState != raft.StateLeader { // A new leader counts, or full followers would decline its first entry.
-		clear(m.short)
-	} else if m.Log.Disk().Short {
-		lacking = pb.NodeOf(m.id)
+	if !s.isLeader() { // A new leader counts, or full followers would decline its first entry.
+		clear(s.short)
+	} else if s.Log.Disk().Short {
+		lacking = pb.NodeOf(s.id)
 	} else {
 		roomy := 0
-		for _, id := range m.members.Voters {
-			if m.short[id] {
+		for _, id := range s.members.Voters {
+			if s.short[id] {
 				lacking = pb.NodeOf(id)
-			} else if id == m.id || m.Runtime.Elapsed()-m.heard[id] < m.Timeout() && m.hasAnswered(id) {
+			} else if id == s.id || s.Runtime.Elapsed()-s.heard[id] < s.Timeout() && s.hasAnswered(id) {
 				roomy++
 			}
 		}
-		if 2*roomy > len(m.members.Voters) {
+		if 2*roomy > len(s.members.Voters) {
 			lacking = 0
 		}
 	}
-	if m.lacking.Swap(lacking) == 0 && lacking != 0 {
-		m.dropCalls() // The calls are admitted again, which turns away the commits among them.
+	if s.lacking.Swap(lacking) == 0 && lacking != 0 {
+		s.proposer.dropCalls() // The calls are admitted again, which turns away the commits among them.
 	}
 }
 
+// isShort reports whether a follower has said that it is short of space.
+func (s *peerSpace) isShort(follower uint64) bool { return s.short[follower] }
+
 // hasRoom reports whether a follower has said that it is not short of space.
-func (m *member) hasRoom(follower uint64) bool {
-	short, heard := m.short[follower]
+func (s *peerSpace) hasRoom(follower uint64) bool {
+	short, heard := s.short[follower]
 	return heard && !short
 }
 
 // maxProposals bounds the entries that are proposed and not applied, so that those under way when a shortage begins fit in the reserve.
-func (m *member) maxProposals() int {
-	return int(min(maxUncommitted+max(m.Log.Disk().Spare(), 0)/(16*maxEntry), maxUnapplied))
+func (p *proposer) maxProposals() int {
+	return int(min(maxUncommitted+max(p.Log.Disk().Spare(), 0)/(16*maxEntry), maxUnapplied))
 }
 
 // declines reports whether a follower must leave out a message's entries for lack of space. The leader sends them again.
 // With its disk exhausted it follows only a leader that takes no new commits, and only if it has little to catch up.
-func (m *member) declines(message *raftpb.Message) bool {
-	disk := m.Log.Disk()
-	if !disk.Exhausted() || m.shard == 0 { // The control group writes next to nothing.
+func (s *peerSpace) declines(message *raftpb.Message) bool {
+	disk := s.Log.Disk()
+	if !disk.Exhausted() || s.shard == 0 { // The control group writes next to nothing.
 		return false
 	}
-	_, last := m.tail.end()
-	if !m.leaderRefuses || message.GetCommit() > last.Index+closeEnough {
+	_, last := s.tail.end()
+	if !s.leaderRefuses || message.GetCommit() > last.Index+closeEnough {
 		return true
 	}
 	// Even a few entries may not fit, and a log that waits for room can't apply the retention that would make some.
@@ -156,8 +164,8 @@ func (m *member) declines(message *raftpb.Message) bool {
 }
 
 // fitsCheckpoint reports whether the disk has room for a write of the store. One that finds none holds up all later ones.
-func (r *Replica) fitsCheckpoint(size int) bool {
-	disk := r.Log.Disk()
+func (e *env) fitsCheckpoint(size int) bool {
+	disk := e.Log.Disk()
 	return disk.Free > int64(size)+disk.Reserve/256 && !disk.Inodes.Exhausted()
 }
 

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -52,7 +50,7 @@ func (r *repairer) inherit(ctx context.Context, node uint32) error {
 	child := &pb.ShardInfo{Id: r.shard, First: shard.First, Last: shard.AsMade().Last}
 	ready := false
 	for range inheritRounds {
-		if err := r.inheritOnce(ctx, node, &pb.TransferRequest{Heir: child, Ready: ready, Unhurried: !ready}); err != nil || !r.uninitialized() {
+		if err := r.inheritOnce(ctx, node, &pb.TransferRequest{Heir: child, Ready: ready, Unhurried: !ready}); err != nil || !r.replica.uninitialized() {
 			return err
 		}
 		if ready = r.copied < smallRound; ready {
@@ -64,7 +62,7 @@ func (r *repairer) inherit(ctx context.Context, node uint32) error {
 }
 
 func (r *repairer) inheritOnce(ctx context.Context, node uint32, request *pb.TransferRequest) error {
-	s := r.store.Load()
+	s := r.replica.currentStore()
 	request.Promise, request.Applied, r.copied = r.promise, s.Stored().Index, 0
 	request.PastDamage = r.pastDamage
 	source, err := r.ask(ctx, node, request)
@@ -78,8 +76,8 @@ func (r *repairer) inheritOnce(ctx context.Context, node uint32, request *pb.Tra
 	case !keeps(log, r.promise):
 		return unfit(log)
 	case log.StoreIndex > request.Applied:
-		if _, err = r.receive(ctx, s.Import(), log, fmt.Sprint("its parent on node ", node), source.next); err == nil && !r.uninitialized() {
-			r.adopt(log, nil)
+		if _, err = r.receive(ctx, s.Import(), log, fmt.Sprint("its parent on node ", node), source.next); err == nil && !r.replica.uninitialized() {
+			r.replica.adopt(log, nil)
 		}
 	}
 	return err
@@ -87,7 +85,7 @@ func (r *repairer) inheritOnce(ctx context.Context, node uint32, request *pb.Tra
 
 // parents lists the nodes to inherit from. A child is made on its parent's nodes.
 func (r *repairer) parents() (nodes []uint32) {
-	if !r.uninitialized() || r.newcomer() {
+	if !r.replica.uninitialized() || r.replica.newcomer() {
 		return nil
 	}
 	for _, m := range r.promise.Members {
@@ -98,17 +96,4 @@ func (r *repairer) parents() (nodes []uint32) {
 		}
 	}
 	return nodes
-}
-
-// campaignEarly campaigns in a group that has never had a leader, since its range waits. The founders take turns.
-func (m *member) campaignEarly() {
-	if !m.awaitsFirstLeader {
-		return
-	}
-	status := m.raft.BasicStatus()
-	m.age++
-	if m.awaitsFirstLeader = status.Lead == 0 && m.age < electionTicks; m.awaitsFirstLeader && status.RaftState != raft.StateCandidate && m.votes(m.id) &&
-		m.age > 2*slices.Index(m.members.Voters, m.id) {
-		_ = m.raft.Campaign() // This starts only a pre-vote.
-	}
 }

@@ -144,13 +144,13 @@ func TestASalvageKeepsAnEntryWhoseSuccessorWasReplaced(t *testing.T) {
 
 func TestAWriteOfALaterTermAcknowledgesNothingToTheEarlierLeader(t *testing.T) {
 	machine.NewWorld(t, 1).NewMachine("node").Do(pki.Identity{}, time.Minute, func(p *machine.Process) {
-		m := &member{Replica: &Replica{promise: new(pb.Promise)}}
+		m := newMember(&Replica{promise: new(pb.Promise)}, Sizes{})
 		m.Runtime, m.Log = p, anchoredlog.New(p, nil, nil)
 		vote := &raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), Term: new(uint64(3))}
-		m.persist(&raftpb.Message{
+		m.writer.persist(&raftpb.Message{
 			Term: vote.Term, Entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(2))}},
 			Responses: []*raftpb.Message{{Type: raftpb.MsgAppResp.Enum(), Term: new(uint64(2))}, vote},
 		})
-		must.Equal(t, slices.Equal(m.writes[0].Responses, []*raftpb.Message{vote}), true)
+		must.Equal(t, slices.Equal(m.writer.writes[0].Responses, []*raftpb.Message{vote}), true)
 	})
 }

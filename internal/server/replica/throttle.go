@@ -31,10 +31,15 @@ const workPerWait = 3
 // headStart is how many times as fast it earns while all followers are close. So a heavy load has some credit before it fills the pipeline.
 const headStart = 8
 
-// maxCredit is the longest that a leader waits at a stretch. It grows only a little with an overloaded node's time-out.
-func (m *member) maxCredit() time.Duration { return 3 * min(m.Timeout(), 2*m.ElectionTimeout) }
-
 type throttle struct {
+	*group
+	proposer interface {
+		Backlog() int
+		saturated() bool
+	}
+	space   interface{ isShort(follower uint64) bool }
+	fitness interface{ isSlow(replica uint64) bool }
+
 	inStep    []uint64 // These are the followers that the leader would wait for.
 	credit    time.Duration
 	earning   bool          // A large entry was under way at the last look.
@@ -43,59 +48,56 @@ type throttle struct {
 	lastLarge uint64        // This is the index of the newest large entry.
 }
 
+// maxCredit is the longest that a leader waits at a stretch. It grows only a little with an overloaded node's time-out.
+func (t *throttle) maxCredit() time.Duration { return 3 * min(t.Timeout(), 2*t.ElectionTimeout) }
+
 // noteEntries sees the entries that are added to the log. With a very short log in memory, less counts as large.
-func (m *member) noteEntries(entries []*raftpb.Entry) {
+func (t *throttle) noteEntries(entries []*raftpb.Entry) {
 	for _, e := range entries {
-		if len(e.Data) >= min(largeEntry, m.Sizes.Keep/8) {
-			m.lastLarge = e.GetIndex()
+		if len(e.Data) >= min(largeEntry, t.Sizes.Keep/8) {
+			t.lastLarge = e.GetIndex()
 		}
 	}
 }
 
 // throttled reports whether the leader must hold back its proposals for a follower. It runs in every turn of the member.
-func (m *member) throttled() bool {
-	now := m.Runtime.Elapsed()
-	gain := m.lookedAt - now
-	if m.earning {
-		gain = (now - m.lookedAt) / workPerWait
-		if !m.tail.outweighs(m.slowestInStep(), m.applied.Load(), m.Sizes.Keep/2) {
+func (t *throttle) throttled() bool {
+	now := t.Runtime.Elapsed()
+	gain := t.lookedAt - now
+	if t.earning {
+		gain = (now - t.lookedAt) / workPerWait
+		if !t.tail.outweighs(t.slowestInStep(), t.applied.Load(), t.Sizes.Keep/2) {
 			gain *= headStart
 		}
 	}
-	if m.overloaded() {
-		if now >= m.calmAt {
-			gain = m.maxCredit()
+	if t.overloaded() {
+		if now >= t.calmAt {
+			gain = t.maxCredit()
 		}
-		m.calmAt = now + workPerWait*m.maxCredit()
+		t.calmAt = now + workPerWait*t.maxCredit()
 	}
-	had := m.credit
-	if m.credit = min(max(had+gain, 0), m.maxCredit()); had > 0 && m.credit == 0 {
-		m.reviewFollowers() // By the next tick it would have earned some again.
+	had := t.credit
+	if t.credit = min(max(had+gain, 0), t.maxCredit()); had > 0 && t.credit == 0 {
+		t.reviewFollowers() // By the next tick it would have earned some again.
 	}
-	m.earning, m.lookedAt = m.term != 0 && m.lastLarge > m.applied.Load(), now
-	if m.term == 0 || m.credit == 0 {
+	t.earning, t.lookedAt = t.term != 0 && t.lastLarge > t.applied.Load(), now
+	if t.term == 0 || t.credit == 0 {
 		return false
 	}
-	return m.tooFarBehind(m.slowestInStep())
+	return t.tooFarBehind(t.slowestInStep())
 }
 
 // overloaded reports whether the leader has all the entries under way that it may, and calls for another large one.
-func (m *member) overloaded() bool {
-	return m.earning && len(m.proposals) >= m.maxProposals() && m.Backlog() >= largeEntry
-}
-
-// tooFarBehind reports whether a follower that has the log up to an index lacks nearly as much as every replica keeps.
-// Within that, it can also catch up from the next leader.
-func (m *member) tooFarBehind(match uint64) bool {
-	return m.tail.outweighs(match, m.applied.Load(), m.Sizes.Keep*3/4)
+func (t *throttle) overloaded() bool {
+	return t.earning && t.proposer.saturated() && t.proposer.Backlog() >= largeEntry
 }
 
 // slowestInStep returns the index up to which all followers in step have the log.
-func (m *member) slowestInStep() uint64 {
+func (t *throttle) slowestInStep() uint64 {
 	slowest := uint64(math.MaxUint64)
-	if len(m.inStep) > 0 {
-		m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			if slices.Contains(m.inStep, id) {
+	if len(t.inStep) > 0 {
+		t.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			if slices.Contains(t.inStep, id) {
 				slowest = min(slowest, p.Match)
 			}
 		})
@@ -104,22 +106,22 @@ func (m *member) slowestInStep() uint64 {
 }
 
 // reviewFollowers decides which of them are in step. It runs on each tick, and when the credit runs out.
-func (m *member) reviewFollowers() {
-	before := m.inStep
-	if m.inStep = nil; m.raft.BasicStatus().RaftState != raft.StateLeader { // A leader that has stalled for a moment keeps them.
+func (t *throttle) reviewFollowers() {
+	before := t.inStep
+	if t.inStep = nil; !t.isLeader() { // A leader that has stalled for a moment keeps them.
 		return
 	}
-	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+	t.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		inStep := false
 		switch {
-		case id == m.id || p.IsLearner || m.short[id] || m.isSlow(id) || m.Runtime.Elapsed()-m.heard[id] > m.Timeout():
+		case id == t.id || p.IsLearner || t.space.isShort(id) || t.fitness.isSlow(id) || t.Runtime.Elapsed()-t.heard[id] > t.Timeout():
 		case slices.Contains(before, id):
-			inStep = m.credit > 0 || !m.tooFarBehind(p.Match)
+			inStep = t.credit > 0 || !t.tooFarBehind(p.Match)
 		default:
-			inStep = p.State == tracker.StateReplicate && !m.tail.outweighs(p.Match, m.applied.Load(), m.Sizes.Keep/2)
+			inStep = p.State == tracker.StateReplicate && !t.tail.outweighs(p.Match, t.applied.Load(), t.Sizes.Keep/2)
 		}
 		if inStep {
-			m.inStep = append(m.inStep, id)
+			t.inStep = append(t.inStep, id)
 		}
 	})
 }

@@ -43,12 +43,12 @@ type answer struct {
 var errHungUp = errors.New("it has nothing to send")
 
 // ask sends a peer a request, and reads the first frame of the answer.
-func (r *Replica) ask(ctx context.Context, node uint32, request *pb.TransferRequest) (answer, error) {
-	conn, release, err := r.Dial(node)
+func (e *env) ask(ctx context.Context, node uint32, request *pb.TransferRequest) (answer, error) {
+	conn, release, err := e.Dial(node)
 	if err != nil {
 		return answer{}, sourceError{err}
 	}
-	progress, stop := r.watch(ctx, conn)
+	progress, stop := e.watch(ctx, conn)
 	s := answer{first: new(pb.Transfer), close: func() { stop(); release() }, next: func(frame transport.Incoming) error {
 		progress(askerTimeout)
 		defer progress(sourceTimeout) // This replica's own disk may be slow.
@@ -68,9 +68,9 @@ func (r *Replica) ask(ctx context.Context, node uint32, request *pb.TransferRequ
 }
 
 // watch closes a connection unless progress is called again within the time-out that it last gave.
-func (r *Replica) watch(ctx context.Context, conn *transport.Conn) (progress func(elections int), stop func()) {
-	extend, stop := transport.Watch(ctx, r.Runtime, conn, r.ElectionTimeout)
-	progress = func(elections int) { extend(time.Duration(elections) * r.Timeout()) }
+func (e *env) watch(ctx context.Context, conn *transport.Conn) (progress func(elections int), stop func()) {
+	extend, stop := transport.Watch(ctx, e.Runtime, conn, e.ElectionTimeout)
+	progress = func(elections int) { extend(time.Duration(elections) * e.Timeout()) }
 	progress(offerTimeout)
 	return progress, stop
 }

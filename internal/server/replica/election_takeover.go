@@ -25,51 +25,46 @@ type takeover struct {
 }
 
 // takeOver runs on each tick.
-func (m *member) takeOver() {
-	status := m.raft.BasicStatus()
-	if status.RaftState != raft.StateFollower || !m.mayReplace(status.Lead) {
+func (e *elector) takeOver() {
+	status := e.raft.BasicStatus()
+	if status.RaftState != raft.StateFollower || !e.mayReplace(status.Lead) {
 		return
 	}
-	if m.slowTerm != status.GetTerm() {
-		m.takeover = takeover{slowTerm: status.GetTerm()}
+	if e.slowTerm != status.GetTerm() {
+		e.takeover = takeover{slowTerm: status.GetTerm()}
 	}
 	// The followers take turns, so that they do not split the vote.
-	due := electionTicks/2<<min(m.takeovers, maxTakeoverDoublings+1) + slices.Index(m.members.Voters, m.id)
-	if m.slowTicks++; m.slowTicks >= due && m.fitToLead() {
-		m.slowTicks, m.takeovers = 0, m.takeovers+1
-		_ = m.raft.Campaign() // This starts only a pre-vote.
+	due := electionTicks/2<<min(e.takeovers, maxTakeoverDoublings+1) + slices.Index(e.members.Voters, e.id)
+	if e.slowTicks++; e.slowTicks >= due && e.fitness.fitToLead() {
+		e.slowTicks, e.takeovers = 0, e.takeovers+1
+		_ = e.raft.Campaign() // This starts only a pre-vote.
 	}
 }
 
 // mayReplace reports whether another replica, which leads, is slow, and the healthy voters are a majority without it.
-func (m *member) mayReplace(leader uint64) bool {
-	if leader == raft.None || leader == m.id || !m.isSlow(leader) {
+func (e *elector) mayReplace(leader uint64) bool {
+	if leader == raft.None || leader == e.id || !e.fitness.isSlow(leader) {
 		return false
 	}
-	// Where all links are thin, whoever leads looks slow. Those cases have their own rule (backlog.go).
-	if !m.Health.SeemsWide(pb.NodeOf(leader), m.Runtime.Elapsed()) {
+	// Where all links are thin, whoever leads looks slow. Those cases have their own rule (election_backlog.go).
+	if !e.Health.SeemsWide(pb.NodeOf(leader), e.Runtime.Elapsed()) {
 		return false
 	}
 	healthy := 0
-	for _, id := range m.members.Voters {
-		if c, known := m.conditionOf(id); known && !c.Slow {
+	for _, id := range e.members.Voters {
+		if c, known := e.fitness.conditionOf(id); known && !c.Slow {
 			healthy++
 		}
 	}
-	return 2*healthy > len(m.members.Voters)
-}
-
-// fitToLead reports whether a leader would hand the group to this follower.
-func (m *member) fitToLead() bool {
-	return m.votes(m.id) && m.stays(m.id) && !m.isSlow(m.id) && !m.lags() && !m.mustGo() && !m.Log.Disk().Short && m.Log.Waiting() < m.Timeout()
+	return 2*healthy > len(e.members.Voters)
 }
 
 // allowTakeover lets a healthy candidate have its vote. Raft grants none while it hears from a leader.
-func (m *member) allowTakeover(message *raftpb.Message) {
+func (e *elector) allowTakeover(message *raftpb.Message) {
 	if t := message.GetType(); t != raftpb.MsgPreVote && t != raftpb.MsgVote {
 		return
 	}
-	if !m.isSlow(message.GetFrom()) && m.mayReplace(m.raft.BasicStatus().Lead) {
-		_ = m.raft.ForgetLeader()
+	if !e.fitness.isSlow(message.GetFrom()) && e.mayReplace(e.raft.BasicStatus().Lead) {
+		_ = e.raft.ForgetLeader()
 	}
 }

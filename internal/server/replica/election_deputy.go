@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -22,9 +21,6 @@ const campaignTicks = 4
 type succession struct {
 	lastLeader uint64 // This is the leader that the member last heard from, or 0 once a vote has begun.
 	quietTicks int    // Raft has had this many ticks since then.
-
-	deputyIn *pb.ClusterMap // deputyID was worked out from this map.
-	deputyID uint64
 }
 
 // Deputy returns the replica that should lead a group while its preferred leader is away, or 0 if there is none.
@@ -51,56 +47,26 @@ func Deputy(m *pb.ClusterMap, group *pb.ShardInfo) uint64 {
 	return 0
 }
 
-func (m *member) deputy() uint64 {
-	if latest := m.Map(); latest != m.deputyIn {
-		m.deputyIn, m.deputyID = latest, Deputy(latest, m.Shard())
-	}
-	return m.deputyID
-}
-
-// silent reports whether another replica has sent nothing for a time-out.
-func (m *member) silent(replica uint64) bool {
-	return replica != m.id && m.Runtime.Elapsed()-m.heard[replica] > m.Timeout()
-}
-
-// rightfulLeader is the replica that a leader should hand its group to: the preferred one, or else the deputy, or else itself.
-func (m *member) rightfulLeader() uint64 {
-	if !m.silent(m.preferred()) {
-		return m.preferred()
-	}
-	if deputy := m.deputy(); deputy != 0 && !m.silent(deputy) {
-		return deputy
-	}
-	return m.id
-}
-
 // noteSuccession sees each message after Raft has.
-func (m *member) noteSuccession(message *raftpb.Message) {
+func (e *elector) noteSuccession(message *raftpb.Message) {
 	if t := message.GetType(); t == raftpb.MsgApp || t == raftpb.MsgHeartbeat {
-		m.lastLeader, m.quietTicks = message.GetFrom(), 0
+		e.lastLeader, e.quietTicks = message.GetFrom(), 0
 	} else if t == raftpb.MsgVote || t == raftpb.MsgVoteResp {
-		m.lastLeader = 0
+		e.lastLeader = 0
 	}
 }
 
 // tickElection advances the clock of a member that does not lead.
-func (m *member) tickElection() {
-	m.raft.Tick()
-	if m.quietTicks++; m.lastLeader == 0 || m.quietTicks <= electionTicks || m.quietTicks > electionTicks+campaignTicks {
+func (e *elector) tickElection() {
+	e.raft.Tick()
+	if e.quietTicks++; e.lastLeader == 0 || e.quietTicks <= electionTicks || e.quietTicks > electionTicks+campaignTicks {
 		return
 	}
-	next := m.preferred()
-	if next == m.lastLeader {
-		next = m.deputy()
+	next := e.preferred()
+	if next == e.lastLeader {
+		next = e.deputy()
 	}
-	if next == m.id {
-		m.campaignIfFit()
-	}
-}
-
-// campaignIfFit starts a pre-vote, unless the member is past that.
-func (m *member) campaignIfFit() {
-	if state := m.raft.BasicStatus().RaftState; (state == raft.StateFollower || state == raft.StatePreCandidate) && m.fitToLead() && !m.yields() {
-		_ = m.raft.Campaign()
+	if next == e.id {
+		e.campaignIfFit()
 	}
 }

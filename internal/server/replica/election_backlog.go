@@ -20,33 +20,33 @@ import (
 const backlogPatience = 20
 
 // heartbeatsHeldUp reports whether a leader's heartbeats may be waiting behind bytes that are still arriving.
-func (m *member) heartbeatsHeldUp(leader uint64) bool {
-	inbound, _ := m.Health.Backlogged(pb.NodeOf(leader), m.Runtime.Elapsed()-m.Timeout())
+func (e *elector) heartbeatsHeldUp(leader uint64) bool {
+	inbound, _ := e.Health.Backlogged(pb.NodeOf(leader), e.Runtime.Elapsed()-e.Timeout())
 	if leader == raft.None || !inbound {
 		return false
 	}
-	return m.Health.BackloggedFor(pb.NodeOf(leader)) < backlogPatience*m.ElectionTimeout || !m.mayDoWithout(leader)
+	return e.Health.BackloggedFor(pb.NodeOf(leader)) < backlogPatience*e.ElectionTimeout || !e.mayDoWithout(leader)
 }
 
 // mayDoWithout reports whether the member and the peers whose links seem wide are a majority without a leader.
-func (m *member) mayDoWithout(leader uint64) bool {
+func (e *elector) mayDoWithout(leader uint64) bool {
 	wide := 0
-	for _, id := range m.members.Voters {
-		if id == m.id || id != leader && m.Health.SeemsWide(pb.NodeOf(id), m.Runtime.Elapsed()) {
+	for _, id := range e.members.Voters {
+		if id == e.id || id != leader && e.Health.SeemsWide(pb.NodeOf(id), e.Runtime.Elapsed()) {
 			wide++
 		}
 	}
-	return 2*wide > len(m.members.Voters)
+	return 2*wide > len(e.members.Voters)
 }
 
 // excuseBacklogged keeps a leader from stepping down for want of answers that a backlogged link holds up.
-func (m *member) excuseBacklogged() {
+func (e *elector) excuseBacklogged() {
 	var excuses []*raftpb.Message
-	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if p.RecentActive || id == m.id {
+	e.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if p.RecentActive || id == e.id {
 			return
 		}
-		if inbound, outbound := m.Health.Backlogged(pb.NodeOf(id), m.Runtime.Elapsed()-m.Timeout()); !inbound && !outbound {
+		if inbound, outbound := e.Health.Backlogged(pb.NodeOf(id), e.Runtime.Elapsed()-e.Timeout()); !inbound && !outbound {
 			return
 		}
 		// Raft takes the refusal of an append that is not under way for a sign of life, and for nothing else.
@@ -54,10 +54,10 @@ func (m *member) excuseBacklogged() {
 		if p.State == tracker.StateReplicate {
 			stale = p.Match
 		}
-		excuses = append(excuses, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(id), To: &m.id, Index: new(stale), Reject: new(true)})
+		excuses = append(excuses, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(id), To: &e.id, Index: new(stale), Reject: new(true)})
 	})
 	for _, excuse := range excuses {
-		excuse.Term = new(m.raft.BasicStatus().GetTerm())
-		_ = m.raft.Step(excuse)
+		excuse.Term = new(e.raft.BasicStatus().GetTerm())
+		_ = e.raft.Step(excuse)
 	}
 }

@@ -21,35 +21,35 @@ type rivalry struct {
 	yieldUntil time.Duration
 }
 
-func (m *member) yields() bool { return m.Runtime.Elapsed() < m.yieldUntil }
+func (e *elector) yields() bool { return e.Runtime.Elapsed() < e.yieldUntil }
 
 // noteRival sees each message before Raft does.
-func (m *member) noteRival(message *raftpb.Message) {
+func (e *elector) noteRival(message *raftpb.Message) {
 	if message.GetType() != raftpb.MsgPreVote {
 		return
 	}
-	status, trip, now := m.raft.BasicStatus(), m.Health.MajorityTrip(), m.Runtime.Elapsed()
-	led := status.Lead == m.id || status.Lead != raft.None && now-m.heard[status.Lead] < m.Timeout() || m.heartbeatsHeldUp(status.Lead)
-	if led || message.GetTerm() <= max(status.GetTerm(), m.yieldTerm) {
+	status, trip, now := e.raft.BasicStatus(), e.Health.MajorityTrip(), e.Runtime.Elapsed()
+	led := status.Lead == e.id || status.Lead != raft.None && now-e.heard[status.Lead] < e.Timeout() || e.heartbeatsHeldUp(status.Lead)
+	if led || message.GetTerm() <= max(status.GetTerm(), e.yieldTerm) {
 		return
 	}
-	_, last := m.tail.end()
+	_, last := e.tail.end()
 	lead := cmp.Or(cmp.Compare(message.GetLogTerm(), last.Term), cmp.Compare(message.GetIndex(), last.Index))
-	if lead < 0 && status.RaftState == raft.StateFollower && m.quietTicks >= electionTicks { // The rival can't have this vote, so waiting gains nothing.
-		m.campaignIfFit()
+	if lead < 0 && status.RaftState == raft.StateFollower && e.quietTicks >= electionTicks { // The rival can't have this vote, so waiting gains nothing.
+		e.campaignIfFit()
 	}
-	if lead < 0 || lead == 0 && status.RaftState == raft.StatePreCandidate && m.id < message.GetFrom() {
+	if lead < 0 || lead == 0 && status.RaftState == raft.StatePreCandidate && e.id < message.GetFrom() {
 		return
 	}
 	// The answer must get there, the rival must anchor its vote, and its request must come back.
-	wait := max(2*(trip+m.Health.Own().LastWrite), m.Timeout()/electionTicks)
-	m.rivalry = rivalry{message.GetTerm(), now + min(wait, 2*m.Timeout())}
-	_ = m.raft.ForgetLeader()
+	wait := max(2*(trip+e.Health.Own().LastWrite), e.Timeout()/electionTicks)
+	e.rivalry = rivalry{message.GetTerm(), now + min(wait, 2*e.Timeout())}
+	_ = e.raft.ForgetLeader()
 }
 
 // voidGrant reports whether a message is a pre-vote that the member must not count. Raft would count
 // a late one for the term that it has reached since, and then depose a leader that no majority has missed.
-func (m *member) voidGrant(message *raftpb.Message) bool {
+func (e *elector) voidGrant(message *raftpb.Message) bool {
 	granted := message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject()
-	return granted && (message.GetTerm() <= m.raft.BasicStatus().GetTerm() || m.yields())
+	return granted && (message.GetTerm() <= e.raft.BasicStatus().GetTerm() || e.yields())
 }

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/health"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// A slow leader gives way by a handover, which needs no write of its own, and only to a majority that would do better.
+// It never falls silent, so if all are slow, it goes on at their pace.
+//
+// This changes only who is asked to lead, so no safety rule depends on it.
+
+// stuckRatio says when a leader is stuck: its write has waited a time-out, and this many times as long as a follower's writes take.
+const stuckRatio = 6
+
+// quickerSuccessor returns the follower that a slow or stuck leader should give way to, or 0.
+func (h *handover) quickerSuccessor(tickLate time.Duration) uint64 {
+	own, _ := h.fitness.conditionOf(h.id)
+	own.Waiting -= tickLate // After a pause of the process, the write's end may only not have been read yet.
+	if !own.Slow && own.Waiting <= h.Timeout() {
+		return 0
+	}
+	var able int
+	var fit, lastResorts []uint64
+	for _, id := range h.members.Voters {
+		peer, _ := h.fitness.conditionOf(id)
+		stuck := own.Waiting > h.Timeout()+stuckRatio*h.writeTime(peer)
+		// Over a slow node's own network, any follower is late now and then.
+		answers := h.Runtime.Elapsed()-h.heard[id] < h.Timeout()
+		if id == h.id || !answers || !h.fitness.caughtUp(id) || !stuck && !own.Slow {
+			continue
+		}
+		if able++; !peer.Slow && h.stays(id) && h.space.hasRoom(id) {
+			fit = append(fit, id)
+		} else if stuck {
+			lastResorts = append(lastResorts, id)
+		}
+	}
+	if len(fit) == 0 {
+		fit = lastResorts
+	}
+	switch {
+	case len(fit) == 0 || 2*able <= len(h.members.Voters): // Without a majority of others, any leader would wait for this node.
+		return 0
+	case slices.Contains(fit, h.preferred()):
+		return h.preferred()
+	}
+	return fit[host.Random()%uint64(len(fit))] // This spreads a node's groups, and a second try may find a better one.
+}
+
+// writeTime is how long a follower's writes take now. If that is long, they vary widely, so its slower ones count.
+func (h *handover) writeTime(c health.Condition) time.Duration {
+	latest := max(c.Waiting, c.LastWrite)
+	if latest > h.ElectionTimeout/3 {
+		return max(latest, c.Delay)
+	}
+	return latest
+}
+
+// probe gives an idle group an empty entry now and then, if one of its nodes needs writes to prove healthy by.
+func (h *handover) probe() {
+	now := h.Runtime.Elapsed()
+	if _, last := h.tail.end(); h.term == 0 || h.underWay() || last.Index != h.applied.Load() || now < h.proposer.quietSince()+h.ElectionTimeout {
+		return
+	}
+	unproved := func(id uint64) bool {
+		c, _ := h.fitness.conditionOf(id)
+		return c.Waiting == 0 && (c.Slow || id != h.id && id == h.preferred() && !h.fitness.provedHealthy(id)) && !h.space.isShort(id)
+	}
+	if h.replica.Lacking() == 0 && slices.ContainsFunc(h.members.Voters, unproved) {
+		h.proposer.proposeEmpty(now)
+	}
+}
