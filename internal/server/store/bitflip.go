@@ -186,7 +186,7 @@ func (s *Snapshot) confirmedRecords(from position, size int) (confirmed []*pb.Tr
 }
 
 // chainConfirms reports whether a bit lies in one of a row's receipts, which has its place in a chain with the bit undone, and none without.
-func (s *Store) chainConfirms(row *pb.Transfer_Row, bit undoneBit) (confirmed bool) {
+func (s *recordSet) chainConfirms(row *pb.Transfer_Row, bit undoneBit) (confirmed bool) {
 	err := eachRecord(row.Key, row.Value, func(r *Found) {
 		stored, err := proof.ParseBody(bit.flippedIn(r.AppendBody(nil)))
 		if err == nil && r.Kind == proof.Receipt && (stored.Head != r.Head || stored.Object != r.Object) {
@@ -197,7 +197,7 @@ func (s *Store) chainConfirms(row *pb.Transfer_Row, bit undoneBit) (confirmed bo
 }
 
 // isInChain reports whether the head of a receipt's object, or the next receipt, has its hash and its position.
-func (s *Store) isInChain(receipt *Found) bool {
+func (s *recordSet) isInChain(receipt *Found) bool {
 	row, err := s.db.getNamed(objectRow, receipt.Object)
 	if err != nil {
 		return false

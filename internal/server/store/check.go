@@ -36,7 +36,7 @@ type Gap struct {
 
 // EntryOfContents returns the index of the entry that made a row, if that holds contents.
 func EntryOfContents(row *pb.Transfer_Row) (uint64, bool) {
-	if len(row.Key) != len(position(0).key(0)) || row.Key[0] != contentsRow {
+	if !isPositioned(row, contentsRow) {
 		return 0, false
 	}
 	return positionIn(row.Key).index(), true
@@ -121,7 +121,7 @@ func (c *checker) request(at position) []byte {
 	if at.chunk() != c.chunk {
 		c.chunk, c.requests = at.chunk(), map[position][]byte{}
 	}
-	for c.err == nil && len(c.contents.Key) == len(at.key(0)) && c.contents.Key[0] == contentsRow && positionIn(c.contents.Key).chunk() <= c.chunk {
+	for c.err == nil && isPositioned(c.contents, contentsRow) && positionIn(c.contents.Key).chunk() <= c.chunk {
 		c.requests[positionIn(c.contents.Key)] = c.contents.Value
 		c.contents, c.err = c.again()
 	}

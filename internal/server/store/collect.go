@@ -25,19 +25,8 @@ import (
 //
 // A dropped record leaves a hole in its row, so that the others keep their positions.
 
-// Retention says what may be dropped. The zero value keeps all.
-type Retention struct {
-	Contents time.Duration
-	// Floor is at most the shard's, so no ID below it can commit, with or without its record.
-	Floor   proof.ID
-	Horizon uint64 // This is an index in the log.
-}
-
-const (
-	retentionName = "retention"
-	// recordsPerStep bounds the work of one step in collecting history.
-	recordsPerStep = 1 << 18
-)
+// recordsPerStep bounds the work of one step in collecting history.
+const recordsPerStep = 1 << 18
 
 // Advice is what a store's node knows that bears on collection. The zero value suits a disk with plenty of space.
 type Advice struct {
@@ -59,94 +48,60 @@ type Advice struct {
 // Never is before anything was due.
 const Never = time.Duration(math.MinInt64 / 2)
 
-// longer returns the one of two contents retentions that keeps more. Zero is for ever.
-func longer(a, b time.Duration) time.Duration {
-	if a == 0 || b == 0 {
-		return 0
+// collector takes the steps of collection.
+type collector struct {
+	db       *db
+	log      *wal.Pins
+	memory   interface{ takeSuperseded() []supersession }
+	values   interface{ Retention() Retention }
+	segments interface {
+		pinsMoreThan(count int, before position) bool
+		deletePins(b *pebble.Batch, done func(pin) bool)
+		releasePins(done func(pin) bool)
+		unpinReleased()
 	}
-	return max(a, b)
-}
 
-type collection struct {
-	retention    Retention
-	advice       Advice
+	elapsed   func() time.Duration
+	ageAtZero time.Duration // This was the store's age when elapsed returned 0.
+
+	adviceMu sync.Mutex
+	advice   Advice
+
 	collecting   atomic.Bool
-	unconfirmed  atomic.Bool            // The last step left contents that are due, since the retention was not confirmed.
-	needsReclaim bool                   // Dropped rows are waiting for reclaim. dropMu guards this.
-	superseded   []supersession         // The oldest is first.
-	dropMu       sync.Mutex             // Whoever drops or mends rows holds this. It is taken before the store's lock.
-	scrubbed     atomic.Pointer[[]byte] // The scrub goes on at this key. It is nil until the scrub has begun.
-}
-
-// Retain sets the retention, as a change of the current entry. Nothing is dropped until that entry is durable.
-func (s *Store) Retain(r Retention) {
-	s.SetValue(retentionName, append(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Contents)), r.Horizon), r.Floor[:]...))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.retention = r
-}
-
-// Retention returns what Retain last set.
-func (s *Store) Retention() Retention {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.retention
-}
-
-func (s *Store) horizon() position { return firstOf(s.Retention().Horizon) }
-
-// storedRetention is that of the last checkpoint.
-func storedRetention(p *pebble.DB) (r Retention, err error) {
-	row, err := get(p, namedKey(valueRow, retentionName))
-	if row == nil {
-		return r, err
-	}
-	return parseRetention(row)
-}
-
-func parseRetention(row []byte) (r Retention, err error) {
-	in := wal.NewCursor(namedValue(row))
-	if r.Contents, r.Horizon = time.Duration(in.Number()), in.Number(); len(in.Rest()) != len(r.Floor) {
-		return Retention{}, corrupt("its retention is malformed")
-	}
-	r.Floor = proof.ID(in.Rest())
-	return r, nil
-}
-
-func (s *Store) loadCollection(p *pebble.DB) (err error) {
-	s.superseded = nil
-	s.retention, err = storedRetention(p)
-	return err
+	unconfirmed  atomic.Bool // The last step left contents that are due, since the retention was not confirmed.
+	needsReclaim bool        // Dropped rows are waiting for reclaim. The database's dropMu guards this.
 }
 
 // Advise gives the following steps of collection what they should know about their node.
-func (s *Store) Advise(a Advice) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.advice = a
+func (c *collector) Advise(a Advice) {
+	c.adviceMu.Lock()
+	defer c.adviceMu.Unlock()
+	c.advice = a
 }
 
 // Collecting reports whether the last step of collection dropped anything, in which case more may be due.
-func (s *Store) Collecting() bool { return s.collecting.Load() }
+func (c *collector) Collecting() bool { return c.collecting.Load() }
 
 // Unconfirmed reports whether the last step of collection would have dropped more with a later Advice.Confirmed.
-func (s *Store) Unconfirmed() bool { return s.unconfirmed.Load() }
+func (c *collector) Unconfirmed() bool { return c.unconfirmed.Load() }
 
 // Collect takes one bounded step in dropping what the store, as of its last checkpoint, no longer needs.
 // Each checkpoint ends with one. It must not run while a checkpoint is being written.
-func (s *Store) Collect() error {
-	s.dropMu.Lock()
-	defer s.dropMu.Unlock()
-	s.mu.Lock()
-	advice, applied := s.advice, s.retention.Contents
-	s.unconfirmed.Store(false)
-	s.mu.Unlock()
+func (c *collector) Collect() error {
+	c.db.dropMu.Lock()
+	defer c.db.dropMu.Unlock()
+	c.adviceMu.Lock()
+	advice := c.advice
+	c.unconfirmed.Store(false)
+	c.adviceMu.Unlock()
+	// This comes second, since the advice leaves out a retention that has been applied.
+	applied := c.values.Retention().Contents
 	var r Retention
 	var swept, dropped bool
-	err := s.db.use(func(p *pebble.DB) (err error) {
+	err := c.db.use(func(p *pebble.DB) (err error) {
 		metrics := p.Metrics()
-		s.db.compactions.review(metrics, advice)
-		s.db.refund.follow(s.config.Cache, metrics)
+		c.db.compactions.review(metrics, advice)
+		c.db.refund.follow(c.db.options.Cache, metrics)
 		r, err = storedRetention(p)
 		return err
 	})
@@ -156,32 +111,32 @@ func (s *Store) Collect() error {
 		r.Contents = longer(r.Contents, *advice.AtLeast)
 	}
 	if err == nil {
-		err = s.dropSuperseded()
+		err = c.dropSuperseded()
 	}
 	if err == nil && r != (Retention{}) {
-		swept, err = s.sweep(r, advice)
+		swept, err = c.sweep(r, advice)
 	}
-	s.unpinReleased()
+	c.segments.unpinReleased()
 	if err == nil && r.Horizon > 0 {
-		err = s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
+		err = c.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
 			err := dropHistory(p, b, r)
 			dropped = !b.Empty()
 			return err
 		})
-		s.needsReclaim = s.needsReclaim || dropped && advice.Urgent
+		c.needsReclaim = c.needsReclaim || dropped && advice.Urgent
 	}
-	s.collecting.Store(err == nil && (swept || dropped))
-	if err == nil && s.needsReclaim && (advice.Urgent || !swept && !dropped) {
-		s.needsReclaim = false
-		err = s.db.use(func(p *pebble.DB) error { return s.reclaim(p, r) })
+	c.collecting.Store(err == nil && (swept || dropped))
+	if err == nil && c.needsReclaim && (advice.Urgent || !swept && !dropped) {
+		c.needsReclaim = false
+		err = c.db.use(func(p *pebble.DB) error { return c.reclaim(p, r) })
 	}
 	return err
 }
 
 // reclaim has Pebble give back the space of dropped rows. By itself it does that only as more rows are written,
 // which may be never on a shard that is idle, or that refuses commits for lack of that very space.
-func (s *Store) reclaim(p *pebble.DB, r Retention) error {
-	if s.db.options.DisableAutomaticCompactions {
+func (c *collector) reclaim(p *pebble.DB, r Retention) error {
+	if c.db.options.DisableAutomaticCompactions {
 		return nil
 	}
 	swept, sweptErr := getPosition(p, sweptRow)
@@ -193,7 +148,7 @@ func (s *Store) reclaim(p *pebble.DB, r Retention) error {
 	}
 	for _, end := range ends {
 		if err == nil {
-			err = s.db.compact(p, end[:1], end)
+			err = c.db.compact(p, end[:1], end)
 		}
 	}
 	return err

@@ -119,7 +119,7 @@ func readPointed(log logReader, key, row []byte, want func(position) bool, visit
 func everything(position) bool { return true }
 
 // Request returns the request that a receipt committed, or nil if a retention has dropped it.
-func (s *Store) Request(receipt *Found) ([]byte, error) {
+func (s *recordSet) Request(receipt *Found) ([]byte, error) {
 	request, at := receipt.request, receipt.position
 	if request != nil || receipt.dropped {
 		return request, nil
@@ -174,7 +174,7 @@ func (c *copies) write(set func(key, row []byte)) {
 }
 
 // writePointers puts pointers to the requests of one chunk in a batch, or returns the records if they must be copied.
-func (s *Store) writePointers(b *pebble.Batch, chunk []record, scratch *pointers) []record {
+func (s *pinSet) writePointers(b *pebble.Batch, chunk []record, scratch *pointers) []record {
 	*scratch = pointers{list: scratch.list[:0]}
 	for i := range chunk {
 		r := &chunk[i]

@@ -74,19 +74,20 @@ type db struct {
 	mu     sync.RWMutex // Every use of pebble holds this for reading.
 	pebble *pebble.DB   // This is nil once the database is closed.
 	// following is held for reading by every use but a look-up, since it may follow a pointer into the log. It is taken before mu.
-	following   sync.RWMutex
+	following sync.RWMutex
+	// dropMu is held by whoever drops or mends rows. It is taken before any other lock of the store.
+	dropMu      sync.Mutex
 	compactions compactions
 
 	options *pebble.Options
 	dir     string
+	bulk    int // See Config.Bulk.
 	sparing *pebblefs.Sparing
 	refund  cacheRefund
 
 	snapshots sync.Map // The keys are the open snapshots.
 
 	ranges atomic.Pointer[tableRanges]
-
-	unreadable []byte // The scrub's last step met an I/O error after this key. Otherwise it is nil.
 
 	// These belong to whoever writes:
 	unflushed int             // This many bytes were written since the last flush began.
@@ -138,7 +139,7 @@ func openDB(c Config) (*db, error) {
 	// Only from these statistics does Pebble know that a few small deletions would free much space.
 	options.DisableTableStats = options.DisableAutomaticCompactions
 	options.EnsureDefaults()
-	d.options, d.dir = options, c.Dir
+	d.options, d.dir, d.bulk = options, c.Dir, c.Bulk
 	if !options.ReadOnly {
 		if err := checkAgainstCopy(c, files, names); err != nil {
 			return nil, classify(err)

@@ -19,14 +19,14 @@ type Positions uint32
 func bitOf(at position) Positions { return 1 << (at % chunkRecords) }
 
 // Dropped returns the positions of a chunk that a sweep has passed, and that have neither contents nor a trace of damaged ones.
-func (s *Store) Dropped(chunk Chunk) (dropped Positions, err error) {
+func (m *mender) Dropped(chunk Chunk) (dropped Positions, err error) {
 	first := position(chunk).chunk()
-	err = s.db.use(func(p *pebble.DB) error {
+	err = m.db.use(func(p *pebble.DB) error {
 		swept, err := getPosition(p, sweptRow)
 		if err != nil || swept <= first { // A sweep ends between chunks.
 			return err
 		}
-		c, err := s.contentsOf(p, first)
+		c, err := m.contentsOf(p, first)
 		if err != nil {
 			return err
 		}
@@ -44,7 +44,7 @@ func (s *Store) Dropped(chunk Chunk) (dropped Positions, err error) {
 
 // sweptAway reports whether the version at a position is known to have been replaced before the position that a sweep has reached.
 // The store must not be in use by the caller.
-func (s *Store) sweptAway(at, swept position) bool {
+func (s *recordSet) sweptAway(at, swept position) bool {
 	if at >= swept {
 		return false
 	}
@@ -58,24 +58,24 @@ func (s *Store) sweptAway(at, swept position) bool {
 
 // Forget drops those of a chunk's damaged contents that a peer has Dropped, or that the store's own sweep would have, and counts the rest.
 // It never drops a head's, since the peer may be ahead. It need not be durable: damage that a crash brings back is found again.
-func (s *Store) Forget(chunk Chunk, dropped Positions) (left int, err error) {
+func (m *mender) Forget(chunk Chunk, dropped Positions) (left int, err error) {
 	first := position(chunk)
 	var swept position
-	if err := s.db.use(func(p *pebble.DB) (err error) {
+	if err := m.db.use(func(p *pebble.DB) (err error) {
 		swept, err = getPosition(p, sweptRow)
 		return err
 	}); err != nil {
 		return 0, err
 	}
 	for at := first; at < first+chunkRecords; at++ {
-		if s.sweptAway(at, swept) { // A source of an earlier release sends placeholders for some of these.
+		if m.records.sweptAway(at, swept) { // A source of an earlier release sends placeholders for some of these.
 			dropped |= bitOf(at)
 		}
 	}
-	s.dropMu.Lock()
-	defer s.dropMu.Unlock()
-	err = s.db.use(func(p *pebble.DB) error {
-		c, err := s.contentsOf(p, first)
+	m.db.dropMu.Lock()
+	defer m.db.dropMu.Unlock()
+	err = m.db.use(func(p *pebble.DB) error {
+		c, err := m.contentsOf(p, first)
 		if err != nil {
 			return err
 		}

@@ -1,8 +1,6 @@
 package store
 
-import (
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-)
+import "github.com/ledgerlock/ledgerlock/internal/shared/proof"
 
 // From feature level 2 on, every change of an object leaves a record: an Open that moves the fence leaves one of the kind State.
 // Earlier levels moved fences without one, and a salvage's holes may have taken some. Such a shard restates its objects,
@@ -23,7 +21,7 @@ const (
 const RestateStep = MaxRecords / 4
 
 // SetFence moves an object's fence without a record, as feature level 1 does.
-func (s *Store) SetFence(name string, fence proof.Writer) error {
+func (s *objectSet) SetFence(name string, fence proof.Writer) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o, err := s.change(name)
@@ -42,7 +40,7 @@ func (s *Store) RecordState(st proof.Statement, deleted bool) error {
 }
 
 // Complete reports whether the records tell every head and fence, as of the last entry applied.
-func (s *Store) Complete() bool { return s.complete.Load() }
+func (s *valueSet) Complete() bool { return s.complete.Load() }
 
 // CompleteIn is Complete for the values of a copy.
 func CompleteIn(values map[string][]byte) bool { return isComplete(values[restatedName]) }
@@ -50,7 +48,7 @@ func CompleteIn(values map[string][]byte) bool { return isComplete(values[restat
 func isComplete(restated []byte) bool { return len(restated) == 1 && restated[0] == restatedAll }
 
 // MarkComplete notes, as a change of the current entry, that no object is left to restate.
-func (s *Store) MarkComplete() {
+func (s *valueSet) MarkComplete() {
 	s.SetValue(restatedName, []byte{restatedAll})
 	s.complete.Store(true)
 }
@@ -91,7 +89,7 @@ func (s *Store) Restate(first, last uint64, state func(*Named) proof.Statement) 
 	}
 }
 
-func (s *Store) setByThisEntry(name string) bool {
+func (s *valueSet) setByThisEntry(name string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.active.values[name].modified == s.next.index()

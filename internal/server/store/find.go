@@ -22,10 +22,27 @@ type Found struct {
 	dropped  bool     // The request is known to have been dropped.
 }
 
+// recordSet finds records and their requests, in the memtables or in Pebble.
+type recordSet struct {
+	*memtables
+	db    *db
+	log   *wal.Pins
+	heads interface {
+		object(name string, create bool) (*cached, error)
+	}
+	values interface {
+		horizon() position
+		lockedRetention() Retention
+	}
+
+	seed     seed
+	searched searched
+}
+
 // ByID returns the newest record of an ID.
-func (s *Store) ByID(object string, id proof.ID) (Found, error) {
+func (s *recordSet) ByID(object string, id proof.ID) (Found, error) {
 	s.mu.Lock()
-	o, err := s.object(object, false)
+	o, err := s.heads.object(object, false)
 	if err != nil || !o.MayHave(id) {
 		s.mu.Unlock()
 		return Found{}, err
@@ -35,7 +52,7 @@ func (s *Store) ByID(object string, id proof.ID) (Found, error) {
 	for _, t := range s.tables() {
 		candidates = appendMatches(candidates, t.list(slot), fingerprint)
 	}
-	if o.headAt != 0 && id.Compare(s.retention.Floor) < 0 {
+	if o.headAt != 0 && id.Compare(s.values.lockedRetention().Floor) < 0 {
 		candidates = append(candidates, o.headAt) // The head's receipt stays, though the index may no longer lead to it.
 	}
 	end := firstOf(s.stored.Index + 1)
@@ -61,7 +78,7 @@ func (s *Store) ByID(object string, id proof.ID) (Found, error) {
 }
 
 // ByVersion returns the receipt of a version, or none if that is above the head, or has been dropped. Its kind may be Missing.
-func (s *Store) ByVersion(object string, version proof.Version) (Found, error) {
+func (s *recordSet) ByVersion(object string, version proof.Version) (Found, error) {
 	if version == 0 {
 		return Found{}, nil
 	}
@@ -84,7 +101,7 @@ func (s *Store) ByVersion(object string, version proof.Version) (Found, error) {
 // Receipts returns those of an object's versions from first to last that exist and are kept, oldest first.
 // One record of the kind Missing stands for several, which may reach beyond that range.
 // What is kept depends on the horizon, and not on how far this store has come with collecting.
-func (s *Store) Receipts(object string, first, last proof.Version) ([]Found, error) {
+func (s *recordSet) Receipts(object string, first, last proof.Version) ([]Found, error) {
 	if first = max(first, 1); first > last {
 		return nil, nil
 	}
@@ -93,7 +110,7 @@ func (s *Store) Receipts(object string, first, last proof.Version) ([]Found, err
 		return nil, err
 	}
 	chain, err := s.walkBack(newest, first)
-	horizon, version := s.horizon(), newest.Head.Version // The horizon is read after the chain, since it may move meanwhile.
+	horizon, version := s.values.horizon(), newest.Head.Version // The horizon is read after the chain, since it may move meanwhile.
 	for i := range chain {
 		receipt := &chain[i]
 		if !receipt.isLink() || receipt.Object != object || receipt.Head.Version != version {
@@ -112,7 +129,7 @@ func (s *Store) Receipts(object string, first, last proof.Version) ([]Found, err
 }
 
 // walkBack follows the links from a record back to a version, or as far as they lead. With an error come the records before it.
-func (s *Store) walkBack(newest Found, first proof.Version) ([]Found, error) {
+func (s *recordSet) walkBack(newest Found, first proof.Version) ([]Found, error) {
 	chain := append(make([]Found, 0, min(newest.Head.Version-first+1, 1<<12)), newest)
 	follow := func(from position, read func(position) (Found, error)) error {
 		for last := &chain[len(chain)-1]; last.isLink() && last.First > first && from <= last.previous && last.previous < last.position; last = &chain[len(chain)-1] {
@@ -153,9 +170,9 @@ func recordIn(row []byte, at position) (Found, error) {
 
 // receiptAtOrAfter returns the milestone that follows last, or else the head's receipt, or none if the head is below first
 // or that milestone has been dropped.
-func (s *Store) receiptAtOrAfter(object string, first, last proof.Version) (Found, error) {
+func (s *recordSet) receiptAtOrAfter(object string, first, last proof.Version) (Found, error) {
 	s.mu.Lock()
-	o, err := s.object(object, false)
+	o, err := s.heads.object(object, false)
 	if err != nil || first > o.Head.Version {
 		s.mu.Unlock()
 		return Found{}, err
@@ -182,14 +199,14 @@ func (s *Store) receiptAtOrAfter(object string, first, last proof.Version) (Foun
 		return Found{}, err
 	}
 	found, err := s.newest(candidates, func(f *Found) bool { return f.Object == object })
-	if err == nil && found.Kind == 0 && s.horizon() == 0 {
+	if err == nil && found.Kind == 0 && s.values.horizon() == 0 {
 		err = corrupt("a version has no receipt")
 	}
 	return found, err
 }
 
 // scanBefore visits the rows whose keys are a prefix and then a position before end.
-func (s *Store) scanBefore(prefix []byte, end position, visit func(key, row []byte)) error {
+func (s *recordSet) scanBefore(prefix []byte, end position, visit func(key, row []byte)) error {
 	return s.db.lookUp(func(p *pebble.DB) error {
 		return scan(p, prefix, end.appendTo(slices.Clip(prefix)), func(key, row []byte) error {
 			visit(key, row)
@@ -199,7 +216,7 @@ func (s *Store) scanBefore(prefix []byte, end position, visit func(key, row []by
 }
 
 // newest returns the last of the candidates that is wanted.
-func (s *Store) newest(candidates []position, wanted func(*Found) bool) (Found, error) {
+func (s *recordSet) newest(candidates []position, wanted func(*Found) bool) (Found, error) {
 	slices.Sort(candidates)
 	for _, at := range slices.Backward(candidates) {
 		if found, err := s.read(at); err != nil || wanted(&found) {
@@ -210,7 +227,7 @@ func (s *Store) newest(candidates []position, wanted func(*Found) bool) (Found, 
 }
 
 // read returns the record at a position, which must have held one. It is none if that has been dropped.
-func (s *Store) read(at position) (found Found, err error) {
+func (s *recordSet) read(at position) (found Found, err error) {
 	s.mu.Lock()
 	for _, t := range s.tables() {
 		if encoded, request := t.records.find(at); encoded != nil {
@@ -230,7 +247,7 @@ func (s *Store) read(at position) (found Found, err error) {
 		found, err = recordIn(chunk, at)
 		return err
 	})
-	if errors.Is(err, pebble.ErrNotFound) && at < s.horizon() {
+	if errors.Is(err, pebble.ErrNotFound) && at < s.values.horizon() {
 		return Found{}, nil
 	}
 	return found, err

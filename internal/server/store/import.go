@@ -76,7 +76,7 @@ func (im *Import) Add(rows []*pb.Transfer_Row) error {
 		switch {
 		case len(row.Key) > 0 && changes(row.Key):
 			im.pending = append(im.pending, row)
-		case len(row.Key) != len(position(0).key(0)) || row.Key[0] != recordsRow && row.Key[0] != contentsRow:
+		case !isPositioned(row, recordsRow) && !isPositioned(row, contentsRow):
 			return ErrBadRow
 		case positionIn(row.Key).index() <= stored: // The store has this row already. A backup, for one, sends all rows.
 		case row.Key[0] == contentsRow:
@@ -118,7 +118,7 @@ func (im *Import) gather(p *pebble.DB, b *pebble.Batch, row *pb.Transfer_Row) (e
 func (im *Import) writeGathered(p *pebble.DB, b *pebble.Batch) error {
 	gathered, size := im.gathered, im.gatheredSize
 	im.gathered, im.gatheredSize = nil, 0
-	return im.store.writeRows(p, b, size, func(set func(key, row []byte)) {
+	return im.store.db.writeRows(p, b, size, func(set func(key, row []byte)) {
 		for _, row := range gathered {
 			set(row.Key, row.Value)
 		}
@@ -163,4 +163,32 @@ func setAll(b *pebble.Batch, rows []*pb.Transfer_Row) (err error) {
 		err = errors.Join(err, b.Set(row.Key, row.Value, nil))
 	}
 	return err
+}
+
+// Flush writes the rows that the import holds in memory, so that the disk's free space accounts for them.
+func (im *Import) Flush() error { return im.store.db.write(0, true, im.writeGathered) }
+
+// HasLeftovers reports whether copies have left contents beyond the store's last entry.
+func (s *Store) HasLeftovers() (found bool) {
+	from := firstOf(s.Stored().Index + 1).key(contentsRow)
+	_ = s.db.use(func(p *pebble.DB) error { // What can't be read is left to the scrub.
+		return scan(p, from, []byte{contentsRow + 1}, func(_, _ []byte) error {
+			found = true
+			return errStop
+		})
+	})
+	return found
+}
+
+// Abandon deletes the contents that copies have brought beyond the store's last entry, and gives back their space.
+// The progress of every import is void afterwards.
+func (im *Import) Abandon() error {
+	s := im.store
+	from, to := firstOf(s.Stored().Index+1).key(contentsRow), []byte{contentsRow + 1}
+	*im = *s.Import()
+	err := s.db.write(0, true, func(_ *pebble.DB, b *pebble.Batch) error { return b.DeleteRange(from, to, nil) })
+	if err != nil || s.db.options.DisableAutomaticCompactions {
+		return err
+	}
+	return s.db.use(func(p *pebble.DB) error { return s.db.compact(p, from, to) })
 }

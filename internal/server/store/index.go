@@ -19,7 +19,7 @@ type index struct {
 	seed seed
 	// entries has one for each record, in order.
 	entries []idEntry
-	// ids are their lists, for look-ups. Most tables see none, so entries go there only when one needs them.
+	// ids are their lists, for look-ups. Most memtables see none, so entries go there only when one needs them.
 	ids idLists
 	// milestones has every milestoneEvery-th version. Each receipt leads to the one before it.
 	milestones []milestone
@@ -67,7 +67,7 @@ type fingerprint [3]byte
 // seed is random, and one store's own, so that a client can't pick IDs that crowd one slot.
 type seed [16]byte
 
-func (s *Store) loadSeed(p *pebble.DB) error {
+func (s *recordSet) loadSeed(p *pebble.DB) error {
 	applied, err := readApplied(p)
 	if err != nil {
 		return err
@@ -119,7 +119,7 @@ func (x *index) add(st *proof.Statement, object string, locator uint64, at posit
 	}
 }
 
-// file adds those of a table's entries that the lists lack.
+// file adds those of a memtable's entries that the lists lack.
 func (l *idLists) file(entries []idEntry) {
 	if l.bySlot == nil {
 		l.bySlot = map[slot]*idList{}

@@ -17,9 +17,9 @@ type rows func(set func(key, row []byte))
 
 // writeRows puts rows of some size in a batch or, if they are many, ingests them ahead of it. They are durable once the batch
 // is, and perhaps before. That is safe, since look-ups pass over those beyond the store's index.
-func (s *Store) writeRows(p *pebble.DB, b *pebble.Batch, size int, all rows) error {
-	if size > s.bulk {
-		return s.db.ingest(p, all)
+func (d *db) writeRows(p *pebble.DB, b *pebble.Batch, size int, all rows) error {
+	if size > d.bulk {
+		return d.ingest(p, all)
 	}
 	all(into(b))
 	return nil

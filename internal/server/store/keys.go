@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -74,6 +75,11 @@ func (p position) key(row byte) []byte      { return p.appendTo(append(make([]by
 
 // positionIn reads the position that ends a key.
 func positionIn(key []byte) position { return position(binary.BigEndian.Uint64(key[len(key)-8:])) }
+
+// isPositioned reports whether a row is of a kind, and has a position for the rest of its key.
+func isPositioned(row *pb.Transfer_Row, kind byte) bool {
+	return len(row.Key) == len(position(0).key(0)) && row.Key[0] == kind
+}
 
 // keyAfter returns the least key above one.
 func keyAfter(key []byte) []byte { return append(bytes.Clone(key), 0) }

@@ -98,7 +98,7 @@ func borrowed(frame *pb.Transfer, reached *pb.Progress, index uint64) ([]*pb.Tra
 		kind, next = contentsRow, &pb.Progress{Contents: max(reached.GetContents(), frame.Progress.GetContents()), Records: reached.GetRecords()}
 	}
 	return slices.DeleteFunc(slices.Clone(frame.Rows), func(row *pb.Transfer_Row) bool {
-		return len(row.Key) != len(position(0).key(0)) || row.Key[0] != kind || positionIn(row.Key).index() > index
+		return !isPositioned(row, kind) || positionIn(row.Key).index() > index
 	}), next
 }
 

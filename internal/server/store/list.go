@@ -15,7 +15,7 @@ type Named struct {
 
 // List returns the first objects, by name, that have a prefix and are above a name. It has fewer than limit
 // only if there are no more. Each is at least as new as it was at the call.
-func (s *Store) List(prefix, after string, limit int) ([]Named, error) {
+func (s *objectSet) List(prefix, after string, limit int) ([]Named, error) {
 	// Memory comes first: what a checkpoint takes out of it meanwhile is in Pebble by then.
 	changed := s.listChanged(prefix, after, limit)
 	stored, err := s.listStored(prefix, after, limit)
@@ -35,7 +35,7 @@ func (s *Store) List(prefix, after string, limit int) ([]Named, error) {
 
 // listChanged is List for the objects that have changed since the last checkpoint.
 // It searches them without the lock, which every commit needs.
-func (s *Store) listChanged(prefix, after string, limit int) []Named {
+func (s *objectSet) listChanged(prefix, after string, limit int) []Named {
 	var all []ref
 	s.mu.Lock()
 	for _, t := range s.tables() {
@@ -72,7 +72,7 @@ func (s *Store) listChanged(prefix, after string, limit int) []Named {
 	return page
 }
 
-func (s *Store) listStored(prefix, after string, limit int) (page []Named, err error) {
+func (s *objectSet) listStored(prefix, after string, limit int) (page []Named, err error) {
 	start, end := max(prefix, after+"\x00"), prefix+"\xff" // No name contains the byte 0xff.
 	if start >= end {
 		return nil, nil
@@ -89,4 +89,36 @@ func (s *Store) listStored(prefix, after string, limit int) (page []Named, err e
 		})
 	})
 	return page, err
+}
+
+// eachObject visits every object once, as far as the rows can be read. It is for the replica's goroutine. Visit must not use the store.
+func (s *objectSet) eachObject(visit func(*Object)) {
+	s.mu.Lock()
+	c, inMemory := s.objects, ref(s.objects.count)
+	for r := range inMemory {
+		visit(&c.at(r + 1).Object)
+	}
+	s.mu.Unlock()
+	if c.complete {
+		return
+	}
+	visited := func(name string) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		o := c.find(name)
+		return o != nil && o.ref <= inMemory
+	}
+	for after := ""; ; {
+		const page = 4096
+		rows, err := s.listStored("", after, page)
+		for i := range rows {
+			if !visited(rows[i].Name) {
+				visit(&rows[i].Object)
+			}
+		}
+		if err != nil || len(rows) < page {
+			return
+		}
+		after = rows[page-1].Name
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,7 +21,7 @@ const liveUnit = 64
 // livePart is what a head adds to its author's live bytes. It is zero for a deletion, and for a head whose record has no author.
 type livePart struct {
 	units uint16
-	// author is a hash. The few names that share one are told apart in live.go.
+	// author is a hash. The few names that share one are told apart as twins.
 	author uint32
 }
 
@@ -54,6 +55,22 @@ type liveSums struct {
 	counting    bool
 }
 
+// liveCounter keeps those sums. It needs only the lock of the memtables.
+type liveCounter struct {
+	*memtables
+	heads interface {
+		Object(name string) (Object, error)
+		List(prefix, after string, limit int) ([]Named, error)
+		eachObject(visit func(*Object))
+	}
+	records interface {
+		ByVersion(object string, version proof.Version) (Found, error)
+	}
+
+	live        *liveSums    // This is nil until CountLive is called.
+	largestLive atomic.Int64 // This is live.largest, for those without the lock.
+}
+
 func (l *liveSums) add(author uint32, bytes int64) {
 	if sum := l.byAuthor[author] + bytes; sum == 0 {
 		delete(l.byAuthor, author)
@@ -81,86 +98,58 @@ func partOf(receipt *proof.Statement, size int) livePart {
 }
 
 // replaceHead gives an object the part of its new head. The caller holds the lock.
-func (s *Store) replaceHead(o *Object, receipt *proof.Statement, size int) {
+func (l *liveCounter) replaceHead(o *Object, receipt *proof.Statement, size int) {
 	part, old := partOf(receipt, size), o.livePart()
-	if s.live != nil && s.live.twins != nil {
-		s.live.twins[old.author].replace(receipt.Object, twinHead{})
-		s.live.twins[part.author].replace(receipt.Object, twinHead{receipt.Author, part.bytes()})
+	if l.live != nil && l.live.twins != nil {
+		l.live.twins[old.author].replace(receipt.Object, twinHead{})
+		l.live.twins[part.author].replace(receipt.Object, twinHead{receipt.Author, part.bytes()})
 	}
-	if o.setLivePart(part); part != old && s.live != nil {
-		s.live.add(old.author, -old.bytes())
-		s.live.add(part.author, part.bytes())
-		if s.live.largest > s.largestLive.Load() {
-			s.largestLive.Store(s.live.largest)
+	if o.setLivePart(part); part != old && l.live != nil {
+		l.live.add(old.author, -old.bytes())
+		l.live.add(part.author, part.bytes())
+		if l.live.largest > l.largestLive.Load() {
+			l.largestLive.Store(l.live.largest)
 		}
 	}
 }
 
 // CountLive starts to keep the live bytes of the objects in a range of hashes, unless the store does so already.
 // It is for the replica's goroutine. Rows that can't be read count for nothing, and whoever needs them finds the damage.
-func (s *Store) CountLive(first, last uint64) {
-	s.mu.Lock()
-	if s.live != nil && s.live.first == first && s.live.last == last {
-		s.mu.Unlock()
+func (l *liveCounter) CountLive(first, last uint64) {
+	l.mu.Lock()
+	counted := l.live != nil && l.live.first == first && l.live.last == last
+	l.mu.Unlock()
+	if counted {
 		return
 	}
-	sums, c := &liveSums{first: first, last: last, byAuthor: map[uint32]int64{}}, s.objects
-	inMemory := ref(c.count)
-	for r := range inMemory {
-		sums.count(&c.at(r + 1).Object)
-	}
-	s.mu.Unlock()
-	if !c.complete {
-		s.countStored(sums, func(name string) bool {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			o := c.find(name)
-			return o != nil && o.ref <= inMemory
-		})
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.live = sums
-	s.largestLive.Store(sums.largest)
-}
-
-// countStored adds the objects on the disk that have not been counted.
-func (s *Store) countStored(sums *liveSums, counted func(name string) bool) {
-	for after := ""; ; {
-		const page = 4096
-		rows, err := s.listStored("", after, page)
-		for i := range rows {
-			if !counted(rows[i].Name) {
-				sums.count(&rows[i].Object)
-			}
-		}
-		if err != nil || len(rows) < page {
-			return
-		}
-		after = rows[page-1].Name
-	}
+	sums := &liveSums{first: first, last: last, byAuthor: map[uint32]int64{}}
+	l.heads.eachObject(sums.count)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.live = sums
+	l.largestLive.Store(sums.largest)
 }
 
 // LiveAbove reports whether an author's live bytes would rise, to above a limit, if it committed a request of some size
 // to an object. If so, it returns what they are now.
-func (s *Store) LiveAbove(limit int64, author, object string, size int) (live int64, above bool) {
-	if s.largestLive.Load()+int64(size)+liveUnit <= limit {
+func (l *liveCounter) LiveAbove(limit int64, author, object string, size int) (live int64, above bool) {
+	if l.largestLive.Load()+int64(size)+liveUnit <= limit {
 		return 0, false
 	}
 	part, own := newLivePart(author, size), true
-	s.mu.Lock()
-	if s.live != nil {
-		live = s.live.byAuthor[part.author]
-		if t := s.live.twins[part.author]; t.counted() {
+	l.mu.Lock()
+	if l.live != nil {
+		live = l.live.byAuthor[part.author]
+		if t := l.live.twins[part.author]; t.counted() {
 			live, own = t.share(live, author, object)
 		}
 	}
-	s.mu.Unlock()
+	l.mu.Unlock()
 	rise := part.bytes()
 	if live+rise <= limit {
 		return live, false
 	}
-	if o, err := s.Object(object); err == nil && own && o.liveAuthor == part.author {
+	if o, err := l.heads.Object(object); err == nil && own && o.liveAuthor == part.author {
 		rise -= o.livePart().bytes()
 	}
 	return live, rise > 0 && live+rise > limit
@@ -227,11 +216,11 @@ func (t *twins) share(all int64, author, object string) (live int64, own bool) {
 // TellApart has LiveAbove count an author's heads apart from those of its twins, and reports whether it does by now.
 // If not, and no count is under way, it passes start one, which reads the disk, and is to be run on another goroutine.
 // Each count serves all who have asked by then, so that many authors cost few passes over the rows.
-func (s *Store) TellApart(ctx context.Context, author string, start func(count func())) bool {
-	s.mu.Lock()
-	sums, hash := s.live, AuthorHash(author)
+func (l *liveCounter) TellApart(ctx context.Context, author string, start func(count func())) bool {
+	l.mu.Lock()
+	sums, hash := l.live, AuthorHash(author)
 	if sums == nil || sums.twins[hash].counted() {
-		s.mu.Unlock()
+		l.mu.Unlock()
 		return true
 	}
 	if sums.twins == nil {
@@ -242,39 +231,39 @@ func (s *Store) TellApart(ctx context.Context, author string, start func(count f
 		sums.twins[hash], sums.uncounted[hash] = t, t
 	}
 	if sums.counting {
-		s.mu.Unlock()
+		l.mu.Unlock()
 		return false
 	}
 	asked := sums.uncounted
 	sums.counting, sums.uncounted = true, map[uint32]*twins{}
-	s.mu.Unlock()
-	start(func() { s.countTwins(ctx, sums, asked) })
+	l.mu.Unlock()
+	start(func() { l.countTwins(ctx, sums, asked) })
 	return false
 }
 
 // countTwins reads the receipts of some hashes' heads. Those that can't be read stay the first author's, and whoever needs them finds the damage.
-func (s *Store) countTwins(ctx context.Context, sums *liveSums, asked map[uint32]*twins) {
+func (l *liveCounter) countTwins(ctx context.Context, sums *liveSums, asked map[uint32]*twins) {
 	const page = 16 << 10
 	for after, more := "", true; more && ctx.Err() == nil; {
-		rows, err := s.List("", after, page)
+		rows, err := l.heads.List("", after, page)
 		for i := range rows {
 			o := &rows[i]
 			t := asked[o.liveAuthor]
 			if after = o.Name; t == nil || !sums.covers(&o.Object) || ctx.Err() != nil {
 				continue
 			}
-			if receipt, err := s.ByVersion(o.Name, o.Head.Version); err == nil && receipt.Author != "" {
-				s.mu.Lock()
+			if receipt, err := l.records.ByVersion(o.Name, o.Head.Version); err == nil && receipt.Author != "" {
+				l.mu.Lock()
 				if !t.replaced[o.Name] {
 					t.set(o.Name, twinHead{receipt.Author, o.livePart().bytes()})
 				}
-				s.mu.Unlock()
+				l.mu.Unlock()
 			}
 		}
 		more = err == nil && len(rows) == page
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, t := range asked {
 		t.replaced = nil
 	}

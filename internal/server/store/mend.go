@@ -38,6 +38,13 @@ func (e *ContentsError) Error() string {
 
 func (e *ContentsError) Unwrap() error { return ErrCorrupt }
 
+// mender reads contents by the chunk, for peers, and replaces or forgets damaged ones with what peers have.
+type mender struct {
+	db      *db
+	log     *wal.Pins
+	records interface{ sweptAway(at, swept position) bool }
+}
+
 // chunkContents is what a store has of the contents of one chunk.
 type chunkContents struct {
 	pointers
@@ -45,7 +52,7 @@ type chunkContents struct {
 	damaged []pointer // These come from the chunk's pointers, and from its placeholders.
 }
 
-func (s *Store) contentsOf(p *pebble.DB, chunk position) (c chunkContents, err error) {
+func (m *mender) contentsOf(p *pebble.DB, chunk position) (c chunkContents, err error) {
 	sort := func(at position, contents []byte) {
 		if key := at.key(contentsRow); !isPlaceholder(contents) {
 			c.intact.add(key, contents)
@@ -57,7 +64,7 @@ func (s *Store) contentsOf(p *pebble.DB, chunk position) (c chunkContents, err e
 	row, err := get(p, key)
 	if row != nil {
 		if c.pointers, err = parsePointers(chunk, row); err == nil {
-			err = readPointedOrLost(s.log, key, row, everything, sort)
+			err = readPointedOrLost(m.log, key, row, everything, sort)
 		}
 	}
 	// Each is looked up alone, since an iterator would stop at a damaged block, with intact contents behind it.
@@ -65,7 +72,7 @@ func (s *Store) contentsOf(p *pebble.DB, chunk position) (c chunkContents, err e
 		contents, failure := get(p, at.key(contentsRow))
 		if IsDamage(failure) {
 			var trouble error
-			if contents, trouble = s.db.hiddenContents(p, at); trouble != nil {
+			if contents, trouble = m.db.hiddenContents(p, at); trouble != nil {
 				failure = trouble
 			}
 		}
@@ -79,13 +86,10 @@ func (s *Store) contentsOf(p *pebble.DB, chunk position) (c chunkContents, err e
 	return c, err
 }
 
-// Holds reports whether a checkpoint has reached a chunk.
-func (s *Store) Holds(chunk Chunk) bool { return chunk.Index() <= s.Stored().Index }
-
 // Contents returns the intact contents of a chunk, for a peer's Mend. With an error come those that it could read.
-func (s *Store) Contents(chunk Chunk) (rows []*pb.Transfer_Row, err error) {
-	err = s.db.use(func(p *pebble.DB) error {
-		c, err := s.contentsOf(p, position(chunk).chunk())
+func (m *mender) Contents(chunk Chunk) (rows []*pb.Transfer_Row, err error) {
+	err = m.db.use(func(p *pebble.DB) error {
+		c, err := m.contentsOf(p, position(chunk).chunk())
 		rows = c.intact.rows
 		return err
 	})
@@ -94,11 +98,11 @@ func (s *Store) Contents(chunk Chunk) (rows []*pb.Transfer_Row, err error) {
 
 // Mend puts a peer's rows in place of a chunk's damaged contents, if they have the checksums that those should have.
 // It counts the contents that it has mended, and those that are still damaged. SyncMended or the next checkpoint makes it durable.
-func (s *Store) Mend(chunk Chunk, rows []*pb.Transfer_Row) (mended, left int, err error) {
-	s.dropMu.Lock()
-	defer s.dropMu.Unlock()
-	err = s.db.use(func(p *pebble.DB) error {
-		c, err := s.contentsOf(p, position(chunk))
+func (m *mender) Mend(chunk Chunk, rows []*pb.Transfer_Row) (mended, left int, err error) {
+	m.db.dropMu.Lock()
+	defer m.db.dropMu.Unlock()
+	err = m.db.use(func(p *pebble.DB) error {
+		c, err := m.contentsOf(p, position(chunk))
 		if err != nil {
 			return err
 		}
@@ -124,9 +128,9 @@ func (s *Store) Mend(chunk Chunk, rows []*pb.Transfer_Row) (mended, left int, er
 
 // MendFromAncestor is Mend for the Contents of a shard that this one was split from. Since the split, that has put other requests
 // at the same positions, and a placeholder may have no checksum. So a row counts only if it is the request of the receipt here.
-func (s *Store) MendFromAncestor(chunk Chunk, rows []*pb.Transfer_Row) (mended int, err error) {
+func (m *mender) MendFromAncestor(chunk Chunk, rows []*pb.Transfer_Row) (mended int, err error) {
 	bindings := map[string]proof.Hash{}
-	err = s.db.use(func(p *pebble.DB) error {
+	err = m.db.use(func(p *pebble.DB) error {
 		key := position(chunk).key(recordsRow)
 		records, err := get(p, key)
 		if records == nil {
@@ -139,14 +143,14 @@ func (s *Store) MendFromAncestor(chunk Chunk, rows []*pb.Transfer_Row) (mended i
 		return !known || !isBoundBy(row.Value, binding[:])
 	})
 	if err == nil && len(rows) > 0 {
-		mended, _, err = s.Mend(chunk, rows)
+		mended, _, err = m.Mend(chunk, rows)
 	}
 	return mended, err
 }
 
 // MendFromEntry is Mend for the requests of an entry in a log. That may be another shard's, or one that was never committed.
 // So a request counts only if a receipt of the store's own entry with that index is for it.
-func (s *Store) MendFromEntry(index uint64, requests []Request) (mended int, err error) {
+func (m *mender) MendFromEntry(index uint64, requests []Request) (mended int, err error) {
 	bound, decoder := map[proof.Hash][][]byte{}, new(pb.RequestDecoder)
 	for _, request := range requests {
 		if decoded, err := decoder.Decode(request.Data); err == nil && decoded.GetCommit() != nil {
@@ -155,7 +159,7 @@ func (s *Store) MendFromEntry(index uint64, requests []Request) (mended int, err
 		}
 	}
 	rows := map[Chunk][]*pb.Transfer_Row{}
-	err = s.db.lookUp(func(p *pebble.DB) error {
+	err = m.db.lookUp(func(p *pebble.DB) error {
 		return scan(p, firstOf(index).key(recordsRow), firstOf(index+1).key(recordsRow), func(key, records []byte) error {
 			chunk := Chunk(positionIn(key))
 			return eachRecord(key, records, func(r *Found) {
@@ -166,16 +170,16 @@ func (s *Store) MendFromEntry(index uint64, requests []Request) (mended int, err
 		})
 	})
 	for _, chunk := range slices.Sorted(maps.Keys(rows)) {
-		more, _, failure := s.Mend(chunk, rows[chunk])
+		more, _, failure := m.Mend(chunk, rows[chunk])
 		mended, err = mended+more, cmp.Or(err, failure)
 	}
 	return mended, err
 }
 
 // SyncMended makes all that has been mended durable. An idle shard has no next checkpoint.
-func (s *Store) SyncMended() error {
-	return s.db.use(func(p *pebble.DB) error {
+func (m *mender) SyncMended() error {
+	return m.db.use(func(p *pebble.DB) error {
 		flushed, err := p.AsyncFlush()
-		return errors.Join(err, s.db.await(flushed))
+		return errors.Join(err, m.db.await(flushed))
 	})
 }

@@ -79,7 +79,3 @@ func HasMissing(rows []*pb.Transfer_Row) bool {
 		return false
 	})
 }
-
-func isPositioned(row *pb.Transfer_Row, kind byte) bool {
-	return len(row.Key) == len(position(0).key(0)) && row.Key[0] == kind
-}

@@ -14,9 +14,19 @@ import (
 // defaultObjects is the limit, unless the Config has another. So many take about 170 MB.
 const defaultObjects = 1 << 20
 
+// objectSet reads and changes objects, through the cache.
+type objectSet struct {
+	*memtables
+	db         *db
+	maxObjects int
+
+	objects *cache
+	touched uint64 // This keeps the compiler from leaving out what Warm reads.
+}
+
 // loadObjects brings all objects into memory, unless they are too many. It gives up after an error too:
 // whoever needs a damaged row finds the damage. Readers go on meanwhile, and use the disk.
-func (s *Store) loadObjects() {
+func (s *objectSet) loadObjects() {
 	c := newCache()
 	c.complete = true
 	err := s.db.use(func(p *pebble.DB) error {
@@ -38,33 +48,8 @@ func (s *Store) loadObjects() {
 	}
 }
 
-// reload starts again after an import has written some rows. If all objects were in memory, it changes only those
-// that the rows name, so the last round of a split or a repair doesn't wait for all the others to be read.
-func (s *Store) reload(rows []*pb.Transfer_Row) error {
-	s.mu.Lock()
-	c, before := s.objects, s.stored
-	reusable := c.complete && s.frozen == nil && len(s.active.changed) == 0
-	s.mu.Unlock()
-	if err := s.load(); err != nil {
-		return err
-	}
-	if !reusable || s.Stored().Index < before.Index {
-		s.loadObjects()
-		return nil
-	}
-	for _, row := range rows {
-		if row.Key[0] == objectRow && (c.count > s.maxObjects || !s.replace(c, row)) {
-			return nil // The objects are then read as they are needed.
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.objects = c
-	return nil
-}
-
 // replace puts an object's row in a cache, unless the row is malformed. It locks, since a listing may still be reading that cache.
-func (s *Store) replace(c *cache, row *pb.Transfer_Row) bool {
+func (s *objectSet) replace(c *cache, row *pb.Transfer_Row) bool {
 	name := string(row.Key[1:])
 	object, err := parseObject(name, namedValue(row.Value))
 	s.mu.Lock()
@@ -77,8 +62,8 @@ func (s *Store) replace(c *cache, row *pb.Transfer_Row) bool {
 	return err == nil
 }
 
-// evict empties a cache that is over its limit, but for the objects that no checkpoint holds yet. No table may be frozen.
-func (s *Store) evict() {
+// evict empties a cache that is over its limit, but for the objects that no checkpoint holds yet. No memtable may be frozen.
+func (s *objectSet) evict() {
 	old := s.objects
 	if old.count <= s.maxObjects {
 		return
@@ -93,7 +78,7 @@ func (s *Store) evict() {
 
 // object returns an object's place in the cache. One that doesn't exist gets a place only if create is set.
 // The caller holds the lock, which is let go while the disk is read.
-func (s *Store) object(name string, create bool) (*cached, error) {
+func (s *objectSet) object(name string, create bool) (*cached, error) {
 	for {
 		c := s.objects
 		if o := c.find(name); o != nil {
@@ -122,7 +107,7 @@ func (s *Store) object(name string, create bool) (*cached, error) {
 }
 
 // Object returns an object. One that was never written has the zero head and fence.
-func (s *Store) Object(name string) (Object, error) {
+func (s *objectSet) Object(name string) (Object, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o, err := s.object(name, false)
@@ -133,14 +118,14 @@ func (s *Store) Object(name string) (Object, error) {
 }
 
 // InMemory reports whether Object would answer without the disk, as things stand.
-func (s *Store) InMemory(name string) bool {
+func (s *objectSet) InMemory(name string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.objects.complete || s.objects.find(name) != nil
 }
 
 // Warm brings what applying some requests will read into the processor's cache. Done together, the waits for memory overlap.
-func (s *Store) Warm(requests []Request) {
+func (s *objectSet) Warm(requests []Request) {
 	// A commit's contents lie between its header and its trailer, and applying doesn't read them.
 	const header, trailer, line = 320, 40, 64
 	var sum byte
@@ -158,7 +143,7 @@ func (s *Store) Warm(requests []Request) {
 }
 
 // change returns an object that the current entry is about to change.
-func (s *Store) change(name string) (*cached, error) {
+func (s *objectSet) change(name string) (*cached, error) {
 	o, err := s.object(name, true)
 	if err != nil {
 		return nil, err
@@ -171,7 +156,7 @@ func (s *Store) change(name string) (*cached, error) {
 }
 
 // Cached is Object without the disk. It fails if only the disk can say.
-func (s *Store) Cached(name string) (_ Object, ok bool) {
+func (s *objectSet) Cached(name string) (_ Object, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if o := s.objects.find(name); o != nil {

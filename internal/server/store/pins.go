@@ -19,8 +19,17 @@ func (p pin) key() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{pinRow}, p.segment.Incarnation), p.segment.Number)
 }
 
+// pinSet is the segments that a store points into. It belongs to whoever writes a checkpoint.
+type pinSet struct {
+	db  *db
+	log *wal.Pins
+
+	pins     []pin // The oldest is first.
+	released []pin // A sweep has released these, but a snapshot may still need them.
+}
+
 // pinned reports whether a segment is, or has just become, the last of the pins.
-func (s *Store) pinned(segment wal.SegmentID, at position) bool {
+func (s *pinSet) pinned(segment wal.SegmentID, at position) bool {
 	if n := len(s.pins); n > 0 && s.pins[n-1].segment.Compare(segment) >= 0 {
 		return s.pins[n-1].segment == segment
 	}
@@ -31,9 +40,46 @@ func (s *Store) pinned(segment wal.SegmentID, at position) bool {
 	return true
 }
 
+// pointTo puts pointers to the requests of some records in a batch, with their pins. It returns those that must be copied instead.
+func (s *pinSet) pointTo(b *pebble.Batch, rs *records) (c copies) {
+	var scratch pointers
+	touched := max(len(s.pins)-1, 0)
+	for chunk := range rs.chunks {
+		c.add(s.writePointers(b, chunk, &scratch))
+	}
+	for _, p := range s.pins[touched:] {
+		_ = b.Set(p.key(), p.last.appendTo(p.first.appendTo(nil)), nil)
+	}
+	return c
+}
+
+// pinsMoreThan reports whether more than so many segments have pointers before a position.
+func (s *pinSet) pinsMoreThan(count int, before position) bool {
+	return len(s.pins) > count && s.pins[count].first < before
+}
+
+// deletePins deletes the rows of some pins.
+func (s *pinSet) deletePins(b *pebble.Batch, done func(pin) bool) {
+	for _, pin := range s.pins {
+		if done(pin) {
+			_ = b.Delete(pin.key(), nil)
+		}
+	}
+}
+
+// releasePins follows deletePins, once its batch is durable.
+func (s *pinSet) releasePins(done func(pin) bool) {
+	for _, pin := range s.pins {
+		if done(pin) {
+			s.released = append(s.released, pin)
+		}
+	}
+	s.pins = slices.DeleteFunc(s.pins, done)
+}
+
 // unpinReleased lets go of the segments that sweeps have released, once no reader can still follow a pointer into them.
 // The log's current segment may have been pinned again since its release, for newer contents, and then it stays.
-func (s *Store) unpinReleased() {
+func (s *pinSet) unpinReleased() {
 	if len(s.released) == 0 || !s.db.quiet() {
 		return
 	}
@@ -46,7 +92,7 @@ func (s *Store) unpinReleased() {
 }
 
 // loadPins pins the segments that the store points into. One that is missing or damaged costs only its contents, which can be mended.
-func (s *Store) loadPins(p *pebble.DB) error {
+func (s *pinSet) loadPins(p *pebble.DB) error {
 	return scan(p, []byte{pinRow}, []byte{pinRow + 1}, func(key, row []byte) error {
 		if len(key) != len(pin{}.key()) || len(row) != 16 {
 			return corrupt("a pin is malformed")

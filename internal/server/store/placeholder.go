@@ -51,7 +51,7 @@ func lostAt(at position) error { return &ContentsError{Chunk: Chunk(at.chunk()),
 
 // Lost reports whether a row of a transfer is a placeholder, and of which chunk.
 func Lost(row *pb.Transfer_Row) (Chunk, bool) {
-	if len(row.Key) != len(position(0).key(0)) || row.Key[0] != contentsRow || !isPlaceholder(row.Value) {
+	if !isPositioned(row, contentsRow) || !isPlaceholder(row.Value) {
 		return 0, false
 	}
 	return Chunk(positionIn(row.Key).chunk()), true

@@ -136,7 +136,7 @@ func dropOrKeep(aside Config) error {
 
 // DropQuarantined deletes the stores that this one has replaced, if any, and lets go of all segments but its own.
 // One that was put back has replaced nothing, since it is damaged itself. No checkpoint may be under way.
-func (s *Store) DropQuarantined(c Config) error {
+func (s *pinSet) DropQuarantined(c Config) error {
 	asides, err := Quarantined(c)
 	if len(asides) > 0 && asides[0].Dir != c.quarantined() {
 		return err

@@ -21,7 +21,8 @@ func OpenReadOnly(c Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: d, config: c, readOnly: true, log: c.Log, objects: newCache(), active: newTable(seed{})}
+	s := newStore(d, c, true)
+	s.maxObjects = 0 // No checkpoint would ever empty its cache.
 	err = d.use(func(p *pebble.DB) (err error) {
 		if err = checkSequenceReadOnly(p); err == nil {
 			s.stored, err = s.lastEntry(p)

@@ -12,7 +12,7 @@ import (
 // pageRecords is the most in one page. Moving one list of them all, to let it grow, would hold up the shard for tens of milliseconds.
 const pageRecords = 1024
 
-// records are a table's, in log order.
+// records are a memtable's, in log order.
 type records struct {
 	pages       []page // No page is empty. Those past the slice's length are kept for reuse.
 	count, size int

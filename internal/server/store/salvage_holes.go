@@ -30,7 +30,7 @@ func MarkSalvaged(frame *pb.Transfer, at Point, epoch uint32, holes Holes) {
 }
 
 // Holes returns those of every salvage in the store's past. Their values come only with a copy, so they are all in Pebble.
-func (s *Store) Holes() (holes Holes, err error) {
+func (s *valueSet) Holes() (holes Holes, err error) {
 	err = s.db.lookUp(func(p *pebble.DB) error {
 		return scan(p, namedKey(valueRow, holesPrefix), namedKey(valueRow, holesPrefix+"\xff"), func(_, row []byte) error {
 			for in := wal.NewCursor(namedValue(row)); in.More(); {

@@ -60,23 +60,9 @@ func (r *Encoded) split(body []byte) error {
 	return nil
 }
 
-// Finish says that an entry has made all its records.
-func (s *Store) Finish(index uint64) { s.finished.Store(index) }
-
-// End is the position before which every record has been made. It leaves out an entry that may be half applied.
-func (s *Store) End() uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	last := s.active.through.Index
-	if last == s.finished.Load() {
-		last++
-	}
-	return uint64(firstOf(max(last, s.active.after+1)))
-}
-
 // Scan visits the records from one position on, through about size bytes of rows, but not beyond End's result.
 // It returns the position at which to go on. Visit must not use the store. It may keep a copy of its argument.
-func (s *Store) Scan(from, end uint64, size int, visit func(*Encoded)) (next uint64, err error) {
+func (s *recordSet) Scan(from, end uint64, size int, visit func(*Encoded)) (next uint64, err error) {
 	start, stop := position(from), position(end)
 	visitRow := func(key, row []byte) error {
 		if size <= 0 {
@@ -104,7 +90,7 @@ func (s *Store) Scan(from, end uint64, size int, visit func(*Encoded)) (next uin
 }
 
 // recentRows returns where the records in Pebble end. If a range lies beyond that, it also copies about size bytes of its rows.
-func (s *Store) recentRows(from, to position, size int) (rows []*pb.Transfer_Row, stored, reached position) {
+func (s *recordSet) recentRows(from, to position, size int) (rows []*pb.Transfer_Row, stored, reached position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if stored = firstOf(s.stored.Index + 1); from < stored {

@@ -6,16 +6,27 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // Old rows are rarely read, so damage could gather on every replica before any is noticed. A scrub reads them all.
 // Damaged contents are mended one by one, with a peer's (mend.go). Damage within Pebble takes a new store.
+
+// scrubber is where a scrub has got to.
+type scrubber struct {
+	db  *db
+	log *wal.Pins
+
+	scrubbed   atomic.Pointer[[]byte] // The scrub goes on at this key. It is nil until the scrub has begun.
+	unreadable []byte                 // The last step met an I/O error after this key. Otherwise it is nil.
+}
 
 // Scrubbed is the outcome of one step of a scrub.
 type Scrubbed struct {
@@ -26,7 +37,7 @@ type Scrubbed struct {
 
 // Scrub reads about size bytes, from where it left off. After damage in Pebble it goes on with the next kind of row.
 // After any other error it keeps its place, so the next step tries the same row again. Only one goroutine may call it.
-func (s *Store) Scrub(size int) (step Scrubbed, err error) {
+func (s *scrubber) Scrub(size int) (step Scrubbed, err error) {
 	err = s.db.use(func(p *pebble.DB) error {
 		at, err := s.scrubPlace(p)
 		if err != nil {
@@ -46,11 +57,11 @@ func (s *Store) Scrub(size int) (step Scrubbed, err error) {
 			return err
 		}))
 		if !host.Damaged(err) {
-			s.db.unreadable = nil
-		} else if bytes.Equal(at, s.db.unreadable) { // Twice in a row, that is a bad sector.
+			s.unreadable = nil
+		} else if bytes.Equal(at, s.unreadable) { // Twice in a row, that is a bad sector.
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		} else {
-			s.db.unreadable = at
+			s.unreadable = at
 		}
 		switch damaged := errors.Is(err, ErrCorrupt); {
 		case damaged && at[0] < versionRow:
@@ -77,7 +88,7 @@ func (d *db) scrubManifest() error {
 }
 
 // scrubPlace returns a copy of the key at which the scrub goes on.
-func (s *Store) scrubPlace(p *pebble.DB) (key []byte, err error) {
+func (s *scrubber) scrubPlace(p *pebble.DB) (key []byte, err error) {
 	if at := s.scrubbed.Load(); at != nil {
 		key = slices.Clone(*at)
 	} else if key, err = get(p, []byte{scrubRow}); IsDamage(err) {
@@ -90,7 +101,7 @@ func (s *Store) scrubPlace(p *pebble.DB) (key []byte, err error) {
 }
 
 // checkContents reads what a row points to, and fails if that is damaged, or if the row is a placeholder.
-func (s *Store) checkContents(key, row []byte, visit func(position, []byte)) error {
+func (s *scrubber) checkContents(key, row []byte, visit func(position, []byte)) error {
 	switch {
 	case key[0] == pointersRow:
 		return readPointed(s.log, key, row, everything, visit)
@@ -100,7 +111,7 @@ func (s *Store) checkContents(key, row []byte, visit func(position, []byte)) err
 	return nil
 }
 
-func (s *Store) saveScrub(b *pebble.Batch) {
+func (s *scrubber) saveScrub(b *pebble.Batch) {
 	if at := s.scrubbed.Load(); at != nil {
 		_ = b.Set([]byte{scrubRow}, *at, nil)
 	}
@@ -108,7 +119,7 @@ func (s *Store) saveScrub(b *pebble.Batch) {
 
 // Suspect returns the damaged chunks that should not wait for a scrub to reach them: those in segments that are missing,
 // and those in the newest one, which a copy of a running directory may have caught half written. No checkpoint may be under way.
-func (s *Store) Suspect() (damaged []Chunk, err error) {
+func (s *pinSet) Suspect() (damaged []Chunk, err error) {
 	err = s.db.use(func(p *pebble.DB) error {
 		for i, pin := range s.pins {
 			if i < len(s.pins)-1 && s.log.Pin(pin.segment) {

@@ -24,12 +24,12 @@ type search struct {
 type searched struct{ newer, older map[search]*Found }
 
 // searchFor returns a search of the store as it stands, and its result if that is known. The caller holds the lock.
-func (s *Store) searchFor(object string, id proof.ID, version proof.Version) (search, *Found) {
-	key := search{object, id, version, s.stored.Index, s.retention.Horizon}
+func (s *recordSet) searchFor(object string, id proof.ID, version proof.Version) (search, *Found) {
+	key := search{object, id, version, s.stored.Index, s.values.lockedRetention().Horizon}
 	return key, cmp.Or(s.searched.newer[key], s.searched.older[key])
 }
 
-func (s *Store) remember(key search, found Found) {
+func (s *recordSet) remember(key search, found Found) {
 	key.object, found.request = strings.Clone(key.object), nil
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -100,7 +100,7 @@ func (n *nearbyRows) close() {
 var ErrEnough = errors.New("no more requests are wanted")
 
 // Requests is Request for each receipt among some records, in their order. Visit gets the record's number, and must not use the store.
-func (s *Store) Requests(records []*pb.RecordPage_Record, visit func(i int, request []byte, err error) error) error {
+func (s *recordSet) Requests(records []*pb.RecordPage_Record, visit func(i int, request []byte, err error) error) error {
 	found := make([]Found, len(records))
 	for i, r := range records {
 		found[i].Kind, found[i].position = proof.Kind(r.Statement[0]), position(r.Position)
@@ -108,7 +108,7 @@ func (s *Store) Requests(records []*pb.RecordPage_Record, visit func(i int, requ
 	return s.requests(found, visit)
 }
 
-func (s *Store) requests(records []Found, visit func(i int, request []byte, err error) error) error {
+func (s *recordSet) requests(records []Found, visit func(i int, request []byte, err error) error) error {
 	s.findRecentRequests(records)
 	var result error
 	err := s.db.use(func(db *pebble.DB) error {
@@ -132,7 +132,7 @@ func (s *Store) requests(records []Found, visit func(i int, request []byte, err 
 }
 
 // LoadRequests reads about size bytes of some receipts' requests together, so that Request needs no disk for them. It leaves any error to Request.
-func (s *Store) LoadRequests(receipts []Found, size int) {
+func (s *recordSet) LoadRequests(receipts []Found, size int) {
 	_ = s.requests(receipts, func(i int, request []byte, err error) error {
 		receipts[i].request, receipts[i].dropped = request, request == nil && err == nil
 		if size -= len(request); size <= 0 {
@@ -143,7 +143,7 @@ func (s *Store) LoadRequests(receipts []Found, size int) {
 }
 
 // findRecentRequests gives records their requests, if those are still in memory. The others are in Pebble from then on.
-func (s *Store) findRecentRequests(records []Found) {
+func (s *recordSet) findRecentRequests(records []Found) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, t := range s.tables() {

@@ -26,7 +26,7 @@ const splitSnapshotPrefix = "heir/"
 func splitSnapshotName(child uint32) string { return fmt.Sprint(splitSnapshotPrefix, child) }
 
 // SaveSplitSnapshot notes that the current entry gives a range to a child.
-func (s *Store) SaveSplitSnapshot(child uint32, b *pb.Bequest) error {
+func (s *valueSet) SaveSplitSnapshot(child uint32, b *pb.Bequest) error {
 	s.mu.Lock()
 	b.Index, b.Term = s.active.through.Index, s.active.through.Term
 	s.mu.Unlock()
@@ -34,7 +34,7 @@ func (s *Store) SaveSplitSnapshot(child uint32, b *pb.Bequest) error {
 }
 
 // ReleaseSplitSnapshot notes that a child needs its split snapshot no more.
-func (s *Store) ReleaseSplitSnapshot(child uint32) error {
+func (s *valueSet) ReleaseSplitSnapshot(child uint32) error {
 	data, err := s.Value(splitSnapshotName(child))
 	b := new(pb.Bequest)
 	if err = errors.Join(err, parseSplitSnapshot(data, b)); err != nil {
@@ -44,7 +44,7 @@ func (s *Store) ReleaseSplitSnapshot(child uint32) error {
 }
 
 // EmptySplitSnapshots takes the first values out of every split snapshot but that of one child.
-func (s *Store) EmptySplitSnapshots(except uint32) error {
+func (s *valueSet) EmptySplitSnapshots(except uint32) error {
 	names, err := s.valueNames(splitSnapshotPrefix)
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == splitSnapshotName(except) }) {
 		data, err := s.Value(name)
@@ -61,7 +61,7 @@ func (s *Store) EmptySplitSnapshots(except uint32) error {
 	return err
 }
 
-func (s *Store) setSplitSnapshot(child uint32, b *pb.Bequest) error {
+func (s *valueSet) setSplitSnapshot(child uint32, b *pb.Bequest) error {
 	data, err := b.MarshalVT()
 	s.SetValue(splitSnapshotName(child), data)
 	return err
@@ -125,7 +125,7 @@ func lastKeptBy(name string, data []byte, ended []uint32) uint64 {
 }
 
 // HasSplitSnapshot reports whether the split that makes a child has been applied.
-func (s *Store) HasSplitSnapshot(child uint32) bool {
+func (s *valueSet) HasSplitSnapshot(child uint32) bool {
 	data, _ := s.Value(splitSnapshotName(child)) // Whoever reads the value for a transfer finds any error.
 	return data != nil
 }

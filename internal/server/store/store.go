@@ -3,53 +3,52 @@ package store
 import (
 	"cmp"
 	"errors"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// Store is an open store.
+// Store is an open store. Its own methods are those that span several parts: opening, recording, checkpoints and copies.
+// A part sees only those that its fields name, and never the Store.
 type Store struct {
-	finished atomic.Uint64 // See Finish.
+	// These parts share the lock in memtables, so that a record and its head change together.
+	memtables   // memtables.go holds the changes since the last checkpoint.
+	objectSet   // objects.go caches the heads and fences.
+	valueSet    // values.go has the state machine's own values.
+	recordSet   // find.go looks records up.
+	liveCounter // live.go sums each author's live bytes.
 
-	db         *db
-	config     Config // This is what it was opened with.
-	readOnly   bool
-	bulk       int
-	maxObjects int
-	log        *wal.Pins
-	seed       seed
-	elapsed    func() time.Duration
-	ageAtZero  time.Duration // This was the store's age when elapsed returned 0.
+	// These work on what is durable.
+	pinSet    // pins.go keeps the segments of the log that hold contents.
+	collector // collect.go drops what a retention no longer keeps.
+	scrubber  // scrub.go finds damage.
+	mender    // mend.go replaces damaged contents.
 
-	complete    atomic.Bool  // See fences.go.
-	largestLive atomic.Int64 // This is live.largest, for those without the lock.
+	db       *db
+	log      *wal.Pins
+	config   Config // This is what it was opened with.
+	readOnly bool
 
 	lastImport *sources // This belongs to the replica's goroutine.
+	summary    summary  // This is the applied row's. It belongs to whoever writes a checkpoint.
+}
 
-	// These belong to whoever writes a checkpoint:
-	summary  summary // This is the applied row's.
-	pins     []pin   // The oldest is first.
-	released []pin   // A sweep has released these, but a snapshot may still need them.
-
-	mu       sync.Mutex
-	stored   Point    // This is the last entry that is durable in Pebble.
-	next     position // This is the position of the next record.
-	objects  *cache
-	searched searched
-	live     *liveSums // This is nil until CountLive is called.
-	touched  uint64    // This keeps the compiler from leaving out what Warm reads.
-	active   *table
-	frozen   *table // A checkpoint is writing this table, unless it is nil.
-	spare    *table // This is an empty table to reuse, or nil.
-	// valuesSetBy is an entry after which no value has been set.
-	valuesSetBy uint64
-	collection
+// newStore connects the parts of a store, and reads nothing.
+func newStore(d *db, c Config, readOnly bool) *Store {
+	s := &Store{db: d, log: c.Log, config: c, readOnly: readOnly}
+	s.memtables = memtables{active: newMemtable(seed{})}
+	s.objectSet = objectSet{memtables: &s.memtables, db: d, objects: newCache(), maxObjects: cmp.Or(c.Objects, defaultObjects)}
+	s.valueSet = valueSet{memtables: &s.memtables, db: d, readOnly: readOnly}
+	s.recordSet = recordSet{memtables: &s.memtables, db: d, log: c.Log, heads: &s.objectSet, values: &s.valueSet}
+	s.liveCounter = liveCounter{memtables: &s.memtables, heads: &s.objectSet, records: &s.recordSet}
+	s.pinSet = pinSet{db: d, log: c.Log}
+	s.collector = collector{db: d, log: c.Log, memory: &s.memtables, values: &s.valueSet, segments: &s.pinSet, elapsed: c.Elapsed}
+	s.scrubber = scrubber{db: d, log: c.Log}
+	s.mender = mender{db: d, log: c.Log, records: &s.recordSet}
+	return s
 }
 
 // Open opens a store, or makes an empty one.
@@ -58,16 +57,12 @@ func Open(c Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: d, config: c, log: c.Log, bulk: c.Bulk, maxObjects: cmp.Or(c.Objects, defaultObjects), elapsed: c.Elapsed}
+	s := newStore(d, c, false)
 	if err = d.use(s.loadSeed); err == nil {
 		err = s.load()
 	}
 	if err == nil {
-		err = d.use(func(p *pebble.DB) error {
-			age, err := get(p, []byte{ageRow})
-			s.ageAtZero = time.Duration(wal.NewCursor(age).Number()) - s.elapsed()
-			return errors.Join(err, s.loadPins(p))
-		})
+		err = d.use(func(p *pebble.DB) error { return errors.Join(s.loadAge(p), s.loadPins(p)) })
 	}
 	if err == nil {
 		err = s.writeSecondValues()
@@ -83,37 +78,44 @@ func Open(c Config) (*Store, error) {
 func (s *Store) load() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.objects, s.active, s.frozen, s.spare, s.live = newCache(), newTable(s.seed), nil, nil, nil
+	s.objects, s.active, s.frozen, s.spare, s.live = newCache(), newMemtable(s.seed), nil, nil, nil
 	return s.db.use(func(p *pebble.DB) (err error) {
 		s.stored, err = readApplied(p)
-		s.active.after = s.stored.Index
-		s.valuesSetBy = s.stored.Index
+		s.active.after, s.superseded = s.stored.Index, nil
 		if s.summary = readSummary(p); s.stored.Index == 0 {
 			s.summary = emptySummary
 		}
-		restated, unread := get(p, namedKey(valueRow, restatedName))
-		s.complete.Store(isComplete(namedValue(restated)))
-		return errors.Join(err, unread, s.loadCollection(p))
+		return errors.Join(err, s.loadValues(p))
 	})
+}
+
+// reload starts again after an import has written some rows. If all objects were in memory, it changes only those
+// that the rows name, so the last round of a split or a repair doesn't wait for all the others to be read.
+func (s *Store) reload(rows []*pb.Transfer_Row) error {
+	s.mu.Lock()
+	c, before := s.objects, s.stored
+	reusable := c.complete && s.frozen == nil && len(s.active.changed) == 0
+	s.mu.Unlock()
+	if err := s.load(); err != nil {
+		return err
+	}
+	if !reusable || s.Stored().Index < before.Index {
+		s.loadObjects()
+		return nil
+	}
+	for _, row := range rows {
+		if row.Key[0] == objectRow && (c.count > s.maxObjects || !s.replace(c, row)) {
+			return nil // The objects are then read as they are needed.
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.objects = c
+	return nil
 }
 
 // Close drops what no checkpoint has written.
 func (s *Store) Close() error { return s.db.close() }
-
-// Stored is the last entry that the store holds durably.
-func (s *Store) Stored() Point {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.stored
-}
-
-// Begin says which entry makes the changes that follow.
-func (s *Store) Begin(entry Point) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.active.through, s.next = entry, firstOf(entry.Index)
-	s.finished.Store(0)
-}
 
 // Record keeps a statement for good, and gives its object the statement's head and fence.
 // With a receipt comes the request that it commits, which must not change afterwards.
@@ -146,23 +148,8 @@ func (o *Object) follow(st *proof.Statement, at position) {
 	}
 }
 
-// tables returns those in memory, newest first.
-func (s *Store) tables() []*table {
-	if s.frozen == nil {
-		return []*table{s.active}
-	}
-	return []*table{s.active, s.frozen}
-}
-
 // Discard closes a store whose files are about to be deleted, and frees its memory, even if somebody still refers to it.
 func (s *Store) Discard() {
 	_ = s.Close() // Nothing that the store could still write is wanted.
 	_ = s.load()  // This forgets everything, and then fails because the store is closed.
-}
-
-// Term is that of the entry which Begin last named. It is for the goroutine that applies that entry.
-func (s *Store) Term() uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.active.through.Term
 }

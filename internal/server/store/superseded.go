@@ -22,33 +22,38 @@ func sortSupersessions(list []supersession) {
 }
 
 // Supersede says that the next record has the ID of an earlier refusal, which may be none.
-func (s *Store) Supersede(refusal *Found) {
+func (m *memtables) Supersede(refusal *Found) {
 	if refusal.Kind != proof.Refusal {
 		return
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if t := s.active; t.records.count > 0 && refusal.position >= t.records.pages[0].list[0].position { // Most superseded refusals are still in memory, so they are never written.
-		t.superseded = append(t.superseded, supersession{refusal.position, s.next})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t := m.active; t.records.count > 0 && refusal.position >= t.records.pages[0].list[0].position { // Most superseded refusals are still in memory, so they are never written.
+		t.superseded = append(t.superseded, supersession{refusal.position, m.next})
 	} else {
-		s.superseded = append(s.superseded, supersession{refusal.position, s.next})
+		m.superseded = append(m.superseded, supersession{refusal.position, m.next})
 	}
 }
 
-// dropSuperseded need not be durable: a refusal that a crash brings back is only waste.
-func (s *Store) dropSuperseded() error {
-	var dead []supersession
-	s.mu.Lock()
-	for len(dead) < len(s.superseded) && s.superseded[len(dead)].by.index() <= s.stored.Index {
-		dead = append(dead, s.superseded[len(dead)])
+// takeSuperseded removes and returns the refusals whose later records are durable.
+func (m *memtables) takeSuperseded() (dead []supersession) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for len(dead) < len(m.superseded) && m.superseded[len(dead)].by.index() <= m.stored.Index {
+		dead = append(dead, m.superseded[len(dead)])
 	}
-	s.superseded = slices.Delete(s.superseded, 0, len(dead))
-	s.mu.Unlock()
+	m.superseded = slices.Delete(m.superseded, 0, len(dead))
+	return dead
+}
+
+// dropSuperseded need not be durable: a refusal that a crash brings back is only waste.
+func (c *collector) dropSuperseded() error {
+	dead := c.memory.takeSuperseded()
 	if len(dead) == 0 {
 		return nil
 	}
 	sortSupersessions(dead)
-	return s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
+	return c.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
 		for len(dead) > 0 {
 			key := dead[0].refusal.chunk().key(recordsRow)
 			row, err := get(p, key)

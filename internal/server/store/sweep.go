@@ -28,7 +28,13 @@ const (
 	marksPerSweep, segmentsPerSweep, recordBytesPerSweep = 128, 16, 32 << 20
 )
 
-func (s *Store) age() time.Duration { return s.ageAtZero + s.elapsed() }
+func (c *collector) age() time.Duration { return c.ageAtZero + c.elapsed() }
+
+func (c *collector) loadAge(p *pebble.DB) error {
+	age, err := get(p, []byte{ageRow})
+	c.ageAtZero = time.Duration(wal.NewCursor(age).Number()) - c.elapsed()
+	return err
+}
 
 // writeMark notes the age at which the store first held an entry. The last mark must be of the entry in the applied row,
 // and in the same batch, since it stands in for that row. Any other may have 0 for a term.
@@ -47,11 +53,11 @@ type sweepRange struct {
 
 // due returns the range for the next sweep. Contents go with their history, so a mark is also due once it is behind the horizon.
 // The first mark waits for those that follow it closely. Beyond them the range takes in all that are due, up to its bounds.
-func (s *Store) due(p *pebble.DB, r Retention, confirmed *time.Duration) (due sweepRange, err error) {
+func (c *collector) due(p *pebble.DB, r Retention, confirmed *time.Duration) (due sweepRange, err error) {
 	if due.from, err = getPosition(p, sweptRow); err != nil {
 		return due, err
 	}
-	gather, horizon, now := maxGather, firstOf(r.Horizon), s.age()
+	gather, horizon, now := maxGather, firstOf(r.Horizon), c.age()
 	if r.Contents > 0 {
 		gather = min(gather, r.Contents/2)
 	}
@@ -66,12 +72,12 @@ func (s *Store) due(p *pebble.DB, r Retention, confirmed *time.Duration) (due sw
 			gathering = false
 		}
 		isDue := at <= horizon || r.Contents > 0 && now-age >= r.Contents
-		if isDue && at > horizon && confirmed != nil && s.ageAtZero+*confirmed-age < r.Contents {
+		if isDue && at > horizon && confirmed != nil && c.ageAtZero+*confirmed-age < r.Contents {
 			isDue = false
-			s.unconfirmed.Store(true)
+			c.unconfirmed.Store(true)
 		}
 		switch {
-		case marks > marksPerSweep, !gathering && (!isDue || s.tooWide(p, due.from, at)):
+		case marks > marksPerSweep, !gathering && (!isDue || c.tooWide(p, due.from, at)):
 			return errStop
 		case !isDue:
 			due.to = due.from
@@ -84,8 +90,8 @@ func (s *Store) due(p *pebble.DB, r Retention, confirmed *time.Duration) (due sw
 }
 
 // tooWide reports whether sweeping a range would hold up the next checkpoint for long.
-func (s *Store) tooWide(p *pebble.DB, from, to position) bool {
-	if len(s.pins) > segmentsPerSweep && s.pins[segmentsPerSweep].first < to {
+func (c *collector) tooWide(p *pebble.DB, from, to position) bool {
+	if c.segments.pinsMoreThan(segmentsPerSweep, to) {
 		return true
 	}
 	size, err := bytesBetween(p, from.key(recordsRow), to.key(recordsRow))
@@ -109,10 +115,10 @@ func affordable(p *pebble.DB, from, to position, size int64) (position, error) {
 }
 
 // sweep drops some of the contents that were replaced longer ago than the retention, and reports whether any were due.
-func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
+func (c *collector) sweep(r Retention, advice Advice) (swept bool, _ error) {
 	var due sweepRange
-	err := s.db.use(func(p *pebble.DB) (err error) {
-		if due, err = s.due(p, r, advice.Confirmed); err == nil && due.from < due.to && advice.Scarce {
+	err := c.db.use(func(p *pebble.DB) (err error) {
+		if due, err = c.due(p, r, advice.Confirmed); err == nil && due.from < due.to && advice.Scarce {
 			due.to, err = affordable(p, due.from, due.to, advice.Room)
 		}
 		return err
@@ -121,37 +127,28 @@ func (s *Store) sweep(r Retention, advice Advice) (swept bool, _ error) {
 	if err != nil {
 		return false, err
 	} else if from >= to {
-		return s.dropSplitOff(from)
+		return c.dropSplitOff(from)
 	}
-	s.needsReclaim = s.needsReclaim || due.late || advice.Urgent
+	c.needsReclaim = c.needsReclaim || due.late || advice.Urgent
 	var unread []wal.SegmentID
 	done := func(p pin) bool { return p.last < to && !slices.Contains(unread, p.segment) }
-	err = s.db.write(0, true, func(p *pebble.DB, b *pebble.Batch) (err error) {
+	err = c.db.write(0, true, func(p *pebble.DB, b *pebble.Batch) (err error) {
 		_ = b.DeleteRange([]byte{markRow}, to.key(markRow), nil) // The last mark always stays.
 		setPosition(b, sweptRow, to)
-		unread, err = s.dropReplaced(p, b, from, to)
-		for _, pin := range s.pins {
-			if done(pin) {
-				_ = b.Delete(pin.key(), nil)
-			}
-		}
+		unread, err = c.dropReplaced(p, b, from, to)
+		c.segments.deletePins(b, done)
 		return err
 	})
 	if err != nil {
 		return false, err
 	}
-	for _, pin := range s.pins {
-		if done(pin) {
-			s.released = append(s.released, pin)
-		}
-	}
-	s.pins = slices.DeleteFunc(s.pins, done)
+	c.segments.releasePins(done)
 	return true, nil
 }
 
 // dropReplaced drops the contents that the receipts in a range replace. Each object's last contents
 // in the range stay, and move into Pebble, so that no pointer is left there. It returns the segments in which some could not be read.
-func (s *Store) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) (unread []wal.SegmentID, _ error) {
+func (c *collector) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) (unread []wal.SegmentID, _ error) {
 	stays, gone := map[position]bool{}, map[position]bool{}
 	err := scan(p, from.key(recordsRow), to.key(recordsRow), func(key, row []byte) error {
 		return eachRecord(key, row, func(r *Found) {
@@ -179,7 +176,7 @@ func (s *Store) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) (
 	}
 	// Earlier sweeps leave pointers before the range to what they could not read. The first release could leave others, in a split's child.
 	_ = b.DeleteRange([]byte{pointersRow}, to.key(pointersRow), nil)
-	err = s.copyPointed(p, to, func(at position) bool { return at < from && !gone[at] || stays[at] }, func(key []byte, left pointers) {
+	err = c.copyPointed(p, to, func(at position) bool { return at < from && !gone[at] || stays[at] }, func(key []byte, left pointers) {
 		_ = b.Set(key, left.appendTo(nil), nil)
 		unread = append(unread, left.segment)
 	})
@@ -188,7 +185,7 @@ func (s *Store) dropReplaced(p *pebble.DB, b *pebble.Batch, from, to position) (
 
 // copyPointed gives contents in the log a row of their own too. That changes no answer, so it need not be atomic.
 // Those that it can't read keep their pointers, since the disk may read them again, and no replica may have another copy.
-func (s *Store) copyPointed(p *pebble.DB, to position, wanted func(position) bool, keep func(key []byte, left pointers)) error {
+func (c *collector) copyPointed(p *pebble.DB, to position, wanted func(position) bool, keep func(key []byte, left pointers)) error {
 	b := p.NewBatch()
 	defer b.Close()
 	err := scan(p, []byte{pointersRow}, to.key(pointersRow), func(key, row []byte) error {
@@ -199,7 +196,7 @@ func (s *Store) copyPointed(p *pebble.DB, to position, wanted func(position) boo
 			b.Reset()
 		}
 		var unread Positions
-		err := readPointedOrLost(s.log, key, row, wanted, func(at position, request []byte) {
+		err := readPointedOrLost(c.log, key, row, wanted, func(at position, request []byte) {
 			if isPlaceholder(request) {
 				unread |= bitOf(at)
 			} else {
@@ -240,10 +237,10 @@ func spentBefore(p *pebble.DB, swept position) (index, lastOwned uint64, err err
 
 // dropSplitOff takes one step through the objects, and reports whether one was due.
 // It need not be durable, since its progress is in the same batch.
-func (s *Store) dropSplitOff(swept position) (due bool, err error) {
+func (c *collector) dropSplitOff(swept position) (due bool, err error) {
 	var index, lastOwned uint64
 	from := []byte{objectRow}
-	err = s.db.use(func(p *pebble.DB) (err error) {
+	err = c.db.use(func(p *pebble.DB) (err error) {
 		if index, lastOwned, err = spentBefore(p, swept); index == 0 || err != nil {
 			return err
 		}
@@ -256,8 +253,8 @@ func (s *Store) dropSplitOff(swept position) (due bool, err error) {
 	if err != nil || index == 0 || len(from) == 0 {
 		return false, err
 	}
-	s.needsReclaim = true
-	err = s.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
+	c.needsReclaim = true
+	err = c.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
 		var next []byte
 		seen := 0
 		err := scan(p, from, []byte{objectRow + 1}, func(key, row []byte) error {

@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,6 +18,26 @@ import (
 // so that it finds the damage and is replaced while the second is still there.
 //
 // An earlier release changes only the first. It also rewrites the applied row without the summary that vouches for the second.
+
+// valueSet reads and changes the values. It keeps those in memory that the store itself follows.
+type valueSet struct {
+	*memtables
+	db       *db
+	readOnly bool
+
+	valuesSetBy uint64 // No value has been set after this entry.
+	retention   Retention
+	complete    atomic.Bool // See fences.go.
+}
+
+// loadValues starts again from the last checkpoint. The caller holds the lock.
+func (s *valueSet) loadValues(p *pebble.DB) (err error) {
+	s.valuesSetBy = s.stored.Index
+	restated, unread := get(p, namedKey(valueRow, restatedName))
+	s.complete.Store(isComplete(namedValue(restated)))
+	s.retention, err = storedRetention(p)
+	return errors.Join(unread, err)
+}
 
 // setNamed puts heads and values in a batch, and returns what they make of a summary.
 func setNamed(b *pebble.Batch, m summary, rows []*pb.Transfer_Row) summary {
@@ -74,7 +96,7 @@ func scanNamed(r pebble.Reader, from, to []byte, visit func(key, row []byte) err
 }
 
 // storedValue returns a value as of the last checkpoint, or nil.
-func (s *Store) storedValue(name string) ([]byte, error) {
+func (s *valueSet) storedValue(name string) ([]byte, error) {
 	value, err := s.db.getNamed(valueRow, name)
 	if !s.readOnly || !IsDamage(err) {
 		return value, err
@@ -90,7 +112,7 @@ func (s *Store) storedValue(name string) ([]byte, error) {
 }
 
 // valueNames returns the names of the values that have a prefix, in order. It is for the replica's goroutine.
-func (s *Store) valueNames(prefix string) (names []string, _ error) {
+func (s *valueSet) valueNames(prefix string) (names []string, _ error) {
 	s.mu.Lock()
 	for _, t := range s.tables() { // Memory comes first: what a checkpoint takes out of it meanwhile is in Pebble by then.
 		for name := range t.values {
@@ -111,7 +133,7 @@ func (s *Store) valueNames(prefix string) (names []string, _ error) {
 }
 
 // Value returns what SetValue last stored under a name, or nil.
-func (s *Store) Value(name string) ([]byte, error) {
+func (s *valueSet) Value(name string) ([]byte, error) {
 	s.mu.Lock()
 	for _, t := range s.tables() {
 		if v, ok := t.values[name]; ok {
@@ -124,7 +146,7 @@ func (s *Store) Value(name string) ([]byte, error) {
 }
 
 // SetValue stores a small value of the state machine's own, which must not change afterwards.
-func (s *Store) SetValue(name string, data []byte) {
+func (s *valueSet) SetValue(name string, data []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.active.values[name], s.valuesSetBy = value{s.next.index(), data}, s.next.index()
@@ -132,7 +154,7 @@ func (s *Store) SetValue(name string, data []byte) {
 
 // ChangedValues returns about size bytes of the values that an entry or a later one has set, by rising name and above one name.
 // It leaves out the split snapshots, which are of use only to a child. Any goroutine may call it.
-func (s *Store) ChangedValues(since uint64, after string, size int) (values []*pb.ArchiveSupplement_Value, more bool, err error) {
+func (s *valueSet) ChangedValues(since uint64, after string, size int) (values []*pb.ArchiveSupplement_Value, more bool, err error) {
 	found := map[string]value{}
 	wanted := func(name string, modified uint64) bool {
 		return name > after && modified >= since && !strings.HasPrefix(name, splitSnapshotPrefix)
@@ -177,7 +199,7 @@ func (s *Store) ChangedValues(since uint64, after string, size int) (values []*p
 
 // ValuesAfter returns the first values, by name, that have a prefix and are above a name. It has fewer than limit
 // only if there are no more. It is for the replica's goroutine.
-func (s *Store) ValuesAfter(prefix, after string, limit int) ([]*pb.Value, error) {
+func (s *valueSet) ValuesAfter(prefix, after string, limit int) ([]*pb.Value, error) {
 	found := map[string][]byte{}
 	s.mu.Lock()
 	for _, t := range slices.Backward(s.tables()) { // Memory comes first: what a checkpoint takes out of it meanwhile is in Pebble by then.

@@ -11,16 +11,16 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// table holds the changes made by a run of entries.
-type table struct {
+// memtable holds the changes made by a run of entries.
+type memtable struct {
 	after   uint64 // The run starts after this index.
 	through Point  // This is the run's last entry, or zero if it has none.
 
 	records    records
-	superseded []supersession // Later records in this table have superseded these.
+	superseded []supersession // Later records in this memtable have superseded these.
 	*index
 	changed []ref
-	// These are the changed objects, as they stood when the table was frozen.
+	// These are the changed objects, as they stood when the memtable was frozen.
 	states  []cached
 	names   names
 	heads   []head // This is scratch space for sorting the changed objects.
@@ -33,10 +33,10 @@ type value struct {
 	data     []byte
 }
 
-func newTable(s seed) *table { return &table{index: newIndex(s), values: map[string]value{}} }
+func newMemtable(s seed) *memtable { return &memtable{index: newIndex(s), values: map[string]value{}} }
 
 // add appends a record: how far back the object's last receipt is, if it is a receipt and has one, and its sized body.
-func (t *table) add(o *cached, name string, at position, st *proof.Statement, request Request) {
+func (t *memtable) add(o *cached, name string, at position, st *proof.Statement, request Request) {
 	var back position
 	if st.Kind == proof.Receipt && o.headAt != 0 {
 		back = at - o.headAt
@@ -75,19 +75,19 @@ func eachRecord(key, row []byte, visit func(*Found)) (err error) {
 	return nil
 }
 
-func (t *table) freeze(objects *cache) {
+func (t *memtable) freeze(objects *cache) {
 	t.states, t.names = slices.Grow(t.states, len(t.changed)), slices.Clone(objects.names)
 	for _, r := range t.changed {
 		t.states = append(t.states, *objects.at(r))
 	}
 }
 
-// reset empties the table, and keeps its memory.
-func (t *table) reset() {
+// reset empties the memtable, and keeps its memory.
+func (t *memtable) reset() {
 	t.records.reset()
 	clear(t.values)
 	t.index.reset()
-	*t = table{records: t.records, index: t.index, changed: t.changed[:0], states: t.states[:0], heads: t.heads[:0], values: t.values, scratch: t.scratch}
+	*t = memtable{records: t.records, index: t.index, changed: t.changed[:0], states: t.states[:0], heads: t.heads[:0], values: t.values, scratch: t.scratch}
 }
 
 // head is an object with its name.
@@ -101,7 +101,7 @@ func sortHeads(heads []head) {
 }
 
 // writeHeads passes on the rows of the changed objects, in order. Pebble takes sorted rows much faster.
-func (t *table) writeHeads(set func(key, row []byte)) {
+func (t *memtable) writeHeads(set func(key, row []byte)) {
 	for i := range t.states {
 		t.heads = append(t.heads, head{t.names.of(&t.states[i]), &t.states[i]})
 	}
@@ -115,7 +115,7 @@ func (t *table) writeHeads(set func(key, row []byte)) {
 	t.heads = t.heads[:0]
 }
 
-func (t *table) writeRecords(set func(key, row []byte)) {
+func (t *memtable) writeRecords(set func(key, row []byte)) {
 	sortSupersessions(t.superseded)
 	dead := t.superseded
 	for chunk, row := range t.records.chunks {
@@ -126,7 +126,7 @@ func (t *table) writeRecords(set func(key, row []byte)) {
 }
 
 // valueRows returns the rows of the changed values, in order.
-func (t *table) valueRows() (rows []*pb.Transfer_Row) {
+func (t *memtable) valueRows() (rows []*pb.Transfer_Row) {
 	for _, name := range slices.Sorted(maps.Keys(t.values)) {
 		rows = append(rows, ValueRow(Point{Index: t.values[name].modified}, name, t.values[name].data))
 	}
