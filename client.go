@@ -5,9 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net/url"
-	"os"
-	"path/filepath"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +19,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -49,45 +46,57 @@ type Client struct {
 	told        func(object string) uint32 // This is nil unless setup.Client.Told is set.
 }
 
+// Option changes a client's defaults.
+type Option func(*setup.Client)
+
+// WithStateDir sets the state directory. The default is one for the cluster and the identity,
+// under $XDG_STATE_HOME/ledgerlock or ~/.local/state/ledgerlock.
+func WithStateDir(dir string) Option { return func(s *setup.Client) { s.StateDir = dir } }
+
+// WithIntentStore keeps intents in a store of the caller's. Unless a state directory is named too,
+// the client uses none, and remembers heads only while it lives.
+func WithIntentStore(store IntentStore) Option { return func(s *setup.Client) { s.Intents = store } }
+
+// WithDialer replaces TCP. The client runs mutual TLS over what dial returns.
+func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
+	return func(s *setup.Client) { s.Dial = dial }
+}
+
+// WithoutCompression makes every write of a client [Uncompressed].
+func WithoutCompression() Option { return func(s *setup.Client) { s.Uncompressed = true } }
+
+// WithRenewalReports has report called after each of the client's tries to renew its certificate, with the expiry of the one
+// that it then has. The client tries again by itself after an error. Report must not wait for a call of the client.
+func WithRenewalReports(report func(expires time.Time, err error)) Option {
+	return func(s *setup.Client) { s.OnRenewal = report }
+}
+
 // New returns a client. It connects, and opens its state directory, when a call first needs them.
 func New(p *Profile, opts ...Option) (*Client, error) {
 	if p == nil || p.Credentials == nil || len(p.Addresses) == 0 {
 		return nil, errors.New("the profile needs credentials and at least one address")
 	}
-	s, credentials := settings(opts), p.Credentials
-	renewing := prepareRenewal(p, s)
+	s, credentials := setup.Apply(opts), p.Credentials
+	renewing := s.PrepareRenewal(p)
 	first := credentials
 	if renewing != nil {
 		credentials = renewing.Profile.Credentials
 		first = credentials.Current()
 	}
 	ca := first.CA
-	verifier := clientsVerifier(ca, s.Isolated)
-	if s.Network == nil {
-		s.Network = transport.TLS{Credentials: leading(verifier, credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated, SpeaksFirst: true, Sessions: new(transport.Sessions)}
-	}
+	verifier := s.Verifier(ca)
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: first.Identity, verifier: verifier, intents: s.Intents}
 	c.deletesOnce = s.DeletesOnce
 	c.credentials, c.told = credentials, s.Told
 	c.uncompressed, c.plainReads = s.Uncompressed, s.PlainReads
 	c.rights.Store(&c.identity)
-	c.pool = link.New(c.rt, s.Network, p.Addresses, c.verifier)
-	if s.Place == nil && s.Runtime == host.Real {
-		s.Place = link.Here()
-	}
-	c.pool.RunsAt(s.Place)
-	c.pool.WatchesAs(s.Agent)
+	c.pool = s.NewPool(p.Addresses, credentials, verifier)
 	if renewing != nil {
 		renewing.Pool = c.pool
 		c.renewer = renewal.New(*renewing)
 		c.pool.RenewWith(c.renewer)
 	}
-	if s.EagerMoves {
-		c.pool.MoveEagerly()
-	}
-	if c.state, c.sharesState = s.SharedState, s.SharedState != nil; !c.sharesState {
-		c.state = intent.New(c.rt, c.cluster, stateOpener(stateDirOf(credentials, s)))
-	}
+	c.state, c.sharesState = s.OpenState(c.cluster, credentials), s.SharedState != nil
 	if s.OnState != nil {
 		s.OnState(c.state)
 	}
@@ -112,59 +121,22 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	return c, nil
 }
 
-// stateDirOf returns the way to a client's state directory, or nil if it has none.
-func stateDirOf(own *pki.Credentials, s *setup.Client) renewal.StateDir {
-	dir, named := s.Dir, s.StateDir
-	if dir == nil && named == "" && s.Intents != nil {
-		return nil
-	}
-	return func(create bool) (_ host.Dir, err error) {
-		if dir != nil {
-			return dir, nil
-		}
-		path := own.CA.StateDir(named)
-		if named == "" {
-			if path, err = defaultStateDir(own); err != nil {
-				return nil, err
-			}
-		}
-		if !create {
-			return host.DirAt(path), nil
-		}
-		return host.OpenUsersDir(path)
-	}
-}
-
-func stateOpener(state renewal.StateDir) func() (host.Dir, error) {
-	if state == nil {
-		return nil
-	}
-	return func() (host.Dir, error) { return state(true) }
-}
-
 // DefaultStateDir is the state directory that the client uses if none is named.
 // A restored cluster's admins, and all clients of a rehearsal, have directories of their own.
-func (c *Client) DefaultStateDir() (string, error) { return defaultStateDir(c.credentials) }
-
-func defaultStateDir(own *pki.Credentials) (string, error) {
-	base := os.Getenv("XDG_STATE_HOME")
-	if base == "" {
-		home, err := os.UserHomeDir()
-		if err != nil {
-			return "", fmt.Errorf("none was named, and there is no default: %w", err)
-		}
-		base = filepath.Join(home, ".local", "state")
-	}
-	name := url.PathEscape(string(own.Identity.Role) + "-" + own.Identity.Name)
-	base = own.CA.StateDir(filepath.Join(base, "ledgerlock", own.CA.Cluster.String()))
-	if tag := own.Restore(); tag != "" {
-		base = filepath.Join(base, "restore-"+tag)
-	}
-	return filepath.Join(base, name), nil
-}
+func (c *Client) DefaultStateDir() (string, error) { return setup.DefaultStateDir(c.credentials) }
 
 // Admin returns the calls that look after the cluster. They need an admin's profile.
 func (c *Client) Admin() *admin.Client { return admin.On(c.rt, c.cluster, c.pool) }
+
+// Renew makes one try to get a new certificate now, with the rights that the register has for the client's name, and returns its expiry.
+// A client renews by itself in good time, so this is needed only to take up wider rights at once.
+func (c *Client) Renew(ctx context.Context) (expires time.Time, err error) {
+	if c.renewer == nil {
+		return expires, fmt.Errorf("%w: only clients renew by themselves, and not %s", ErrDenied, c.identity)
+	}
+	err = c.renewer.Replace(ctx, c.renewer.Current())
+	return c.renewer.Current().Identity.Expires, err
+}
 
 // Close ends the connections and any calls under way, and writes what the state directory lacks.
 // An error says nothing about any verdict. It may mean that [Client.InDoubt] will list an intent that has been settled.
@@ -230,64 +202,4 @@ func (c *Client) newestRights() *pki.Identity {
 		c.rights.Store(now)
 	}
 	return now
-}
-
-// view is what a client has last been told of an object. The head and fence are hints:
-// a wrong one costs an attempt, and nothing else.
-type view struct {
-	keys   seal.Keys // Active is 0 if there are none.
-	period time.Duration
-	head   Head
-	fence  proof.Writer
-}
-
-// known is all that a client has of an object. A session holds on to its own, so its calls look nothing up.
-type known struct {
-	heads *intent.Heads
-	*lastView
-}
-
-// lastView has no pointers, which spares the garbage collector in a client with many objects.
-type lastView struct {
-	mu   sync.Mutex
-	view view
-	lost Head // This is the last head whose loss the application has been told of.
-	race race
-}
-
-func (l *lastView) changeRace(change func(*race)) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	change(&l.race)
-}
-
-func (l *lastView) getRace() race {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.race
-}
-
-// noteLoss reports whether the application has yet to be told of this loss.
-func (l *lastView) noteLoss(lost Head) (isNew bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	isNew, l.lost = l.lost != lost, lost
-	return isNew
-}
-
-func (l *lastView) get() view {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.view
-}
-
-func (l *lastView) put(v *view) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.view = *v
-}
-
-func (c *Client) knownOf(object string) known {
-	heads := c.state.Heads(object)
-	return known{heads, intent.Attached[lastView](heads)}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -714,4 +715,211 @@ func TestLaterCallsDoNotDelayLeavingAFailedNode(t *testing.T) {
 			t.Errorf("a call took %v alone, and %v with another that began %v later", alone, beside, after)
 		}
 	}
+}
+
+// expiring is a network on which the client's certificate expires. As in TLS 1.3, a dial still succeeds, and the first read fails.
+type expiring struct {
+	transport.Network
+	expired bool
+	only    string // If this is set, no other node thinks so.
+}
+
+func (n *expiring) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	stream, err := n.Network.Dial(ctx, address, role, timeout)
+	if err == nil && n.expired && (n.only == "" || n.only == address) {
+		stream = refusedStream{stream}
+	}
+	return stream, err
+}
+
+type refusedStream struct{ transport.Stream }
+
+func (refusedStream) Read([]byte) (int, error) {
+	return 0, &net.OpError{Op: "remote error", Err: errors.New("tls: expired certificate")}
+}
+
+func TestSilentConnectionHidesNoExpiredCertificate(t *testing.T) {
+	play(t, func(s *stage) {
+		network := &expiring{Network: s.network}
+		s.network = network
+		c := s.client()
+		s.put(c, "a")
+		network.expired = true
+		s.script = func(string, *pb.Request, func() *pb.Reply) *pb.Reply { return nil }
+		for range 2 {
+			_, err := c.Head(s.within(5*time.Second), object)
+			s.is(err, transport.ErrCertificate)
+		}
+	})
+}
+
+// One node's clock is wrong, and the others are overloaded for a while.
+func TestOneNodesRefusalEndsNoCallOnASilentConnection(t *testing.T) {
+	play(t, func(s *stage) {
+		network := &expiring{Network: s.network}
+		s.network = network
+		c := s.client()
+		s.put(c, "a")
+		s.script = func(node string, _ *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			if network.only = "node-1"; node == network.only {
+				network.only = "node-2"
+			}
+			return decide()
+		}
+		s.put(c, "b")
+		network.expired = true
+		until := s.Now() + time.Minute
+		s.script = func(_ string, _ *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			s.sleep(until - s.Now())
+			return decide()
+		}
+		_, err := c.Head(s.within(45*time.Second), object)
+		s.is(err, context.DeadlineExceeded)
+		s.is(err, transport.ErrCertificate)
+		_, err = c.Head(s.within(time.Minute), object)
+		s.is(err, nil)
+	})
+}
+
+// thin is a network that brings 4 kB a second. As with TLS, a read returns only once its record of up to 16 KiB is whole.
+type thin struct {
+	transport.Network
+	stage *stage
+}
+
+func (n thin) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
+	stream, err := n.Network.Dial(ctx, address, role, timeout)
+	return &thinStream{Stream: stream, stage: n.stage, onBytes: func() {}}, err
+}
+
+type thinStream struct {
+	transport.Stream
+	stage   *stage
+	onBytes func()
+}
+
+func (s *thinStream) OnBytes(fn func()) { s.onBytes = fn }
+
+func (s *thinStream) Read(p []byte) (int, error) {
+	n, err := s.Stream.Read(p[:min(len(p), 16<<10)])
+	for range n / 1000 {
+		s.stage.sleep(time.Second / 4)
+		s.onBytes()
+	}
+	return n, err
+}
+
+func TestARecordThatIsStillArrivingIsNotSilence(t *testing.T) {
+	play(t, func(s *stage) {
+		s.put(s.client(), strings.Repeat("x", 50_000))
+		s.network, s.dials, s.requests = thin{s.network, s}, 0, nil
+		_, err := s.client().Get(s.within(15*time.Second), object)
+		s.is(err, nil)
+		reads := 0
+		for _, request := range s.requests {
+			if request.GetRead() != nil {
+				reads++
+			}
+		}
+		if s.dials != 1 || reads != 1 {
+			s.Fatalf("it took %d dials and %d reads", s.dials, reads)
+		}
+	})
+}
+
+const busyFleet = 100
+
+// commitOnBusyNodes has a fleet make one commit each. It returns how many connections that took, and how many commits
+// had no verdict in ten times as long as all need. The nodes share one processor, which takes every request in its turn,
+// pings included, and even one whose connection has closed. Handshakes cost nothing here.
+// A node may say that it is behind, as a real one does once a request has waited for a while.
+func (s *stage) commitOnBusyNodes(saysSo bool) (dials, undecided int) {
+	const clients, cost = busyFleet, 50 * time.Millisecond
+	var fleet []*Client
+	for i := range clients {
+		fleet = append(fleet, s.client())
+		s.expect(Committed)(fleet[i].Put(s.ctx, fmt.Sprint(object, i), nil))
+	}
+	var busyUntil time.Duration
+	s.script = func(node string, _ *pb.Request, decide func() *pb.Reply) *pb.Reply {
+		busyUntil = max(busyUntil, s.Now()) + cost
+		host.Sleep(s.ctx, s.nodes[node], busyUntil-s.Now())
+		return decide()
+	}
+	before, group := s.dials, host.NewGroup(s.app)
+	if s.requests = nil; saysSo {
+		group.Go(func() {
+			for range 30 {
+				s.sleep(200 * time.Millisecond)
+				s.sayBusy(500 * time.Millisecond)
+			}
+		})
+	}
+	for i, c := range fleet {
+		group.Go(func() {
+			if v, _ := c.Put(s.within(10*clients*cost), fmt.Sprint(object, i), nil); v.Outcome != Committed {
+				undecided++
+			}
+		})
+	}
+	group.Wait()
+	return s.dials - before, undecided
+}
+
+func TestFleetGetsItsVerdictsFromNodesThatAreOnlyBusy(t *testing.T) {
+	play(t, func(s *stage) {
+		_, undecided := s.commitOnBusyNodes(false)
+		s.equal("commits with no verdict", undecided, 0)
+	})
+}
+
+func (s *stage) sayBusy(d time.Duration) {
+	for _, c := range s.conns {
+		c.Send(&pb.Reply{BusyForMs: uint32(d.Milliseconds())})
+	}
+}
+
+func TestFleetAddsNoWorkToNodesThatAreOnlyBusy(t *testing.T) {
+	play(t, func(s *stage) {
+		dials, undecided := s.commitOnBusyNodes(true)
+		s.equal("commits with no verdict", undecided, 0)
+		s.equal("new connections", dials, 0)
+		s.equal("requests other than pings", len(s.calls()), busyFleet)
+	})
+}
+
+func TestNodeThatFailsWhileBusyIsLeftOnceItsTimeIsUp(t *testing.T) {
+	for asked, within := range map[time.Duration]time.Duration{2 * time.Second: 3 * time.Second, time.Hour: 11 * time.Second} {
+		play(t, func(s *stage) {
+			c := s.client()
+			s.put(c, "a")
+			s.sayBusy(asked)
+			s.sleep(time.Millisecond)
+			s.nodes[s.connected()[0]].Pause()
+			s.putWithin(within, c)
+		})
+	}
+}
+
+// withDeadline gives a simulated context the deadline that it lacks.
+type withDeadline struct {
+	context.Context
+	at time.Time
+}
+
+func (c withDeadline) Deadline() (time.Time, bool) { return c.at, true }
+
+func TestEachCopyOfACommitSaysWhenItWasSent(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.client()
+		s.put(c, "a")
+		s.onCommit(func(*pb.Transaction, func() *pb.Reply) *pb.Reply { return nil })
+		s.calls()
+		s.expect(Unknown)(c.Put(withDeadline{s.within(10 * time.Second), s.app.Now().Add(10 * time.Second)}, object, nil))
+		copies := slices.DeleteFunc(s.requests, func(r *pb.Request) bool { return r.GetCommit() == nil })
+		first, second := copies[0], copies[1]
+		if apart := int(first.SentMs+first.PatienceMs) - int(second.SentMs+second.PatienceMs); second.SentMs <= first.SentMs || apart*apart > 1 {
+			s.Errorf("their deadlines are %d ms apart", apart)
+		}
+	})
 }

@@ -8,6 +8,40 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
+// Errors, and causes of an unknown verdict. Test for them with errors.Is.
+var (
+	// ErrNotFound means that the object, or that version of it, does not exist yet.
+	ErrNotFound = errors.New("not found")
+	// ErrDropped means that a retention has dropped a version's contents, or the version itself.
+	ErrDropped = errors.New("the retention has dropped the contents")
+	// ErrNoVerdict is the cause of a Lookup's Unknown. The ID may still commit.
+	ErrNoVerdict = errors.New("the ID has no verdict yet")
+	// ErrTooOld means that the ID is below its shard's floor. It can't commit now, but may have long ago.
+	ErrTooOld = link.ErrTooOld
+	// ErrFenced means that a later session has taken the object.
+	ErrFenced = errors.New("the session has been fenced")
+	// ErrDenied means that the profile does not allow the call.
+	ErrDenied = link.ErrDenied
+	// ErrInvalid means that the authority won't take the request as it is.
+	ErrInvalid = link.ErrInvalid
+	// ErrRolledBack means that a shard has lost a version that some client has proof of.
+	ErrRolledBack = link.ErrRolledBack
+	// ErrDeleted means that a version is a deletion, and has no contents. The Value that comes with it has that version's verdict.
+	ErrDeleted = errors.New("the object was deleted")
+	// ErrDamaged means that every replica has been asked for a version's contents, and none has an intact copy. The version's
+	// receipt and all other versions can still be read, and the object can be written. The contents return only if a good disk does.
+	ErrDamaged = link.ErrDamaged
+	// ErrLost means that an admin has accepted a loss, or has restored the cluster, and that the application has to acknowledge it. See [LossError].
+	ErrLost = link.ErrLost
+	// ErrOverQuota means that a commit would take its client over a limit, which the error names. It is no verdict:
+	// the same change may be sent again with its ID once there is room, or be resolved.
+	ErrOverQuota = link.ErrOverQuota
+	// ErrBadProof means that a proof doesn't verify, or is about something else.
+	ErrBadProof = errors.New("bad proof")
+	// ErrClientClosed ends the calls of a closed client.
+	ErrClientClosed = link.ErrClosed
+)
+
 // The errors of [Verdict.Err], one for each outcome but Committed.
 var (
 	// ErrUnknown is no failure: the change may have committed, or may still. Never repeat it under a new ID.
@@ -45,10 +79,6 @@ func (e *VerdictError) Is(target error) bool {
 	return target == ErrUnknown
 }
 
-// ErrDamaged means that every replica has been asked for a version's contents, and none has an intact copy. The version's
-// receipt and all other versions can still be read, and the object can be written. The contents return only if a good disk does.
-var ErrDamaged = link.ErrDamaged
-
 // DroppedError says that a history retention has dropped the start of an object's chain. It matches ErrDropped.
 // An iteration that yields one goes on, if its caller does, with the oldest version that is kept.
 type DroppedError struct {
@@ -77,18 +107,6 @@ func (p page) dropped() error {
 	return &DroppedError{p.horizon.Object, p.horizon.Head, p.horizon}
 }
 
-// fromOldest passes over the news that the history before the first verdict has been dropped.
-func fromOldest(yield func(Verdict, error) bool) func(Verdict, error) bool {
-	started := false
-	return func(v Verdict, err error) bool {
-		if !started && errors.Is(err, ErrDropped) {
-			return true
-		}
-		started = true
-		return yield(v, err)
-	}
-}
-
 // MissingError says that damage to every copy of a shard has taken the receipts of some versions, and that an admin has
 // accepted that loss. It matches ErrDamaged. An iteration that yields one goes on, if its caller does, with the version after Last.
 type MissingError struct {
@@ -112,19 +130,4 @@ func (k *call) missingIn(reply *pb.Reply) error {
 		return &MissingError{k.object, Version(m.First), Version(m.Last)}
 	}
 	return nil
-}
-
-// ErrOverQuota means that a commit would take its client over a limit, which the error names. It is no verdict:
-// the same change may be sent again with its ID once there is room, or be resolved.
-var ErrOverQuota = link.ErrOverQuota
-
-// overQuota ends a write that a quota has turned away, unless its ID has a verdict after all.
-// An earlier copy of its request may have used up the quota, and still been on its way through the log.
-func (w *op) overQuota(refusal error) action {
-	return action{do: doTask, task: (*op).lookUpID, then: func(w *op, r result) action {
-		if r.err != nil || w.last == nil {
-			return w.fail(refusal)
-		}
-		return w.resolved(r)
-	}}
 }

@@ -79,7 +79,7 @@ func (c *Client) fleetCalls() fleetClient {
 
 func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
 	return func(yield func(fleet.Head, error) bool) {
-		for entry, err := range f.client.list(ctx, prefix, "", true) {
+		for entry, err := range f.client.list(ctx, prefix, "", &pb.List{RolloutRecords: true, Deleted: true}) {
 			if !yield(fleet.Head{Object: entry.Object, Version: entry.Head.Version, Hash: entry.Head.Hash, Deleted: entry.Deleted}, err) {
 				return
 			}

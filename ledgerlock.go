@@ -21,12 +21,11 @@ package ledgerlock
 import (
 	"context"
 	"crypto"
-	"errors"
-	"net"
+	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -66,30 +65,6 @@ type (
 	IntentStore = intent.Store
 )
 
-// Errors, and causes of an unknown verdict. Test for them with errors.Is.
-var (
-	// ErrNotFound means that the object, or that version of it, does not exist yet.
-	ErrNotFound = errors.New("not found")
-	// ErrDropped means that a retention has dropped a version's contents, or the version itself.
-	ErrDropped = errors.New("the retention has dropped the contents")
-	// ErrNoVerdict is the cause of a Lookup's Unknown. The ID may still commit.
-	ErrNoVerdict = errors.New("the ID has no verdict yet")
-	// ErrTooOld means that the ID is below its shard's floor. It can't commit now, but may have long ago.
-	ErrTooOld = link.ErrTooOld
-	// ErrFenced means that a later session has taken the object.
-	ErrFenced = errors.New("the session has been fenced")
-	// ErrDenied means that the profile does not allow the call.
-	ErrDenied = link.ErrDenied
-	// ErrInvalid means that the authority won't take the request as it is.
-	ErrInvalid = link.ErrInvalid
-	// ErrRolledBack means that a shard has lost a version that some client has proof of.
-	ErrRolledBack = link.ErrRolledBack
-	// ErrBadProof means that a proof doesn't verify, or is about something else.
-	ErrBadProof = errors.New("bad proof")
-	// ErrClientClosed ends the calls of a closed client.
-	ErrClientClosed = link.ErrClosed
-)
-
 // ParseID reads an ID as its String method writes it.
 func ParseID(text string) (ID, error) { return proof.ParseID(text) }
 
@@ -110,18 +85,28 @@ func ParseProfileWithKey(data []byte, key crypto.Signer) (*Profile, error) {
 	return profile.ParseWithKey(data, key)
 }
 
-// Option changes a client's defaults.
-type Option func(*setup.Client)
-
-// WithStateDir sets the state directory. The default is one for the cluster and the identity,
-// under $XDG_STATE_HOME/ledgerlock or ~/.local/state/ledgerlock.
-func WithStateDir(dir string) Option { return func(s *setup.Client) { s.StateDir = dir } }
-
-// WithIntentStore keeps intents in a store of the caller's. Unless a state directory is named too,
-// the client uses none, and remembers heads only while it lives.
-func WithIntentStore(store IntentStore) Option { return func(s *setup.Client) { s.Intents = store } }
-
-// WithDialer replaces TCP. The client runs mutual TLS over what dial returns.
-func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
-	return func(s *setup.Client) { s.Dial = dial }
+// Join gets the profile of a new name, by a token from `ledgerlock token create`. The key is Ed25519 or P-256.
+// Addresses, if there are any, replace the token's. Of the options, only [WithDialer] counts.
+//
+// Store the key durably first. After any error the name may have joined, and only this key can then have it.
+// Calling Join again with that key is safe, and takes no second use. If the token has been revoked, use another with the same rights.
+//
+// The profile's Marshal method includes the key, unless that can't be exported. Then load it with [LoadProfileWithKey].
+func Join(ctx context.Context, token, name string, key crypto.Signer, addresses []string, opts ...Option) (*Profile, error) {
+	t, err := renewal.ParseToken(token)
+	if err != nil {
+		return nil, err
+	}
+	if key == nil {
+		return nil, fmt.Errorf("%w: joining needs a key", ErrInvalid)
+	}
+	if len(addresses) > 0 {
+		t.Addresses = addresses
+	}
+	s := setup.Apply(opts)
+	joined, err := t.Join(ctx, s.Runtime, s.Applicant(key), name, key)
+	if err != nil {
+		return nil, err
+	}
+	return (&Profile{Credentials: joined, Addresses: t.Addresses}).ShareRenewal(), nil
 }

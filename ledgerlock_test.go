@@ -1,20 +1,18 @@
-package ledgerlock
+package ledgerlock_test
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
-	"io"
-	"log/slog"
-	"net"
+	"encoding/json"
 	"os/exec"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -30,47 +28,61 @@ func TestLibraryPullsInNoServerCode(t *testing.T) {
 	}
 }
 
-// These need real TLS: the errors come from its alerts.
-func TestRefusedConnectionIsAClearError(t *testing.T) {
-	t.Parallel() // so that it runs last: its real tasks end a moment after it, and a simulated world replaces crypto/rand
-	ours, theirs := must.Get(pki.NewIssuer(time.Now())), must.Get(pki.NewIssuer(time.Now()))
-	admin := pki.Identity{Role: pki.Admin, Name: "admin"}
-	for _, test := range []struct {
-		name   string
-		issuer *pki.Issuer
-		role   pki.Role
-		issued time.Time
-		hello  *pb.Hello
-		want   string
-	}{
-		{"another cluster", theirs, pki.Node, time.Now(), nil, "not issued by cluster"},
-		{"an anchor", ours, pki.Anchor, time.Now(), nil, "whose role is not node"},
-		{"expired", ours, pki.Node, time.Now().AddDate(-11, 0, 0), nil, "refuses this profile's certificate"},
-		{"newer format", ours, pki.Node, time.Now(), &pb.Hello{WireFormat: 2}, "wire format 2"},
-		{"refusal", ours, pki.Node, time.Now(), &pb.Hello{WireFormat: 1, Refusal: "revoked"}, "revoked"},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			server := transport.TLS{Credentials: must.Get(test.issuer.Issue(pki.Identity{Role: test.role, Name: "server"}, time.Now()))}
-			listener := must.Get(server.Listen("127.0.0.1:0", slog.New(slog.DiscardHandler)))
-			defer listener.Close()
-			go func() {
-				_ = listener.Serve(func(s transport.Stream) {
-					defer s.Close()
-					hello := must.Get(test.hello.MarshalVT())
-					_, _ = s.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(hello))), hello...))
-					_, _ = io.Copy(io.Discard, s)
+// Writers contend for one counter on a real cluster, while its keys rotate and a node dies.
+func TestEveryUpdateCountsOnceOnARealCluster(t *testing.T) {
+	const writers, each, object = 8, 10, "counter"
+	cluster := local.StartTest(t, local.Options{})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	connect := func() *ledgerlock.Client {
+		c, err := ledgerlock.New(cluster.AdminProfile(), ledgerlock.WithStateDir(t.TempDir()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = c.Close() })
+		return c
+	}
+	admin := connect()
+	var group sync.WaitGroup
+	for w := range writers {
+		c := connect()
+		group.Go(func() {
+			for i := range each {
+				v, err := c.Update(ctx, object, []byte("add 1"), func(current ledgerlock.Value) ([]byte, error) {
+					n, _ := strconv.Atoi(string(current.Contents))
+					return []byte(strconv.Itoa(n + 1)), nil
 				})
-			}()
-			address := listener.(net.Listener).Addr().String()
-			c := must.Get(New(&Profile{Credentials: must.Get(ours.Issue(admin, test.issued)), Addresses: []string{address}}, WithStateDir(t.TempDir())))
-			defer c.Close()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			for range 2 {
-				if _, err := c.Put(ctx, object, nil); err == nil || errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), test.want) {
-					t.Fatalf("got %v, want an error about %q", err, test.want)
+				switch {
+				case err != nil || v.Outcome != ledgerlock.Committed:
+					t.Errorf("got %v and %v", v, err)
+					return
+				case w == 0 && i < 2:
+					_, err = admin.Admin().RotateKeys(ctx, i == 1)
+				case w == 0 && i == 2:
+					err = cluster.Kill("node-1")
+				}
+				if err != nil {
+					t.Error(err)
 				}
 			}
 		})
+	}
+	group.Wait()
+	if value, err := admin.Get(ctx, object); err != nil || string(value.Contents) != strconv.Itoa(writers*each) {
+		t.Fatalf("the counter is %q, with %v", value.Contents, err)
+	}
+	ca, versions := profile.CertificatePEM(cluster.AdminProfile().Credentials.CA.Certificate), 0
+	for v, err := range admin.History(ctx, object, 1) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		versions++
+		saved, _ := json.Marshal(v)
+		if v, err = ledgerlock.Verify(saved, ca); err != nil || !v.Matches([]byte(strconv.Itoa(versions))) {
+			t.Fatalf("version %d: %v, %v", versions, v, err)
+		}
+	}
+	if versions != writers*each {
+		t.Errorf("the history has %d versions", versions)
 	}
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// ErrLost means that an admin has accepted a loss, or has restored the cluster, and that the application has to acknowledge it. See [LossError].
-var ErrLost = link.ErrLost
-
 // LossError is the authority's signed statement that versions of an object are gone for good, or may be. It matches ErrLost.
 // Every call on the object fails with one, and decides nothing, until the application passes it to [Client.AcknowledgeLoss].
 //

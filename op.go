@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/turn"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -22,7 +23,7 @@ const (
 	maxBlindRetry = 64 << 10
 )
 
-// op is one operation on an object: a write, or a read (op_read.go). A write takes one ID to its
+// op is one operation on an object: a write, or a read (read.go). A write takes one ID to its
 // verdict, and keeps these rules:
 //   - A request is durable in the intent store before it is sent, and stays there until the ID is settled.
 //   - Once one may have been sent, there is no error, only Unknown, until a proof says more.
@@ -39,7 +40,7 @@ const (
 //	admitted     The attempt gets its number.
 //	freshenKeys  The keys, the head and the fence are fetched, unless they are known (doPrepare).
 //	ready        The write gets its ID.
-//	seal         The contents are encrypted into a request (op_seal.go).
+//	seal         The contents are encrypted into a request (request.go).
 //	send         The request is saved (doSave).
 //	durable      It is sent (doSend), and the reply's proofs are verified (call.go).
 //	answered     A verdict removes the saved request (doSettle). A refusal does not.
@@ -58,7 +59,7 @@ type op struct {
 	session  *Session // This is nil if each transaction is a session of its own.
 	prepared *Request // This stands in for plain, in a Submit. It is the result of a Prepare.
 	update   *update
-	reading  *reading // This is set if it only reads. See op_read.go.
+	reading  *reading // This is set if it only reads. See read.go.
 
 	plainForm bool // The caller wants these contents uncompressed.
 
@@ -277,9 +278,18 @@ func (w *op) send(r *Request) action {
 	if w.sending = r; r.attempt > 0 {
 		w.chooseTurnForAttempt(len(r.saved))
 	} else if w.kind == kindCommit || w.kind == kindSession {
-		w.chooseTurnForCommit(len(r.saved))
+		w.turn.AskForCommit(w.rt, w.pool, w.known.getRace(), w.expected.Version, len(r.saved))
 	}
 	return action{do: doSave, then: (*op).durable}
+}
+
+// chooseTurnForAttempt sets the turn that a write's next request asks for.
+func (w *op) chooseTurnForAttempt(size int) {
+	var work time.Duration
+	if w.update != nil {
+		work = w.update.took
+	}
+	w.turn.Ask(w.pool, size, w.made-1, work)
 }
 
 func (w *op) durable(r result) action {
@@ -314,12 +324,23 @@ func (w *op) answered(r result) action {
 		return action{do: doSettle, then: (*op).next}
 	case f.Attempt < w.sent.attempt:
 		return w.fail(fmt.Errorf("%w: it refuses attempt %d, not %d", ErrBadProof, f.Attempt, w.sent.attempt))
-	case !w.turn.taken && w.made > 0 && w.made%attemptsPerPause == 0:
+	case !w.turn.Taken && w.made > 0 && w.made%attemptsPerPause == 0:
 		took := max(w.rt.Elapsed()-w.began, time.Millisecond)
 		w.stale = true
 		return action{do: doPause, pause: host.Jitter(min(took<<min(w.made/attemptsPerPause, 12), max(maxPause, 8*took))), then: (*op).next}
 	}
 	return w.next(result{})
+}
+
+// overQuota ends a write that a quota has turned away, unless its ID has a verdict after all.
+// An earlier copy of its request may have used up the quota, and still been on its way through the log.
+func (w *op) overQuota(refusal error) action {
+	return action{do: doTask, task: (*op).lookUpID, then: func(w *op, r result) action {
+		if r.err != nil || w.last == nil {
+			return w.fail(refusal)
+		}
+		return w.resolved(r)
+	}}
 }
 
 // next ends the write if the latest answer allows, and otherwise makes an attempt.
@@ -361,6 +382,18 @@ func (w *op) conclude() action {
 		w.session.observe(f)
 	}
 	return action{}
+}
+
+// noteRace takes the verdict of a write.
+func (w *op) noteRace(f *fact) {
+	if w.kind != kindCommit && w.kind != kindSession {
+		return
+	}
+	var r turn.Race
+	if f.Kind == proof.Closure && f.Reason != proof.Resolved && !w.verdict.Earlier {
+		r = w.turn.Lost(&f.Statement, w.expected.Version, w.rt.Elapsed())
+	}
+	w.known.changeRace(func(last *turn.Race) { *last = r })
 }
 
 // isEarlier reports whether a verdict was made for a request that is not this call's own.

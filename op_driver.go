@@ -68,6 +68,17 @@ func (d *driver) advance() (wait time.Duration, ended bool) {
 	return 0, true
 }
 
+// abandonTurn gives up the turn of a write that has no verdict.
+func (w *op) abandonTurn(ctx context.Context) {
+	switch {
+	case w.verdict.Outcome != Unknown:
+	case w.turn.Persists:
+		w.abandon(ctx, ID{})
+	case w.kind != kindCommit && w.kind != kindSession:
+		w.abandon(ctx, w.id)
+	}
+}
+
 // perform starts or continues the action. It returns its result, or else how long to wait, which is not zero.
 func (d *driver) perform() (result, time.Duration) {
 	if t := d.task; t != nil {
@@ -176,6 +187,13 @@ func (d *driver) save() (result, time.Duration) {
 		return d.saveResult(err), 0
 	}
 	return result{}, link.MaxOwnerSleep
+}
+
+// fitTurn shortens the turn to suit the call's deadline. An Update keeps the time that its function needs.
+func (w *op) fitTurn(ctx context.Context) {
+	if deadline, ok := ctx.Deadline(); ok && w.update == nil {
+		w.turn.Fit(deadline.Sub(w.rt.Now()))
+	}
 }
 
 // saveResult counts a request that may have been saved as sent, since the next call with its ID would send it.

@@ -71,6 +71,25 @@ func (p *Pipeline) SessionCommit(ctx context.Context, s *Session, expected Head,
 	return p.loop.start(ctx, e)
 }
 
+// Delete starts a [Client.Delete].
+func (p *Pipeline) Delete(ctx context.Context, object string, done func(Verdict, error), opts ...WriteOption) error {
+	return p.Put(ctx, object, nil, done, deleting(opts)...)
+}
+
+// Head starts a [Client.Head].
+func (p *Pipeline) Head(ctx context.Context, object string, done func(Head, error)) error {
+	w := p.client.newRead(ctx, object)
+	w.reading.onHead = done
+	return p.loop.start(ctx, &entry{write: w})
+}
+
+// Get starts a [Client.Get].
+func (p *Pipeline) Get(ctx context.Context, object string, done func(Value, error)) error {
+	w := p.client.newGet(ctx, object, 0)
+	w.reading.onValue = done
+	return p.loop.start(ctx, &entry{write: w})
+}
+
 // Wait returns once no write is under way, and every done has returned. To hurry that, end the writes' contexts.
 func (p *Pipeline) Wait() {
 	l := p.loop

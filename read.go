@@ -2,20 +2,20 @@ package ledgerlock
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
 	"slices"
-	"time"
+	"strings"
+	"sync"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/client/listing"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
-
-// historyPage is how many receipts one request asks for.
-const historyPage = 256
 
 // Value is one version of an object, with the verdict that committed it.
 type Value struct {
@@ -48,32 +48,115 @@ func (c *Client) GetVersion(ctx context.Context, object string, version Version)
 	return value, err
 }
 
-// History yields the verdicts of the object's versions, oldest first, from the given one to the head as it is
-// when the iteration starts. It checks each link of the chain. An error ends it, except for a [DroppedError] or a [MissingError].
-// Version 0 stands for the oldest that is kept.
-func (c *Client) History(ctx context.Context, object string, from Version) iter.Seq2[Verdict, error] {
-	return c.history(ctx, object, from, false)
+// GetSince is [Client.Get] for a caller that has the contents of an earlier version, or of the newest. The node sends only the
+// difference, and the result is verified against the receipt. If these contents are not that version's, or the node no longer has
+// it, the whole version is fetched. So is it if the head has no hash.
+func (c *Client) GetSince(ctx context.Context, object string, head Head, contents []byte) (Value, error) {
+	w := c.newGet(ctx, object, 0)
+	w.base = newBase(head, contents)
+	w.reading.read.Base = w.baseMessage()
+	_, value, err := w.runRead(ctx)
+	if errors.Is(err, errWrongBase) {
+		return c.Get(ctx, object)
+	}
+	return value, err
 }
 
-func (c *Client) history(ctx context.Context, object string, from Version, authors bool) iter.Seq2[Verdict, error] {
-	return func(yield func(Verdict, error) bool) {
-		if from == 0 {
-			yield = fromOldest(yield)
-		}
-		k, err := c.begin(ctx, object)
-		ahead := readAhead{client: c, object: object}
-		defer ahead.stop()
-		read := ahead.through(ctx, k.read)
-		if authors {
-			read = askingForAuthors(read)
-		}
-		if err == nil {
-			_, err = k.walk(ctx, Head{Version: max(from, 1) - 1}, nil, read, yield)
-		}
-		if err != nil {
-			yield(Verdict{}, err)
-		}
+// These are the steps of a Head or a Get. They run on the state machine of a write (op.go), under the same driver,
+// so a blocking call and a Pipeline share them. A read has no ID and saves nothing, and so it has one action:
+//
+//	startRead, readAnswered, concludeRead
+
+// reading is what a read has beside the fields of a write.
+type reading struct {
+	// These hold its request, so that making one allocates nothing.
+	request pb.Request
+	call    pb.Request_Read
+	read    pb.Read
+	nonce   ID
+
+	answer result // This is the reply, while a goroutine deals with it.
+
+	head  Head // These are the results, once it has ended.
+	value Value
+
+	// A read in a pipeline has one of these.
+	onHead  func(Head, error)
+	onValue func(Value, error)
+}
+
+var readings = sync.Pool{New: func() any { return new(reading) }}
+
+// newRead returns a read of the head alone. If that can't be made, its err says why, and it ends as it starts.
+func (c *Client) newRead(ctx context.Context, object string) *op {
+	w, r := getOp(), readings.Get().(*reading)
+	w.kind, w.reading = kindRead, r
+	w.call, w.err = c.begin(ctx, object)
+	w.Client = c
+	return w
+}
+
+// newGet is newRead for a version with its contents. Version 0 means the head.
+func (c *Client) newGet(ctx context.Context, object string, version Version) *op {
+	w := c.newRead(ctx, object)
+	read := &w.reading.read
+	read.From, read.Limit, read.Contents, read.TakesCompressed = uint64(version), 1, true, !c.plainReads
+	return w
+}
+
+func (w *op) startRead() action {
+	r := w.reading
+	rand.Read(r.nonce[:])
+	r.read.Nonce, r.call.Read, r.request.Call = r.nonce[:], &r.read, &r.call
+	return action{do: doRead, then: (*op).readAnswered}
+}
+
+// readAnswered takes the proven answer. If that shows a rollback, the shard must be sent the evidence, which takes a goroutine.
+func (w *op) readAnswered(r result) action {
+	switch w.reading.answer = r; {
+	case r.err != nil:
+		return w.endRead(r)
+	case len(r.facts) > 0 && !w.covers(r.facts[0].Head):
+		return action{do: doTask, task: (*op).concludeRead, then: (*op).endRead}
 	}
+	return w.endRead(result{err: w.concludeRead(context.Background())})
+}
+
+func (w *op) concludeRead(ctx context.Context) error {
+	r := w.reading
+	p, err := w.checkPage(ctx, &r.read, r.answer.reply, r.answer.facts)
+	if r.head = p.head; err == nil && r.read.Contents {
+		r.value, err = w.firstValue(p, Version(r.read.From))
+	}
+	return err
+}
+
+func (w *op) endRead(r result) action {
+	w.err = r.err
+	return action{}
+}
+
+// runRead takes a read to its end in the caller's goroutine, and releases it.
+func (w *op) runRead(ctx context.Context) (Head, Value, error) {
+	defer w.releaseRead()
+	_, err := w.finish(ctx)
+	return w.reading.head, w.reading.value, err
+}
+
+// reportRead passes on the result of a read in a pipeline, and releases it.
+func (w *op) reportRead() {
+	if r := w.reading; r.onHead != nil {
+		r.onHead(r.head, w.err)
+	} else {
+		r.onValue(r.value, w.err)
+	}
+	w.releaseRead()
+}
+
+func (w *op) releaseRead() {
+	*w.reading = reading{}
+	readings.Put(w.reading)
+	w.release()
 }
 
 // page is a verified answer to a read.
@@ -180,162 +263,104 @@ func (k *call) value(p page, i int) (Value, error) {
 	return Value{plain, receipt.verdict()}, nil
 }
 
-type reader func(context.Context, *pb.Read) (page, error)
+// A reader that has a version's contents names that version as its base, and the node may then send a difference in place
+// of the contents. The result must have the receipt's digest. If it doesn't, the reader drops its base and asks again.
 
-// walk yields the versions after one head, whose hash may be unknown, up to another, or to the current head if that is nil.
-// It reports whether it reached the end.
-func (k *call) walk(ctx context.Context, at Head, end *Head, read reader, yield func(Verdict, error) bool) (finished bool, err error) {
-	for end == nil || at.Version < end.Version {
-		limit := Version(historyPage)
-		if end != nil {
-			limit = min(limit, end.Version-at.Version)
-		}
-		p, err := read(ctx, &pb.Read{From: uint64(at.Version + 1), Limit: uint32(limit)})
-		if missing, ok := errors.AsType[*MissingError](err); ok && missing.Last > at.Version {
-			if at = (Head{Version: missing.Last}); !yield(Verdict{}, missing) {
-				return false, nil
-			}
-			continue
-		} else if err != nil {
-			return false, err
-		}
-		if end == nil {
-			end = &p.head
-		}
-		if p.head.Version < end.Version {
-			return false, k.brokenChain(end.Version)
-		}
-		if p.horizon != nil {
-			if at = p.horizon.Head; !yield(Verdict{}, p.dropped()) {
-				return false, nil
-			}
-		}
-		for i := 0; i < len(p.receipts) && at.Version < end.Version; i++ {
-			r := &p.receipts[i]
-			if !at.Hash.IsZero() && r.Previous != at.Hash || r.Head.Version == end.Version && r.Head != *end {
-				return false, k.brokenChain(r.Head.Version)
-			}
-			if at = r.Head; !yield(r.verdict(), nil) {
-				return false, nil
-			}
-		}
-	}
-	return true, nil
-}
+// minBase is the size of the smallest contents whose difference is worth the node's second read of its disk.
+const minBase = 1 << 10
 
-// WithAuthors makes a watch give each verdict its Author.
-func WithAuthors() WatchOption { return func(w *watch) { w.authors = true } }
+var errWrongBase = errors.New("the difference does not give the version's contents")
 
-// HistoryWithAuthors is [Client.History], and gives each verdict its Author.
-func (c *Client) HistoryWithAuthors(ctx context.Context, object string, from Version) iter.Seq2[Verdict, error] {
-	return c.history(ctx, object, from, true)
-}
-
-// attribute gives a receipt the author that a verified statement names, if that is about this very receipt.
-func (f *fact) attribute(authorship *fact) error {
-	if !authorship.NamesAuthorOf(&f.Statement) {
-		return errors.New("the statement of an author is about another receipt")
-	}
-	f.Author, f.authorship = authorship.Author, authorship.proof
-	return nil
-}
-
-// exportAuthorship returns the proof of a fact's author in the form that stands alone, or nil. The fact may be nil.
-func (f *fact) exportAuthorship() []byte {
-	if f == nil || f.authorship == nil {
+func newBase(head Head, contents []byte) *seal.Base {
+	if head.Hash.IsZero() {
 		return nil
 	}
-	exported, _ := f.verifier.Export(f.authorship, nil).MarshalVT() // It has no field that can fail.
-	return exported
+	return &seal.Base{Head: head, Contents: contents}
 }
 
-// askingForAuthors returns a reader whose receipts come with their authors.
-func askingForAuthors(read reader) reader {
-	return func(ctx context.Context, r *pb.Read) (page, error) {
-		r.Authors = true
-		return read(ctx, r)
+// baseMessage names the call's base, unless it has none that is worth naming.
+func (k *call) baseMessage() *pb.Head {
+	if k.base == nil || len(k.base.Contents) < minBase {
+		return nil
 	}
+	return k.base.Head.Message()
 }
 
-// A reader of a long history would leave the node idle while it verifies a page, and be idle while the node makes the next.
-// So it asks for a few pages ahead, each by a call of its own. One that fails, or does not start where the last has ended, is dropped.
-
-const (
-	pagesAhead = 3
-	// quickPage is how soon a page must come for more to be fetched ahead. On a thinner link they would hold up the client's other calls.
-	quickPage = time.Second
-)
-
-// readAhead is for one goroutine that reads one object's history in order. It must be stopped.
-type readAhead struct {
-	client *Client
-	object string
-	pages  []*pageAhead // These follow each other.
+// patch opens contents that have come as a difference.
+func (k *call) patch(receipt *fact, sealed *pb.Sealed) (Value, error) {
+	if k.base == nil || len(sealed.Key) != seal.KeySize {
+		return Value{}, fmt.Errorf("%w: a difference came without its key, or was not asked for", ErrBadProof)
+	}
+	contents, err := k.base.OpenDifference(&receipt.Statement, sealed.Difference, seal.ObjectKey(sealed.Key), receipt.secret)
+	if err != nil {
+		k.base = nil
+		return Value{}, fmt.Errorf("%w: %w", errWrongBase, err)
+	}
+	return Value{contents, receipt.verdict()}, nil
 }
 
-type pageAhead struct {
-	from   uint64
-	cancel context.CancelFunc
-	done   host.Signal
-	page   page
-	err    error
+// Entry is an object in a listing. It has no proof: [Client.Head] gives one.
+type Entry struct {
+	Object string `json:"object"`
+	// Head is at least as new as any commit that was confirmed before the listing began.
+	Head             Head             `json:"head"`
+	WriterGeneration WriterGeneration `json:"writer_generation"` // WriterGeneration is the object's fence.
+	// Deleted is set if the head is a deletion. Only [Client.ListWithDeleted] yields such objects.
+	Deleted bool `json:"deleted,omitempty"`
 }
 
-// through returns a reader that uses another for the pages that have not been fetched ahead. Those last no longer than a context.
-func (a *readAhead) through(lifetime context.Context, plain reader) reader {
-	return func(ctx context.Context, read *pb.Read) (page, error) {
-		began := a.client.rt.Elapsed()
-		p, fetched := a.take(ctx, read)
-		if !fetched {
-			var err error
-			if p, err = plain(ctx, read); err != nil {
-				return p, err
-			}
+// List yields the objects whose names have a prefix, and that the profile may read, once each and in the order of their
+// names' bytes. It misses none whose first commit was confirmed before it began. It passes deleted objects by.
+// An error ends it.
+func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
+	return c.ListAfter(ctx, prefix, "")
+}
+
+// ListAfter is List for the names above a given one, so that a caller can go on where it stopped.
+func (c *Client) ListAfter(ctx context.Context, prefix, after string) iter.Seq2[Entry, error] {
+	return c.list(ctx, prefix, after, &pb.List{})
+}
+
+// ListWithDeleted is ListAfter, and also yields the deleted objects.
+func (c *Client) ListWithDeleted(ctx context.Context, prefix, after string) iter.Seq2[Entry, error] {
+	return c.list(ctx, prefix, after, &pb.List{Deleted: true})
+}
+
+// list is ListAfter for the kinds of objects that a call would ask for.
+func (c *Client) list(ctx context.Context, prefix, after string, kinds *pb.List) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		prefixes, err := c.readable(prefix)
+		if len(prefix) > MaxObjectName || len(after) > MaxObjectName {
+			err = fmt.Errorf("%w: an object name has at most %d bytes", ErrInvalid, MaxObjectName)
 		}
-		if len(p.receipts) == historyPage && p.horizon == nil && a.client.rt.Elapsed()-began < quickPage {
-			a.fetchAfter(lifetime, read, uint64(p.head.Version))
+		shards := listing.Source{Runtime: c.rt, Pool: c.pool, Refusal: (&call{Client: c}).refusal}
+		for more := true; more && err == nil && len(prefixes) > 0; prefixes = prefixes[1:] {
+			all := kinds.CloneVT()
+			all.Prefix, all.After = []byte(prefixes[0]), after
+			more, err = shards.Each(ctx, all, func(e *pb.Listing_Entry) bool {
+				head := Head{Version: Version(e.Version), Hash: proof.HashOf(e.Hash)}
+				return yield(Entry{strings.Clone(e.Object), head, WriterGeneration(e.Writer), e.Deleted}, nil)
+			})
 		}
-		return p, nil
-	}
-}
-
-func (a *readAhead) take(ctx context.Context, read *pb.Read) (_ page, ok bool) {
-	if len(a.pages) > 0 && a.pages[0].from == read.From && read.Limit == historyPage && a.pages[0].done.Wait(ctx, host.Forever) {
-		next := a.pages[0]
-		if a.pages = slices.Delete(a.pages, 0, 1); next.err == nil {
-			return next.page, true
+		if err != nil {
+			yield(Entry{}, err)
 		}
 	}
-	a.stop()
-	return page{}, false
 }
 
-// fetchAfter starts on the pages that follow a read's, as far as they are whole below a head.
-func (a *readAhead) fetchAfter(ctx context.Context, last *pb.Read, head uint64) {
-	for from := last.From + uint64(len(a.pages)+1)*historyPage; len(a.pages) < pagesAhead && from+historyPage <= head; from += historyPage {
-		ctx, cancel := context.WithCancel(ctx)
-		next, read := &pageAhead{from: from, cancel: cancel, done: a.client.rt.NewSignal()}, last.CloneVT()
-		read.From, a.pages = from, append(a.pages, next)
-		a.client.rt.Go(func() {
-			defer next.done.Notify()
-			defer cancel()
-			var k call
-			if k, next.err = a.client.begin(ctx, a.object); next.err == nil {
-				next.page, next.err = k.read(ctx, read)
-			}
-		})
+// readable narrows a prefix to those under it that the profile may read. They rise, and none includes another.
+func (c *Client) readable(prefix string) (prefixes []string, err error) {
+	rights := c.rightsFor(pki.Identity.CanRead, prefix)
+	if rights.CanRead(prefix) {
+		return []string{prefix}, nil
 	}
+	for _, p := range slices.Sorted(slices.Values(slices.Concat(rights.Read, rights.Write))) {
+		if strings.HasPrefix(p, prefix) && (prefixes == nil || !strings.HasPrefix(p, prefixes[len(prefixes)-1])) {
+			prefixes = append(prefixes, p)
+		}
+	}
+	if prefixes == nil {
+		return nil, fmt.Errorf("%w: %s may read nothing under %q", ErrDenied, c.identity, prefix)
+	}
+	return prefixes, nil
 }
-
-// stop drops the pages that are ahead, and waits for their calls to end.
-func (a *readAhead) stop() {
-	for _, p := range a.pages {
-		p.cancel()
-	}
-	for _, p := range a.pages {
-		p.done.Wait(context.Background(), host.Forever)
-	}
-	a.pages = nil
-}
-
-const objectsAhead = 4

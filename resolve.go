@@ -141,6 +141,11 @@ func (c *Client) InDoubt(ctx context.Context, object string, contents []byte) ([
 	})
 }
 
+// DeletionsInDoubt is [Client.InDoubt] for the requests that would delete the object.
+func (c *Client) DeletionsInDoubt(ctx context.Context, object string) ([]*Request, error) {
+	return c.inDoubt(ctx, object, func(_ *call, r *Request) (bool, error) { return r.contents.digest == proof.DeletionDigest, nil })
+}
+
 // inDoubt returns the wanted ones among an object's unsettled requests.
 func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, *Request) (bool, error)) (found []*Request, _ error) {
 	k, err := c.beginWrite(ctx, object)
@@ -164,10 +169,4 @@ func (c *Client) inDoubt(ctx context.Context, object string, wanted func(*call, 
 		}
 	}
 	return found, nil
-}
-
-// Expected returns the version that the request would follow. It is required if the change is closed at any other,
-// as that of a Commit is. A Put or an Update makes another attempt.
-func (r *Request) Expected() (version Version, required bool) {
-	return Version(r.parse().Expected.GetVersion()), r.attempt == 0
 }

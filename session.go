@@ -57,8 +57,8 @@ func (k *call) takeFence(ctx context.Context) (*fact, error) {
 		}
 	}
 	for try := 0; ; try++ {
-		if k.askForTurn(0, try, 0); try == 0 {
-			k.chooseTurnForOpen()
+		if k.turn.Ask(k.pool, 0, try, 0); try == 0 {
+			k.turn.AskForOpen(k.rt, k.pool, k.known.getRace())
 		}
 		writer := successor(k.view.fence)
 		open := &pb.Open{Replaces: k.view.fence.Message(), Writer: writer.Message(), Nonce: newNonce()}

@@ -2,12 +2,14 @@ package ledgerlock
 
 import (
 	"iter"
-	"strconv"
 	"testing"
+	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 func versions(verdicts iter.Seq2[Verdict, error]) (list []Version, err error) {
@@ -31,6 +33,28 @@ func TestOpenSettlesIntents(t *testing.T) {
 		s.equal("settled", []any{len(got), got[0].ID, got[0].Outcome, got[1].ID, got[1].Outcome}, []any{2, committed, Committed, lost, Closed})
 		s.equal("head", session.Head(), got[0].Receipt.Head())
 		s.equal("settled again", must.Get(c.Open(s.ctx, object)).Settled(), "[]")
+	})
+}
+
+func TestOpenResolvesManyIntentsInAFewRoundTrips(t *testing.T) {
+	play(t, func(s *stage) {
+		const intents = 1500
+		c := s.client()
+		s.onCommit(func(*pb.Transaction, func() *pb.Reply) *pb.Reply { return nil })
+		p := c.Pipeline(PipelineLimits{})
+		for range intents {
+			s.is(p.Put(s.within(time.Second), object, nil, func(Verdict, error) {}), nil)
+		}
+		p.Wait()
+		s.script = func(_ string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			if request.GetResolve() != nil {
+				s.sleep(300 * time.Millisecond)
+			}
+			return decide()
+		}
+		session, err := c.Open(s.within(5*time.Second), object)
+		s.is(err, nil)
+		s.equal("settled", len(session.Settled()), intents)
 	})
 }
 
@@ -89,85 +113,61 @@ func TestPreparedRequestCommitsOnceFromAnywhere(t *testing.T) {
 	})
 }
 
-func TestReads(t *testing.T) {
+func TestMissedSinceGoesByWhatTheApplicationHasApplied(t *testing.T) {
 	play(t, func(s *stage) {
 		c := s.client()
-		_, err := c.Get(s.ctx, object)
-		s.is(err, ErrNotFound)
-		s.equal("no history", must.Get(versions(c.History(s.ctx, object, 0))), "[]")
-		const n = historyPage + 2
-		for i := 1; i <= n; i++ {
-			if s.put(c, strconv.Itoa(i)); i == 3 {
-				s.rotate(false)
+		one, two := s.put(c, "1").Receipt.Head(), s.put(c, "2").Receipt.Head()
+		s.doubt(c, "3", true)
+		session := must.Get(c.Open(s.ctx, object))
+		for applied, want := range map[Head]string{{}: "[1 2 3]", one: "[2 3]", {Version: 2}: "[3]", session.Head(): "[]"} {
+			for range 2 {
+				s.equal("missed", must.Get(versions(session.MissedSince(s.ctx, applied))), want)
 			}
 		}
-		s.equal("under an old key", string(must.Get(c.GetVersion(s.ctx, object, 2)).Contents), 2)
-		_, err = c.GetVersion(s.ctx, object, n+1)
-		s.is(err, ErrNotFound)
-		s.script = func(_ string, _ *pb.Request, decide func() *pb.Reply) *pb.Reply {
-			reply := decide()
-			s.script, reply.Contents[0].Transaction = nil, nil
-			return reply
+		for _, lost := range []Head{{Version: 4}, {Version: 3, Hash: two.Hash}, {Version: 1, Hash: two.Hash}} {
+			got, err := versions(session.MissedSince(s.ctx, lost))
+			s.is(err, ErrNotFound)
+			s.equal("versions after a head that is not in the chain", got, "[]")
 		}
-		_, err = c.GetVersion(s.ctx, object, 1)
-		s.is(err, ErrDropped)
-		s.equal("all", len(must.Get(versions(c.History(s.ctx, object, 0)))), n)
-		s.equal("the end", must.Get(versions(c.History(s.ctx, object, n-1))), []int{n - 1, n})
-		s.equal("past the end", must.Get(versions(c.History(s.ctx, object, n+1))), "[]")
 	})
 }
 
-func TestReadsCheckWhatTheyAreGiven(t *testing.T) {
+func TestMissedSinceShowsAReceiptThatAProgramFailedToApplyBeforeItClosed(t *testing.T) {
 	play(t, func(s *stage) {
-		c := s.client()
-		for _, text := range []string{"1", "2", "3"} {
-			s.put(c, text)
-		}
-		spoil := func(change func(*pb.Reply)) {
-			s.script = func(_ string, _ *pb.Request, decide func() *pb.Reply) *pb.Reply {
-				reply := decide()
-				change(reply)
-				return reply
-			}
-		}
-		spoil(func(r *pb.Reply) { s.restate(r, 0, func(st *proof.Statement) { st.ID[0]++ }) })
-		_, err := c.Head(s.ctx, object)
-		s.is(err, ErrBadProof)
-		spoil(func(r *pb.Reply) { r.Contents[0].Transaction.Ciphertext[0]++ })
-		_, err = c.Get(s.ctx, object)
-		s.is(err, ErrBadProof)
-		for version := 1; version <= 3; version++ {
-			spoil(func(r *pb.Reply) { s.restate(r, version, func(st *proof.Statement) { st.Digest[0]++ }) })
-			_, err = versions(c.History(s.ctx, object, 1))
-			s.is(err, ErrBadProof)
-		}
-		spoil(func(r *pb.Reply) { r.Proofs = r.Proofs[:1] })
-		_, err = versions(c.History(s.ctx, object, 1))
-		s.is(err, ErrBadProof)
+		disk := s.NewDisk("state")
+		c := s.clientOn(disk)
+		applied := s.put(c, "1").Receipt.Head()
+		s.put(c, "never applied")
+		s.is(c.Close(), nil)
+		session := must.Get(s.clientOn(disk).Open(s.ctx, object))
+		s.equal("missed", must.Get(versions(session.MissedSince(s.ctx, applied))), "[2]")
 	})
 }
 
-func TestProofFromAnEarlierProcessExposesARollback(t *testing.T) {
-	for name, ignoresSeen := range map[string]bool{"the shard notices": false, "the client notices": true} {
-		t.Run(name, func(t *testing.T) {
-			play(t, func(s *stage) {
-				s.put(s.client(), "a")
-				disk := s.NewDisk("state")
-				reader := s.clientOn(disk)
-				must.Get(reader.Get(s.ctx, object))
-				s.is(reader.Close(), nil)
-				s.wipe()
-				s.script = func(_ string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
-					if ignoresSeen {
-						request.Seen = nil
-					}
-					return decide()
-				}
-				_, err := s.clientOn(disk).Head(s.ctx, object)
-				s.is(err, ErrRolledBack)
-				_, err = s.client().Head(s.ctx, object)
-				s.is(err, ErrRolledBack)
-			})
+// commandOn returns a client as the ledgerlock command sets it up.
+func (s *stage) commandOn(disk *machine.Disk) *Client {
+	return s.clientWith(nil, func(c *setup.Client) { c.Dir, c.OnState = s.app.Dir(disk), (*intent.Directory).UseForCommand })
+}
+
+func TestAReleasedIntentIsDroppedThoughAnotherProcessKeepsTheLock(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		c := s.commandOn(disk)
+		c.state.Hold()
+		s.put(c, "a")
+		s.sleep(time.Second)
+		inDoubt := func(contents string) int {
+			return len(must.Get(s.commandOn(disk.Copy()).InDoubt(s.ctx, object, []byte(contents))))
+		}
+		s.equal("in doubt while held", []int{inDoubt("a"), inDoubt("b")}, "[1 0]")
+
+		lock := must.Get(s.app.Dir(disk).Lock())
+		s.app.Go(func() {
+			s.sleep(5 * time.Second)
+			s.is(lock.Close(), nil)
 		})
-	}
+		c.state.Release()
+		s.is(c.Close(), nil)
+		s.equal("in doubt after its release", inDoubt("a"), 0)
+	})
 }

@@ -215,6 +215,15 @@ func (v Verdict) MarshalJSON() ([]byte, error) {
 	return json.Marshal(out)
 }
 
+// exportAuthorship returns the proof of a fact's author in the form that stands alone, or nil. The fact may be nil.
+func (f *fact) exportAuthorship() []byte {
+	if f == nil || f.authorship == nil {
+		return nil
+	}
+	exported, _ := f.verifier.Export(f.authorship, nil).MarshalVT() // It has no field that can fail.
+	return exported
+}
+
 func (v Verdict) String() string {
 	text := fmt.Sprintf("%s: %q", v.Outcome, v.Object)
 	if v.ID != (ID{}) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -33,6 +34,18 @@ type WatchOption func(*watch)
 
 // WithoutContents makes a watch yield only verdicts.
 func WithoutContents() WatchOption { return func(w *watch) { w.contents = false } }
+
+// WithAuthors makes a watch give each verdict its Author.
+func WithAuthors() WatchOption { return func(w *watch) { w.authors = true } }
+
+// WithDifferences makes a watch keep a copy of the latest contents, and fetch only the difference to the next, as [Client.GetSince] does.
+// The given contents are those of the head that the watch starts after, or nil if the caller lacks them.
+func WithDifferences(contents []byte) WatchOption {
+	return func(w *watch) {
+		w.differences = true
+		w.keepBase(w.at, contents)
+	}
+}
 
 // OnlyNewest makes a watch that is behind skip to the head, for a caller that wants the present and not the history.
 // Versions still only rise, and the first is no older than the head when the watch began.
@@ -300,6 +313,15 @@ func (w *watch) open(p page, i int) (Value, error) {
 		w.keepBase(value.Head(), value.Contents)
 	}
 	return value, err
+}
+
+// keepBase copies the contents, since the caller may change its own.
+func (w *watch) keepBase(head Head, contents []byte) {
+	if w.base != nil {
+		w.base = newBase(head, append(w.base.Contents[:0], contents...))
+	} else if w.differences {
+		w.base = newBase(head, slices.Clone(contents))
+	}
 }
 
 // show yields a version, given what came of opening it.

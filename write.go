@@ -2,16 +2,12 @@ package ledgerlock
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -25,9 +21,47 @@ func WithID(id ID) WriteOption { return func(w *op) { w.id, w.named = id, true }
 // and no ID gets more than 4,096.
 func WithAttempts(n int) WriteOption { return func(w *op) { w.attempts = n } }
 
+// Uncompressed seals the contents as they are. Use it if they hold a secret beside text that an attacker can choose:
+// the compressed size, which shows on the network and on disks, says whether that text resembles the secret.
+// It is the same change either way, so a retry need not repeat this option.
+func Uncompressed() WriteOption { return func(w *op) { w.plainForm = true } }
+
 // Put commits contents on whatever the object's head is. It fences the object's open session, if there is one.
 func (c *Client) Put(ctx context.Context, object string, contents []byte, opts ...WriteOption) (Verdict, error) {
 	return c.newWrite(ctx, object, contents, opts).run(ctx)
+}
+
+// newWrite returns a Put. If that can't be made, its err says why, and it ends as it starts.
+func (c *Client) newWrite(ctx context.Context, object string, contents []byte, opts []WriteOption) *op {
+	w := getOp()
+	w.begin(ctx, c, object, contents, opts)
+	return w
+}
+
+func (w *op) begin(ctx context.Context, c *Client, object string, contents []byte, opts []WriteOption) {
+	if w.err = w.configure(contents, opts); w.err == nil {
+		w.call, w.err = c.beginWrite(ctx, object)
+	}
+	w.Client, w.object = c, object
+}
+
+func (w *op) configure(contents []byte, opts []WriteOption) error {
+	w.plain, w.attempts = contents, defaultAttempts
+	for _, opt := range opts {
+		opt(w)
+	}
+	err := checkSize(contents)
+	if err == nil && w.named {
+		_, err = proof.IDOf(w.id[:])
+	}
+	return err
+}
+
+func checkSize(contents []byte) error {
+	if len(contents) > MaxContents {
+		return fmt.Errorf("the contents have %d bytes, and the limit is %d (1 MiB)", len(contents), MaxContents)
+	}
+	return nil
 }
 
 // Commit commits contents if the object's head is the expected one, and closes the ID if not.
@@ -35,6 +69,12 @@ func (c *Client) Put(ctx context.Context, object string, contents []byte, opts .
 // It is a session of its own, so another writer's commit or Open just before it closes it as fenced.
 func (c *Client) Commit(ctx context.Context, object string, expected Head, contents []byte, opts ...WriteOption) (Verdict, error) {
 	return c.newWrite(ctx, object, contents, opts).expect(kindCommit, expected).run(ctx)
+}
+
+// expect makes it a write of one transaction, on that head.
+func (w *op) expect(k kind, expected Head) *op {
+	w.kind, w.expected, w.single = k, expected, true
+	return w
 }
 
 // Update reads the object, and commits what next makes of it, again and again until no other writer gets between.
@@ -46,7 +86,7 @@ func (c *Client) Commit(ctx context.Context, object string, expected Head, conte
 func (c *Client) Update(ctx context.Context, object string, change []byte, next func(current Value) ([]byte, error), opts ...WriteOption) (Verdict, error) {
 	w := c.newWrite(ctx, object, nil, opts)
 	w.kind, w.plain, w.update = kindUpdate, change, &update{next: next}
-	w.turn.token = host.Random() | 1
+	w.turn.Token = host.Random() | 1
 	return w.run(ctx)
 }
 
@@ -66,7 +106,7 @@ func (w *op) compute(ctx context.Context) error {
 	}
 	w.expected = current.Head()
 	start := w.began
-	if w.turn.taken { // The read has waited in line.
+	if w.turn.Taken { // The read has waited in line.
 		start = w.rt.Elapsed()
 	}
 	if w.update.contents, w.cause = w.update.next(current); w.cause == nil {
@@ -76,6 +116,13 @@ func (w *op) compute(ctx context.Context) error {
 		w.giveUpTurn(ctx)
 	}
 	return w.cause
+}
+
+// giveUpTurn lets the other writers go on at once, if they wait for an Update that will make no attempt.
+func (w *op) giveUpTurn(ctx context.Context) {
+	if w.turn.Taken {
+		_ = w.readHead(ctx) // Otherwise the turn lapses.
+	}
 }
 
 // Submit sends a request that a session prepared, and returns its verdict.
@@ -91,9 +138,6 @@ func (c *Client) Submit(ctx context.Context, r *Request) (Verdict, error) {
 	return w.run(ctx)
 }
 
-// ErrDeleted means that a version is a deletion, and has no contents. The Value that comes with it has that version's verdict.
-var ErrDeleted = errors.New("the object was deleted")
-
 // Delete commits a deletion on whatever the object's head is, as [Client.Put] commits contents.
 //
 // The deletion is the object's next version, with an ordinary receipt. Get then finds nothing, and List passes the
@@ -101,7 +145,7 @@ var ErrDeleted = errors.New("the object was deleted")
 func (c *Client) Delete(ctx context.Context, object string, opts ...WriteOption) (Verdict, error) {
 	w := c.newWrite(ctx, object, nil, deleting(opts))
 	if c.deletesOnce {
-		w.kind, w.turn.token = kindDeleteOnce, host.Random()|1
+		w.kind, w.turn.Token = kindDeleteOnce, host.Random()|1
 	}
 	return w.run(ctx)
 }
@@ -131,132 +175,7 @@ func (s *Session) Delete(ctx context.Context, expected Head, opts ...WriteOption
 	return s.Commit(ctx, expected, nil, deleting(opts)...)
 }
 
-// Delete starts a [Client.Delete].
-func (p *Pipeline) Delete(ctx context.Context, object string, done func(Verdict, error), opts ...WriteOption) error {
-	return p.Put(ctx, object, nil, done, deleting(opts)...)
-}
-
-// DeletionsInDoubt is [Client.InDoubt] for the requests that would delete the object.
-func (c *Client) DeletionsInDoubt(ctx context.Context, object string) ([]*Request, error) {
-	return c.inDoubt(ctx, object, func(_ *call, r *Request) (bool, error) { return r.contents.digest == proof.DeletionDigest, nil })
-}
-
 // deleting returns the options of a write that deletes its object.
 func deleting(opts []WriteOption) []WriteOption {
 	return append([]WriteOption{func(w *op) { w.deletion = true }}, opts...)
-}
-
-// requestFormat numbers a saved request's layout: the format (1 byte), the cluster (16), the object's
-// length (2), the object, the transaction as on the wire, and a CRC-32 of all that (4).
-const requestFormat = 1
-
-const requestHeader = 1 + len(pki.ClusterID{}) + 2
-
-// Request is a sealed transaction, made by [Session.Prepare]. It holds no key and no plain contents.
-// Submitting it any number of times, from any process, commits it at most once.
-type Request struct {
-	cluster  pki.ClusterID
-	object   string
-	id       ID
-	attempt  uint32
-	contents contents
-	saved    []byte // all of it, in that layout. It never changes.
-}
-
-// newRequest encodes a transaction, in the buffer if that has room.
-func newRequest(buffer []byte, cluster pki.ClusterID, object string, t *pb.Transaction) *Request {
-	size := t.SizeVT()
-	b := append(append(slices.Grow(buffer[:0], requestHeader+len(object)+size+crc32.Size), requestFormat), cluster[:]...)
-	b = append(binary.BigEndian.AppendUint16(b, uint16(len(object))), object...)
-	_, _ = t.MarshalToSizedBufferVT(b[len(b) : len(b)+size]) // The buffer has room, so this can't fail.
-	b = b[:len(b)+size]
-	return &Request{
-		cluster, object, ID(t.Id), t.Attempt, contents{proof.HashOf(t.Digest), proof.HashOf(t.Change)},
-		binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)),
-	}
-}
-
-// Object is what the request changes.
-func (r *Request) Object() string { return r.object }
-
-// ID names the change.
-func (r *Request) ID() ID { return r.id }
-
-// transaction is as on the wire.
-func (r *Request) transaction() []byte {
-	return r.saved[requestHeader+len(r.object) : len(r.saved)-crc32.Size]
-}
-
-// parse returns a transaction that points into the request.
-func (r *Request) parse() *pb.Transaction {
-	t := new(pb.Transaction)
-	_ = t.UnmarshalVTUnsafe(r.transaction()) // newRequest wrote these bytes, so this can't fail.
-	return t
-}
-
-func (r *Request) binding() Hash { return proof.Binding(r.cluster, r.object, r.parse()) }
-
-// MarshalBinary returns the request as bytes, for an outbox.
-func (r *Request) MarshalBinary() ([]byte, error) { return slices.Clone(r.saved), nil }
-
-// UnmarshalBinary reads what MarshalBinary wrote.
-func (r *Request) UnmarshalBinary(data []byte) error {
-	damaged, end := errors.New("the saved request is damaged"), len(data)-crc32.Size
-	if end < requestHeader {
-		return damaged
-	}
-	if data[0] > requestFormat {
-		return fmt.Errorf("the saved request has format %d, and this release reads format %d", data[0], requestFormat)
-	}
-	body, t := requestHeader+int(binary.BigEndian.Uint16(data[requestHeader-2:])), new(pb.Transaction)
-	if crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) || body > end || t.UnmarshalVTUnsafe(data[body:end]) != nil {
-		return damaged
-	}
-	if _, err := proof.IDOf(t.Id); err != nil {
-		return damaged
-	}
-	*r = *newRequest(nil, pki.ClusterID(data[1:]), string(data[requestHeader:body]), t)
-	return nil
-}
-
-// contents identifies what a transaction would commit, as the verdict table compares it.
-type contents struct{ digest, change Hash }
-
-func checkSize(contents []byte) error {
-	if len(contents) > MaxContents {
-		return fmt.Errorf("the contents have %d bytes, and the limit is %d (1 MiB)", len(contents), MaxContents)
-	}
-	return nil
-}
-
-// newWrite returns a Put. If that can't be made, its err says why, and it ends as it starts.
-func (c *Client) newWrite(ctx context.Context, object string, contents []byte, opts []WriteOption) *op {
-	w := getOp()
-	w.begin(ctx, c, object, contents, opts)
-	return w
-}
-
-func (w *op) begin(ctx context.Context, c *Client, object string, contents []byte, opts []WriteOption) {
-	if w.err = w.configure(contents, opts); w.err == nil {
-		w.call, w.err = c.beginWrite(ctx, object)
-	}
-	w.Client, w.object = c, object
-}
-
-// expect makes it a write of one transaction, on that head.
-func (w *op) expect(k kind, expected Head) *op {
-	w.kind, w.expected, w.single = k, expected, true
-	return w
-}
-
-func (w *op) configure(contents []byte, opts []WriteOption) error {
-	w.plain, w.attempts = contents, defaultAttempts
-	for _, opt := range opts {
-		opt(w)
-	}
-	err := checkSize(contents)
-	if err == nil && w.named {
-		_, err = proof.IDOf(w.id[:])
-	}
-	return err
 }

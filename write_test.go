@@ -377,20 +377,24 @@ func TestResolveAndLookup(t *testing.T) {
 	})
 }
 
-func TestIDsComeFromTheAuthoritysClockAndRise(t *testing.T) {
+func TestErrIsNilOnlyForACommit(t *testing.T) {
 	play(t, func(s *stage) {
-		s.app.Machine.Skew = -5 * 365 * 24 * time.Hour
 		c := s.client()
-		ids := make([]ID, 10000)
-		for i := range ids {
-			ids[i] = must.Get(ParseID(must.Get(c.NewID(s.ctx)).String()))
+		committed := s.put(c, "a")
+		s.is(committed.Err(), nil)
+		unknown := must.Get(c.Lookup(s.ctx, object, must.Get(c.NewID(s.ctx))))
+		s.is(unknown.Err(), ErrNoVerdict)
+		for want, v := range map[error]Verdict{
+			ErrUnknown: unknown,
+			ErrClosed:  must.Get(c.Commit(s.ctx, object, Head{}, []byte("b"))),
+			ErrReused:  must.Get(c.Put(s.ctx, object, []byte("b"), WithID(committed.ID))), // which has a receipt too
+		} {
+			for _, target := range []error{ErrUnknown, ErrClosed, ErrReused} {
+				s.equal(v.String()+" is "+target.Error(), errors.Is(v.Err(), target), errors.Is(want, target))
+			}
+			carried, _ := errors.AsType[*VerdictError](v.Err())
+			s.equal("ID", carried.Verdict.ID, v.ID)
 		}
-		if !slices.IsSortedFunc(ids, ID.Compare) || len(slices.Compact(ids)) != 10000 {
-			s.Error("the IDs don't rise")
-		}
-		s.sleep(time.Hour)
-		if off := s.now().Sub(must.Get(c.NewID(s.ctx)).Time()).Abs(); off > time.Second {
-			s.Errorf("an ID is %v off the authority's time", off)
-		}
+		s.is(Verdict{}.Err(), ErrUnknown)
 	})
 }

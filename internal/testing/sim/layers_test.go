@@ -22,7 +22,7 @@ var (
 		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "store/pebblefs", "wal"}, {"anchoredlog", "store"}, {"scrub"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
 		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"access"}, {"adminapi", "contact", "issuer", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
-	client = append(under("client", [][]string{{"tpm"}, {"intent", "link", "profile"}, {"fleet", "records", "renewal", "setup"}}), []string{adminLibrary}, []string{library})
+	client = append(under("client", [][]string{{"strictjson", "tpm", "turn"}, {"intent", "link", "profile"}, {"fleet", "listing", "records", "renewal"}, {"setup"}}), []string{adminLibrary}, []string{library})
 )
 
 // The public packages, from internal/.

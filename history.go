@@ -5,14 +5,196 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
+
+// historyPage is how many receipts one request asks for.
+const historyPage = 256
+
+// History yields the verdicts of the object's versions, oldest first, from the given one to the head as it is
+// when the iteration starts. It checks each link of the chain. An error ends it, except for a [DroppedError] or a [MissingError].
+// Version 0 stands for the oldest that is kept.
+func (c *Client) History(ctx context.Context, object string, from Version) iter.Seq2[Verdict, error] {
+	return c.history(ctx, object, from, false)
+}
+
+// HistoryWithAuthors is [Client.History], and gives each verdict its Author.
+func (c *Client) HistoryWithAuthors(ctx context.Context, object string, from Version) iter.Seq2[Verdict, error] {
+	return c.history(ctx, object, from, true)
+}
+
+func (c *Client) history(ctx context.Context, object string, from Version, authors bool) iter.Seq2[Verdict, error] {
+	return func(yield func(Verdict, error) bool) {
+		if from == 0 {
+			yield = fromOldest(yield)
+		}
+		k, err := c.begin(ctx, object)
+		ahead := readAhead{client: c, object: object}
+		defer ahead.stop()
+		read := ahead.through(ctx, k.read)
+		if authors {
+			read = askingForAuthors(read)
+		}
+		if err == nil {
+			_, err = k.walk(ctx, Head{Version: max(from, 1) - 1}, nil, read, yield)
+		}
+		if err != nil {
+			yield(Verdict{}, err)
+		}
+	}
+}
+
+// fromOldest passes over the news that the history before the first verdict has been dropped.
+func fromOldest(yield func(Verdict, error) bool) func(Verdict, error) bool {
+	started := false
+	return func(v Verdict, err error) bool {
+		if !started && errors.Is(err, ErrDropped) {
+			return true
+		}
+		started = true
+		return yield(v, err)
+	}
+}
+
+type reader func(context.Context, *pb.Read) (page, error)
+
+// askingForAuthors returns a reader whose receipts come with their authors.
+func askingForAuthors(read reader) reader {
+	return func(ctx context.Context, r *pb.Read) (page, error) {
+		r.Authors = true
+		return read(ctx, r)
+	}
+}
+
+// walk yields the versions after one head, whose hash may be unknown, up to another, or to the current head if that is nil.
+// It reports whether it reached the end.
+func (k *call) walk(ctx context.Context, at Head, end *Head, read reader, yield func(Verdict, error) bool) (finished bool, err error) {
+	for end == nil || at.Version < end.Version {
+		limit := Version(historyPage)
+		if end != nil {
+			limit = min(limit, end.Version-at.Version)
+		}
+		p, err := read(ctx, &pb.Read{From: uint64(at.Version + 1), Limit: uint32(limit)})
+		if missing, ok := errors.AsType[*MissingError](err); ok && missing.Last > at.Version {
+			if at = (Head{Version: missing.Last}); !yield(Verdict{}, missing) {
+				return false, nil
+			}
+			continue
+		} else if err != nil {
+			return false, err
+		}
+		if end == nil {
+			end = &p.head
+		}
+		if p.head.Version < end.Version {
+			return false, k.brokenChain(end.Version)
+		}
+		if p.horizon != nil {
+			if at = p.horizon.Head; !yield(Verdict{}, p.dropped()) {
+				return false, nil
+			}
+		}
+		for i := 0; i < len(p.receipts) && at.Version < end.Version; i++ {
+			r := &p.receipts[i]
+			if !at.Hash.IsZero() && r.Previous != at.Hash || r.Head.Version == end.Version && r.Head != *end {
+				return false, k.brokenChain(r.Head.Version)
+			}
+			if at = r.Head; !yield(r.verdict(), nil) {
+				return false, nil
+			}
+		}
+	}
+	return true, nil
+}
+
+// A reader of a long history would leave the node idle while it verifies a page, and be idle while the node makes the next.
+// So it asks for a few pages ahead, each by a call of its own. One that fails, or does not start where the last has ended, is dropped.
+
+const (
+	pagesAhead = 3
+	// quickPage is how soon a page must come for more to be fetched ahead. On a thinner link they would hold up the client's other calls.
+	quickPage = time.Second
+)
+
+// readAhead is for one goroutine that reads one object's history in order. It must be stopped.
+type readAhead struct {
+	client *Client
+	object string
+	pages  []*pageAhead // These follow each other.
+}
+
+type pageAhead struct {
+	from   uint64
+	cancel context.CancelFunc
+	done   host.Signal
+	page   page
+	err    error
+}
+
+// through returns a reader that uses another for the pages that have not been fetched ahead. Those last no longer than a context.
+func (a *readAhead) through(lifetime context.Context, plain reader) reader {
+	return func(ctx context.Context, read *pb.Read) (page, error) {
+		began := a.client.rt.Elapsed()
+		p, fetched := a.take(ctx, read)
+		if !fetched {
+			var err error
+			if p, err = plain(ctx, read); err != nil {
+				return p, err
+			}
+		}
+		if len(p.receipts) == historyPage && p.horizon == nil && a.client.rt.Elapsed()-began < quickPage {
+			a.fetchAfter(lifetime, read, uint64(p.head.Version))
+		}
+		return p, nil
+	}
+}
+
+func (a *readAhead) take(ctx context.Context, read *pb.Read) (_ page, ok bool) {
+	if len(a.pages) > 0 && a.pages[0].from == read.From && read.Limit == historyPage && a.pages[0].done.Wait(ctx, host.Forever) {
+		next := a.pages[0]
+		if a.pages = slices.Delete(a.pages, 0, 1); next.err == nil {
+			return next.page, true
+		}
+	}
+	a.stop()
+	return page{}, false
+}
+
+// fetchAfter starts on the pages that follow a read's, as far as they are whole below a head.
+func (a *readAhead) fetchAfter(ctx context.Context, last *pb.Read, head uint64) {
+	for from := last.From + uint64(len(a.pages)+1)*historyPage; len(a.pages) < pagesAhead && from+historyPage <= head; from += historyPage {
+		ctx, cancel := context.WithCancel(ctx)
+		next, read := &pageAhead{from: from, cancel: cancel, done: a.client.rt.NewSignal()}, last.CloneVT()
+		read.From, a.pages = from, append(a.pages, next)
+		a.client.rt.Go(func() {
+			defer next.done.Notify()
+			defer cancel()
+			var k call
+			if k, next.err = a.client.begin(ctx, a.object); next.err == nil {
+				next.page, next.err = k.read(ctx, read)
+			}
+		})
+	}
+}
+
+// stop drops the pages that are ahead, and waits for their calls to end.
+func (a *readAhead) stop() {
+	for _, p := range a.pages {
+		p.cancel()
+	}
+	for _, p := range a.pages {
+		p.done.Wait(context.Background(), host.Forever)
+	}
+	a.pages = nil
+}
 
 // Audit is a check of whole histories. See [Client.Audit].
 type Audit struct {
@@ -157,7 +339,10 @@ func (c *Client) auditPage(ctx context.Context, object string, read *pb.Read, re
 	return page, nil
 }
 
-// auditsAhead lets a few of an audit's objects be read ahead at a time.
+// objectsAhead is how many of an audit's objects are read ahead at a time.
+const objectsAhead = 4
+
+// auditsAhead has the readers of those objects.
 type auditsAhead struct {
 	mu       sync.Mutex
 	byObject map[string]*readAhead

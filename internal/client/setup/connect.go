@@ -1,0 +1,57 @@
+package setup
+
+import (
+	"crypto"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Apply returns the settings that some options make of the defaults.
+func Apply[Option ~func(*Client)](opts []Option) *Client {
+	s := &Client{Runtime: host.Real, Dial: transport.DialAsClient}
+	for _, opt := range opts {
+		opt(s)
+	}
+	if s.Applicant == nil && s.Network == nil {
+		dial, isolated := s.Dial, s.Isolated
+		s.Applicant = func(key crypto.Signer) transport.Network {
+			return transport.Applicant{Key: key, DialFunc: dial, Isolated: isolated}
+		}
+	}
+	return s
+}
+
+// PrepareRenewal returns what a client renews with, but for its pool, or nil if it does not renew.
+// A client that shares another's state directory leaves that to the other.
+func (s *Client) PrepareRenewal(p *profile.Profile) *renewal.Config {
+	own := p.Credentials
+	if own.Identity.Role != pki.Client || s.Applicant == nil || s.SharedState != nil {
+		return nil
+	}
+	c := &renewal.Config{Runtime: s.Runtime, Profile: p.Renewal(), Network: s.Applicant, Report: s.OnRenewal, State: s.stateDirOf(own)}
+	renewal.Recall(c.Profile, c.State)
+	return c
+}
+
+// NewPool returns the connections of a client. It dials none yet.
+func (s *Client) NewPool(addresses []string, credentials *pki.Credentials, verifier *proof.Verifier) *link.Pool {
+	if s.Network == nil {
+		s.Network = transport.TLS{Credentials: leading(verifier, credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated, SpeaksFirst: true, Sessions: new(transport.Sessions)}
+	}
+	pool := link.New(s.Runtime, s.Network, addresses, verifier)
+	if s.Place == nil && s.Runtime == host.Real {
+		s.Place = link.Here()
+	}
+	pool.RunsAt(s.Place)
+	pool.WatchesAs(s.Agent)
+	if s.EagerMoves {
+		pool.MoveEagerly()
+	}
+	return pool
+}
