@@ -86,7 +86,6 @@ func run() error {
 	defer record.Close()
 
 	c := &comparison{searches: searches, binaries: binaries, record: json.NewEncoder(record)}
-	c.onePoint = *runs == 1 && len(searches) == 1 && !searches[0].bisect && len(searches[0].required) == 1
 	failure := c.run(ctx)
 	text := summary(c.searches, *runs)
 	fmt.Print(text) // What was measured before a failure is still worth having.
@@ -98,7 +97,6 @@ type comparison struct {
 	searches []*search
 	binaries map[string]string // by build
 	record   *json.Encoder
-	onePoint bool // The summary's one line is then the whole output.
 }
 
 func (c *comparison) run(ctx context.Context) error {
@@ -165,9 +163,7 @@ func (c *comparison) measure(ctx context.Context, p point) (*load.Report, error)
 	if err != nil {
 		return nil, fmt.Errorf("%v at %.0f/s: %w", p.system, p.rate, err)
 	}
-	if !c.onePoint {
-		log.Printf("%v %v %v", p.system, p.duration, report)
-	}
+	log.Printf("%v %v %v", p.system, p.duration, report)
 	if err := c.record.Encode(map[string]any{"system": p.String(), "without_fleet": p.withoutFleet, "report": report}); err != nil {
 		return nil, err
 	}
