@@ -28,7 +28,7 @@ func TestEnrollAList(t *testing.T) {
 	if _, err := os.Stat(out); err == nil {
 		t.Fatal("a refused list left files")
 	}
-	enroll(ok, "fleet/{name}/").says("Wrote 200 profiles", "1 lines repeat")
+	enroll(ok, "fleet/{name}/").says("Wrote 200 profiles", "skipping 1 repeated name")
 	a1 := newShell(t, filepath.Join(out, "a1.toml"))
 	a1.with("x").run(ok, "commit", "fleet/a1/config", "-")
 	a1.with("x").run(failed, "commit", "fleet/a10/config", "-").says("may not write")

@@ -7,12 +7,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/testing/manual"
 )
 
@@ -21,34 +23,84 @@ func TestTheWalkThroughRunsAsWritten(t *testing.T) {
 	runBlocks(t, blocksOf(t, "docs/walkthrough.md", 9))
 }
 
-// TestTheGuidesRunAsWritten gives each page a cluster of its own, and the files and objects that the page takes for granted.
+// guide is a page, with what its reader does besides running its blocks.
+type guide struct {
+	page string
+	// before makes what the page takes for granted, and after checks what it has achieved.
+	before, after string
+	// edits replace text in the blocks, with the reader's own values and the steps that the page gives in prose.
+	edits map[string]string
+}
+
+// reader starts every guide's script. Its function ask repeats a command until that prints a token for --confirm.
+const reader = `echo 'mtu = 1500' >config.toml
+echo a17 >fleet.txt
+ask() {
+	for _ in {1..60}; do
+		token=$("$@" 2>&1 | tee asked | grep -oP -m 1 -- '--confirm \K[\w-]+') && return
+		sleep 1
+	done
+	cat asked
+	false
+}
+confirmed() { ask "$@"; "$@" --confirm $token; }
+`
+
+const commitConfig = "ledgerlock commit site/7/config config.toml\n"
+
+// blocks returns the guide's whole script, which begins with start.
+func (g guide) blocks(t *testing.T, start string) []manual.Block {
+	t.Helper()
+	blocks := blocksOf(t, g.page, 1)
+	var pairs []string
+	for old, replacement := range g.edits {
+		if !slices.ContainsFunc(blocks, func(b manual.Block) bool { return b.Info == "sh" && strings.Contains(b.Text, old) }) {
+			t.Fatalf("no block has %q any more", old)
+		}
+		pairs = append(pairs, old, replacement)
+	}
+	for i := range blocks {
+		blocks[i].Text = strings.NewReplacer(pairs...).Replace(blocks[i].Text)
+	}
+	return slices.Concat([]manual.Block{{Info: "sh", Text: reader + start + g.before + "\n"}}, blocks,
+		[]manual.Block{{Info: "sh", Text: g.after + "\nkill $(jobs -pr)\nwait\n"}})
+}
+
 func TestTheGuidesRunAsWritten(t *testing.T) {
 	t.Parallel()
 	const start = `ledgerlock up --dir dev --nodes 1 --anchors 1 >up.log 2>&1 &
 export LEDGERLOCK_PROFILE=dev/admin.toml
 ledgerlock status --wait 2m
-echo 'mtu = 1500' >config.toml
-echo a17 >fleet.txt
 `
-	const commit = "ledgerlock commit site/7/config config.toml"
-	for page, setUp := range map[string]string{
-		"README.md":        "",
-		"docs/backups.md":  commit + "; cp dev/node-1/root-keys .",
-		"docs/disaster.md": commit + "; ledgerlock backup create backups/monday",
-		"docs/fleet.md":    "echo 'mtu = 9000' >new.toml; echo '#!/bin/sh' >app; chmod +x app; PATH=$PWD:$PATH",
-		"docs/gateway.md":  "",
-		"docs/identity.md": "",
-		"docs/joining.md":  "",
-		"docs/leaks.md":    "ledgerlock enroll a17 --write fleet/a17/ --out a17.toml; ledgerlock commit fleet/a17/config config.toml --profile a17.toml",
-		"docs/objects.md":  "",
-		"docs/scaling.md":  "",
-		"docs/storage.md":  "ledgerlock enroll gateway-1 --write site/ --out gateway-1.toml",
-		"docs/watching.md": commit,
+	const app = "echo '#!/bin/sh' >app; chmod +x app; PATH=$PWD:$PATH\n"
+	ports := must(topology.ReservePorts(1))
+	t.Cleanup(ports.Release)
+	for _, g := range []guide{
+		{page: "README.md"},
+		{
+			page: "docs/agent.md", before: app + commitConfig,
+			edits: map[string]string{"systemctl reload app": "cp app.toml reloaded", "site/7/status": "site/7/status &"},
+			after: "until cmp -s config.toml reloaded; do sleep 0.1; done",
+		},
+		{
+			page: "docs/backups.md", before: commitConfig + "cp dev/node-1/root-keys .",
+			edits: map[string]string{
+				"s3://backups/ledgerlock": "archive", "127.0.0.1:7411": "127.0.0.1:0 &", "ledgerlock restore": "confirmed ledgerlock restore",
+			},
+			after: "until ledgerlock backup verify archive; do sleep 1; done",
+		},
+		{page: "docs/fleet.md", before: app + "echo 'mtu = 9000' >new.toml"},
+		{page: "docs/gateway.md", edits: map[string]string{"127.0.0.1:8700": ports.Addresses[0]}},
+		{page: "docs/identity.md"},
+		{page: "docs/joining.md"},
+		{page: "docs/leaks.md", before: "ledgerlock enroll a17 --write fleet/a17/ --out a17.toml; ledgerlock commit fleet/a17/config config.toml --profile a17.toml"},
+		{page: "docs/objects.md"},
+		{page: "docs/storage.md", before: "ledgerlock enroll gateway-1 --write site/ --out gateway-1.toml"},
+		{page: "docs/watching.md", before: commitConfig},
 	} {
-		t.Run(filepath.Base(page), func(t *testing.T) {
+		t.Run(filepath.Base(g.page), func(t *testing.T) {
 			t.Parallel()
-			blocks := append([]manual.Block{{Info: "sh", Text: start + setUp + "\n"}}, blocksOf(t, page, 1)...)
-			runBlocks(t, append(blocks, manual.Block{Info: "sh", Text: "kill $(jobs -pr)\nwait\n"}))
+			runBlocks(t, g.blocks(t, start))
 		})
 	}
 }
@@ -63,9 +115,9 @@ func blocksOf(t *testing.T, page string, least int) []manual.Block {
 	return manual.Blocks(text)
 }
 
-// runBlocks runs the sh blocks in one shell. The lines of a text block must appear,
+// runBlocks runs the sh blocks in one shell, which the wrapper starts if there is one. The lines of a text block must appear,
 // in order, among those that the block before it prints.
-func runBlocks(t *testing.T, blocks []manual.Block) {
+func runBlocks(t *testing.T, blocks []manual.Block, wrapper ...string) {
 	t.Helper()
 	const separator = "== the block has ended\n"
 	var script string
@@ -81,7 +133,8 @@ func runBlocks(t *testing.T, blocks []manual.Block) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 4*patience)
 	defer cancel()
-	cmd, printed := exec.CommandContext(ctx, "bash", "-euc", script), new(output)
+	args := slices.Concat(wrapper, []string{"bash", "-euc", script})
+	cmd, printed := exec.CommandContext(ctx, args[0], args[1:]...), new(output)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = t.TempDir(), printed, printed, time.Second
 	cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(must(local.Binary()))+":"+os.Getenv("PATH"),
 		"XDG_STATE_HOME="+t.TempDir(), "LEDGERLOCK_STATE=", "GORACE=atexit_sleep_ms=0 halt_on_error=1")

@@ -108,7 +108,7 @@ func (f *ListFlags) Names(cmd *cobra.Command, args []string) ([]string, error) {
 		return nil, fmt.Errorf("list %s: %w", Quote(f.Path), err)
 	}
 	if repeated > 0 {
-		Note(cmd, "%d lines repeat an earlier name", repeated)
+		Note(cmd, "skipping %s", Plural(repeated, "repeated name"))
 	}
 	return names, nil
 }

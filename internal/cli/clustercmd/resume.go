@@ -129,7 +129,7 @@ func describeResumption(r *deploy.Resumption, call *pb.Resume) string {
 	case !waiting:
 		return strings.TrimSpace(text)
 	case r.FirstStart:
-		text += "No machine that answers holds any history, so this would be the cluster's first start.\n"
+		text += "No machine that answers has served before, so this would be the cluster's first start.\n"
 	default:
 		text += describeEvidence(r)
 	}

@@ -16,7 +16,9 @@ import (
 
 const lossConsequences = `Every ID from before now that has no verdict in the backup becomes too old to tell, and can never commit.
 Every session is fenced. Every other name gets an error until it has acknowledged the loss: see acknowledge --help.
-This cannot be undone, even if a good disk turns up. The nodes keep the old shard's files until you delete them.`
+This cannot be undone, even if a good disk turns up.`
+
+const shardLossConsequences = lossConsequences + " The nodes keep the old shard's files until you delete them."
 
 func AcceptLossCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -25,7 +27,7 @@ func AcceptLossCommand() *cobra.Command {
 		Long: `Show what a shard would lose by going on from a backup. With --confirm, do it. To go on from what its replicas
 have left, take that first: ledgerlock backup create DIR --shard SHARD --salvage
 
-` + lossConsequences + `
+` + shardLossConsequences + `
 If the command is interrupted, run it again.`,
 		Args: cli.Arguments("SHARD"),
 	}
@@ -120,5 +122,5 @@ func describePlan(p *rescue.Plan) string {
 	if ofParent := p.Unborn && p.Part.LogOf().Id != p.Shard; best.Committed > kept || ofParent && best.Committed > 0 {
 		fmt.Fprintf(&b, "%s STILL HAS entries up to %d. To keep them, go on from: ledgerlock backup create DIR --shard %d --salvage\n", best.Node, best.Committed, p.Shard)
 	}
-	return cli.Harmless(b.String()) + "\n" + lossConsequences
+	return cli.Harmless(b.String()) + "\n" + shardLossConsequences
 }
