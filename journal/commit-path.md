@@ -98,7 +98,7 @@ Long runs fell to half their rate after some 17 GB. That is the disk: `fio` alon
 With 12 cores for the load, the client was the limit: about 60 µs a commit, of which we put 12 down to computing. Merely reading an object's heads cost 0.6 µs, and a call was woken three times,
 each time on another core. Now the state directory's writer sends the request while its caller sleeps, and the transaction is encoded once, from scratch space, for both the disk and the wire.
 The load went from 74 and 68 µs a commit to 62 and 64 in turns, and from 67 and 67 to 66 and 61 side by side. We had hoped for a quarter.
-A reviewer found that the longer sleep passed for a stall of the process, and delayed failover by 130 ms.
+A review found that the longer sleep passed for a stall of the process, and delayed failover by 130 ms.
 
 This VM was slower than the last, and changed speed by a fifth within minutes. Runs in turns showed 10% gains for `GOGC=300` and for fewer threads, and ten minutes later showed losses.
 So we ran **both builds at once**, each on 6 cores with its own load, and then swapped the cores. Two copies of one build then agree within 1 to 3%. Saturated:

@@ -1,6 +1,6 @@
 # Dedup: keep every verdict, and make that cheap
 
-Figures marked † come from the design study that preceded the code. We did not measure them again.
+Figures marked † come from measurements that preceded the code. We did not measure them again.
 
 ## The problem
 

@@ -32,12 +32,12 @@ a restore that was killed while it wrote left a cluster in the register that the
 
 ## Machines that the restore does not know
 
-We first took the sets in the backup and the register to be all. A tester restored from files that were older than an `anchor add`, and the nodes of the new set served on.
+We first took the sets in the backup and the register to be all. An independent test restored from files that were older than an `anchor add`, and the nodes of the new set served on.
 So each node's record has a hash of its map's sets, and a hash that matches no map at hand needs the admin's word.
 A newer map version or access number would have been enough, but nearly every restore meets those. The sets' addresses would be better, but a record is written with every commit.
 If most of the known anchors were put back to before the `anchor add`, they show nothing.
 
-The same tester restored twice, from two copies of the admin's directory. So a retirement by a restore that the register does not know also needs the word.
+Another test restored twice, from two copies of the admin's directory. So a retirement by a restore that the register does not know also needs the word.
 A restore records its tag before it retires anything, and can be run again. If the original's anchors are gone, nothing shows the other restore, and the word covers it.
 
 ## What is given up

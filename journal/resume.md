@@ -50,7 +50,7 @@ A new cluster and a reinstalled one have the same disks. So `init` records in `c
 Recording only the start would let any copy of `admin.toml` make a second one. The anchors' lives are recorded too. While enough of them go on to meet every majority, and remember no node, nothing has served, and the word can be given again.
 If more reboot between the record and the first claim, the cluster must be made again. It holds nothing by then.
 
-We first recorded the token, and offered it to anchors that could not reach each other. A tester mended the firewall, rebooted one anchor, and was refused for ever. So a broken link now holds back a first start.
+We first recorded the token, and offered it to anchors that could not reach each other. An independent test mended the firewall, rebooted one anchor, and was refused for ever. So a broken link now holds back a first start.
 
 On real machines, every disk of a cluster with several sets was once wiped while one anchor ran on with its promises, and the word was accepted. One node later adopted a log of the new history whose index and term matched its old promise.
 We found two ways to that, and don't know which it was. A first start passed over one silent anchor of five. And an anchor with a past only turned the first start into an ordinary word, which nothing refused for the sets that had none.

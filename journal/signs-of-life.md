@@ -9,7 +9,7 @@ A client that hears nothing can't tell a long queue from a node that hangs, and 
 
 ## Options
 
-The costs are from the study of headroom, or from profiles. Only the last row was built.
+The costs are from earlier measurements, or from profiles. Only the last row was built.
 
 | Option | A node's cost | Outcome |
 |---|--:|---|

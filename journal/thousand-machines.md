@@ -1,8 +1,8 @@
-# The brief on 1,000 machines
+# A fleet and its faults on 1,000 machines
 
 ## The question
 
-Do the brief's promises hold with 60,000 appliances and 20,000 commits/s on 1,000 separate kernels, disks and clocks?
+Do the five guarantees hold with 60,000 appliances and 20,000 commits/s on 1,000 separate kernels, disks and clocks?
 
 One machine can't answer that. There, all processes share a clock, a page cache and a loopback that loses nothing, so a partition is a proxy's pause, and a power cut keeps what was never synced.
 The only [earlier run of this size](first-release-at-scale.md#1000-machines) was of a build from before the first release, and failed a condition. The anchors have been redesigned since.

@@ -1,6 +1,6 @@
 # Transport: length-prefixed protobuf over TLS, for everything
 
-Figures marked † come from the design study that preceded the code. We did not measure them again.
+Figures marked † come from measurements that preceded the code. We did not measure them again.
 
 ## The problem
 

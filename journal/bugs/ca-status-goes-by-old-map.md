@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** A study of the third release's leads.
+**Found by:** A review of what was suspected of the third release.
 
 **How it showed.** Node-1 was down while node-4 was added, and was the only node up afterwards. `keys ca status` listed three nodes, and exited 0. By the code, `keys ca retire --force` could report success in the same way, while node-4 served the old CA.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of the fixes to turns, as a lead, and then a scenario.
+**Found by:** Independent testing of the fixes to turns, as a suspicion, and then a scenario.
 
 **How it showed.** An `Open` lost a race and was cancelled. The next writer waited for the whole turn.
 

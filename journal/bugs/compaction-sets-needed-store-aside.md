@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by:** Independent testing of the fixes to damaged stores, as a lead.
+**Found by:** Independent testing of the fixes to damaged stores, as a suspicion.
 
 **How it showed.** One of three nodes was down, and a second had a damaged head that no caller read. After a few checkpoints it set its store aside. Without them it kept the store, as it should.
 With 150 objects the copy was too short for a writer to notice, and the damaged object could be read afterwards.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of the fixes to salvages, as a lead, and then a scenario.
+**Found by:** Independent testing of the fixes to salvages, as a suspicion, and then a scenario.
 
 **How it showed.** One disk was left, with a bit flipped in one receipt or one key. The salvage took none of the shard's 30 objects.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** A review of the scrub, as a lead, and then a scenario.
+**Found by:** A review of the scrub, as a suspicion, and then a scenario.
 
 **How it showed.** A replica had two damaged versions, and its only peer took 10 s to read one of them. Neither was mended.
 

@@ -4,7 +4,7 @@ Status: fixed
 
 ## Who found it
 
-A tester, with a hook that filled a small file system. No release had it.
+Independent testing, with a hook that filled a small file system. No release had it.
 
 ## How it showed
 

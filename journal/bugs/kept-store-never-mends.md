@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of the storage, as a lead.
+**Found by:** Independent testing of the storage, as a suspicion.
 
 **How it showed.** A replica was moved away from a node that was down, and that had the last copy of a version. The node returned and kept its store, but the shard, or a child of it, called the version damaged for good.
 

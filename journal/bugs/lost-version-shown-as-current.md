@@ -4,7 +4,7 @@ Status: fixed
 
 ## Who found it
 
-A tester, on real processes. No release had it.
+Independent testing, on real processes. No release had it.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of the core, as a lead from the code.
+**Found by:** Independent testing of the core, as a suspicion from the code.
 
 **How it showed.** A child's replicas all lacked a version, which only one of the parent's stores had. That store was damaged elsewhere, and was replaced and deleted as its node returned.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of the fixes to damaged stores, as a lead.
+**Found by:** Independent testing of the fixes to damaged stores, as a suspicion.
 
 **How it showed.** An object's contents from before a rollout were damaged on every replica. `rollouts revert` called it `unknown`, exited 4, and said to run the same command again.
 

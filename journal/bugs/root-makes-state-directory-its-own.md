@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of the clients, as a lead.
+**Found by:** Independent testing of the clients, as a suspicion.
 
 **How it showed.** Root ran `get` or `commit` with a service's state directory before that existed. The directory was then root's, with mode 0700.
 

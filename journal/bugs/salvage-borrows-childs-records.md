@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of the fixes to salvages, as a lead from the code.
+**Found by:** Independent testing of the fixes to salvages, as a suspicion from the code.
 
 **How it showed.** In a scenario, a parent had the same record damaged on two replicas, and the third had been down since before the split. The salvage lacked confirmed commits.
 

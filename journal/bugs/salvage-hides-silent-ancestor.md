@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of [the loss of an unborn child](lost-split-child-cannot-be-accepted.md), as a lead from the code.
+**Found by:** Independent testing of [the loss of an unborn child](lost-split-child-cannot-be-accepted.md), as a suspicion from the code.
 
 **How it showed.** A child lacked some contents, which only its parent's store on a stopped node had. The salvage did not name that store.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of accepted losses beside splits, as a lead, and then a scenario.
+**Found by:** Independent testing of accepted losses beside splits, as a suspicion, and then a scenario.
 
 **How it showed.** A child committed two versions before its split had ended, and all its stores were deleted. Its logs had both versions. The salvage took the parent's rows without them, and named the gap.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of the fixes to salvages, as a lead, and then a scenario.
+**Found by:** Independent testing of the fixes to salvages, as a suspicion, and then a scenario.
 
 **How it showed.** A node had kept the last intact copy of some contents in the store of a former replica. It was cut off from the other nodes, but not from the admin. The salvage called those contents damaged.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of the fixes to restores, as a lead.
+**Found by:** Independent testing of the fixes to restores, as a suspicion.
 
 **How it showed.** A backup with a history retention of 30 days was restored with `--history-retention 90d`. Restored again with the new `admin.toml`, it was back at 30 days, and would have dropped the rest.
 

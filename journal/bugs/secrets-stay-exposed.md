@@ -13,7 +13,7 @@ Status: fixed
 **Attempt.** We deleted `root-keys` from a node after its removal, as the node or the command could. `serve --salvage` then would not start from that folder, though its stores [may be a shard's last copy](removed-replica-deletes-last-copy.md).
 It could be made to start. But the file may also have the last copy of an older key that those stores or a backup need, and no machine can tell. Deleting it would trade a known exposure for a loss.
 
-**An unfinished removal.** The map records the root keys in a removed node's folder: the one in use when it is shut out, and all that it reported if it still ran, or else all that the other nodes had. A tester found that last case missing. `status --strict` fails until none of those is in use, or `node remove --folder-destroyed` is given
+**An unfinished removal.** The map records the root keys in a removed node's folder: the one in use when it is shut out, and all that it reported if it still ran, or else all that the other nodes had. An independent test found that last case missing. `status --strict` fails until none of those is in use, or `node remove --folder-destroyed` is given
 (`internal/server/control/removal.go`). `e2e.TestARemovalIsUnfinishedUntilItsFolderIsDestroyed` and `e2e.TestARemovalIsFinishedByARootKeyThatItsFolderLacks` cover it. Nodes that were removed before feature level 2 have no such record.
 
 **What remains is outside the fault model.** A node is often removed because it is dead or stolen, and then no code of ours runs on it. So the operator has to destroy the folder or change the root key in any case, and `node remove` says to destroy it.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of accepted losses, as a lead. It was then shown on real processes.
+**Found by:** Independent testing of accepted losses, as a suspicion. It was then shown on real processes.
 
 **How it showed.** `shard split --to 4` ran beside `accept-loss`. It made one split, and exited 1 with "shard 3 is being moved or made".
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by:** Independent testing of the storage, as a lead.
+**Found by:** Independent testing of the storage, as a suspicion.
 
 **How it showed.** Two replicas had lost a version while the third was down. That node returned, `status --strict` passed, and the operator wiped it, as the steps after a leak say. The version was then lost.
 

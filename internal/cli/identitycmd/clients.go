@@ -19,7 +19,7 @@ func ClientsCommand() *cobra.Command {
 		Use:   "clients [PREFIX | --confirm NUMBER]",
 		Short: "List the enrolled names, with their rights, expiry and revocation",
 		Long: `List the clients, named admins and operators whose names start with PREFIX.
-A name that only release 0.1 has enrolled is missing until it connects, or is enrolled again or revoked.
+A name that the register lacks is listed once it connects, or is enrolled again or revoked.
 
 A restored cluster that may lack a change of access serves only admin.toml. Check this list, the quotas, the retentions
 and the root key, and repeat what is missing. Then run this again, and give the number that it shows to --confirm.`,
