@@ -297,7 +297,7 @@ These lists are as those releases gave them. [The changelog](../CHANGELOG.md) ha
 - Links with a short round trip use CUBIC or Reno, even where Linux's default is BBR, which held up commits between separate machines.
 - Once the upgrade is finished, [reading a head, contents or a history](../docs/library.md#reads) writes to no disk. `lookup`, `list`, `status` and watches still commit log entries.
 - A node with a slow disk, network or processor [gives up its shards](../docs/operations.md#ledgerlocknodeslow) within seconds, and clients of this release leave it if that helps.
-- Repairs, splits, backups and other background work [give way to commits](../docs/internals/architecture.md#background-work). A repair beside a heavy load takes longer for it.
+- Repairs, splits, backups and other background work [give way to commits](../docs/internals/storage.md#background-work). A repair beside a heavy load takes longer for it.
 - Before a planned stop, a node with many clients sends them to other nodes, which takes up to 15 s.
 - Nodes [keep a reserve of disk space](../docs/storage.md#disk-space), and short of it refuse only new commits and copies. A cluster that had filled its disks could not start, read or apply a retention.
 - Nodes go by [the median of several clocks](../docs/configuration.md#clocks), so one wrong clock no longer makes IDs unusable.

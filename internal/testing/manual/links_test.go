@@ -19,6 +19,7 @@ var (
 	link        = regexp.MustCompile(`\]\(([^)\s:]+)\)`) // An address with a colon leads out of the repository.
 	mention     = regexp.MustCompile(`\bdocs/[\w/-]+\.(?:md|json)(?:#[\w-]+)?`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	sourceFile  = regexp.MustCompile(`^[a-z][\w/-]*\.(go|proto)$`)
 	punctuation = regexp.MustCompile(`[^\w -]`)
 )
 
@@ -50,20 +51,25 @@ func targets(tree fs.FS, file string) (found []string) {
 	return found
 }
 
-func brokenLinks(tree fs.FS) (broken []string) {
-	must.Do(fs.WalkDir(tree, ".", func(file string, entry fs.DirEntry, err error) error {
+func walkFiles(tree fs.FS, visit func(file string)) error {
+	return fs.WalkDir(tree, ".", func(file string, entry fs.DirEntry, err error) error {
 		if name := path.Base(file); err == nil && entry.IsDir() && (name == "node_modules" || name == ".git") {
 			return fs.SkipDir
 		}
-		if err != nil || entry.IsDir() {
-			return err
+		if err == nil && !entry.IsDir() {
+			visit(file)
 		}
+		return err
+	})
+}
+
+func brokenLinks(tree fs.FS) (broken []string) {
+	must.Do(walkFiles(tree, func(file string) {
 		for _, target := range targets(tree, file) {
 			if !resolves(tree, target) {
 				broken = append(broken, file+": "+target)
 			}
 		}
-		return nil
 	}))
 	return broken
 }
@@ -88,6 +94,19 @@ func TestTheREADMEIndexesEveryPage(t *testing.T) {
 	for page := range must.Get(Pages(root)) {
 		if page != "README.md" && !slices.Contains(indexed, page) {
 			t.Errorf("the README has no link to %s", page)
+		}
+	}
+}
+
+// TestEverySourceFileThatAPageNamesExists accepts any tail of a path, since pages leave out the directories that are obvious.
+func TestEverySourceFileThatAPageNamesExists(t *testing.T) {
+	var files []string
+	must.Do(walkFiles(os.DirFS(root), func(file string) { files = append(files, "/"+file) }))
+	for page, text := range must.Get(Pages(root)) {
+		for _, name := range Spans(text) {
+			if sourceFile.MatchString(name) && !slices.ContainsFunc(files, func(f string) bool { return strings.HasSuffix(f, "/"+name) }) {
+				t.Errorf("%s names %s, which does not exist", page, name)
+			}
 		}
 	}
 }
