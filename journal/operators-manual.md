@@ -47,4 +47,22 @@ To find what the cut had lost, we listed every name in backquotes, and every qua
 It can't find a lost sentence that has neither.
 
 The new tests found two mistakes before they landed. A comment named a page that had been merged away, and a new example of `keys root use` failed, because `keys root new` prints a blank line before the key.
-Blocks that need real hosts or a printed token are marked `norun`, so the steps of a deployment, a restore and a change of CA are only parsed. Other tests take those steps, but not from the page.
+Blocks that need real hosts or a printed token were marked `norun`, so the steps of a deployment and a restore were only parsed.
+
+## Running the operators' guides
+
+`init` refuses a production topology on loopback, and a development cluster skips the first `resume`. So these guides could not run as the others did.
+
+| Option | Outcome |
+|---|---|
+| A development cluster, with the addresses replaced | Not tried. It would skip the steps that differ most in production. |
+| Write the pages so that a shell captures each token | Rejected. A reader would then confirm a restore without reading what it loses. |
+| **A network namespace in which all of 10.0.0.0/16 is local** | Chosen. The test replaces a few strings in each page with what a reader would do, and fails if a page no longer has one. |
+
+Of 22 blocks that were only parsed, 16 now run, in about 11 s. The other six install software, run the tests, or need systemd or Docker. The change of the CA is in prose, so other tests take its steps.
+No command in those blocks was wrong. One of the three Go snippets did not compile, and the gateway's example did not wait for the gateway to write its token.
+
+To check the changelog, we ran 82 commands on a cluster of each release, and compared their exit codes and JSON fields. We also compared every flag and the Go API, and upgraded, went back and upgraded again by its steps.
+No exit code differed, and no field was gone. The steps had one trap: 0.3's `finish-upgrade` succeeds on an upgraded cluster, and finishes nothing.
+
+`docs/internals` shrank little. Most of it is the protocol, the table of promises and limits that stand nowhere else. What went was tuning constants, the scenarios' sizes, and how often the simulator draws each fault.

@@ -46,3 +46,25 @@ the trial ping before leaving a silent node, the longer wait after a false alarm
 ## What the tests can't show
 
 Work takes no time in the simulator, so no loop falls behind there. It has queues of handshakes, with signs that stop when the node does. The loop's side is tested on real sockets with a clock that leaps.
+
+## The client's timers in release 0.4
+
+These values came out of this entry's trials and those on overloads, slow links and reconnects. Their constants are in `internal/client/link`.
+
+| When | The client |
+|---|---|
+| A reply is owed, and the node has been silent for 150 ms + 2 round trips | Pings the node. If the last reply came within 5 s and was slow, it first waits twice as long as that reply took, up to 2.4 s. |
+| The ping gets no answer in 350 ms + 6 round trips, or the node says that it can't serve | Dials another node, and keeps the old connection until that succeeds. It leaves a silent node only for one that has answered a ping, so it keeps its place if all are overloaded. |
+| The node serves other shards, but refuses a call after a second or more, even one that has ended by then | Does the same |
+| The node's status lacks the control group and some other node | Does the same, asks up to two more nodes, and returns the fullest status |
+| The node says that it is slow, or about to stop | Does the same. Each time that it lands on a slow node again, it stays twice as long, up to 2 minutes. |
+| The node says that it is behind with its reading | Sends no ping and no copy, and dials no other node, for as long as the node asks: 0.5 to 10 s |
+| The node's queue is over an eighth of the time that a new write has | Holds the write back until the node calls for it, or for at most 10 s. A write that runs out of time there has saved and sent nothing, so it returns an error, and is not in doubt. |
+| Answers to pings have lately been late | Waits up to 5.6 s for the next answer, and 2 s more if its own process is short of processor time |
+| A large request may be holding up the ping | Waits longer, and four times as long after each connection that it has given up in that way, but at most 8 s more. The node reports the upload's progress, and each report starts the wait afresh. If reports have come far apart, it waits for twice that gap. |
+| No node can be reached | Starts a new dial about every second, also to [nodes that it has heard of](../docs/scaling.md#how-clients-follow). From the fourth on, each replaces the last, and the node that the client had is tried first, since it can resume the TLS session. Every eighth dial gets 20 s, and later up to a minute, in case the link or the name lookup is slow. |
+| A node is reached, but is slow to shake hands | Keeps its place in that node's queue. While the node sends signs of life, for up to a minute, it dials no other. Without one it does so after about a second, or five if TCP is still retrying. Once it is in, it stays for as long as it had queued, up to 10 s. |
+| It has begun three handshakes while it still had a silent connection, or another handshake under way | Begins at most one more such handshake every 7 s |
+| An idle connection is silent | Sends a TCP keep-alive after 15 s, and gives the connection up 9 s later. On a link with a round trip of 50 ms or more, which may be metered, those are 2 minutes and 30 s. Within 20 minutes it also pings the node, which finds a dead connection behind a proxy. |
+| An idle client's connection has ended | Connects again after 5 to 10 s. That time doubles, up to 10 minutes, until a connection has lasted for 5 minutes. |
+| Every address has failed, and one from the profile had a wrong certificate or format | Ends the call at once, with that reason |
