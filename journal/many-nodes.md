@@ -44,6 +44,8 @@ With 96 shards, the first three seconds of each run had a p99 of 27 or 28 ms, an
 - We expected placement to matter. A node's shards already share their two followers, so it has five peers, however many shards it has.
 - Dormant groups gain nothing here, since no shard is idle: 502 µs without them, and 509 with.
 - In the trials, Go's monitor thread slept and woke about four times for each commit, which was half of all context switches.
+- At first an added node could be crowded too. Each node counts those in its own folder's map, so when three nodes grew to six on three cores, only the sixth took one thread.
+  Under the race detector it then took 100 to 420 ms where its peers took 25 to 63, called itself slow, and led nothing for 90 s, in three runs of three. Now only a node with a cluster's first map is crowded.
 - Nodes with a core or more keep their threads and their own rounds. Only their members' ticks now fall together. Keeping separate machines in step would need their clocks to agree within a millisecond or two, and was not tried.
 
 The switches for these trials are in commit `ce7cd531`.

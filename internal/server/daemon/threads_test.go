@@ -1,0 +1,22 @@
+package daemon
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestAnAddedNodeGetsNoFewerThreadsForFillingItsHost(t *testing.T) {
+	f := &folder.Folder{Map: new(pb.ClusterMap), Credentials: &pki.Credentials{Identity: pki.Identity{Role: pki.Node, Name: "node-6"}}}
+	for n := 1; n <= 6; n++ {
+		f.Map.Nodes = append(f.Map.Nodes, &pb.NodeInfo{Name: fmt.Sprint("node-", n), Address: fmt.Sprint("127.0.0.1:740", n)})
+	}
+	must.Equal(t, isCrowded(f, 3), true)
+	must.Equal(t, isCrowded(f, 4), false)
+	f.Map.Version = 1
+	must.Equal(t, isCrowded(f, 3), false)
+}
