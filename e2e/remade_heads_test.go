@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -31,9 +34,27 @@ func (c cluster) checkpoint(node string, shard uint32) uint64 {
 	return first.Offer.StoreIndex
 }
 
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+// liveTables returns the tables in a stopped node's store of shard 1, with the newest rows last. The directory may have others,
+// which the store never reads, such as the output of a compaction that a kill cut short.
+func (c cluster) liveTables(node string) (paths []string) {
+	dir := filepath.Join(c.DataDir(node), "store", "shard-1")
+	db := must(pebble.Open(dir, &pebble.Options{ReadOnly: true, DisableTableStats: true, Logger: quietLogger{pebble.DefaultLogger}}))
+	tables := slices.Concat(must(db.SSTables())...)
+	check(c.t, db.Close())
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.LargestSeqNum, b.LargestSeqNum) })
+	for _, table := range tables {
+		paths = append(paths, filepath.Join(dir, table.FileNum.String()+".sst"))
+	}
+	return paths
+}
+
 // zeroBlock zeroes the start of the newest table of a stopped node's store that has some bytes, up to the end of those.
 func (c cluster) zeroBlock(node string, piece []byte) {
-	for _, path := range slices.Backward(must(filepath.Glob(filepath.Join(c.DataDir(node), "store", "shard-1", "*.sst")))) {
+	for _, path := range slices.Backward(c.liveTables(node)) {
 		table := must(os.ReadFile(path))
 		if at := bytes.Index(table, piece); at >= 0 {
 			clear(table[:at+len(piece)])

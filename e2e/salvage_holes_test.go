@@ -16,7 +16,7 @@ import (
 
 // zeroInStore overwrites some bytes in the first table of a stopped node's store that has them.
 func (c cluster) zeroInStore(node string, piece []byte) {
-	for _, path := range must(filepath.Glob(filepath.Join(c.DataDir(node), "store", "shard-1", "*.sst"))) {
+	for _, path := range c.liveTables(node) {
 		table := must(os.ReadFile(path))
 		if at := bytes.Index(table, piece); at >= 0 {
 			clear(table[at : at+len(piece)])
