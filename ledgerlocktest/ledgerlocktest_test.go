@@ -2,10 +2,13 @@ package ledgerlocktest_test
 
 import (
 	"context"
+	"encoding/json"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/ledgerlocktest"
 )
 
@@ -32,4 +35,14 @@ func TestUnknownIsSettledAfterAnOutage(t *testing.T) {
 	if v.Outcome != ledgerlock.Committed || v.Receipt.Version != 2 {
 		t.Fatal(v, err)
 	}
+}
+
+func TestTheCAFileVerifiesAVerdict(t *testing.T) {
+	t.Parallel()
+	cluster := ledgerlocktest.Start(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	v := must.Get(cluster.Client(t, cluster.Admin()).Put(ctx, "config", []byte("one")))
+	verified := must.Get(ledgerlock.Verify(must.Get(json.Marshal(v)), must.Get(os.ReadFile(cluster.CAFile()))))
+	must.Equal(t, verified.Receipt.Head(), v.Receipt.Head())
 }
