@@ -86,7 +86,8 @@ func child(ctx context.Context, args ...string) *exec.Cmd {
 func Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "nice", append([]string{os.Args[0]}, args...)...)
 	// A world runs one task at a time, so more threads would only spin. The race detector would wait a second at each exit.
-	cmd.Env = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1", "GOGC=400", "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
+	cmd.Env = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1", "GOGC="+cmp.Or(os.Getenv("GOGC"), "400"),
+		"GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	return cmd
 }
 
