@@ -43,6 +43,12 @@ func (a *author) commands() {
 	a.admin().run(ok, "delete", "command/deleted")
 }
 
+// renameRecord renames the folder of an agent's record. That is named after the path of its file, which was another when the fixture was made.
+func (a *appliance) renameRecord() {
+	records := filepath.Join(a.state, "agent")
+	check(a.t, os.Rename(must(filepath.Glob(filepath.Join(records, "*")))[0], filepath.Join(records, fmt.Sprintf("%.12x", sha256.Sum256([]byte(a.file))))))
+}
+
 // finish has this build's commands take up the work, and repeat none of it.
 func (u *unfinished) finish(c cluster) {
 	sh := c.admin()
@@ -52,12 +58,10 @@ func (u *unfinished) finish(c cluster) {
 	sh.isAt("command/untold", 1)
 	sh.run(failed, "get", "command/deleted").says("deleted")
 
-	// The folder of an agent's record is named after the path of its file, which was another when the fixture was made.
 	site := c.appliance("agent/config")
 	check(c.t, os.Remove(site.disk))
 	check(c.t, local.CopyDir(c.Path(fixtureAgentDisk), site.disk))
-	records := filepath.Join(site.state, "agent")
-	check(c.t, os.Rename(must(filepath.Glob(filepath.Join(records, "*")))[0], filepath.Join(records, fmt.Sprintf("%.12x", sha256.Sum256([]byte(site.file))))))
+	site.renameRecord()
 	agent := site.agent("", "--report", "agent/report")
 	eventually(c.t, "the agent reports that it has version 1", func() bool {
 		return strings.Contains(c.admin().run(ok, "list", "agent/").stdout.String(), "agent/report")

@@ -59,6 +59,7 @@ type facts struct {
 	Missed                  change // another writer's, which the appliance has not heard of
 	Outbox                  []byte // a prepared request that was never submitted
 	Unfinished              *unfinished
+	Fleet                   *fleetFacts
 }
 
 type change struct {
@@ -70,15 +71,19 @@ type change struct {
 
 func TestFixtures(t *testing.T) {
 	t.Parallel()
-	archives := must(filepath.Glob(filepath.Join(fixtures, "*.tar.gz")))
+	eachFixture(t, fixtures, openFixture)
+}
+
+func eachFixture(t *testing.T, dir string, open func(t *testing.T, archive string)) {
+	archives := must(filepath.Glob(filepath.Join(dir, "*.tar.gz")))
 	if len(archives) == 0 {
-		t.Fatalf("%s holds no fixture", fixtures)
+		t.Fatalf("%s holds no fixture", dir)
 	}
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			t.Parallel()
 			must(os.Stat(archive)) // This tells go test that its cached result depends on the archive.
-			inOwnNetwork(t, func() { openFixture(t, archive) })
+			inOwnNetwork(t, func() { open(t, archive) })
 		})
 	}
 }
@@ -157,15 +162,24 @@ func tar(t *testing.T, args ...string) {
 	}
 }
 
-func startFixture(t *testing.T, archive string) (c cluster, known facts, launched time.Time) {
+func unpackFixture(t *testing.T, archive string, known any) (dir string) {
 	holdFixturePorts(t)
-	dir := t.TempDir()
+	dir = t.TempDir()
 	tar(t, "-xzf", archive, "-C", dir)
-	check(t, json.Unmarshal(read(filepath.Join(dir, fixtureFacts)), &known))
+	check(t, json.Unmarshal(read(filepath.Join(dir, fixtureFacts)), known))
+	return dir
+}
+
+func startFixture(t *testing.T, archive string) (c cluster, known facts, launched time.Time) {
+	dir := unpackFixture(t, archive, &known)
 	// As the operator of a cluster that has stood still for years would.
 	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "renew", dir, "--valid-for", "1d")
 	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "backup", "verify", filepath.Join(dir, fixtureBackup))
 	check(t, readStores(dir))
+	if known.Fleet != nil { // Only ca.register can know this now. A running cluster would replace a copy that can't be read.
+		enroll := []string{"enroll", "revoked", "--offline", "--read", "", "--out", filepath.Join(t.TempDir(), "unused")}
+		newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, enroll...).says("has been revoked")
+	}
 	launched, witnessed := time.Now(), len(must(filepath.Glob(filepath.Join(dir, "*", folder.DataDir, "records", "witness")))) > 0
 	c = adopt(t, must(local.LaunchApart(dir, must(local.Binary()), ownMemory(t))))
 	// Unpacking is a move, which anchors notice if their release kept a witness. The others must start as they are.
@@ -215,6 +229,10 @@ func openFixture(t *testing.T, archive string) {
 		check(t, c.WaitHealthy(patient(t)))
 	}
 	known.checkAppliance(c)
+	if known.Fleet != nil {
+		known.Fleet.check(c)
+		c.extendArchive()
+	}
 	if known.Unfinished != nil {
 		known.Unfinished.finish(c)
 	}
@@ -229,6 +247,10 @@ func openFixture(t *testing.T, archive string) {
 		}
 	}
 	c.neverLogged(signsOfDamage) // Much of a disk is read only now. A follower that restarted may have adopted a log.
+	check(t, c.Close())
+	if known.Fleet != nil {
+		known.checkArchive(c)
+	}
 	known.checkBackup(c)
 }
 
@@ -366,7 +388,6 @@ func (f *facts) checkAppliance(c cluster) {
 // checkBackup makes a new cluster from the backup, which must give the same answers.
 func (f *facts) checkBackup(old cluster) {
 	t, dir := old.t, old.t.TempDir()
-	check(t, old.Close())
 	restore := []string{"restore", "--from", old.Path(fixtureBackup), oldClusterIsOff, "--dir", dir, "--root-keys", filepath.Join(old.Path("node-1"), "root-keys")}
 	token := regexp.MustCompile(`--confirm[ =]\S+`).FindString(old.admin().run(failed, restore...).stderr.String())
 	old.admin().run(ok, append(restore, strings.Fields(token)...)...)

@@ -29,17 +29,17 @@ var newFixture = flag.String("fixture", "", "keep TestNewFixture's result in "+f
 func TestNewFixture(t *testing.T) {
 	long(t)
 	t.Parallel()
-	inOwnNetwork(t, func() { makeAndOpenFixture(t) })
+	inOwnNetwork(t, func() { makeAndOpen(t, fixtures, makeFixture, openFixture) })
 }
 
-func makeAndOpenFixture(t *testing.T) {
+func makeAndOpen(t *testing.T, keptIn string, write, open func(t *testing.T, archive string)) {
 	archive := filepath.Join(t.TempDir(), "new.tar.gz")
 	if *newFixture != "" {
-		archive = filepath.Join(fixtures, *newFixture+".tar.gz")
-		check(t, os.MkdirAll(fixtures, 0o755))
+		archive = filepath.Join(keptIn, *newFixture+".tar.gz")
+		check(t, os.MkdirAll(keptIn, 0o755))
 	}
-	if t.Run("make", func(t *testing.T) { makeFixture(t, archive) }) {
-		t.Run("open", func(t *testing.T) { openFixture(t, archive) })
+	if t.Run("make", func(t *testing.T) { write(t, archive) }) {
+		t.Run("open", func(t *testing.T) { open(t, archive) })
 	}
 }
 
@@ -61,33 +61,47 @@ func makeFixture(t *testing.T, archive string) {
 	// Contents lie in three places: in the stores, in segments that the stores point to, and in the log alone.
 	a.round("stored")
 	a.reshape()
-	a.awaitCheckpoint()
+	awaitCheckpoint()
 	a.admin().run(ok, "keys", "rotate")
 	if *newFixture != "" {
 		a.beginSegment()
 		a.fillSegment()
 	}
 	a.round("pointed to")
-	a.awaitCheckpoint()
+	awaitCheckpoint()
 	a.beginSegment()
 	a.admin().run(ok, "keys", "rotate", "--emergency")
 	a.round("logged")
 	a.appliance()
 	a.commands()
+	a.fleet()
+	stopArchiver := a.startArchiver()
+	a.put(a.writer, "site/1/config", []byte("after the archive's first segments"))
+	stopArchiver()
 	a.admin().run(ok, "backup", "create", a.Path(fixtureBackup))
 	a.KeyGeneration = a.keys().Active
+	a.killWhenCaughtUp()
+	a.pack(a.admin(), a.facts, archive)
+}
 
-	eventually(t, "every replica has all of its shard's log", func() bool {
-		status := must(a.writer.Admin().Status(patient(t)))
+func (c cluster) killWhenCaughtUp() {
+	client := c.client()
+	eventually(c.t, "every replica has all of its shard's log", func() bool {
+		status := must(client.Admin().Status(patient(c.t)))
 		return status.Healthy() && !slices.ContainsFunc(status.Shards, func(s admin.ShardStatus) bool {
 			return slices.ContainsFunc(s.Replicas, func(r admin.ReplicaStatus) bool { return r.Last != s.Replicas[0].Last })
 		})
 	})
-	a.each(a.Machines(), a.Kill)
-	a.admin().run(ok, "renew", dir, "--valid-for", "1s")
-	check(t, os.WriteFile(a.Path(fixtureFacts), must(json.Marshal(a.facts)), 0o600))
-	for _, name := range a.Machines() {
-		check(t, os.Remove(a.LogPath(name)))
+	c.each(c.Machines(), c.Kill)
+}
+
+// pack lets a stopped cluster's certificates expire, and makes a fixture of its directory.
+func (c cluster) pack(admin shell, known any, archive string) {
+	t, dir := c.t, c.Path("")
+	admin.run(ok, "renew", dir, "--valid-for", "1s")
+	check(t, os.WriteFile(c.Path(fixtureFacts), must(json.Marshal(known)), 0o600))
+	for _, name := range c.Machines() {
+		check(t, os.Remove(c.LogPath(name)))
 	}
 	tar(t, "-czf", archive, "--owner=0", "--group=0", "--numeric-owner", "-C", dir, ".")
 }
@@ -106,7 +120,7 @@ func (a *author) reshape() {
 	a.cluster = launch(a.t, a.Path(""))
 }
 
-func (a *author) awaitCheckpoint() {
+func awaitCheckpoint() {
 	if *newFixture != "" {
 		time.Sleep(25 * time.Second) // a replica begins one within 20
 	}
@@ -163,6 +177,9 @@ func (a *author) round(name string) {
 		a.note(ledgerlock.Closed, text, must(a.writer.Submit(ctx, late)))
 		a.note(ledgerlock.Closed, text, must(a.writer.Resolve(ctx, object, must(a.writer.NewID(ctx)))))
 	}
+	a.put(a.writer, "site/compressed", []byte(strings.Repeat("interface "+name+"\n mtu 9000\n", 2000)))
+	plain := []byte(strings.Repeat(name, 100))
+	a.note(ledgerlock.Committed, plain, must(a.writer.Put(ctx, "site/compressed", plain, ledgerlock.Uncompressed())))
 }
 
 // cutConn loses all that is written once it is cut.
