@@ -49,4 +49,15 @@ func (c *Client) awaitCluster(ctx context.Context, lacks func(*pb.ClusterStatus)
 	}
 }
 
+// keyringGoal is the keyring in the first status that had one.
+type keyringGoal struct{ goal *pb.KeyringStatus }
+
+// installed takes each status of a wait, and reports whether every shard has that revision of the keyring.
+func (k *keyringGoal) installed(s *pb.ClusterStatus) bool {
+	if k.goal == nil {
+		k.goal = s.Keyring
+	}
+	return k.goal != nil && s.Keyring.GetInstalledRevision() >= k.goal.Revision
+}
+
 var errNoControl = errors.New("the control group does not answer")

@@ -128,12 +128,9 @@ func (c *Client) revokeInMap(ctx context.Context, m *pb.ClusterMap, names []stri
 // awaitRevocations waits until every shard turns back a request that was not checked against a map's revocations,
 // and every node that is well has those.
 func (c *Client) awaitRevocations(ctx context.Context, m *pb.ClusterMap) error {
-	var goal *pb.KeyringStatus
+	var keyring keyringGoal
 	return c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
-		if goal == nil {
-			goal = s.Keyring
-		}
-		if goal == nil || s.Keyring.GetInstalledRevision() < goal.Revision {
+		if !keyring.installed(s) {
 			return errors.New("some shard has not committed it")
 		}
 		if i := slices.IndexFunc(s.Nodes, func(n *pb.NodeStatus) bool {

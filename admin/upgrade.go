@@ -46,12 +46,9 @@ func (c *Client) checkAnchorFolders(ctx context.Context) error {
 
 // awaitShardsLevel waits until every shard has the keyring's present revision, which carries the level in use.
 func (c *Client) awaitShardsLevel(ctx context.Context) error {
-	var goal *pb.KeyringStatus
+	var keyring keyringGoal
 	return c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
-		if goal == nil {
-			goal = s.Keyring
-		}
-		if goal == nil || s.Keyring.GetInstalledRevision() < goal.Revision {
+		if !keyring.installed(s) {
 			return errors.New("the level is in use, but not every shard has started it yet: run this again once all serve")
 		}
 		return nil

@@ -57,20 +57,8 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	cmd.MarkFlagsOneRequired("write", "read", "follow", "role")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		switch given := cmd.Flags().Changed; {
-		case *out == "" || e.KeyFile == "" || given("request") && e.Request == "":
-			return cli.UsageErrorf("a path is empty")
-		case !slices.Contains([]pki.Role{pki.Client, pki.Admin, pki.Operator, pki.Archiver}, e.Role):
-			return cli.UsageErrorf("--role is client, admin, operator or archiver")
-		case (e.Role == pki.Client) != (len(e.Prefixes()) > 0):
-			return cli.UsageErrorf("a client needs --write, --read or --follow, and the other roles take none of those")
-		case given("key-file") && e.Request == "":
-			return cli.UsageErrorf("--key-file goes with --request")
-		case list.Path != "" && e.Request != "" && !strings.Contains(e.Request, enrolment.NamePlace):
-			return cli.UsageErrorf("with --list, --request is a pattern such as 'requests/%s.csr'", enrolment.NamePlace)
-		}
-		if err := checkPlainPrefixes(e.Prefixes()); err != nil {
-			return cli.UsageErrorf("%w", err)
+		if err := checkEnrollFlags(cmd, &e, list.Path != "", *out); err != nil {
+			return err
 		}
 		if e.Admin, err = f.LoadProfile(); err != nil {
 			return err
@@ -92,23 +80,47 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 			}
 		}
 		e.Expires = lifetime.End()
-		secrecy := map[bool]string{true: "a private key", false: "no private key"}[e.Request == ""]
-		if list.Path == "" {
-			if err := e.Save(cmd.Context(), names[0], *out); err != nil {
-				return err
-			}
-			return f.Print(cmd, map[string]any{"name": names[0], "profile": *out},
-				fmt.Sprintf("Wrote the profile of %s to %s. It holds %s.", cli.Quote(names[0]), cli.Quote(*out), secrecy))
-		}
-		written, took, err := cli.ShowProgress(cmd, func(p *enrolment.Progress) error { return e.SaveAll(cmd.Context(), names, *out, p) })
-		if err != nil {
-			return err
-		}
-		kept := len(names) - written
-		return f.Print(cmd, map[string]any{"directory": *out, "written": written, "kept": kept, "seconds": took.Seconds()},
-			fmt.Sprintf("Wrote %d profiles to %s in %s, and kept %d that were there. Each holds %s.", written, cli.Quote(*out), took, kept, secrecy))
+		return saveProfiles(f, cmd, &e, names, list.Path != "", *out)
 	}
 	return cmd
+}
+
+func checkEnrollFlags(cmd *cobra.Command, e *enrolment.Enrolment, listed bool, out string) error {
+	switch given := cmd.Flags().Changed; {
+	case out == "" || e.KeyFile == "" || given("request") && e.Request == "":
+		return cli.UsageErrorf("a path is empty")
+	case !slices.Contains([]pki.Role{pki.Client, pki.Admin, pki.Operator, pki.Archiver}, e.Role):
+		return cli.UsageErrorf("--role is client, admin, operator or archiver")
+	case (e.Role == pki.Client) != (len(e.Prefixes()) > 0):
+		return cli.UsageErrorf("a client needs --write, --read or --follow, and the other roles take none of those")
+	case given("key-file") && e.Request == "":
+		return cli.UsageErrorf("--key-file goes with --request")
+	case listed && e.Request != "" && !strings.Contains(e.Request, enrolment.NamePlace):
+		return cli.UsageErrorf("with --list, --request is a pattern such as 'requests/%s.csr'", enrolment.NamePlace)
+	}
+	if err := checkPlainPrefixes(e.Prefixes()); err != nil {
+		return cli.UsageErrorf("%w", err)
+	}
+	return nil
+}
+
+// saveProfiles writes one profile to a file, or those of a list to a directory, and says so.
+func saveProfiles(f *cli.ClientFlags, cmd *cobra.Command, e *enrolment.Enrolment, names []string, listed bool, out string) error {
+	secrecy := map[bool]string{true: "a private key", false: "no private key"}[e.Request == ""]
+	if !listed {
+		if err := e.Save(cmd.Context(), names[0], out); err != nil {
+			return err
+		}
+		return f.Print(cmd, map[string]any{"name": names[0], "profile": out},
+			fmt.Sprintf("Wrote the profile of %s to %s. It holds %s.", cli.Quote(names[0]), cli.Quote(out), secrecy))
+	}
+	written, took, err := cli.ShowProgress(cmd, func(p *enrolment.Progress) error { return e.SaveAll(cmd.Context(), names, out, p) })
+	if err != nil {
+		return err
+	}
+	kept := len(names) - written
+	return f.Print(cmd, map[string]any{"directory": out, "written": written, "kept": kept, "seconds": took.Seconds()},
+		fmt.Sprintf("Wrote %d profiles to %s in %s, and kept %d that were there. Each holds %s.", written, cli.Quote(out), took, kept, secrecy))
 }
 
 // connect does without the cluster if no node is running, as before its first start.

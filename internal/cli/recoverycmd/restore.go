@@ -23,6 +23,13 @@ and its proofs count nowhere else. Enroll test clients with its admin.toml. It h
 // restoreToken is the layout of the time by which an admin confirms what is missing.
 const restoreToken = "after-20060102T150405Z"
 
+type restoreFlags struct {
+	*sourceFlags
+	layout        *cli.LayoutFlags
+	from, confirm string
+	options       deploy.RestoreOptions
+}
+
 func RestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore --from BACKUP --dir D --root-keys FILE",
@@ -38,98 +45,115 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 ` + lossConsequences,
 		Args: cli.Arguments(),
 	}
-	f, layout := addSourceFlags(cmd), cli.AddMachineFlags(cmd)
-	from := cmd.Flags().String("from", "", cli.FromUsage)
-	var options deploy.RestoreOptions
-	cmd.Flags().StringVar(&options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
-	cmd.Flags().StringVar(&options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the last one known to have been in use)")
-	cmd.Flags().Var(&layout.KeepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
-	cmd.Flags().Var(&layout.KeepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
-	cmd.Flags().BoolVar(&options.Rehearsal, "rehearsal", false, "make a cluster that can't be mistaken for the real one, or harm it")
-	cmd.Flags().BoolVar(&options.OldClusterIsOff, "old-cluster-is-off", false, "state that no machine of the old cluster will ever run again, if its anchors can't be retired")
-	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
+	f := &restoreFlags{sourceFlags: addSourceFlags(cmd), layout: cli.AddMachineFlags(cmd)}
+	cmd.Flags().StringVar(&f.from, "from", "", cli.FromUsage)
+	cmd.Flags().StringVar(&f.options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
+	cmd.Flags().StringVar(&f.options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the last one known to have been in use)")
+	cmd.Flags().Var(&f.layout.KeepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
+	cmd.Flags().Var(&f.layout.KeepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
+	cmd.Flags().BoolVar(&f.options.Rehearsal, "rehearsal", false, "make a cluster that can't be mistaken for the real one, or harm it")
+	cmd.Flags().BoolVar(&f.options.OldClusterIsOff, "old-cluster-is-off", false, "state that no machine of the old cluster will ever run again, if its anchors can't be retired")
+	cmd.Flags().StringVar(&f.confirm, "confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return withRescue(f.ClientFlags, cmd, func(c *cli.Invocation, rescuer *rescue.Admin) error {
-			c.Timer.Stop() // Nothing here waits for a cluster.
-			progress := rescuer.Progress
-			rescuer.Progress = func(step string) { progress(step); c.Timer.Stop() }
-			if f.Piped != nil {
-				return fmt.Errorf("%w, and a restore takes later revocations and settings from beside it: give the path of admin.toml itself", cli.ErrPiped)
-			}
-			profile, err := f.LoadProfile()
-			if err != nil {
-				return err
-			}
-			t, err := layout.Machines(cmd)
-			if err == nil {
-				err = deploy.MustBeFree(layout.AdminProfile())
-			}
-			if err != nil {
-				return err
-			}
-			if cmd.Flags().Changed("contents-retention") {
-				options.ContentsRetention = new(layout.KeepContents.Duration())
-			}
-			if cmd.Flags().Changed("history-retention") {
-				options.HistoryRetention = new(layout.KeepHistory.Duration())
-			}
-			options.Topology, options.Progress = t, showSteps(cmd)
-			source, err := f.open(c.Ctx, *from)
-			if err != nil {
-				return err
-			}
-			manifest, err := source.Load()
-			if err != nil {
-				return err
-			}
-			taken := time.UnixMilli(manifest.TakenMs)
-			token := taken.UTC().Format(restoreToken)
-			// An archive goes on growing beside a rehearsal.
-			shownAt, malformed := time.Parse(restoreToken, *confirm)
-			confirmed := *confirm == token || options.Rehearsal && reportArchive(source) != nil && malformed == nil && shownAt.Before(taken)
-			if confirmed {
-				options.Dir = layout.Dir
-			}
-			r, err := deploy.PrepareRestore(c.Ctx, profile, source, options)
-			if err != nil {
-				return err
-			}
-			defer r.Close()
-			var unended error
-			consequences := rehearsalConsequences
-			if !options.Rehearsal {
-				var planned *pb.ClusterMap
-				if layout.Topology != "" { // It may be the old cluster's, and know of a move.
-					planned = t.ClusterMap()
-				}
-				if err := r.FindOld(c.Ctx, rescuer, planned); err != nil {
-					return err
-				}
-				unended, consequences = r.CheckEnding(), lossConsequences+"\n"+describeEnding(r)+" If this is only practice, add --rehearsal."
-			}
-			if !confirmed {
-				missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago.",
-					cli.Date(taken), time.Since(taken).Round(time.Second))
-				shown := f.Print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": options.Rehearsal, "confirm": token,
-					"parts": reportParts(r), "archive": reportArchive(source), "unreached_anchors": append([]string{}, r.Unreached()...)},
-					missing+describeSalvage(r)+"\n"+describeSource(source, taken)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(layout, t)+"\n\n"+consequences)
-				return errors.Join(shown, r.RootKeyDoubt, unended, cli.Unconfirmed(*confirm, "add --confirm "+token))
-			}
-			if unended != nil {
-				return errors.Join(r.RootKeyDoubt, cli.CodeRefused.Errorf("%w", unended))
-			}
-			r.Access.Origin = pb.NewAct("restored_from", *from, "whole_until", cli.Date(taken))
-			if err := r.Write(c.Ctx, t); err != nil {
-				return err
-			}
-			if r.Access.NeedsConfirmation() && !options.Rehearsal {
-				cli.Note(cmd, "%s", confirmationNeeded(r.Access))
-			}
-			return layout.Report(cmd, f.ClientFlags, t)
-		})
+		return withRescue(f.ClientFlags, cmd, func(c *cli.Invocation, rescuer *rescue.Admin) error { return f.restore(cmd, c, rescuer) })
 	}
 	return advisingOnDamage(cmd)
+}
+
+// restore shows what a restore would do, or does it if that has been confirmed.
+func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *rescue.Admin) error {
+	c.Timer.Stop() // Nothing here waits for a cluster.
+	progress := rescuer.Progress
+	rescuer.Progress = func(step string) { progress(step); c.Timer.Stop() }
+	if f.Piped != nil {
+		return fmt.Errorf("%w, and a restore takes later revocations and settings from beside it: give the path of admin.toml itself", cli.ErrPiped)
+	}
+	profile, err := f.LoadProfile()
+	if err != nil {
+		return err
+	}
+	t, err := f.layout.Machines(cmd)
+	if err == nil {
+		err = deploy.MustBeFree(f.layout.AdminProfile())
+	}
+	if err != nil {
+		return err
+	}
+	if cmd.Flags().Changed("contents-retention") {
+		f.options.ContentsRetention = new(f.layout.KeepContents.Duration())
+	}
+	if cmd.Flags().Changed("history-retention") {
+		f.options.HistoryRetention = new(f.layout.KeepHistory.Duration())
+	}
+	f.options.Topology, f.options.Progress = t, showSteps(cmd)
+	source, err := f.open(c.Ctx, f.from)
+	if err != nil {
+		return err
+	}
+	manifest, err := source.Load()
+	if err != nil {
+		return err
+	}
+	taken := time.UnixMilli(manifest.TakenMs)
+	confirmed := f.confirms(source, taken)
+	if confirmed {
+		f.options.Dir = f.layout.Dir
+	}
+	r, err := deploy.PrepareRestore(c.Ctx, profile, source, f.options)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	var unended error
+	if !f.options.Rehearsal {
+		var planned *pb.ClusterMap
+		if f.layout.Topology != "" { // It may be the old cluster's, and know of a move.
+			planned = t.ClusterMap()
+		}
+		if err := r.FindOld(c.Ctx, rescuer, planned); err != nil {
+			return err
+		}
+		unended = r.CheckEnding()
+	}
+	if !confirmed {
+		return f.preview(cmd, r, source, taken, unended)
+	}
+	if unended != nil {
+		return errors.Join(r.RootKeyDoubt, cli.CodeRefused.Errorf("%w", unended))
+	}
+	r.Access.Origin = pb.NewAct("restored_from", f.from, "whole_until", cli.Date(taken))
+	if err := r.Write(c.Ctx, t); err != nil {
+		return err
+	}
+	if r.Access.NeedsConfirmation() && !f.options.Rehearsal {
+		cli.Note(cmd, "%s", confirmationNeeded(r.Access))
+	}
+	return f.layout.Report(cmd, f.ClientFlags, t)
+}
+
+// confirms reports whether --confirm has the token of a source that is whole until a time.
+func (f *restoreFlags) confirms(source rescue.Source, taken time.Time) bool {
+	if f.confirm == taken.UTC().Format(restoreToken) {
+		return true
+	}
+	// An archive goes on growing beside a rehearsal.
+	shownAt, malformed := time.Parse(restoreToken, f.confirm)
+	return f.options.Rehearsal && reportArchive(source) != nil && malformed == nil && shownAt.Before(taken)
+}
+
+// preview prints what is missing, and returns the error that asks for the token. Unended is why the old cluster can't be ended, or nil.
+func (f *restoreFlags) preview(cmd *cobra.Command, r *deploy.Restore, source rescue.Source, taken time.Time, unended error) error {
+	token, consequences := taken.UTC().Format(restoreToken), rehearsalConsequences
+	if !f.options.Rehearsal {
+		consequences = lossConsequences + "\n" + describeEnding(r) + " If this is only practice, add --rehearsal."
+	}
+	missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago.",
+		cli.Date(taken), time.Since(taken).Round(time.Second))
+	shown := f.Print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": f.options.Rehearsal, "confirm": token,
+		"parts": reportParts(r), "archive": reportArchive(source), "unreached_anchors": append([]string{}, r.Unreached()...)},
+		missing+describeSalvage(r)+"\n"+describeSource(source, taken)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(f.layout, f.options.Topology)+"\n\n"+consequences)
+	return errors.Join(shown, r.RootKeyDoubt, unended, cli.Unconfirmed(f.confirm, "add --confirm "+token))
 }
 
 // describeEnding says what becomes of the old cluster.

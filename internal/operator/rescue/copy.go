@@ -45,6 +45,8 @@ func (a *Admin) newCopier(dir backup.Place, start view, shard uint32, from *pb.S
 // sourceError is one replica's failure. Another may do.
 type sourceError struct{ error }
 
+func (o offer) failed(err error) error { return sourceError{fmt.Errorf("%s: %w", o, err)} }
+
 // ending is the committed entries that follow a source's own, from any replica's log.
 type ending struct {
 	entries  []*pb.Transfer_Entry
@@ -56,26 +58,25 @@ type ending struct {
 // been replaced by one that closed its IDs, and must never be applied. Damaged contents fail the copy, unless there are others to mend them with.
 func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, others *mender, end ending) (*pb.Part, error) {
 	part := c.part
-	failed := func(err error) error { return sourceError{fmt.Errorf("%s: %w", source, err)} }
 	request := &pb.TransferRequest{Promise: committedTo(part.Shard.Id, committed), Unhurried: true, OwnRate: true, Aside: source.Aside, PastDamage: others != nil}
 	if source.Bequest {
 		request = asHeir(request, part.Shard)
 	}
 	first, log, err := c.ask(ctx, source.node, request)
 	if err != nil {
-		return nil, failed(err)
+		return nil, source.failed(err)
 	}
 	p := &stream{Admin: c.Admin, peer: first, source: source, request: request, log: log, heads: end.heads, lentTo: c.lentTo, scavenges: c.holesBeyond != nil}
 	p.lenders = slices.DeleteFunc(slices.Clone(c.lenders), func(o offer) bool { return o == source })
 	defer func() { p.close() }()
 	if log.Commit < committed {
-		return nil, failed(errors.New("it is behind"))
+		return nil, source.failed(errors.New("it is behind"))
 	}
 	c.begun[source.String()]++
 	before := c.before
 	if part.RemadeHeads = end.heads != nil && !end.heads.exact; end.heads != nil {
 		if log.Commit, before = log.StoreIndex, end.heads.before; log.StoreIndex != source.StoreIndex {
-			return nil, failed(errors.New("its store has changed"))
+			return nil, source.failed(errors.New("its store has changed"))
 		}
 	}
 	rest := slices.DeleteFunc(slices.Clone(end.entries), func(e *pb.Transfer_Entry) bool { return e.Index <= log.Commit })
@@ -86,40 +87,12 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	// The term of the last entry is in the manifest only, since it is not known yet.
 	part.Log, part.Inferred = &pb.Offer{Commit: last, LastIndex: last, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}, last-min(max(log.Commit, end.recorded), last)
 	part.Log.Bequest = log.Bequest // A replica that is seeded with it then adds its founders.
-	term, values, hasMissing := log.StoreTerm, map[string][]byte{}, false
-	receive := func(frame *pb.Transfer) error {
-		if err := p.next(ctx, frame); err != nil {
-			return failed(err)
-		}
-		switch {
-		case frame.Damaged:
-			c.damaged[source.node.Id] = true
-			return failed(errors.New("its store is damaged"))
-		case others != nil:
-			others.mend(ctx, frame.Rows)
-			p.alive()
-		}
-		frame.Entries = slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > log.Commit })
-		for _, row := range frame.Rows {
-			if !holdsRetiredKeys(row) {
-				store.NoteValue(values, row)
-			}
-		}
-		hasMissing = hasMissing || store.HasMissing(frame.Rows)
-		if rest := c.traffic.received(p.Received(), c.Runtime.Elapsed()); rest > 0 {
-			host.Sleep(ctx, c.Runtime, rest)
-		}
-		// Copying the same again and again must not put off the time-out for ever.
-		if c.begun[source.String()] <= silentLooks || others != nil {
-			c.Progress(c.traffic.String())
-		}
-		return nil
-	}
+	term, got := log.StoreTerm, reception{copier: c, source: source, stream: p, others: others, commit: log.Commit, values: map[string][]byte{}}
 	received := false
 	saved, err := backup.SavePart(c.dir, c.name, part, func(frame *pb.Transfer) error {
 		if received {
 			frame.Entries, rest = rest[:1], rest[1:]
-		} else if err := receive(frame); err != nil {
+		} else if err := got.receive(ctx, frame); err != nil {
 			return err
 		}
 		received = received || frame.End
@@ -133,15 +106,8 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 		return nil, err
 	}
 	c.replaced = true
-	if s := ledger.StateIn(values); s != nil && part.Shard.Parent != 0 && s.First < part.Shard.First {
-		return nil, failed(errors.New("its store is from before the split"))
-	} else if s != nil && s.Last < part.Shard.Last {
-		if s.Heir == 0 {
-			return nil, errReshaped
-		}
-		if c.start.Map.Shard(s.Heir) == nil {
-			saved.Unread = append(saved.Unread, fmt.Sprintf("shard %d, which has been split from it, and which the map lacks", s.Heir))
-		}
+	if err := got.checkRange(saved); err != nil {
+		return nil, err
 	}
 	if part.RemadeHeads && before != 0 {
 		saved.Unread = append(saved.Unread, fmt.Sprintf("its log from entry %d on, which names an object whose head is damaged on %s", before, source))
@@ -149,10 +115,67 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	if part.RemadeHeads && len(p.holes) > 0 {
 		saved.Unread = append(saved.Unread, fmt.Sprintf("%s: some heads are damaged too, so their objects may lack further versions among the damaged records", source))
 	}
-	c.lacks, c.lastKept = others != nil && others.lacks, store.LastKept(values, nil)
-	saved.Holes, saved.HasMissing = p.holes, hasMissing
+	c.lacks, c.lastKept = others != nil && others.lacks, store.LastKept(got.values, nil)
+	saved.Holes, saved.HasMissing = p.holes, got.hasMissing
 	saved.Log.LastTerm, saved.Unread = term, slices.Concat(saved.Unread, others.unread(), p.unread())
 	return markPassedOver(c.dir, c.name, saved, p.passedOver, func() { c.Progress(fmt.Sprintf("shard %d: marking its damaged contents", part.Shard.Id)) })
+}
+
+// reception is what one copy has read from its source so far.
+type reception struct {
+	*copier
+	source offer
+	stream *stream
+	others *mender // This may be nil.
+	commit uint64  // Later entries are left out.
+
+	values     map[string][]byte
+	hasMissing bool
+}
+
+// receive reads the next frame, mends its contents, and keeps to the backup's rate.
+func (r *reception) receive(ctx context.Context, frame *pb.Transfer) error {
+	if err := r.stream.next(ctx, frame); err != nil {
+		return r.source.failed(err)
+	}
+	switch {
+	case frame.Damaged:
+		r.damaged[r.source.node.Id] = true
+		return r.source.failed(errors.New("its store is damaged"))
+	case r.others != nil:
+		r.others.mend(ctx, frame.Rows)
+		r.stream.alive()
+	}
+	frame.Entries = slices.DeleteFunc(frame.Entries, func(e *pb.Transfer_Entry) bool { return e.Index > r.commit })
+	for _, row := range frame.Rows {
+		if !holdsRetiredKeys(row) {
+			store.NoteValue(r.values, row)
+		}
+	}
+	r.hasMissing = r.hasMissing || store.HasMissing(frame.Rows)
+	if rest := r.traffic.received(r.stream.Received(), r.Runtime.Elapsed()); rest > 0 {
+		host.Sleep(ctx, r.Runtime, rest)
+	}
+	// Copying the same again and again must not put off the time-out for ever.
+	if r.begun[r.source.String()] <= silentLooks || r.others != nil {
+		r.Progress(r.traffic.String())
+	}
+	return nil
+}
+
+// checkRange compares the hashes that the store's values say it has with those of the part.
+func (r *reception) checkRange(saved *pb.Part) error {
+	if s := ledger.StateIn(r.values); s != nil && r.part.Shard.Parent != 0 && s.First < r.part.Shard.First {
+		return r.source.failed(errors.New("its store is from before the split"))
+	} else if s != nil && s.Last < r.part.Shard.Last {
+		if s.Heir == 0 {
+			return errReshaped
+		}
+		if r.start.Map.Shard(s.Heir) == nil {
+			saved.Unread = append(saved.Unread, fmt.Sprintf("shard %d, which has been split from it, and which the map lacks", s.Heir))
+		}
+	}
+	return nil
 }
 
 // saveNothing writes the file of a shard of which nothing could be read.

@@ -72,18 +72,8 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		return nil, err
 	}
 	lost, newShard := v.Map.Shard(shard), successor(v.Map, shard)
-	switch child := v.Map.UninitializedChild(shard); {
-	case !v.shard(control.Group).GetServing():
-		return nil, errors.New("the control group does not serve. If it is lost, restore the whole cluster: " +
-			"take what is left with `backup create DIR --salvage`, and then see `restore --help`")
-	case lost == nil && newShard == nil:
-		return nil, fmt.Errorf("there is no shard %d", shard)
-	case v.shard(shard).GetServing():
-		return nil, fmt.Errorf("shard %d serves, so it knows of no loss", shard)
-	case lost.GetUnborn() && !v.shard(lost.Parent).GetServing():
-		return nil, fmt.Errorf("shard %d is still being split from shard %d, which does not serve either", shard, lost.Parent)
-	case child != nil && v.shard(child.Id).GetServing():
-		return nil, fmt.Errorf("the split of shard %d is about to end: try again", shard)
+	if err := v.checkLost(shard); err != nil {
+		return nil, err
 	}
 	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Backup: b, Begun: lost == nil, source: earlier.source, planned: v.Map, copied: map[uint32]uint64{}}
 	target := cmp.Or(lost, newShard)
@@ -126,22 +116,7 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		p.Unborn = true
 		p.endSplit = &pb.MapChange{IfVersion: &v.Map.Version, Settle: &pb.MapChange_Settle{Shard: shard, Version: lost.Version}}
 	}
-	if offers = a.withAsides(ctx, v, lost, offers); len(offers) > 0 {
-		p.Promised = offers[0].Commit // It may be a former replica's.
-	}
-	for _, m := range lost.Members {
-		status := v.replica(m.Node, shard)
-		r := Replica{Node: v.Map.Node(m.Node).GetName(), Problem: cmp.Or(status.GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem())}
-		for _, o := range offers {
-			if o.node.Id == m.Node {
-				r.Committed, p.Promised = max(r.Committed, o.Commit), max(p.Promised, o.LastIndex, o.Unkept.GetLastIndex())
-			}
-		}
-		if last := p.Part.Log.LastIndex; p.Part.Halted && p.Part.LogOf().Id == shard {
-			r.Committed, p.Promised = min(r.Committed, last), min(p.Promised, last)
-		}
-		p.Replicas = append(p.Replicas, r)
-	}
+	p.describeReplicas(v, lost, a.withAsides(ctx, v, lost, offers))
 	if p.Part.NeedsLevel2() {
 		if err := v.Map.RequireLevel(2); err != nil {
 			return nil, fmt.Errorf("the backup lacks some records, and %w. Or restore the whole cluster", err)
@@ -149,6 +124,44 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	}
 	p.change, err = replacement(v, lost, p, v.halted(lost))
 	return p, err
+}
+
+// checkLost fails if the status shows that the loss of a shard can't be accepted now.
+func (v view) checkLost(shard uint32) error {
+	switch lost, child := v.Map.Shard(shard), v.Map.UninitializedChild(shard); {
+	case !v.shard(control.Group).GetServing():
+		return errors.New("the control group does not serve. If it is lost, restore the whole cluster: " +
+			"take what is left with `backup create DIR --salvage`, and then see `restore --help`")
+	case lost == nil && successor(v.Map, shard) == nil:
+		return fmt.Errorf("there is no shard %d", shard)
+	case v.shard(shard).GetServing():
+		return fmt.Errorf("shard %d serves, so it knows of no loss", shard)
+	case lost.GetUnborn() && !v.shard(lost.Parent).GetServing():
+		return fmt.Errorf("shard %d is still being split from shard %d, which does not serve either", shard, lost.Parent)
+	case child != nil && v.shard(child.Id).GetServing():
+		return fmt.Errorf("the split of shard %d is about to end: try again", shard)
+	}
+	return nil
+}
+
+// describeReplicas notes how far the offers of a lost shard's replicas reach.
+func (p *Plan) describeReplicas(v view, lost *pb.ShardInfo, offers []offer) {
+	if len(offers) > 0 {
+		p.Promised = offers[0].Commit // It may be a former replica's.
+	}
+	for _, m := range lost.Members {
+		status := v.replica(m.Node, p.Shard)
+		r := Replica{Node: v.Map.Node(m.Node).GetName(), Problem: cmp.Or(status.GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem())}
+		for _, o := range offers {
+			if o.node.Id == m.Node {
+				r.Committed, p.Promised = max(r.Committed, o.Commit), max(p.Promised, o.LastIndex, o.Unkept.GetLastIndex())
+			}
+		}
+		if last := p.Part.Log.LastIndex; p.Part.Halted && p.Part.LogOf().Id == p.Shard {
+			r.Committed, p.Promised = min(r.Committed, last), min(p.Promised, last)
+		}
+		p.Replicas = append(p.Replicas, r)
+	}
 }
 
 func errUncovered(shard *pb.ShardInfo) error {

@@ -51,7 +51,7 @@ func (p *Peer) Opening() bool {
 
 // silent reports whether a ping has gone unanswered for so long that another node may lead by now.
 func (p *Peer) silent(now time.Duration) bool {
-	return p.requests.pinged && now-p.requests.heard > p.env.Timeout()/2
+	return p.requests.wait == awaitsPong && now-p.requests.heard > p.env.Timeout()/2
 }
 
 // recall takes back the calls that wait for a silent peer, if the link is broken or abandon says so. The others stay, since the peer or its link
@@ -130,10 +130,12 @@ func (p *Peer) receiveReplies(conn *transport.Conn) error {
 		p.mu.Lock()
 		c := p.forwarded[reply.Tag]
 		delete(p.forwarded, reply.Tag)
-		if p.slowLinks > 0 && c != nil && !p.requests.pinged && max(c.Size, reply.SizeVT()) > largeFrame {
+		if p.slowLinks > 0 && c != nil && p.requests.wait != awaitsPong && max(c.Size, reply.SizeVT()) > largeFrame {
 			p.slowLinks = 0
 		}
-		p.requests.owed, p.requests.pinged, p.requests.heard = len(p.forwarded) > 0, false, e.Runtime.Elapsed()
+		if p.requests.wait, p.requests.heard = awaitsNothing, e.Runtime.Elapsed(); len(p.forwarded) > 0 {
+			p.requests.wait = awaitsAnswer
+		}
 		p.answered = p.requests.heard
 		p.mu.Unlock()
 		if c != nil {

@@ -24,7 +24,7 @@ func TestEachShardOfASilentPeerIsDoubtedOnceAndOnlyAbandonedCallsAreRecalled(t *
 			}
 			return fmt.Sprint(shards, doubted)
 		}
-		p.requests.pinged, p.requests.heard = true, r.Runtime.Elapsed()
+		p.requests.wait, p.requests.heard = awaitsPong, r.Runtime.Elapsed()
 		must.Equal(t, recall(1), "[] []")
 		r.Sleep(r.Timeout())
 		must.Equal(t, recall(0), "[] [1 2]")

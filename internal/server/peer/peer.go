@@ -62,10 +62,20 @@ type link struct {
 	notYet  time.Duration   // No dial starts until then. It is 0 until the first goroutine has ended.
 	greeted bool            // The peer's Hello has come back on conn. Only the link for Raft notes that.
 	pongs   int             // The peer has yet to answer this many pings on conn. Only the link for Raft counts them.
-	// While the peer owes an answer, it is pinged, and given up if it stays silent since heard.
-	owed, pinged bool
-	heard        time.Duration
+	wait    waitState
+	heard   time.Duration // The peer's silence counts from then.
 }
+
+// waitState is what a link waits for. An answer from the peer ends the wait.
+type waitState byte
+
+const (
+	awaitsNothing waitState = iota
+	// awaitsAnswer means that the peer owes one. It is pinged if it stays silent.
+	awaitsAnswer
+	// awaitsPong means that it has been pinged. The link is given up if it stays silent.
+	awaitsPong
+)
 
 const (
 	redialPause = 20 * time.Millisecond
@@ -133,8 +143,8 @@ func (p *Peer) AnsweredWithin(d time.Duration) bool {
 }
 
 func (l *link) expect(now time.Duration) {
-	if !l.owed {
-		l.owed, l.heard = true, now
+	if l.wait == awaitsNothing {
+		l.wait, l.heard = awaitsAnswer, now
 	}
 }
 
@@ -150,16 +160,16 @@ func (p *Peer) CheckSilence(abandon func(*frontend.Call) bool) (recalled []*fron
 	}
 	for _, l := range []*link{&p.raft, &p.requests} {
 		switch silence := now - l.heard; {
-		case l.conn == nil || !l.owed:
-		case silence > e.Timeout()/2 && !l.pinged:
+		case l.conn == nil || l.wait == awaitsNothing:
+		case silence > e.Timeout()/2 && l.wait == awaitsAnswer:
 			// The time-out runs from the ping, so that this node's own pause doesn't count against the peer.
-			if l.pinged, l.heard = true, now; l == &p.raft {
+			if l.wait, l.heard = awaitsPong, now; l == &p.raft {
 				l.pongs++
 				l.conn.SendParts()
 			} else {
 				l.conn.Send(&pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
 			}
-		case l.pinged && silence > 3*e.Timeout() && p.givesUp(l, silence, 3*e.Timeout()):
+		case l.wait == awaitsPong && silence > 3*e.Timeout() && p.givesUp(l, silence, 3*e.Timeout()):
 			l.conn.Abandon(errSilent)
 		}
 	}
@@ -217,7 +227,7 @@ func (p *Peer) raftAnswered(onOwnConn bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.raft.greeted = p.raft.greeted || onOwnConn; p.raft.greeted {
-		p.raft.owed, p.raft.pinged, p.answered = false, false, p.env.Runtime.Elapsed()
+		p.raft.wait, p.answered = awaitsNothing, p.env.Runtime.Elapsed()
 	}
 }
 

@@ -141,11 +141,7 @@ func (a *applier) applyQueued(ctx context.Context) error {
 	for len(a.committed) > 0 && !a.midEntry() {
 		e := a.committed[0]
 		a.committed = a.committed[1:]
-		err := a.applyAny(e)
-		if errors.Is(err, ErrNeedsDisk) {
-			a.finishInBackground(ctx)
-		} else if err != nil {
-			a.applying = applyFailed
+		if err := a.follow(ctx, a.applyAny(e)); err != nil {
 			return err
 		}
 	}
@@ -198,15 +194,23 @@ func (a *applier) answerReads(ctx context.Context) error {
 			break
 		}
 		a.entry = Entry{Index: applied, TimeMillis: a.Runtime.Now().UnixMilli(), Requests: a.entry.Requests[:0], Calls: calls}
-		err := a.machine.Apply(&a.entry)
-		if errors.Is(err, ErrNeedsDisk) {
-			a.finishInBackground(ctx)
-		} else if err != nil {
-			a.applying = applyFailed
+		if err := a.follow(ctx, a.machine.Apply(&a.entry)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// follow takes the outcome of beginning an entry, and returns it if the member must leave its group.
+func (a *applier) follow(ctx context.Context, outcome error) error {
+	if errors.Is(outcome, ErrNeedsDisk) {
+		a.finishInBackground(ctx)
+		return nil
+	}
+	if outcome != nil {
+		a.applying = applyFailed
+	}
+	return outcome
 }
 
 func (a *applier) finishInBackground(ctx context.Context) {

@@ -121,38 +121,15 @@ func (r *repairer) repair(ctx context.Context, promise *pb.Promise, leader uint3
 		if adopted, err := r.repairFromSeed(ctx); adopted || err != nil {
 			return err
 		}
-		var missing []string
-		metDamage := false
 		before := r.importing.Progress()
-		peers := r.sources(leader)
-		for i, node := range append(peers, r.parents()...) {
-			var err error
-			switch {
-			case i >= len(peers):
-				err = r.inherit(ctx, node)
-			case node == pb.NodeOf(r.id) && metDamage && !r.pastDamage: // Its own log would leave it as far behind.
-				continue
-			case node == pb.NodeOf(r.id):
-				err = r.replica.repairFromSelf()
-			default:
-				err = r.copyFrom(ctx, node)
-			}
-			if err == nil && r.replica.uninitialized() {
-				err = sourceError{errUninitialized}
-			}
-			if !errors.As(err, new(sourceError)) {
-				if err == nil {
-					r.Logger.Info("adopted a log", "from_node", node, "promised_index", r.promise.LastIndex)
-				}
-				return err
-			}
-			metDamage = metDamage || errors.Is(err, sourceError{errSourceDamaged})
-			missing = append(missing, fmt.Sprintf("node %d: %v", node, err))
+		adopted, failures, err := r.tryLogs(ctx, leader)
+		if adopted || err != nil {
+			return err
 		}
 		if r.importing.Progress() != before {
 			continue // A peer that broke off may have what follows.
 		}
-		if r.pastDamage = metDamage && !r.pastDamage; r.pastDamage {
+		if r.pastDamage = failures.metDamage && !r.pastDamage; r.pastDamage {
 			continue // Contents that no source has must not keep it from all the rest.
 		}
 		if began := r.Runtime.Elapsed(); began >= nextSplice {
@@ -168,20 +145,62 @@ func (r *repairer) repair(ctx context.Context, promise *pb.Promise, leader uint3
 			nextSplice = 0
 			continue
 		}
-		r.unkept.Store(r.promise)
-		problem := fmt.Sprintf("stale: it promised entry %d of term %d, and finds no log that has it (%s)",
-			r.promise.LastIndex, r.promise.LastTerm, strings.Join(missing, "; "))
-		if r.promise.Stamp == nil {
-			r.setProblem(fmt.Sprintf("new: it finds no peer to copy yet (%s)", strings.Join(missing, "; ")))
-		} else if r.setProblem(problem) {
-			r.Logger.Warn("cannot repair yet", "problem", problem)
-		}
+		r.reportNoLog(failures)
 		if !host.Sleep(ctx, r.Runtime, host.Jitter(repairPause)) {
 			return ctx.Err()
 		}
 		if err := r.quarantine.reinstateIfBetter(); err != nil {
 			return err
 		}
+	}
+}
+
+// sourceFailures is why no source has given the replica a log.
+type sourceFailures struct {
+	reasons   []string
+	metDamage bool // Some source's store is damaged.
+}
+
+// tryLogs asks each source for its log in turn, until the replica has adopted one.
+func (r *repairer) tryLogs(ctx context.Context, leader uint32) (adopted bool, failures sourceFailures, _ error) {
+	peers := r.sources(leader)
+	for i, node := range append(peers, r.parents()...) {
+		var err error
+		switch {
+		case i >= len(peers):
+			err = r.inherit(ctx, node)
+		case node == pb.NodeOf(r.id) && failures.metDamage && !r.pastDamage: // Its own log would leave it as far behind.
+			continue
+		case node == pb.NodeOf(r.id):
+			err = r.replica.repairFromSelf()
+		default:
+			err = r.copyFrom(ctx, node)
+		}
+		if err == nil && r.replica.uninitialized() {
+			err = sourceError{errUninitialized}
+		}
+		if !errors.As(err, new(sourceError)) {
+			if err == nil {
+				r.Logger.Info("adopted a log", "from_node", node, "promised_index", r.promise.LastIndex)
+			}
+			return err == nil, failures, err
+		}
+		failures.metDamage = failures.metDamage || errors.Is(err, sourceError{errSourceDamaged})
+		failures.reasons = append(failures.reasons, fmt.Sprintf("node %d: %v", node, err))
+	}
+	return false, failures, nil
+}
+
+// reportNoLog tells the status, the node's log and any peer that asks that the promise can't be kept yet.
+func (r *repairer) reportNoLog(failures sourceFailures) {
+	reasons := strings.Join(failures.reasons, "; ")
+	r.unkept.Store(r.promise)
+	problem := fmt.Sprintf("stale: it promised entry %d of term %d, and finds no log that has it (%s)",
+		r.promise.LastIndex, r.promise.LastTerm, reasons)
+	if r.promise.Stamp == nil {
+		r.setProblem(fmt.Sprintf("new: it finds no peer to copy yet (%s)", reasons))
+	} else if r.setProblem(problem) {
+		r.Logger.Warn("cannot repair yet", "problem", problem)
 	}
 }
 

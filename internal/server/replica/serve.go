@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -90,19 +92,25 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 			}
 			err = send(frame)
 		}
-		entries = entries[min(max(request.Applied, log.StoreIndex)-log.StoreIndex, uint64(len(entries))):]
-		for err == nil && len(entries) > 0 {
-			var frame pb.Transfer
-			for _, e := range entries[:fitting(entries, transferFrame)] {
-				frame.Entries = append(frame.Entries, toTransfer(e))
-			}
-			entries, err = entries[len(frame.Entries):], send(&frame)
+		if err == nil {
+			err = sendEntries(entries[min(max(request.Applied, log.StoreIndex)-log.StoreIndex, uint64(len(entries))):], send)
 		}
 	}
 	if err != nil {
 		return err
 	}
 	return sendLast(conn, &pb.Transfer{End: true})
+}
+
+func sendEntries(entries []*raftpb.Entry, send func(*pb.Transfer) error) (err error) {
+	for err == nil && len(entries) > 0 {
+		var frame pb.Transfer
+		for _, e := range entries[:fitting(entries, transferFrame)] {
+			frame.Entries = append(frame.Entries, toTransfer(e))
+		}
+		entries, err = entries[len(frame.Entries):], send(&frame)
+	}
+	return err
 }
 
 // prepareCut does what a request for a transfer needs done before the cut.

@@ -69,7 +69,7 @@ func (h *Hub) follow(g *group) {
 		f.confirmed, f.trouble = h.Runtime.Elapsed(), nil
 	}
 	h.lastID++
-	g.feed, g.id, g.sent, g.moved, g.reading = f, h.lastID, false, false, false
+	g.feed, g.id, g.state = f, h.lastID, groupPending
 	if s := f.subscription; sparse(len(f.groups), len(s.add)) { // Watches come and go faster than the leader is told.
 		s.add = slices.DeleteFunc(s.add, func(id uint64) bool { return f.groups[id] == nil })
 	}
@@ -80,7 +80,7 @@ func (h *Hub) follow(g *group) {
 // forget takes a group out. The leader hears of that with the next change or confirmation.
 func (f *feed) forget(g *group) {
 	delete(f.groups, g.id)
-	if g.feed = nil; g.sent && !g.moved {
+	if g.feed = nil; g.state == groupRegistered {
 		f.subscription.remove = append(f.subscription.remove, g.id)
 	}
 }
@@ -180,9 +180,9 @@ func (f *feed) change(s *subscription) {
 	removed := min(len(s.remove), 8*maxInterests)
 	follow := &pb.Follow{Remove: s.remove[:removed:removed]}
 	for s.remove = s.remove[removed:]; len(s.add) > 0 && len(follow.Add) < maxInterests; s.add = s.add[1:] {
-		if g := f.groups[s.add[0]]; g != nil && !g.moved {
+		if g := f.groups[s.add[0]]; g != nil && g.state < groupQueued {
 			head := g.head.Message()
-			g.sent = true
+			g.state = groupRegistered
 			follow.Add = append(follow.Add, &pb.Follow_Interest{Id: g.id, Object: g.object, Version: head.Version, Hash: head.Hash})
 		}
 	}
@@ -199,8 +199,8 @@ func (f *feed) await(s *subscription) {
 			f.confirmed, f.trouble = f.hub.Runtime.Elapsed(), nil
 		}
 		for _, id := range followed.Moved {
-			if g := f.groups[id]; g != nil && !g.moved {
-				g.moved = true
+			if g := f.groups[id]; g != nil && g.state < groupQueued {
+				g.state = groupQueued
 				f.queueRead(g)
 			}
 		}
@@ -213,7 +213,7 @@ func (f *feed) fetch(q *queue, g *group) {
 	if q.charged > 0 && g.contents && charge*roomFactor < largeGuess {
 		read.GetRead().Room = uint32(charge * roomFactor)
 	}
-	g.reading = true
+	g.state = groupReading
 	f.fetching++
 	f.charge(q, charge)
 	f.ask(h.forWatchers(read), func(reply *pb.Reply) {
@@ -224,7 +224,7 @@ func (f *feed) fetch(q *queue, g *group) {
 			return
 		}
 		if reply.LackedRoom(read.GetRead()) {
-			g.large, g.reading, q.share.guess = true, false, max(q.share.guess, largeGuess)
+			g.large, g.state, q.share.guess = true, groupQueued, max(q.share.guess, largeGuess)
 			q.groups = slices.Insert(q.groups, 0, g)
 			return
 		}

@@ -93,11 +93,24 @@ type group struct {
 	watchers []*watcher
 	feed     *feed  // This is nil once the group has ended.
 	id       uint64 // This names it in that feed.
-	sent     bool   // The leader has been told of it.
-	moved    bool   // Its read is under way, or waits for its turn.
-	reading  bool   // Its read has been started.
-	large    bool   // Its news has not fitted the room that a read had.
+	state    groupState
+	large    bool // Its news has not fitted the room that a read had.
 }
+
+// groupState is how far a group has come in its feed. It rises, except that a read which lacked room is queued again,
+// and that a group starts again when it joins a feed. The leader holds an interest only for a group that is registered.
+type groupState byte
+
+const (
+	// groupPending means that the leader has yet to be told of the group.
+	groupPending groupState = iota
+	// groupRegistered means that it has been told.
+	groupRegistered
+	// groupQueued means that it has reported a new head, and the group's read waits for its turn.
+	groupQueued
+	// groupReading means that the read has been started.
+	groupReading
+)
 
 type watcher struct {
 	conn  *Conn

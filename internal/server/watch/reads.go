@@ -39,7 +39,7 @@ type queue struct {
 }
 
 // unread reports whether a group waits for its read in this feed.
-func (f *feed) unread(g *group) bool { return g.feed == f && g.moved && !g.reading }
+func (f *feed) unread(g *group) bool { return g.feed == f && g.state == groupQueued }
 
 // queueRead has a group that has moved wait in the shortest queue that any of its watchers has.
 func (f *feed) queueRead(g *group) {
