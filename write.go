@@ -106,7 +106,7 @@ func (w *op) compute(ctx context.Context) error {
 	}
 	w.expected = current.Head()
 	start := w.began
-	if w.turn.Taken { // The read has waited in line.
+	if w.turn.Taken { // The read has waited in the queue.
 		start = w.rt.Elapsed()
 	}
 	if w.update.contents, w.cause = w.update.next(current); w.cause == nil {

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A slowed call was turned away, and what was repaid went to whichever came next. A caller that had just been served came back without a pause.
 
-**Fix.** The leader remembers the order of each client's waiting calls, and admits one when what has been repaid covers it and those ahead of it (`internal/server/quota/line.go`). It still holds no call.
+**Fix.** The leader remembers the order of each client's waiting calls, and admits one when what has been repaid covers it and those ahead of it (`internal/server/quota/queue.go`). It still holds no call.
 
 **Test.** `quota.TestCallersWithoutAnOverdraftAreServedInTurn` and `quota.TestAbandonedCallsHoldNoPlaceForLong`. On real processes, built to start with the allowance spent, 34 of 303 such resolves timed out before. Now none of 268 did, and the longest took 8.3 s.
 

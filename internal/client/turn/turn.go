@@ -15,7 +15,7 @@ const (
 	turnSlack = 200 * time.Millisecond
 	// One round trip is enough, but a proxy that answers TCP's handshake itself makes it seem half as long.
 	turnRoundTrips = 2
-	// The time that a call has left must hold a wait in line, a refusal, its own turn and the answer.
+	// The time that a call has left must hold a wait in the queue, a refusal, its own turn and the answer.
 	turnsPerDeadline = 4
 )
 

@@ -57,12 +57,12 @@ type limits struct {
 }
 
 // Of returns a client's quota on a node.
-func (l *Limits) Of(name string, m *pb.ClusterMap, node uint32, disk int64) pb.Quota {
-	known := l.latest.Load()
+func (q *Limits) Of(name string, m *pb.ClusterMap, node uint32, disk int64) pb.Quota {
+	known := q.latest.Load()
 	if known == nil || known.from != m || known.disk != disk {
 		byName := m.Quotas()
 		known = &limits{m, disk, byName[""].Or(m.DefaultQuota(node, disk)), byName}
-		l.latest.Store(known)
+		q.latest.Store(known)
 	}
 	return known.byName[name].Or(known.general)
 }
@@ -96,7 +96,7 @@ type account struct {
 	overdrawn    float64       // Its small calls have taken this much beyond the allowance.
 	at           time.Duration // Used was right at this time.
 	slowedUntil  time.Duration // Its small calls so far have been paid for by then.
-	line         line
+	queue        waitQueue
 }
 
 func (a account) overdraft() float64 { return max(a.perDay, minOverdraft) }
@@ -136,7 +136,7 @@ func (m *Meter) AdmitSmall(w Write) error {
 		wait = a.overdraw(w)
 	}
 	if wait <= 0 {
-		a.line.leave(w.Call)
+		a.queue.leave(w.Call)
 	}
 	if m.accounts[key] = a; wait > 0 {
 		return &SlowedError{ExceededError{m.describeGrowth(w) + ", so its calls are slowed"}, wait}
@@ -149,8 +149,8 @@ func (a *account) overdraw(w Write) (wait time.Duration) {
 	cost := float64(w.Size + recordSize)
 	slowedUntil := max(a.slowedUntil, w.Now) + slowPace*time.Duration(max(w.Size, slowSize))/slowSize
 	overdrawn := min(a.overdrawn, a.overdraft()) + cost
-	if overdrawn > a.overdraft() || len(a.line) > 0 {
-		lacking := overdrawn + a.line.join(w.Call, cost, w.Now) - a.overdraft()
+	if overdrawn > a.overdraft() || len(a.queue) > 0 {
+		lacking := overdrawn + a.queue.join(w.Call, cost, w.Now) - a.overdraft()
 		wait = min(time.Duration(math.Ceil(max(lacking, 0)/a.overdraft()*float64(day))), maxPause)
 	}
 	if wait = max(wait, slowedUntil-w.Now-slowBurst*slowPace); wait <= 0 {

@@ -82,11 +82,11 @@ func (r *Replica) Damaged(err error) {
 
 // openStore opens the store. One that was quarantined when the node stopped comes first, unless it has been replaced.
 func (r *Replica) openStore() error {
-	asides, err := store.Quarantined(r.Store)
+	quarantined, err := store.Quarantined(r.Store)
 	if err == nil {
 		err = r.orReplace(r.openInPlace())
 	}
-	if err != nil || len(asides) == 0 {
+	if err != nil || len(quarantined) == 0 {
 		return err
 	}
 	r.holdSegments()

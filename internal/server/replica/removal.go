@@ -65,7 +65,7 @@ func (r *Replica) awaitChildren(ctx context.Context) {
 			return replicaIn(r.StatusOf(m.Node), child.Id).GetStore().GetSeeking()
 		})
 	}
-	if asides, _ := store.Quarantined(r.Store); len(asides) == 0 { // Deleting them meets any error again.
+	if quarantined, _ := store.Quarantined(r.Store); len(quarantined) == 0 { // Deleting them meets any error again.
 		return
 	}
 	for end := r.elections(awaitedFor); r.Runtime.Elapsed() < end && slices.ContainsFunc(r.Map().Shards, seeks); {

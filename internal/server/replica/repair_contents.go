@@ -67,16 +67,16 @@ func (d *diskSearch) find(lost *pb.Transfer_Row, chunk store.Chunk) (bool, error
 		}
 	}
 	var unsearched []store.Config // These could not be read wherever the contents may be.
-	for _, aside := range d.quarantined {
-		rows, err := aside.Contents(chunk)
+	for _, damaged := range d.quarantined {
+		rows, err := damaged.Contents(chunk)
 		if store.Replace(lost, rows) {
 			return true, nil
 		}
 		if err != nil && !store.IsDamage(err) {
 			return false, err
 		}
-		if err != nil || aside.HasUnlisted() {
-			unsearched = append(unsearched, aside.place)
+		if err != nil || damaged.HasUnlisted() {
+			unsearched = append(unsearched, damaged.place)
 		}
 	}
 	for _, e := range d.extents {
@@ -94,8 +94,8 @@ func (d *diskSearch) find(lost *pb.Transfer_Row, chunk store.Chunk) (bool, error
 }
 
 // keepUnsearched keeps the files in which contents that were not found may still be.
-func (d *diskSearch) keepUnsearched(asides []store.Config) error {
-	for _, c := range asides {
+func (d *diskSearch) keepUnsearched(quarantined []store.Config) error {
+	for _, c := range quarantined {
 		if !slices.Contains(d.kept, c.Dir) {
 			d.Logger.Warn("keeping a damaged store, since it may hold contents that no peer has", "dir", c.Dir)
 			d.kept = append(d.kept, c.Dir)
@@ -114,11 +114,11 @@ func (d *diskSearch) keepUnsearched(asides []store.Config) error {
 
 func (d *diskSearch) open() error {
 	d.opened = true
-	asides, err := store.Quarantined(d.Store)
+	quarantined, err := store.Quarantined(d.Store)
 	if err != nil {
 		return err
 	}
-	for _, c := range asides {
+	for _, c := range quarantined {
 		s, err := store.OpenReadOnly(c)
 		if err == nil {
 			d.quarantined = append(d.quarantined, quarantinedStore{s, c})

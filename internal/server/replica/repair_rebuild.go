@@ -29,8 +29,8 @@ func (r *repairer) rebuild(ctx context.Context) (rebuilt bool, err error) {
 	if r.quarantine.retains() == retainsNothing || began < r.nextRebuild {
 		return false, nil
 	}
-	asides, err := store.Quarantined(r.Store)
-	for _, c := range asides {
+	quarantined, err := store.Quarantined(r.Store)
+	for _, c := range quarantined {
 		if err = r.rebuildFrom(ctx, c); !errors.As(err, new(sourceError)) {
 			rebuilt = err == nil
 			break
@@ -47,21 +47,21 @@ func (r *repairer) rebuild(ctx context.Context) (rebuilt bool, err error) {
 }
 
 func (r *repairer) rebuildFrom(ctx context.Context, c store.Config) error {
-	aside, err := r.quarantine.openQuarantined(c)
+	damaged, err := r.quarantine.openQuarantined(c)
 	if err != nil {
 		return sourceError{err}
 	}
-	defer aside.Close() // This closes its snapshots too.
-	s, at := r.replica.currentStore(), aside.Stored()
+	defer damaged.Close() // This closes its snapshots too.
+	s, at := r.replica.currentStore(), damaged.Stored()
 	since := s.Stored().Index
 	if at.Index <= since {
 		return sourceError{store.ErrBehind}
 	}
-	named, err := r.gatherNamed(ctx, aside) // These come first, since they are few.
+	named, err := r.gatherNamed(ctx, damaged) // These come first, since they are few.
 	if err != nil {
 		return sourceError{err}
 	}
-	own, err := aside.Snapshot(since)
+	own, err := damaged.Snapshot(since)
 	if err != nil {
 		return sourceError{err}
 	}
@@ -90,22 +90,22 @@ type namedRows struct {
 	lastKept uint64 // The store has given up the hashes above this one.
 }
 
-func (r *repairer) gatherNamed(ctx context.Context, aside *store.Store) (named namedRows, err error) {
-	named.rows, err = r.readNamed(ctx, aside, (*store.Snapshot).SkipToValues)
+func (r *repairer) gatherNamed(ctx context.Context, damaged *store.Store) (named namedRows, err error) {
+	named.rows, err = r.readNamed(ctx, damaged, (*store.Snapshot).SkipToValues)
 	values := map[string][]byte{}
 	for _, row := range named.rows {
 		store.NoteValue(values, row)
 	}
 	named.complete, named.lastKept = store.CompleteIn(values) || r.shard == 0, store.LastKept(values, nil) // The control group has no objects.
 	if err == nil && !named.complete {
-		named.rows, err = r.readNamed(ctx, aside, (*store.Snapshot).SkipToNamed)
+		named.rows, err = r.readNamed(ctx, damaged, (*store.Snapshot).SkipToNamed)
 	}
 	return named, err
 }
 
 // readNamed returns the heads and values that are left of a store after a skip.
-func (r *repairer) readNamed(ctx context.Context, aside *store.Store, skip func(*store.Snapshot)) (all []*pb.Transfer_Row, _ error) {
-	own, err := aside.Snapshot(0)
+func (r *repairer) readNamed(ctx context.Context, damaged *store.Store, skip func(*store.Snapshot)) (all []*pb.Transfer_Row, _ error) {
+	own, err := damaged.Snapshot(0)
 	if err != nil {
 		return nil, err
 	}
@@ -178,8 +178,8 @@ func (r *repairer) nextPositioned(ctx context.Context, own *store.Cut, complete 
 // askForPatch asks the store of each peer, and the one that it may have quarantined, until take reports that an answer has helped.
 func (e *env) askForPatch(ctx context.Context, request *pb.TransferRequest, take func(answer) bool) bool {
 	for _, m := range slices.Repeat(e.peers(), patchRounds) {
-		for aside := range uint32(2) {
-			request.Aside = aside
+		for number := range uint32(2) {
+			request.Aside = number
 			source, err := e.ask(ctx, m.Node, request)
 			if err != nil {
 				continue

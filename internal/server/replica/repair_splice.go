@@ -125,18 +125,18 @@ func (r *repairer) repairFromPieces(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	stored, all := r.replica.currentStore().Stored(), r.replica.searchOwnLog()
-	var stores, asides []storeSource
+	var stores, quarantined []storeSource
 	for _, m := range r.Shard().Members {
 		if m.Replica == r.id {
 			continue
 		}
 		if index, answers := r.fetchPieces(ctx, m.Node, stored.Index, all); answers {
-			stores, asides = append(stores, storeSource{m.Node, 0, index}), append(asides, storeSource{m.Node, 1, math.MaxUint64})
+			stores, quarantined = append(stores, storeSource{m.Node, 0, index}), append(quarantined, storeSource{m.Node, 1, math.MaxUint64})
 		}
 	}
 	// What no log has may be in a peer's store, or even in one that it has quarantined since some table is missing.
 	entries, missing, ok := all.splice(stored, r.promise)
-	for _, source := range append(stores, asides...) {
+	for _, source := range append(stores, quarantined...) {
 		if ok || source.index < missing || source.index <= stored.Index {
 			continue
 		}
@@ -168,14 +168,15 @@ func (r *repairer) fetchPieces(ctx context.Context, node uint32, after uint64, i
 
 // storeSource is a peer's store, or one that it may have quarantined.
 type storeSource struct {
-	node, aside uint32
-	index       uint64 // The store holds nothing beyond this index.
+	node   uint32
+	number uint32 // This numbers the quarantined stores, and is 0 for the one in use.
+	index  uint64 // The store holds nothing beyond this index.
 }
 
 // copyStore brings the replica's store up to a peer's, whatever that one's log holds. A store is a committed prefix, so that is always safe.
 func (r *repairer) copyStore(ctx context.Context, from storeSource) error {
 	s := r.replica.currentStore()
-	request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Applied: s.Stored().Index, Aside: from.aside, PastDamage: true}
+	request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Applied: s.Stored().Index, Aside: from.number, PastDamage: true}
 	source, err := r.ask(ctx, from.node, request)
 	if err != nil {
 		return err

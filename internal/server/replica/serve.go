@@ -140,17 +140,17 @@ func offerToChild(cut *store.Cut) *pb.Offer {
 
 // serveQuarantined is Serve for a store that has been quarantined. If there is none with that number, it sends nothing.
 func (r *Replica) serveQuarantined(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
-	asides, err := store.Quarantined(r.Store)
+	quarantined, err := store.Quarantined(r.Store)
 	number := int(request.Aside)
 	if r.former != nil && number >= pb.FirstKept { // It is ServeKept's.
-		asides, number = []store.Config{r.Store}, 1
+		quarantined, number = []store.Config{r.Store}, 1
 	}
-	if err == nil && number > len(asides) {
+	if err == nil && number > len(quarantined) {
 		return nil
 	}
 	var s *store.Store
 	if err == nil {
-		s, err = r.openQuarantined(asides[number-1])
+		s, err = r.openQuarantined(quarantined[number-1])
 	}
 	if err != nil {
 		return sendLast(conn, &pb.Transfer{Offer: &pb.Offer{Aside: request.Aside, Unreadable: err.Error()}, End: true})

@@ -2,7 +2,7 @@ package store
 
 import "github.com/cockroachdb/pebble/v2"
 
-// Checkpoint sets aside the changes so far, between two entries. The result writes them, and may run
+// Checkpoint freezes the changes so far, between two entries. The result writes them, and may run
 // in another goroutine while more entries are applied. It must succeed before the next Checkpoint.
 func (s *Store) Checkpoint() (write func() error) {
 	s.mu.Lock()

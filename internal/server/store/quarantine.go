@@ -23,14 +23,14 @@ const quarantineSuffix = ".damaged"
 // unreadableSuffix takes its place once a store has been replaced, if that is kept for what it may still hold.
 const unreadableSuffix = ".unreadable"
 
-// asideNumber is what may follow it. A directory with any other name is an operator's.
-var asideNumber = regexp.MustCompile(`^(-[0-9]+)?$`)
+// quarantineNumber is what may follow it. A directory with any other name is an operator's.
+var quarantineNumber = regexp.MustCompile(`^(-[0-9]+)?$`)
 
 func (c Config) quarantined() string { return c.Dir + quarantineSuffix }
 
 // Stem returns the name that a store had before it was quarantined. Any other name stays as it is.
 func Stem(name string) string {
-	if stem, suffix, _ := strings.Cut(name, quarantineSuffix); asideNumber.MatchString(suffix) {
+	if stem, suffix, _ := strings.Cut(name, quarantineSuffix); quarantineNumber.MatchString(suffix) {
 		return stem
 	}
 	return name
@@ -39,24 +39,24 @@ func Stem(name string) string {
 // UnreadableStem returns the name that a store had before it was kept as unreadable, if it was.
 func UnreadableStem(name string) (stem string, ok bool) {
 	stem, suffix, found := strings.Cut(name, unreadableSuffix)
-	return stem, found && asideNumber.MatchString(suffix)
+	return stem, found && quarantineNumber.MatchString(suffix)
 }
 
 // Quarantined returns the places of the stores that have been quarantined. The first is the one that Reinstate takes.
-func Quarantined(c Config) (asides []Config, err error) {
+func Quarantined(c Config) (quarantined []Config, err error) {
 	parent := c.FS.PathDir(c.Dir)
 	names, err := c.FS.List(parent)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if suffix, ok := strings.CutPrefix(name, c.FS.PathBase(c.quarantined())); ok && asideNumber.MatchString(suffix) {
-			aside := c
-			aside.Dir = c.FS.PathJoin(parent, name)
-			asides = append(asides, aside)
+		if suffix, ok := strings.CutPrefix(name, c.FS.PathBase(c.quarantined())); ok && quarantineNumber.MatchString(suffix) {
+			damaged := c
+			damaged.Dir = c.FS.PathJoin(parent, name)
+			quarantined = append(quarantined, damaged)
 		}
 	}
-	return asides, err
+	return quarantined, err
 }
 
 // Quarantine moves a closed, damaged store out of the way, so that Open makes an empty one.
@@ -82,14 +82,14 @@ func moveToNew(c Config, name string) error {
 
 // Reinstate undoes the first Quarantine. The store in its place must be closed, and hold no entry.
 func Reinstate(c Config) error {
-	asides, err := Quarantined(c)
-	if err != nil || len(asides) == 0 {
+	quarantined, err := Quarantined(c)
+	if err != nil || len(quarantined) == 0 {
 		return err
 	}
 	if err := c.FS.RemoveAll(c.Dir); err != nil {
 		return err
 	}
-	return move(c, asides[0].Dir, c.Dir)
+	return move(c, quarantined[0].Dir, c.Dir)
 }
 
 func move(c Config, from, to string) error {
@@ -112,39 +112,39 @@ func syncDir(files vfs.FS, path string) error {
 const wantedFile = "WANTED"
 
 // KeepQuarantined marks one of the Quarantined, so that only an operator deletes it. It stays in its place until it has been replaced.
-func KeepQuarantined(aside Config) error {
-	f, err := aside.FS.Create(aside.FS.PathJoin(aside.Dir, wantedFile), vfs.WriteCategoryUnspecified)
+func KeepQuarantined(damaged Config) error {
+	f, err := damaged.FS.Create(damaged.FS.PathJoin(damaged.Dir, wantedFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Close(), syncDir(aside.FS, aside.Dir))
+	return errors.Join(f.Close(), syncDir(damaged.FS, damaged.Dir))
 }
 
 // dropOrKeep deletes one of the Quarantined, or renames it if it is marked. A file with a damaged inode can't be deleted, so that is renamed too.
-func dropOrKeep(aside Config) error {
-	switch _, err := aside.FS.Stat(aside.FS.PathJoin(aside.Dir, wantedFile)); {
+func dropOrKeep(damaged Config) error {
+	switch _, err := damaged.FS.Stat(damaged.FS.PathJoin(damaged.Dir, wantedFile)); {
 	case errors.Is(err, fs.ErrNotExist):
-		if err := aside.FS.RemoveAll(aside.Dir); !host.Damaged(err) {
+		if err := damaged.FS.RemoveAll(damaged.Dir); !host.Damaged(err) {
 			return err
 		}
 	case err != nil:
 		return err
 	}
-	stem, _, _ := strings.Cut(aside.FS.PathBase(aside.Dir), quarantineSuffix)
-	return moveToNew(aside, stem+unreadableSuffix)
+	stem, _, _ := strings.Cut(damaged.FS.PathBase(damaged.Dir), quarantineSuffix)
+	return moveToNew(damaged, stem+unreadableSuffix)
 }
 
 // DropQuarantined deletes the stores that this one has replaced, if any, and lets go of all segments but its own.
 // One that was put back has replaced nothing, since it is damaged itself. No checkpoint may be under way.
 func (s *pinSet) DropQuarantined(c Config) error {
-	asides, err := Quarantined(c)
-	if len(asides) > 0 && asides[0].Dir != c.quarantined() {
+	quarantined, err := Quarantined(c)
+	if len(quarantined) > 0 && quarantined[0].Dir != c.quarantined() {
 		return err
 	}
-	for _, aside := range asides {
-		err = errors.Join(err, dropOrKeep(aside))
+	for _, damaged := range quarantined {
+		err = errors.Join(err, dropOrKeep(damaged))
 	}
-	if err == nil && len(asides) > 0 { // Otherwise a loss of power could bring one back without its segments.
+	if err == nil && len(quarantined) > 0 { // Otherwise a loss of power could bring one back without its segments.
 		err = syncDir(c.FS, c.FS.PathDir(c.Dir))
 	}
 	if err != nil {

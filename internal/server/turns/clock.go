@@ -20,8 +20,8 @@ func (t *Table) Admitted(c *frontend.Call) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if l := t.byObject[c.Request.Object]; l != nil && l.holder.sent(c.Request) {
-		l.stopClock(c, t.Runtime.Elapsed())
+	if q := t.byObject[c.Request.Object]; q != nil && q.holder.sent(c.Request) {
+		q.stopClock(c, t.Runtime.Elapsed())
 	}
 }
 
@@ -32,39 +32,39 @@ func (t *Table) Dropped(c *frontend.Call) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if l := t.byObject[c.Request.Object]; l != nil {
-		l.restartClock(c, t.Runtime.Elapsed())
+	if q := t.byObject[c.Request.Object]; q != nil {
+		q.restartClock(c, t.Runtime.Elapsed())
 	}
 }
 
 // stopClock ignores copies of a refused attempt, since maxAnswers does not bound those.
-func (l *line) stopClock(c *frontend.Call, now time.Duration) {
-	if l.awaited == nil && !l.isCopy(c.Request) {
-		l.awaited, l.stoppedAt = c, now
+func (q *waitQueue) stopClock(c *frontend.Call, now time.Duration) {
+	if q.awaited == nil && !q.isCopy(c.Request) {
+		q.awaited, q.stoppedAt = c, now
 	}
 }
 
 // restartClock takes a call that has left the log.
-func (l *line) restartClock(c *frontend.Call, now time.Duration) {
-	if l.awaited == c {
-		l.awaited, l.logTime, l.measuredAt = nil, now-l.stoppedAt, now
-		l.stopped += l.logTime
-		l.deadline += l.logTime
+func (q *waitQueue) restartClock(c *frontend.Call, now time.Duration) {
+	if q.awaited == c {
+		q.awaited, q.logTime, q.measuredAt = nil, now-q.stoppedAt, now
+		q.stopped += q.logTime
+		q.deadline += q.logTime
 	}
 }
 
 // expectedLogTime forgets an old wait. After one stall no caller may seem to have time for a turn, and only a turn measures the log again.
-func (l *line) expectedLogTime(now time.Duration) time.Duration {
-	if now >= l.measuredAt+pb.MaxTurn {
+func (q *waitQueue) expectedLogTime(now time.Duration) time.Duration {
+	if now >= q.measuredAt+pb.MaxTurn {
 		return 0
 	}
-	return l.logTime
+	return q.logTime
 }
 
 // ranOut reports whether the holder's time is up.
-func (l *line) ranOut(now time.Duration) bool {
-	if l.awaited != nil {
-		return now >= l.stoppedAt+maxLogWait
+func (q *waitQueue) ranOut(now time.Duration) bool {
+	if q.awaited != nil {
+		return now >= q.stoppedAt+maxLogWait
 	}
-	return now >= l.deadline
+	return now >= q.deadline
 }

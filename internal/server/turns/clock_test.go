@@ -17,8 +17,8 @@ func callOf(attempt uint32) *frontend.Call {
 }
 
 // admitted returns a line whose turn has begun at 0, and its holder's first attempt, which is in the log.
-func admitted() (*line, *frontend.Call) {
-	l, c := &line{holder: new(writer), waiting: []*writer{{id: proof.ID{1}}}}, callOf(1)
+func admitted() (*waitQueue, *frontend.Call) {
+	l, c := &waitQueue{holder: new(writer), waiting: []*writer{{id: proof.ID{1}}}}, callOf(1)
 	l.advance(0)
 	l.stopClock(c, 0)
 	return l, c

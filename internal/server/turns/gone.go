@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// A turn that nobody uses lasts far longer than one that is used. So a line that gave turns to callers who have left
+// A turn that nobody uses lasts far longer than one that is used. So a queue that gave turns to callers who have left
 // could stay longer than everyone's deadline for ever. Such a writer keeps its place, in case it comes back, but gets no turn.
 
 // takeLiveCalls is for a writer that has reached the front. It turns away the calls whose time is up, and returns the others.
@@ -21,7 +21,7 @@ func (w *writer) takeLiveCalls(now, logTime time.Duration) (live []*frontend.Cal
 			c.Busy("its time ran out while it waited for its turn")
 			continue
 		}
-		// In a line that is too long, the first call that is still live is always about to end. A turn is two trips through the log.
+		// In a queue that is too long, the first call that is still live is always about to end. A turn is two trips through the log.
 		hasTime = hasTime || patience == 0 || left >= min(needs(c.Request), patience/2)+2*logTime
 		live = append(live, c)
 	}
@@ -33,17 +33,17 @@ func (w *writer) takeLiveCalls(now, logTime time.Duration) (live []*frontend.Cal
 func (t *Table) abandon(request *pb.Request) []*frontend.Call {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	l := t.byObject[request.Object]
-	if l == nil {
+	q := t.byObject[request.Object]
+	if q == nil {
 		return nil
 	}
 	meant := func(w *writer) bool { return w.name == request.Caller && w.sent(request) }
-	if meant(l.holder) {
-		l.noteLapse()
-		return t.passOn(l)
+	if meant(q.holder) {
+		q.noteLapse()
+		return t.passOn(q)
 	}
-	if at := slices.IndexFunc(l.waiting, meant); at >= 0 {
-		l.waiting[at].presumedGone = true
+	if at := slices.IndexFunc(q.waiting, meant); at >= 0 {
+		q.waiting[at].presumedGone = true
 	}
 	return nil
 }

@@ -2,14 +2,14 @@
 //
 // Without turns the nearest writer always wins, since the head has moved again before a distant one can answer a refusal.
 // So a writer that loses a race gets a turn: the leader holds back the object's other commits and Opens until that writer
-// has tried again. They wait in a line, and each then goes to the log. One that is refused there keeps its turn for its next try.
-// No client has to ask for any of this, but an Update can have its read wait in line, which saves it an attempt.
-// An object on which nobody has lost a race has no line.
+// has tried again. They wait in a queue, and each then goes to the log. One that is refused there keeps its turn for its next try.
+// No client has to ask for any of this, but an Update can have its read wait in the queue, which saves it an attempt.
+// An object on which nobody has lost a race has no queue.
 //
 // Turns only delay requests on their way to the log, where the verdict table decides as ever. So they live in
 // the leader's memory alone, and losing them costs a writer an attempt at most.
 //
-// A node has one Table, which any goroutine may use. line.go has the rules for one object, and clock.go times a turn.
+// A node has one Table, which any goroutine may use. queue.go has the rules for one object, and clock.go times a turn.
 package turns
 
 import (
@@ -30,9 +30,9 @@ import (
 const (
 	// tick is how late the table may notice that a turn has lapsed, or that an object has another leader.
 	tick = 10 * time.Millisecond
-	// writerWeight is about the memory of a writer and its line, beside its calls.
+	// writerWeight is about the memory of a writer and its queue, beside its calls.
 	writerWeight = 512
-	// These divide the node's byte budget. A name's part leaves its connection the credit to send the try that a line waits for.
+	// These divide the node's byte budget. A name's part leaves its connection the credit to send the try that a queue waits for.
 	nodeDivisor, nameDivisor, adminDivisor = 16, 256, 32
 )
 
@@ -44,17 +44,17 @@ type Router interface {
 	Resubmit([]*frontend.Call)
 }
 
-// Table has the lines of all the objects that a node leads.
+// Table has the queues of all the objects that a node leads.
 type Table struct {
 	*nodeenv.Env
 	budget   int
 	router   Router
-	released *host.Mailbox[*frontend.Call] // These calls have their turn, or no line any more.
-	busy     atomic.Bool                   // Invariant: this is set if there is any line.
+	released *host.Mailbox[*frontend.Call] // These calls have their turn, or no queue any more.
+	busy     atomic.Bool                   // Invariant: this is set if there is any queue.
 
 	mu            sync.Mutex
-	byObject      map[string]*line
-	lines         []*line        // These are in the order of their making. Those that have ended stay until the next tick.
+	byObject      map[string]*waitQueue
+	queues        []*waitQueue   // These are in the order of their making. Those that have ended stay until the next tick.
 	weights       map[string]int // This is the weight of each name's writers and calls.
 	weight        int            // Invariant: this is the sum of weights.
 	given, lapsed uint64
@@ -64,7 +64,7 @@ type Table struct {
 func New(env *nodeenv.Env, budget int, router Router) *Table {
 	return &Table{
 		Env: env, budget: budget, router: router, released: host.NewMailbox[*frontend.Call](env.Runtime),
-		byObject: map[string]*line{}, weights: map[string]int{},
+		byObject: map[string]*waitQueue{}, weights: map[string]int{},
 	}
 }
 
@@ -79,17 +79,17 @@ func (t *Table) Enter(c *frontend.Call) (proceed bool, next []*frontend.Call) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch l := t.byObject[c.Request.Object]; {
-	case l == nil:
-	case l.holder.sent(c.Request):
-		if l.sureToWin(c.Request) && len(l.waiting) > 0 {
-			next = t.passOn(l)
+	switch q := t.byObject[c.Request.Object]; {
+	case q == nil:
+	case q.holder.sent(c.Request):
+		if q.sureToWin(c.Request) && len(q.waiting) > 0 {
+			next = t.passOn(q)
 		}
 	case !t.hasRoom(c):
 		c.Busy("too many writes are waiting for their turns")
 		return false, nil
 	default:
-		t.hold(l, c)
+		t.hold(q, c)
 		return false, nil
 	}
 	return true, next
@@ -103,16 +103,16 @@ func (t *Table) Decided(c *frontend.Call, result *ledger.Result) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	l := t.byObject[c.Request.Object]
-	if l == nil && lost && t.hasRoom(c) {
-		l = t.startLine(c)
+	q := t.byObject[c.Request.Object]
+	if q == nil && lost && t.hasRoom(c) {
+		q = t.startQueue(c)
 	}
-	if l == nil || !l.holder.sent(c.Request) {
+	if q == nil || !q.holder.sent(c.Request) {
 		return
 	}
 	now := t.Runtime.Elapsed()
-	if l.restartClock(c, now); !l.keepsTurn(c.Request, result, now) {
-		t.released.Put(t.passOn(l)...)
+	if q.restartClock(c, now); !q.keepsTurn(c.Request, result, now) {
+		t.released.Put(t.passOn(q)...)
 	}
 }
 
@@ -153,69 +153,69 @@ func (t *Table) run() {
 	}
 }
 
-// review ends the turns that have lapsed, and the lines of objects that this node no longer leads.
+// review ends the turns that have lapsed, and the queues of objects that this node no longer leads.
 func (t *Table) review(now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.lines = slices.DeleteFunc(t.lines, func(l *line) bool {
+	t.queues = slices.DeleteFunc(t.queues, func(q *waitQueue) bool {
 		switch {
-		case l.holder == nil:
-		case !t.router.LeadsObject(l.object):
-			for l.holder != nil {
-				t.released.Put(t.passOn(l)...)
+		case q.holder == nil:
+		case !t.router.LeadsObject(q.object):
+			for q.holder != nil {
+				t.released.Put(t.passOn(q)...)
 			}
-		case l.awaited != nil && l.holder.presumedGone: // No answer would keep its turn, and a slow log must not let the line grow.
-			t.released.Put(t.passOn(l)...)
-		case l.ranOut(now):
+		case q.awaited != nil && q.holder.presumedGone: // No answer would keep its turn, and a slow log must not let the queue grow.
+			t.released.Put(t.passOn(q)...)
+		case q.ranOut(now):
 			t.lapsed++
-			l.noteLapse()
-			t.released.Put(t.passOn(l)...)
+			q.noteLapse()
+			t.released.Put(t.passOn(q)...)
 		}
-		return l.holder == nil
+		return q.holder == nil
 	})
-	t.busy.Store(len(t.lines) > 0)
+	t.busy.Store(len(t.queues) > 0)
 }
 
-// startLine gives a turn to the first writer that has lost a race on its object.
-func (t *Table) startLine(c *frontend.Call) *line {
+// startQueue gives a turn to the first writer that has lost a race on its object.
+func (t *Table) startQueue(c *frontend.Call) *waitQueue {
 	now := t.Runtime.Elapsed()
-	l := &line{object: strings.Clone(c.Request.Object), holder: t.newWriter(c.Request), turn: turn{began: now}}
-	t.byObject[l.object], t.lines = l, append(t.lines, l)
+	q := &waitQueue{object: strings.Clone(c.Request.Object), holder: t.newWriter(c.Request), turn: turn{began: now}}
+	t.byObject[q.object], t.queues = q, append(t.queues, q)
 	if t.given++; t.given == 1 {
 		t.Goroutines.Go(t.run)
 	}
 	if !t.busy.Swap(true) {
 		t.released.Notify()
 	}
-	return l
+	return q
 }
 
-// hold puts a call in line. A writer that is waiting already keeps its place.
-func (t *Table) hold(l *line, c *frontend.Call) {
-	at := slices.IndexFunc(l.waiting, func(w *writer) bool { return w.sent(c.Request) })
+// hold puts a call in the queue. A writer that is waiting already keeps its place.
+func (t *Table) hold(q *waitQueue, c *frontend.Call) {
+	at := slices.IndexFunc(q.waiting, func(w *writer) bool { return w.sent(c.Request) })
 	if at < 0 {
-		at, l.waiting = len(l.waiting), append(l.waiting, t.newWriter(c.Request))
+		at, q.waiting = len(q.waiting), append(q.waiting, t.newWriter(c.Request))
 	}
-	w := l.waiting[at]
+	w := q.waiting[at]
 	w.calls, w.presumedGone = append(w.calls, c), false
 	t.charge(w.name, c.Weight())
 }
 
-// passOn ends a turn, and returns the calls of the writer that has the next. If nobody waits, the line ends.
-func (t *Table) passOn(l *line) (calls []*frontend.Call) {
+// passOn ends a turn, and returns the calls of the writer that has the next. If nobody waits, the queue ends.
+func (t *Table) passOn(q *waitQueue) (calls []*frontend.Call) {
 	now := t.Runtime.Elapsed()
 	for len(calls) == 0 {
-		t.charge(l.holder.name, -writerWeight)
-		if l.advance(now); l.holder == nil {
-			delete(t.byObject, l.object)
+		t.charge(q.holder.name, -writerWeight)
+		if q.advance(now); q.holder == nil {
+			delete(t.byObject, q.object)
 			return nil
 		}
-		for _, c := range l.holder.calls {
-			if t.charge(l.holder.name, -c.Weight()); c.Deadline != 0 {
+		for _, c := range q.holder.calls {
+			if t.charge(q.holder.name, -c.Weight()); c.Deadline != 0 {
 				c.Deadline = now + t.RouteTimeout() // It has not been looking for a leader meanwhile.
 			}
 		}
-		calls = l.holder.takeLiveCalls(now, l.expectedLogTime(now))
+		calls = q.holder.takeLiveCalls(now, q.expectedLogTime(now))
 	}
 	t.given++
 	return calls

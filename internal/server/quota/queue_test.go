@@ -52,11 +52,11 @@ func TestCallersWithoutAnOverdraftAreServedInTurn(t *testing.T) {
 
 func TestAbandonedCallsHoldNoPlaceForLong(t *testing.T) {
 	m, w := overdrawn()
-	for w.Call = 1; w.Call < 10*maxLine; w.Call++ {
+	for w.Call = 1; w.Call < 10*maxQueue; w.Call++ {
 		must.Equal(t, m.AdmitSmall(w) != nil, true)
 	}
 	for _, a := range m.accounts {
-		must.Equal(t, len(a.line), maxLine)
+		must.Equal(t, len(a.queue), maxQueue)
 	}
 	w.Now += keepPlace
 	for range keepPlace/time.Second - 1 { // What was held for them is not lost.

@@ -22,10 +22,10 @@ const (
 	maxLapsedNames = 4
 )
 
-// line is the writers of one object.
-type line struct {
+// waitQueue is the writers of one object.
+type waitQueue struct {
 	object  string
-	holder  *writer // This is nil once the line has ended.
+	holder  *writer // This is nil once the queue has ended.
 	waiting []*writer
 	used    map[string]time.Duration // This is how long each name has had the object, since it last went to the back.
 	lapses  map[string]int           // This is how many turns in a row each name has left unused, while it has writers waiting.
@@ -39,7 +39,7 @@ type line struct {
 // turn is the holder's time.
 type turn struct {
 	began, deadline time.Duration
-	// exclusive says that no other writer's request can be behind the holder's in the log. A line's first turn starts too late for that.
+	// exclusive says that no other writer's request can be behind the holder's in the log. A queue's first turn starts too late for that.
 	exclusive bool
 	// informed says that it has been told the head and fence in this turn, by a refusal or a read.
 	informed bool
@@ -58,7 +58,7 @@ type writer struct {
 	name  string
 	id    proof.ID
 	calls []*frontend.Call // These wait for its turn.
-	// presumedGone says that its caller has probably given up, so the line does not wait for it to try again.
+	// presumedGone says that its caller has probably given up, so the queue does not wait for it to try again.
 	presumedGone bool
 }
 
@@ -110,30 +110,30 @@ func mustTryAgain(request *pb.Request, result *ledger.Result) bool {
 	return false
 }
 
-// keepsTurn takes an answer to the holder, and reports whether the line should go on waiting for it.
-func (l *line) keepsTurn(request *pb.Request, result *ledger.Result, now time.Duration) bool {
+// keepsTurn takes an answer to the holder, and reports whether the queue should go on waiting for it.
+func (q *waitQueue) keepsTurn(request *pb.Request, result *ledger.Result, now time.Duration) bool {
 	length := pb.BriefTurn
-	if !l.isCopy(request) {
-		l.answers++
+	if !q.isCopy(request) {
+		q.answers++
 	}
 	switch {
-	case l.holder.presumedGone, l.answers == maxAnswers, result.Status != pb.Reply_OK:
+	case q.holder.presumedGone, q.answers == maxAnswers, result.Status != pb.Reply_OK:
 		return false
 	case result.Statement.Kind == 0: // Nothing was decided, so the same request comes again.
 		return true
 	case readsForUpdate(request), mustTryAgain(request, result):
-		length, l.informed, l.refused = needs(request), true, max(l.refused, result.Statement.Attempt)
-	case result.Committed, l.holder.id != proof.ID{}, len(l.waiting) == 0, request.TurnMs == pb.NoTurnMs:
+		length, q.informed, q.refused = needs(request), true, max(q.refused, result.Statement.Attempt)
+	case result.Committed, q.holder.id != proof.ID{}, len(q.waiting) == 0, request.TurnMs == pb.NoTurnMs:
 		return false
 	}
-	l.deadline = min(now+length, l.began+l.stopped+pb.MaxTurn)
+	q.deadline = min(now+length, q.began+q.stopped+pb.MaxTurn)
 	return true
 }
 
 // isCopy reports whether a request of the holder is an attempt that has been refused already.
-func (l *line) isCopy(request *pb.Request) bool {
+func (q *waitQueue) isCopy(request *pb.Request) bool {
 	attempt := request.GetCommit().GetAttempt()
-	return attempt != 0 && attempt <= l.refused
+	return attempt != 0 && attempt <= q.refused
 }
 
 // needs is how long a request's client may take to follow it with another.
@@ -146,63 +146,63 @@ func needs(request *pb.Request) time.Duration {
 
 // sureToWin reports whether a request of the holder was made from a head and a fence that nobody can have moved since.
 // The next writer then needn't wait for its result.
-func (l *line) sureToWin(request *pb.Request) bool {
-	return l.exclusive && l.informed && request.GetCommit().GetAttempt() > l.refused
+func (q *waitQueue) sureToWin(request *pb.Request) bool {
+	return q.exclusive && q.informed && request.GetCommit().GetAttempt() > q.refused
 }
 
 // noteLapse counts a turn that its holder has left unused. A caller whose time-out is shorter than its turns leaves a writer
-// in line each time that it gives up. If each of those cost a whole turn, the line would grow for ever, and nobody would commit.
-func (l *line) noteLapse() {
-	if l.holder.id == (proof.ID{}) && !l.informed { // It had only a brief turn, and need not come back.
+// in the queue each time that it gives up. If each of those cost a whole turn, the queue would grow for ever, and nobody would commit.
+func (q *waitQueue) noteLapse() {
+	if q.holder.id == (proof.ID{}) && !q.informed { // It had only a brief turn, and need not come back.
 		return
 	}
-	if l.lapses == nil {
-		l.lapses = map[string]int{}
+	if q.lapses == nil {
+		q.lapses = map[string]int{}
 	}
-	l.lapsed = true
-	if l.lapses[l.holder.name]++; l.lapses[l.holder.name] >= maxLapses {
-		for _, w := range l.waiting {
-			w.presumedGone = w.presumedGone || w.name == l.holder.name
+	q.lapsed = true
+	if q.lapses[q.holder.name]++; q.lapses[q.holder.name] >= maxLapses {
+		for _, w := range q.waiting {
+			w.presumedGone = w.presumedGone || w.name == q.holder.name
 		}
 	}
-	if !slices.Contains(l.lapsedNames, l.holder.name) {
-		l.lapsedNames = append(l.lapsedNames, l.holder.name)
+	if !slices.Contains(q.lapsedNames, q.holder.name) {
+		q.lapsedNames = append(q.lapsedNames, q.holder.name)
 	}
-	if len(l.lapsedNames) == maxLapsedNames {
-		l.lapsedNames = nil
-		for _, w := range l.waiting {
+	if len(q.lapsedNames) == maxLapsedNames {
+		q.lapsedNames = nil
+		for _, w := range q.waiting {
 			w.presumedGone = true
 		}
 	}
 }
 
 // advance gives the turn to the first writer that waits, if there is one. A name that has had the object for as long as
-// the longest turn goes behind all others first, so it can't keep them waiting by standing in line many times.
-func (l *line) advance(now time.Duration) {
-	name := l.holder.name
-	if !l.lapsed && !l.holder.presumedGone {
-		l.lapsedNames = nil
+// the longest turn goes behind all others first, so it can't keep them waiting by standing in the queue many times.
+func (q *waitQueue) advance(now time.Duration) {
+	name := q.holder.name
+	if !q.lapsed && !q.holder.presumedGone {
+		q.lapsedNames = nil
 	}
-	if l.holder = nil; len(l.waiting) == 0 {
+	if q.holder = nil; len(q.waiting) == 0 {
 		return
 	}
-	if l.used == nil {
-		l.used = map[string]time.Duration{}
+	if q.used == nil {
+		q.used = map[string]time.Duration{}
 	}
 	own := func(w *writer) bool { return w.name == name }
-	more := slices.ContainsFunc(l.waiting, own)
-	if !more || !l.lapsed {
-		delete(l.lapses, name)
+	more := slices.ContainsFunc(q.waiting, own)
+	if !more || !q.lapsed {
+		delete(q.lapses, name)
 	}
-	if l.used[name] += now - l.began; !more {
-		delete(l.used, name)
-	} else if l.used[name] >= pb.MaxTurn {
-		delete(l.used, name)
-		behind := slices.DeleteFunc(slices.Clone(l.waiting), func(w *writer) bool { return !own(w) })
-		l.waiting = append(slices.DeleteFunc(l.waiting, own), behind...)
+	if q.used[name] += now - q.began; !more {
+		delete(q.used, name)
+	} else if q.used[name] >= pb.MaxTurn {
+		delete(q.used, name)
+		behind := slices.DeleteFunc(slices.Clone(q.waiting), func(w *writer) bool { return !own(w) })
+		q.waiting = append(slices.DeleteFunc(q.waiting, own), behind...)
 	}
-	l.holder = l.waiting[0]
-	l.waiting = slices.Delete(l.waiting, 0, 1)
+	q.holder = q.waiting[0]
+	q.waiting = slices.Delete(q.waiting, 0, 1)
 	// This deadline is for reaching the log. Its first answer sets another.
-	l.turn = turn{began: now, deadline: now + defaultTurn, exclusive: true}
+	q.turn = turn{began: now, deadline: now + defaultTurn, exclusive: true}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // refuse tells the holder of a line that an attempt has lost, and reports whether it keeps its turn.
-func refuse(l *line, attempt, asksFor uint32, now time.Duration) bool {
+func refuse(l *waitQueue, attempt, asksFor uint32, now time.Duration) bool {
 	digest := proof.Hash{1}
 	request := &pb.Request{TurnMs: asksFor, Call: &pb.Request_Commit{Commit: &pb.Transaction{Attempt: attempt, Digest: digest[:]}}}
 	return l.keepsTurn(request, &ledger.Result{Statement: proof.Statement{Kind: proof.Refusal, Attempt: attempt, Digest: digest}}, now)
@@ -26,14 +26,14 @@ func TestTurnIsAsLongAsItsClientNeedsWithinABound(t *testing.T) {
 		{1, 0, 250 * time.Millisecond}, {3, 0, time.Second}, {math.MaxUint32, 0, pb.MaxTurn},
 		{3, 70, 70 * time.Millisecond}, {1, math.MaxUint32, pb.MaxTurn},
 	} {
-		l := &line{holder: &writer{id: proof.ID{1}}}
+		l := &waitQueue{holder: &writer{id: proof.ID{1}}}
 		must.Equal(t, refuse(l, test.attempt, test.asksFor, 0), true)
 		must.Equal(t, l.deadline, test.want)
 	}
 }
 
 func TestHolderCannotProlongItsTurnByLosingAgain(t *testing.T) {
-	l := &line{holder: &writer{id: proof.ID{1}}}
+	l := &waitQueue{holder: &writer{id: proof.ID{1}}}
 	for attempt := uint32(1); attempt < maxAnswers; attempt++ {
 		for range 3 { // Copies of a request don't count.
 			must.Equal(t, refuse(l, attempt, 5000, time.Duration(attempt)*time.Second), true)
@@ -44,7 +44,7 @@ func TestHolderCannotProlongItsTurnByLosingAgain(t *testing.T) {
 }
 
 func TestLineDoesNotWaitForAWriterThatIsPresumedGone(t *testing.T) {
-	l := &line{holder: &writer{name: "impatient", id: proof.ID{1}}}
+	l := &waitQueue{holder: &writer{name: "impatient", id: proof.ID{1}}}
 	for id := range byte(maxLapses) {
 		l.waiting = append(l.waiting, &writer{name: "impatient", id: proof.ID{2 + id}})
 	}
@@ -58,7 +58,7 @@ func TestLineDoesNotWaitForAWriterThatIsPresumedGone(t *testing.T) {
 
 // Its client may not say that it persists, as those of earlier releases don't.
 func TestClosedCommitKeepsABriefTurnWhileOthersWait(t *testing.T) {
-	l := &line{holder: &writer{name: "commits"}, waiting: []*writer{{name: "other", id: proof.ID{1}}}}
+	l := &waitQueue{holder: &writer{name: "commits"}, waiting: []*writer{{name: "other", id: proof.ID{1}}}}
 	request := &pb.Request{Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}
 	closed := &ledger.Result{Statement: proof.Statement{Kind: proof.Closure}}
 	must.Equal(t, l.keepsTurn(request, closed, 0), true)
