@@ -1,6 +1,10 @@
 # A plainer layout
 
-Many files were named after the bug that had caused them, and small files hid large types. Each step below left the simulator's traces for seeds 1 to 24 as they were in its parent commit.
+Many files were named after the bug that had caused them, and small files hid large types. There were two passes.
+
+## The first pass: packages
+
+Each step left the simulator's traces for seeds 1 to 24 as they were in its parent commit.
 
 | Part | Before | After |
 |---|---|---|
@@ -12,22 +16,54 @@ Many files were named after the bug that had caused them, and small files hid la
 
 The counts leave out tests. The later ones include some fixes that were made meanwhile.
 
-## What was split
-
 - `anchoredlog` and `pebblefs` needed nothing of a replica or of a store's rows.
 - `scrub` has its own lock and goroutine, and sees its replica through nine methods.
 - `repairer` holds what only a replica outside its group needs, as `member` does for one inside it. Both embed `Replica`. A repair replaces the store, the log and the promise, so an interface would have been as wide as the type.
 - Seven flags became three named states: `startState`, `retained` and `applyState`.
 - A command's own methods on the shared invocation became functions of its package.
 
-## What was not
+It left `member` and `Store` whole, in the belief that leadership would first have to be a pure function, and the rows' encodings a package. Neither was needed.
 
-- **Leadership.** The review proposed a package with no I/O. But `handover`, `takeover`, `succession`, `slowness` and `throttle` read Raft's status and step it as they go. Making them pure is a redesign, so `member` keeps its 131 methods.
-- **`Store`** keeps its 127 methods. The code for backups and salvages reads the rows' private encodings, which would first need a package of their own.
-- **The library** has 26 files, and not 19. Following, joining and compression are new, and further merges would have joined two subjects in one file. An operation's steps stay function values, since blocking calls and pipelines share them. `op.go` lists them in order.
-- **`aside`, `bequest` and `remains`** stay in `proto/`, on disk and in messages, where programs and operators may depend on them.
+## The second pass: parts
+
+| | `a6a137e1` | After the first, `22d14638` | After the second |
+|---|--:|--:|--:|
+| The library: files, lines, files of tests | 41, 5,313, 27 | 26, 5,871, 28 | 20, 5,317, 13 |
+| `replica`: files, lines | 44, 6,264 | 41, 6,123 | 46, 6,668 |
+| Methods of `member` | 107 | 131 | 21, and at most 22 in a part |
+| Methods of `Replica`, and of `repairer` | 143, none | 87, 37 | 86, 29 |
+| `store`: files, lines | 54, 6,685 | 53, 7,934 | 55, 8,095 |
+| Methods of `Store` | 108 | 127 | 27, and at most 21 in a part |
+| Functions of 75 lines or more, anywhere | 7 | 8 | 3 |
+
+The source grew by 865 lines, mostly declarations and wiring.
+
+- **Parts.** `member` has eleven, and `Store` nine. A part's struct declares, as small interfaces, the methods that it calls of the others. It has no pointer to the whole, so the compiler keeps it from their fields.
+  The member's parts share a `group`, with Raft's node and the voters. Five of the store's share the memtables and their lock, since a record and its head must change together.
+- **One package each.** A package for each part would have exported those shared types and most of the methods. `Store` embeds its parts, so its callers are unchanged.
+- **`repairer`** used about 25 things of `Replica`. Those that only use the node's services became methods of `env`, and four steps that replace the store or the log moved to `Replica`. That left two interfaces, of nine and four methods.
+- **The library** gave `turn`, `listing` and `strictjson` to `internal/client`, and its verifiers, state directory and pool to `setup`. The 20 files could be 19 only with two subjects in one.
+  An operation's steps stay function values, since blocking calls and pipelines share them. `op.go` lists them in order.
+- **States.** Seven more flags became `handoverPhase`, a watch's `groupState` and a peer link's `waitState`. Other structs with four or more flags mostly hold options, or facts that are independent.
+
+## Comparing traces
+
+Each step of the second pass was compared with its parent by `World.Trace`, at the end of 1,549 simulated runs: seeds 1 to 96, every scenario, and the library's tests. Seven differed at some step, and none because of it:
+
+- Six scenarios differ between runs of the same code. They are `TestANewEpochTakesNoKeysOfASplitThatHadNotEnded`, `TestAVersionThatTheNewEpochHasShownIsNotDoubted`, `TestAnOnlineCertificateCountsOnlyByTheRegister`,
+  `TestNoCallOfANameIsServedOrDecidedBeforeItHasAcknowledged`, `TestOnlyAdminsAreToldWhatHaltedAShard` and `TestStatusNamesASkewedNode`. The cause was not looked for.
+- Seed 41 gave one trace 16 times before a step, and another 16 times after it, which looked like a real change. But protobuf picks a space or a no-break space for its errors by a hash of the binary,
+  and that seed has a malformed frame. Rebuilt with an unrelated file, the two commits swapped their traces.
+
+## What stays
+
+- **`aside`, `bequest`, `heir` and `remains`** stay in `proto/`, on disk and in messages, where programs and operators may depend on them.
+- **`link.Pool`** has 121 methods, `Ledger` 89 and `Replica` 86. They could be divided in the same way.
+- **A client still looks at `level` and `reports_progress`** in a node's `Hello`, though every node since 0.3 sets them. The protocol's page describes both as optional, and the library's scripted node relies on that.
+- **`KnowsSpareRoom`** is checked as an entry is applied, so it must stay as long as such entries may.
 
 ## Copies and dead code
 
-A search for runs of six or more like lines outside tests found 78 pairs. Among the 40 longest, one was a copy worth removing: three readers of a map's file in `enrolment`. Most others are lists of fields or constants.
-`deadcode -test` found only three public functions, which no test calls. Five small internal functions serve only tests, and stay.
+A search for runs of five or more identical lines, without tests, imports and examples, finds 13 pairs. Two were logic, and are now written once: following the outcome of an entry, and waiting for a keyring's revision.
+The first pass had removed three readers of a map's file in `enrolment`. Most of the others are the starts of benchmarks and commands.
+`deadcode -test` finds three public functions that no test calls, and a marker method. A few small internal functions serve only tests, and stay.
