@@ -37,12 +37,12 @@ func annexName(segment string, writer, number uint64) string {
 }
 
 // parseAnnex takes apart an annex's name.
-func parseAnnex(name string) (segment string, number uint64, ok bool) {
-	var writer uint64
-	segment, rest, _ := strings.Cut(name, ".")
-	_, _, ok = parseName(segment)
+func parseAnnex(name string) (segment, writer uint64, ok bool) {
+	var number uint64
+	segmentName, rest, _ := strings.Cut(name, ".")
+	_, segment, ok = parseName(segmentName)
 	_, err := fmt.Sscanf(rest, "%x.%d", &writer, &number)
-	return segment, number, ok && err == nil && name == annexName(segment, writer, number)
+	return segment, writer, ok && err == nil && name == annexName(segmentName, writer, number)
 }
 
 // parseName takes apart a segment's name. Objects that are neither segments nor annexes are no part of the archive.

@@ -121,7 +121,7 @@ func (s source) soundBefore(ctx context.Context, name string) string {
 		if id.prefix() > name {
 			continue
 		}
-		last, _, _ := s.countUnbroken(ctx, id)
+		last, _, _ := s.listUnbroken(ctx, id)
 		if damaged, number, _ := parseName(name); damaged == id {
 			last = min(last, number-1)
 		}
@@ -134,21 +134,6 @@ func (s source) soundBefore(ctx context.Context, name string) string {
 		}
 	}
 	return ""
-}
-
-// countUnbroken lists a base, and returns how many segments and annexes come before the first that is missing.
-func (s source) countUnbroken(ctx context.Context, base baseID) (segments, annexes uint64, _ error) {
-	for object, err := range s.store.List(ctx, base.prefix(), "") {
-		_, number, ok := parseName(object.Name)
-		if err != nil || ok && number != segments+1 {
-			return segments, annexes, err
-		} else if ok {
-			segments++
-		} else if _, number, ok = parseAnnex(object.Name); ok && number == annexes+1 {
-			annexes++
-		}
-	}
-	return segments, annexes, nil
 }
 
 // readMap returns the map of a tip's state.

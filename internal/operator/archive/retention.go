@@ -67,17 +67,6 @@ func (f *Follower) checkNewest(ctx context.Context, base baseID) error {
 	}
 }
 
-// audit checks that a base has all its segments and annexes, by their names alone.
-func (f *Follower) audit(ctx context.Context, t *tip) error {
-	count, annexes, err := f.countUnbroken(ctx, t.base())
-	if err == nil && count < t.Number {
-		return &DamagedError{Segment: t.base().segment(count + 1), cause: errMissing}
-	} else if err == nil && annexes < t.BaseAnnexes {
-		return t.damaged(fmt.Errorf("the annex with the number %d, which comes before it, is missing", annexes+1))
-	}
-	return err
-}
-
 // dropOld deletes the bases before the newest that has been ready for the retention. Only times that nodes have signed count.
 func (f *Follower) dropOld(ctx context.Context, current *tip) error {
 	bases, err := listBases(ctx, f.Store)

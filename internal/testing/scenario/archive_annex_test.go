@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -161,4 +163,38 @@ func TestAFollowerRefusesAnArchiveWithALaterEpoch(t *testing.T) {
 	c.RunFor(2 * patience)
 	must.Fail(t, a.err, "from a later epoch")
 	must.Equal(t, len(v.names()), before)
+}
+
+// annexesOnly is a store that takes no segment.
+type annexesOnly struct{ backup.Store }
+
+func (s annexesOnly) Create(ctx context.Context, name string, fill func(io.Writer) error) error {
+	parts := strings.Split(name, ".")
+	if len(parts) == 1 {
+		return errors.New("the store is away")
+	}
+	parts[1] = strings.Repeat("0", 16) // With this ID they are listed before any other follower's.
+	return s.Store.Create(ctx, strings.Join(parts, "."), fill)
+}
+
+func TestTheAnnexesOfAKilledFollowerDoNotStandInForMissingOnes(t *testing.T) {
+	c := newCluster(t)
+	c.commitSealed(300, 5<<10)
+	v := c.newVault()
+	followFor := func(store backup.Store, d time.Duration) {
+		v.store = store
+		defer v.follow(smallPages).Kill()
+		c.RunFor(d)
+	}
+	sound := v.store
+	followFor(annexesOnly{sound}, shortLag)
+	followFor(sound, time.Minute)
+	must.Equal(t, v.bases(), "0/1")
+
+	twins := slices.DeleteFunc(v.annexes(""), func(name string) bool { return path.Ext(name) != ".000000005" })
+	must.Equal(t, len(twins), 2)
+	v.replace(twins[1], nil)
+	followFor(sound, time.Minute)
+	must.Equal(t, v.bases(), "0/1 0/2")
+	must.Get(v.readAt(""))
 }
