@@ -43,7 +43,8 @@ The reader applies both rules too. Pages also take the client's shortcuts to the
 | **Annexes** | Chosen. A round uploads each 4 MiB of pages as an object of its own, and the segment that ends the round has their hashes. |
 
 A follower that is killed leaves the annexes of up to two rounds, until their base is deleted. One that loses a race deletes its own.
-The hourly check of a base goes by names, so it misses a lost annex if such a leftover has the same number. `backup verify` finds it, and so does the check before an old base is deleted.
+The hourly check of a base first went by names alone, and so missed a lost annex if such a leftover had the same number. Reading every header would take a request for each second of the base's life.
+Only a stint's last annexes can be left over, so the check now reads headers backwards from those until it finds one that the stint has written. That is one to three for each stint.
 
 These are single runs of `benchmarks/distant-archive.sh` with three shards, with all processes on six cores of a busy machine. The base has 510 MB of pages, and each time includes the start.
 
@@ -82,4 +83,4 @@ An archive has no heads, so its reader remakes them. `BenchmarkAssemble` does th
 | 10,000,000 | 5,368 MB, 93 s | 450 MB, 128 s |
 
 The others go to a temporary Pebble database, whose merge operator joins what two stretches of records say of one object. Sorted files of our own would have grown with the history, unless we had written a compaction too.
-A command that is killed leaves that database in `TMPDIR`. A node still holds all the heads of a seed while it takes that in.
+A command that is killed leaves that database in `TMPDIR`, until the next one that needs such a database finds it unlocked, and removes it. Files without names would leave nothing, but Pebble would need a file system of our own for those. A node still holds all the heads of a seed while it takes that in.

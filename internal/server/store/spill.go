@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -91,9 +92,10 @@ func (m *headMerger) Finish(bool) ([]byte, io.Closer, error) { return m.encode(n
 type Spill struct {
 	limit int
 
-	mu  sync.Mutex
-	dir string
-	db  *db
+	mu     sync.Mutex
+	dir    string
+	remove func() // This is set with dir.
+	db     *db
 }
 
 // NewSpill returns one whose Assemblers hold about so many heads in all.
@@ -101,7 +103,7 @@ func NewSpill(limit int) *Spill { return &Spill{limit: limit} }
 
 func (s *Spill) open() (err error) {
 	if s.dir == "" {
-		if s.dir, err = os.MkdirTemp("", "ledgerlock-heads-"); err != nil {
+		if s.dir, s.remove, err = host.MakeScratch(os.TempDir(), "ledgerlock-heads-"); err != nil {
 			return err
 		}
 	}
@@ -166,5 +168,7 @@ func (s *Spill) Close() {
 	if s.db != nil {
 		_ = s.db.close() // Nothing in it is wanted any more.
 	}
-	_ = os.RemoveAll(s.dir)
+	if s.dir != "" {
+		s.remove()
+	}
 }

@@ -82,6 +82,24 @@ func TestHeadsThatWereSpilledAreThoseThatMemoryGives(t *testing.T) {
 	must.Fail(t, err, "TMPDIR")
 }
 
+func TestASpillRemovesThoseOfKilledReadersAndNoOther(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv("TMPDIR", dir)
+	running := store.NewSpill(1)
+	defer running.Close()
+	a := store.NewAssembler(0, math.MaxUint64, running, func([]*pb.Transfer_Row) error { return nil })
+	for _, page := range randomPages(0) {
+		must.Do(a.Add(page))
+	}
+	own := must.Get(os.ReadDir(dir))[0].Name()
+	must.Do(os.CopyFS(dir+"/ledgerlock-heads-1", os.DirFS(dir+"/"+own)))
+
+	_, _ = assemble(randomPages(0), 1)
+	left := must.Get(os.ReadDir(dir))
+	must.Equal(t, len(left), 1)
+	must.Equal(t, left[0].Name(), own)
+}
+
 // BenchmarkAssemble remakes the heads of objects with two versions each. It reports the process's peak memory, so run one case at a time.
 func BenchmarkAssemble(b *testing.B) {
 	for _, objects := range []int{1e6, 1e7} {
