@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 const failsOnBad = `! grep bad "$LEDGERLOCK_FILE"`
@@ -101,6 +102,30 @@ func TestAgentInstallsNothingWhileOnlyItsOldConnectionWorks(t *testing.T) {
 	agent.says("version 2 was not installed")
 	check(t, os.Remove(filepath.Join(a.disk, "uplink")))
 	a.reported("2 applied, 1 applied")
+}
+
+func TestARevertReachesAnAgentThatAConfirmedChangeHasLeftWithOnlyItsOldConnection(t *testing.T) {
+	long(t)
+	t.Parallel()
+	a, start := startWalled(t, local.Options{Nodes: 1}).router()
+	check(t, os.WriteFile(a.file, []byte("up"), 0o600))
+	a.commit("closes later")
+	start("")
+	a.reported("1 applied")
+	check(t, os.WriteFile(filepath.Join(a.disk, "uplink"), []byte("closed"), 0o600))
+	a.commit("up")
+	a.reported("2 applied, 1 applied")
+}
+
+func TestAgentRefusesToConfirmWithAStateDirectoryThatARebootEmpties(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	state := must(local.NewMemoryBase())
+	defer os.RemoveAll(state)
+	if !host.InMemory(state) || host.InMemory(a.disk) {
+		t.Skip("this needs a tmpfs, and a temporary directory on a disk")
+	}
+	a.agent("", "--confirm-within", "10s", "--state", state).exits(failed).says("a reboot would empty")
 }
 
 func TestAgentGoesBackOnlyToAVersionThatHasComeThroughALoss(t *testing.T) {

@@ -32,6 +32,10 @@ With `-every-cut`, each moment gets three kinds of power cut, one with an outage
 - **A change that broke name resolution was confirmed**, and stranded the appliance. No stand-in showed this. It took a real agent in a network namespace, whose hook emptied `/etc/hosts`. Go rereads that and `/etc/resolv.conf` only after 5 s,
   and the test before the install had just filled the cache. The agent now waits 5 s after the hook. A new process for each connection would have needed no wait, but 27 MB, and would still have missed a reload that takes effect late.
   After that, a link set down, a black hole, a wrong route and the empty file each went back in 10 to 11 s with `--confirm-within 8s`, and in 6 to 10 s under random kills.
+- **A change that shut out new connections only after it was confirmed also shut out its revert.** The revert came on the old connection, and failed the test before the install.
+  Dropping that test whenever the old connection works would let any version be blamed for a fault that came before it. So the agent remembers the contents with which the test has passed, and gives only those one try without it.
+  Memory is enough for that, since the old connection ends with the process too.
+- **A state directory that was lost during a cut left nothing to go back to.** A running agent now writes it again during its wait, and `--confirm-within` refuses one on tmpfs, which every reboot would lose.
 
 ## Figures
 
@@ -47,3 +51,5 @@ With `-every-cut`, each moment gets three kinds of power cut, one with an outage
 - If the cluster has lost the good version, and the next one cuts the link, the appliance has nothing to go back to.
 - An agent that is cut off can't hear of a loss, and goes back to what it last knew to be good.
 - If only the state directory is restored, to a moment in a trial, and the cluster then stays out of reach, the agent goes back to that trial's good version.
+- A change that cuts every connection after it was confirmed stays. Testing at the end of the wait would hold up each wave for that long, and would still miss a lease that runs out, or the next reboot.
+- If the record is lost or damaged while no agent runs, a trial that has cut the link can't go back. The copy may remain, but only the record has its hash, and says that a trial is under way.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -35,7 +36,7 @@ func (a *agent) admit(ctx context.Context) error {
 	next := entry{head.Version, sha256.Sum256(head.contents)}
 	good, contents, err := a.chooseGood(ctx, next)
 	if err == nil && a.ConfirmWithin > 0 {
-		err = a.testLink(ctx, head)
+		err = a.testLink(ctx, head, good)
 	}
 	if err != nil {
 		return fmt.Errorf("%s was not installed: %w", head.name(), err)
@@ -71,18 +72,29 @@ func (a *agent) dropWithdrawn() {
 	}
 }
 
+// maxReverts bounds the earlier contents that the agent knows a revert by.
+const maxReverts = 64
+
 // testLink makes sure that a new connection works before the version is installed, so that the version can be blamed if none works after.
+// A revert gets one try even if none does. A confirmed change may have come to shut out new connections, and nothing else could undo that.
 // It also reports the trial, since the agent may be unable to report anything later.
-func (a *agent) testLink(ctx context.Context, o *offer) error {
+func (a *agent) testLink(ctx context.Context, o *offer, good *entry) error {
 	var head ledgerlock.Head
-	if err := a.await(ctx, min(a.ConfirmWithin, askTimeout), func(ctx context.Context) (err error) {
+	err := a.await(ctx, min(a.ConfirmWithin, askTimeout), func(ctx context.Context) (err error) {
 		head, err = a.source.connect(ctx)
 		return err
-	}); err != nil {
-		return fmt.Errorf("a new connection does not reach the cluster: %w", err)
-	}
-	if a.isPostponed(o) && head != o.Head {
+	})
+	switch {
+	case err == nil && a.isPostponed(o) && head != o.Head:
 		return errors.New("it is no longer the head")
+	case err == nil:
+		if good != nil {
+			a.connectedWith = append(a.connectedWith[max(len(a.connectedWith)+1-maxReverts, 0):], good.Contents)
+		}
+	case errors.Is(err, errInterrupted) || a.isPostponed(o) || !slices.Contains(a.connectedWith, sha256.Sum256(o.contents)):
+		return fmt.Errorf("a new connection does not reach the cluster: %w", err)
+	default:
+		a.Note("a new connection does not reach the cluster, but one did with the contents of %s, so that is tried", o.name())
 	}
 	a.reporter.tell(outcome(o.Version, fleet.Confirming))
 	if err := a.await(ctx, contactTimeout, a.reporter.flush); errors.Is(err, errInterrupted) { // A report that fails holds up no version.

@@ -21,10 +21,12 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // Config says what an agent keeps.
@@ -93,6 +95,8 @@ type agent struct {
 	unwritten *offer // This is the record's version, from when it is admitted until the file has it.
 	before    kept   // This takes its place if that one is withdrawn.
 	trial
+	// connectedWith has the SHA-256 of the latest good contents with which this process has made a new connection, before it replaced them.
+	connectedWith []ledgerlock.Hash
 
 	requests   retry // This paces the taking of a request for another try.
 	admissions retry // This paces the head's checks, and the rest of its admission.
@@ -131,6 +135,10 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer a.records.close()
+	if c.ConfirmWithin > 0 && host.InMemory(a.records.path) && !host.InMemory(filepath.Dir(a.File)) {
+		return fmt.Errorf("a reboot would empty the state directory %s and keep %s, so the agent could not go back from a change that cuts it off: "+
+			"put --state on the file's own file system", c.StateDir, a.File)
+	}
 	if err := a.claim.hold(a.File); err != nil {
 		return err
 	}
@@ -231,7 +239,9 @@ func (a *agent) attempt(r *retry, do func() error) {
 	case err != nil:
 		r.pause = min(max(2*r.pause, lookEvery), maxPause)
 		r.due = time.Now().Add(r.pause)
-		a.Note("%v; trying again in %s", err, r.pause)
+		if !a.record.outOfRuns() { // Otherwise giveUpOnHook says what happens next.
+			a.Note("%v; trying again in %s", err, r.pause)
+		}
 	default:
 		*r = retry{}
 	}

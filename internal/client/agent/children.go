@@ -32,8 +32,8 @@ const outputWait, failureOutputWait = 100 * time.Millisecond, 3 * time.Second
 const killGrace = 2 * time.Second
 
 // run runs a script in a process group of its own: a terminal's signals leave it to finish, and a time-out ends all of it.
-// It calls meanwhile about once a second.
-func (r *runner) run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, meanwhile func()) error {
+// It calls started once the script runs, and then meanwhile about once a second.
+func (r *runner) run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, started, meanwhile func()) error {
 	if r.survivor != 0 && survives(r.survivor) {
 		return fmt.Errorf("its last run, with process ID %d, has not ended, and the agent could not kill it", r.survivor)
 	}
@@ -54,6 +54,7 @@ func (r *runner) run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, mea
 	defer func() { _ = cmd.Process.Release() }()
 	pid := cmd.Process.Pid
 	_, _ = fmt.Fprintln(watchdog, pid) // A watchdog that has been killed is no reason to fail the command.
+	started()
 	status, err := waitFor(pid, timeout, meanwhile)
 	timedOut := errors.Is(err, errStillRunning)
 	if timedOut && !kill(pid) {

@@ -18,7 +18,7 @@ const maxTail = 1 << 10
 
 // commands is a runner, or a test's stand-in for one.
 type commands interface {
-	run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, meanwhile func()) error
+	run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, started, meanwhile func()) error
 }
 
 // runner runs the check or the hook, one run at a time.
@@ -53,11 +53,17 @@ func describe(err error) string {
 }
 
 // runCommand passes the version in the environment, so that the shell never parses an object's name.
+// If the file is held, it starts nothing, and fails with errInterrupted.
 func (a *agent) runCommand(r commands, cmd *exec.Cmd, v Version, meanwhile func()) error {
 	cmd.Env = append(os.Environ(),
 		"LEDGERLOCK_OBJECT="+v.Object, "LEDGERLOCK_FILE="+v.File, fmt.Sprint("LEDGERLOCK_VERSION=", v.Version), "LEDGERLOCK_ID="+v.ID.String())
+	started, held := a.beginStep()
+	defer started()
+	if held {
+		return errInterrupted
+	}
 	var last tail
-	if err := r.run(cmd, io.MultiWriter(&last, a.HookOutput), a.HookTimeout, meanwhile); err != nil {
+	if err := r.run(cmd, io.MultiWriter(&last, a.HookOutput), a.HookTimeout, started, meanwhile); err != nil {
 		return commandError{err, last.String()}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -41,14 +42,14 @@ func (a *agent) write() error {
 func (a *agent) place() error {
 	r := &a.record
 	found, err := a.target.read(io.Discard)
-	switch {
-	case err != nil:
+	if err != nil || a.placed && (found == r.Contents || r.Version.Version == 0) { // A file that has no version is not the agent's to keep.
 		return err
-	case a.placed && (found == r.Contents || r.Version.Version == 0): // A file that has no version is not the agent's to keep.
+	}
+	end, held := a.beginStep() // This follows the read, so an edit that follows a hold is never undone.
+	defer end()
+	if held {
 		return nil
-	case a.isHeld(): // This follows the read, so an edit that follows a hold is never undone.
-		return nil
-	case a.placed:
+	} else if a.placed {
 		a.Note("%s no longer holds %s: it was restored from a snapshot, or edited", a.File, r.name())
 	}
 	a.placed, r.Replaces = false, found
@@ -120,7 +121,9 @@ func (a *agent) save() error {
 
 // failed reports the failure of a step, and returns it.
 func (a *agent) failed(v Version, step string, err error) error {
-	a.tell(failure(v, step, describe(err)))
+	if !errors.Is(err, errInterrupted) {
+		a.tell(failure(v, step, describe(err)))
+	}
 	return err
 }
 

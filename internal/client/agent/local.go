@@ -18,8 +18,30 @@ const (
 	retrySuffix = ".ledgerlock-retry"
 )
 
-// Hold makes the agent leave a file alone until Release.
-func Hold(path string) error { return leaveMark(path, holdSuffix) }
+// Hold asks every holdPoll whether the agent has ended its step, for at most holdPatience.
+const holdPoll, holdPatience = 10 * time.Millisecond, time.Minute
+
+// Hold makes the agent leave a file alone until Release. It returns once the agent has ended any step that it began before the hold.
+func Hold(path string) error {
+	t, err := findTarget(path)
+	if err == nil {
+		err = leaveMark(path, holdSuffix)
+	}
+	for end := time.Now().Add(holdPatience); err == nil && isBusy(t.path); time.Sleep(holdPoll) {
+		if time.Now().After(end) {
+			return fmt.Errorf("%s is held, but its agent has not finished writing it in %s: run this again before you edit it", t.path, holdPatience)
+		}
+	}
+	return err
+}
+
+// beginStep comes before the agent writes the file or starts a command, which it may not do if the file is held.
+// The agent shows that it is busy and then looks for a hold, and Hold takes the opposite order, so one of them sees the other.
+// The caller calls end at least once.
+func (a *agent) beginStep() (end func(), held bool) {
+	end = showBusy(a.File)
+	return end, a.isHeld()
+}
 
 // Retry makes the agent try the version that it has rejected again, if there is one.
 func Retry(path string) error { return leaveMark(path, retrySuffix) }

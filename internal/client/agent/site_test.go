@@ -36,14 +36,16 @@ type site struct {
 	confirmWithin time.Duration
 	log           []string // This tells what happened, for a failure's message.
 
-	moments int
-	cuts    map[int]cut
-	onCut   func()
-	onHook  func()
-	wanted  func() bool
+	moments  int
+	cuts     map[int]cut
+	onCut    func()
+	onHook   func()
+	onMoment func() // This may be nil.
+	wanted   func() bool
 
 	hooks   []string       // These are the contents that each run of the hook has found.
 	runs    map[string]int // This counts them by their version's variable.
+	starts  int            // This counts them from before their first moment.
 	report  []byte
 	outcome fleet.Outcome // This is the report's newest.
 	agent   *agent
@@ -55,6 +57,7 @@ type site struct {
 	withdrawals int64
 	halted      bool
 	linkCut     bool
+	dialsFail   bool      // Only the connection that is open works, until the hook runs on contents that don't say "blocks".
 	sparedUntil time.Time // A link that is cut works until then.
 	downUntil   time.Time
 	offered     bool    // The running agent has had an offer.
@@ -113,7 +116,10 @@ func (s *site) expect(what string, got, want any) {
 }
 
 func (s *site) moment(name string) {
-	if s.moments++; s.cuts[s.moments] != "" {
+	if s.moments++; s.onMoment != nil {
+		s.onMoment()
+	}
+	if s.cuts[s.moments] != "" {
 		s.note("--- %s at moment %d: %s", s.cuts[s.moments], s.moments, name)
 		s.onCut()
 		panic(s.cuts[s.moments])
@@ -193,14 +199,17 @@ func (s *site) checkDisk() {
 
 type hookOf struct{ *site }
 
-func (s hookOf) run(cmd *exec.Cmd, _ io.Writer, timeout time.Duration, meanwhile func()) error {
+func (s hookOf) run(cmd *exec.Cmd, _ io.Writer, timeout time.Duration, started, meanwhile func()) error {
 	contents := s.file()
+	s.starts++
+	started()
 	s.moment("start the hook")
 	s.note("the hook runs on %q, with %s", contents, cmd.Env[len(cmd.Env)-2])
 	s.runs[cmd.Env[len(cmd.Env)-2]]++
 	again := slices.Contains(s.hooks, contents)
 	s.hooks = append(s.hooks, contents)
 	s.locked(func() {
+		s.dialsFail = s.dialsFail && strings.Contains(contents, "blocks")
 		if s.linkCut = strings.Contains(contents, "cuts"); strings.Contains(contents, "soon") {
 			s.sparedUntil = time.Now().Add(5 * time.Second)
 		}
@@ -324,7 +333,10 @@ func (s *site) lastLoss() (epoch uint32) {
 }
 
 func (s *site) connect(ctx context.Context) (head ledgerlock.Head, err error) {
-	err = s.ask(ctx, func() { head = s.chain[len(s.chain)-1].Head })
+	fails := false
+	if err = s.ask(ctx, func() { head, fails = s.chain[len(s.chain)-1].Head, s.dialsFail }); fails {
+		return ledgerlock.Head{}, errors.New("connection refused")
+	}
 	return head, err
 }
 

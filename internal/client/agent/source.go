@@ -93,6 +93,9 @@ func (a *agent) await(ctx context.Context, limit time.Duration, ask func(context
 			if a.lookAfterFile(); a.isHeld() || a.record.State != state {
 				return errInterrupted
 			}
+			if a.record.Done { // The state directory may have been removed, and the wait may be long.
+				a.attempt(&a.steps, a.save)
+			}
 		}
 	}
 }

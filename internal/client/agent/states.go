@@ -82,6 +82,9 @@ func (r *record) wentBack() bool {
 }
 func (r *record) awaitsLink() bool { return r.State == confirming || r.State == returning }
 
+// outOfRuns reports whether a trial that can go back has had all its runs of the hook.
+func (r *record) outOfRuns() bool { return r.Good != nil && r.Runs >= maxTries }
+
 func (r *record) rejects(v Version) bool { return slices.Contains(r.Rejected, v.Hash) }
 
 // isSound reports whether a record that was read has what its state needs.

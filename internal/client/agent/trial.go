@@ -40,6 +40,11 @@ func (a *agent) runCountedHook() error {
 		}
 	}
 	err := a.runHook(r.Version)
+	if errors.Is(err, errInterrupted) {
+		r.Runs = before
+		a.saveOrNote()
+		return err
+	}
 	if a.hooked, a.hookFailure = true, nil; err != nil {
 		a.hookFailure = fmt.Errorf("the hook failed for %s: %w", r.name(), err)
 	} else {
@@ -51,7 +56,7 @@ func (a *agent) runCountedHook() error {
 // giveUpOnHook goes back once the hook has had all its runs. It first asks the cluster, but needs no answer.
 func (a *agent) giveUpOnHook(ctx context.Context) {
 	r := &a.record
-	if r.Good == nil || r.Runs < maxTries {
+	if !r.outOfRuns() {
 		return
 	}
 	limit, cause := contactTimeout, a.hookFailure
@@ -65,6 +70,7 @@ func (a *agent) giveUpOnHook(ctx context.Context) {
 		r.reject()
 	} else {
 		r.Runs-- // The hook gets another run, and then the cluster is asked again.
+		a.Note("%v; trying again, since there is nothing that is known to be good to go back to", cause)
 	}
 }
 

@@ -327,3 +327,36 @@ func TestAVersionThatFillsTheDiskIsTakenBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARevertIsInstalledOnceNewConnectionsFail(t *testing.T) {
+	for _, test := range []struct{ next, file, hooks, report string }{
+		{"good", "good", "good, blocks, blocks too, good", "4 applied"},
+		{"factory", "factory", "good, blocks, blocks too, factory", "4 applied"},
+		{"untried", "blocks too", "good, blocks, blocks too", "3 applied"},
+		{"blocks", "blocks too", "good, blocks, blocks too, blocks, blocks too", "4 confirming"},
+	} {
+		atSite(t, within, func(s *site) {
+			s.edit("factory")
+			for i, contents := range []string{"good", "blocks", "blocks too", test.next} {
+				time.AfterFunc(time.Duration(i)*time.Minute, func() {
+					s.locked(func() { s.dialsFail = i == 3 })
+					s.commit(contents)
+				})
+			}
+			s.run(6 * time.Minute)
+			s.ends(test.file, test.hooks, test.report)
+		})
+	}
+}
+
+func TestAStateDirectoryThatIsRemovedDuringACutIsWrittenAgain(t *testing.T) {
+	atSite(t, time.Hour, func(s *site) {
+		s.apply("good")
+		s.commit("cuts")
+		time.AfterFunc(1500*time.Millisecond, func() { must.Do(os.RemoveAll(s.root + "/state")) })
+		s.run(5 * time.Second)
+		s.confirmWithin = within
+		s.run(time.Minute)
+		s.ends("good", "good, cuts, good", "2 failed confirm, back to 1")
+	})
+}
