@@ -45,7 +45,7 @@ We built only the chosen options. The others were weighed on paper.
 The new CA lists clients from the admin's own notes, which can't have a joined key. So the admin notes its tokens, and the keys come from the log. A thief who is an admin can make tokens, but can't use the owner's.
 A thief with `ca.key` can also pose as a node, and record a join under the owner's token. So each join keeps the token's signature and the whole key, which [the rotation checks](bugs/forged-join-outlives-ca.md). That adds 110 bytes to a join, or 158 with P-256.
 
-A joined client takes the new CA as it renews. An enrolled one does not, since its key may have been stolen with the admin's directory, and the retirement must still end that.
+A joined client takes the new CA as it renews, and [the retirement waits for that](bugs/retired-ca-strands-an-appliance.md). An enrolled one does not, since its key may have been stolen with the admin's directory, and the retirement must still end that.
 
 ## Figures
 

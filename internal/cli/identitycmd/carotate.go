@@ -113,9 +113,12 @@ func caRetireCommand() *cobra.Command {
 		Use:   "retire",
 		Short: "Shut out all who still have a certificate of the CA that was replaced",
 		Long: `Write new certificates in each node's folder in --dir, and wait until every node has them. Copy them to the nodes
-that run elsewhere. A node then closes the connections of the old CA's clients, and refuses new ones.`,
+that run elsewhere. A node then closes the connections of the old CA's clients, and refuses new ones.
+
+The command refuses while such a client is connected, or an appliance that has joined has yet to fetch the new CA.
+With --force, each of those needs a new profile from enroll.`,
 	}
-	force := cmd.Flags().Bool("force", false, "go on though clients with old profiles are connected, or a machine does not answer")
+	force := cmd.Flags().Bool("force", false, "go on though that shuts out clients with old profiles, or a machine does not answer")
 	return rotationCommand(cmd, func(r *rotation) error {
 		if r.Admin.Credentials.CA.Former == nil {
 			return cli.CodeInvalid.Errorf("the CA has never been replaced: see ledgerlock keys ca rotate --help")
@@ -123,6 +126,9 @@ that run elsewhere. A node then closes the connections of the old CA's clients, 
 		survey, err := deploy.SurveyCA(r.ctx, r.Admin)
 		if err == nil {
 			err = checkRetirable(survey, *force)
+		}
+		if err == nil && !*force {
+			err = r.checkStragglers(survey)
 		}
 		if err == nil {
 			_, err = r.Retire(survey)
@@ -163,6 +169,16 @@ func checkRetirable(survey deploy.CASurvey, force bool) error {
 	return nil
 }
 
+// checkStragglers refuses to shut out the joined appliances that have been off since the rotation.
+func (r *rotation) checkStragglers(survey deploy.CASurvey) error {
+	names, err := survey.Stragglers(r.ctx, r.Admin)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return cli.CodeUnconfirmed.Errorf("nothing has changed, since the new CA has yet to reach %d of the joined appliances, such as %s. keys ca status --json lists them. "+
+		"Wait until each has connected, or revoke those that are gone. To shut them out until you bring each a new profile, add --force", len(names), cli.Quote(names[0]))
+}
+
 // await waits until every machine is in one of some states. After a while it says what is to be done for the others.
 func (r *rotation) await(todo string, states ...deploy.CAState) (deploy.CASurvey, error) {
 	const grace = 3 * time.Second // A machine rereads its folder every second.
@@ -195,7 +211,15 @@ func caStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return f.Print(cmd, map[string]any{"machines": survey}, strings.TrimSuffix(describeSurvey(survey), "\n"))
+			stragglers, err := survey.Stragglers(c.Ctx, admin)
+			if err != nil {
+				return err
+			}
+			text := strings.TrimSuffix(describeSurvey(survey), "\n")
+			if count := len(stragglers); count > 0 {
+				text += fmt.Sprintf("\nJoined appliances that have yet to fetch the new CA: %d, such as %s", count, strings.Join(stragglers[:min(count, 5)], ", "))
+			}
+			return f.Print(cmd, map[string]any{"machines": survey, "joined_with_old_ca": append([]string{}, stragglers...)}, text)
 		})
 	}
 	return cmd

@@ -52,25 +52,30 @@ func newOnlineClients(ca []byte, tokens []string) *onlineClients {
 // readOnlineClients reads the whole log. It fails if that lacks one of the named tokens, which may be misspelt.
 func readOnlineClients(ctx context.Context, pool *link.Pool, ca []byte, noted, named []string) (*onlineClients, error) {
 	found := newOnlineClients(ca, slices.Concat(noted, named))
-	for state := (*pb.AccessState)(nil); ; {
-		changes, next, err := pool.AccessChanges(ctx, state)
-		if state = next; err != nil {
-			return nil, err
-		} else if len(changes) == 0 {
-			break
-		}
-		for _, encoded := range changes {
-			change := new(pb.AccessChange)
-			if err := change.UnmarshalVT(encoded); err != nil {
-				return nil, err
-			}
-			found.add(change)
-		}
+	if err := readAccessLog(ctx, pool, found.add); err != nil {
+		return nil, err
 	}
 	if i := slices.IndexFunc(named, func(id string) bool { return found.tokens[id] == nil }); i >= 0 {
 		return nil, fmt.Errorf("nothing has changed, since the cluster has no token %.20q", named[i])
 	}
 	return found, nil
+}
+
+// readAccessLog visits every change of the cluster's access log, in order.
+func readAccessLog(ctx context.Context, pool *link.Pool, visit func(*pb.AccessChange)) error {
+	for state := (*pb.AccessState)(nil); ; {
+		changes, next, err := pool.AccessChanges(ctx, state)
+		if state = next; err != nil || len(changes) == 0 {
+			return err
+		}
+		for _, encoded := range changes {
+			change := new(pb.AccessChange)
+			if err := change.UnmarshalVT(encoded); err != nil {
+				return err
+			}
+			visit(change)
+		}
+	}
 }
 
 func (o *onlineClients) add(change *pb.AccessChange) {
