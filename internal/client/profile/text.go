@@ -62,7 +62,11 @@ func DecodeTOML(data []byte, into any) error {
 	err := toml.NewDecoder(bytes.NewReader(Text(data))).DisallowUnknownFields().Decode(into)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown field %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+		key, hint := unknown.Errors[0].Key(), ""
+		if len(key) > 1 {
+			hint = " (a field of the whole file must come before its first table)"
+		}
+		return fmt.Errorf("line %d: unknown field %q%s", line, strings.Join(key, "."), hint)
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := syntax.Position()

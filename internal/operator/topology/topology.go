@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -97,7 +98,9 @@ func Loopback(addresses []string, nodes int) *Topology {
 func defaultName(table string, index int) string { return fmt.Sprintf("%s-%d", table, index+1) }
 
 // Load reads and checks a topology file.
-func Load(path string) (*Topology, error) { return loadWith(path, (*Topology).Complete) }
+func Load(path string) (*Topology, error) {
+	return loadWith(path, func(t *Topology) error { return cmp.Or(t.Complete(), t.checkZoneSpellings()) })
+}
 
 func loadWith(path string, complete func(*Topology) error) (*Topology, error) {
 	data, err := os.ReadFile(path)

@@ -3,6 +3,7 @@ package topology
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -19,6 +20,19 @@ func (t *Topology) DealZones(zones int) {
 func (t *Topology) checkLeaderZone() error {
 	if t.LeaderZone != "" && !slices.ContainsFunc(t.Nodes, func(n Machine) bool { return n.Zone == t.LeaderZone }) {
 		return entry{}.errorf("leader_zone", "no node is in the zone %q", t.LeaderZone)
+	}
+	return nil
+}
+
+// checkZoneSpellings refuses two spellings of one zone, whose loss would seem to be survived. It is for files, since a stored map may have such names.
+func (t *Topology) checkZoneSpellings() error {
+	spellings := map[string]string{}
+	for e, m := range t.machines {
+		plain := strings.ToLower(strings.TrimSpace(m.Zone))
+		if first, found := spellings[plain]; found && first != m.Zone {
+			return e.errorf("zone", "%q would count as another zone than %q: spell them alike", m.Zone, first)
+		}
+		spellings[plain] = m.Zone
 	}
 	return nil
 }
