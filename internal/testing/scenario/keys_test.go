@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -85,6 +86,28 @@ func TestRotationsInARowLeaveRequestsTimeToArrive(t *testing.T) {
 	v := c.ends(begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Submit(ctx, request) }), "v2")
 	must.Equal(t, v.Receipt.KeyGeneration, first)
 	must.Equal(t, must.Get(second.wait()), first+1)
+}
+
+// Only its node tells a client of a rotation.
+func TestACommitAfterRotationsThatItsNodeHasMissedIsNotClosed(t *testing.T) {
+	c := newCluster(t)
+	k, home := c.newClient(), c.nodes[0].Machine
+	heals := []func(){c.Part(k.Machine, c.nodes[1].Machine), c.Part(k.Machine, c.nodes[2].Machine)}
+	session := k.open()
+	heals = append(heals, c.Part(home, c.nodes[1].Machine), c.Part(home, c.nodes[2].Machine))
+	c.rotate(false)
+	c.rotate(false)
+	committing := k.commit(session, "v1")
+	c.RunFor(moment)
+	for _, heal := range heals {
+		heal()
+	}
+	var broken error
+	if v := must.Get(committing.wait()); v.Outcome != ledgerlock.Committed {
+		must.Equal(t, v.Closure.Reason, ledgerlock.KeyRetired)
+		broken = v.Err()
+	}
+	known.Issue(t, "unheard-rotations-close-a-commit", broken)
 }
 
 // Until it has the new keys, the shard gives out its old ones. Requests sealed with those have waited through nothing.
