@@ -49,7 +49,11 @@ func TestAccessOutlastsTheUpgrade(t *testing.T) {
 	}
 	revoke(oldAdmin, "before")
 	oldAdmin.run(ok, "backup", "create", backup)
-	admin.run(failed, "backup", "follow", t.TempDir()).says("finish-upgrade")
+	for _, args := range [][]string{
+		{"backup", "follow", t.TempDir()}, {"watch", "--prefix", "honest/"}, {"log", "--admin"}, {"token", "list"}, {"issuer", "status"},
+	} {
+		admin.run(failed, args...).says("finish-upgrade")
+	}
 	install(t, must(local.Binary()), installed)
 	upgrade(slices.Concat(c.Anchors(), c.Nodes()[:1])...)
 	revoke(admin, "by-new")

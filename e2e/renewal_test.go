@@ -120,3 +120,25 @@ func TestAKeyInATPMJoinsAndRenews(t *testing.T) {
 		t.Error("the profile lacks its renewal, or has a private key")
 	}
 }
+
+func TestAClientThatIsBothRevokedAndExpiredIsDenied(t *testing.T) {
+	t.Parallel()
+	first := start(t, local.Options{}).admin()
+	for name, s := range map[string]shell{
+		"joined":   first.makesToken("--valid-for", "2s").joins("joined"),
+		"enrolled": first.enroll("enrolled", "--write", "fleet/", "--valid-for", "2s"),
+		"guest":    first.enroll("guest", "--write", "fleet/", "--valid-for", "2s", "--no-renewal"),
+		"alice":    first.enroll("alice", "--role", "admin", "--valid-for", "2s"),
+	} {
+		first.run(ok, "revoke", name)
+		outlive(s.ownCredentials().Identity.Expires)
+		client := newClient(t, must(ledgerlock.LoadProfile(s.profile)))
+		for range 2 {
+			_, read := client.Head(patient(t), "fleet/"+name+"/x")
+			_, write := client.Put(patient(t), "fleet/"+name+"/x", nil)
+			if !errors.Is(read, ledgerlock.ErrDenied) || !errors.Is(write, ledgerlock.ErrDenied) {
+				t.Errorf("%s got %v, and then %v", name, read, write)
+			}
+		}
+	}
+}

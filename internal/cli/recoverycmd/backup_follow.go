@@ -1,9 +1,7 @@
 package recoverycmd
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -19,7 +17,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/shared/web"
 )
 
@@ -87,10 +84,7 @@ if the follower fell behind the history retention, and otherwise each week, or o
 			slog.Info("serving metrics", "url", server.URL+"/metrics")
 		}
 		go logArchiving(cmd.Context(), follower)
-		if err = follower.Run(cmd.Context()); errors.Is(err, link.ErrInvalid) && who.Role == pki.Admin { // A node of the previous release can't say what it lacks.
-			return cmp.Or(config.Pool.RequireLevel(cmd.Context(), register.Level), err)
-		}
-		return err
+		return follower.Run(cmd.Context())
 	}
 	return cmd
 }

@@ -105,7 +105,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 func refusal(address string, err error) error {
 	if transport.IsRefusal(err) {
 		// In TLS 1.3 the client's handshake ends before the server has judged its certificate.
-		return fmt.Errorf("%w: %s refuses this profile's certificate, which may have expired (%w)", transport.ErrCertificate, address, err)
+		return fmt.Errorf("%w: %w: %s refuses this profile's certificate, which may have expired (%w)", ErrDenied, transport.ErrCertificate, address, err)
 	}
 	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
 		return fmt.Errorf("%w: %s is not a Ledgerlock node (%w)", transport.ErrProtocol, address, err)

@@ -42,8 +42,11 @@ func StatusError(reply *pb.Reply) error {
 	default:
 		kind = fmt.Errorf("the node answered %s", reply.Status)
 	}
-	if reply.Detail == "" {
+	switch reply.Detail {
+	case "":
 		return kind
+	case pb.UnknownCall:
+		return fmt.Errorf("%w: a node runs an earlier release, which lacks this feature: %s", kind, pb.HowToUpgrade)
 	}
 	return fmt.Errorf("%w: %s", kind, Printable(reply.Detail))
 }

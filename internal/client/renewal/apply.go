@@ -93,7 +93,7 @@ func (a *applicant) checkCluster(conn *transport.Conn, stream transport.Stream) 
 	notice := new(pb.Reply)
 	_, err := conn.ReceiveHello()
 	if transport.IsRefusal(err) {
-		return nil, fmt.Errorf("%w: it takes no joins or renewals, so it is no node, or runs an earlier release", transport.ErrCertificate)
+		return nil, fmt.Errorf("%w: it takes no joins or renewals, so it is no node, or runs an earlier release and must be upgraded", transport.ErrCertificate)
 	} else if err == nil {
 		err = conn.Receive(notice, transport.MaxRequest)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // Config says what a follower archives, and where.
@@ -65,7 +66,8 @@ type fatalError struct{ error }
 func (e fatalError) Unwrap() error { return e.error }
 
 func isFatal(err error) bool {
-	return errors.As(err, new(fatalError)) || errors.Is(err, link.ErrDenied) || errors.Is(err, link.ErrInvalid) || errors.Is(err, place.ErrUnconditional)
+	denied := errors.Is(err, link.ErrDenied) && !transport.IsRefusal(err) // A refused certificate may be renewed in place.
+	return errors.As(err, new(fatalError)) || denied || errors.Is(err, link.ErrInvalid) || errors.Is(err, place.ErrUnconditional)
 }
 
 // refusal makes the store's refusal of the credentials fatal, unless they have worked before.

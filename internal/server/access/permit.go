@@ -49,7 +49,7 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		*pb.Request_Retain, *pb.Request_Restate, *pb.Request_Release, *pb.Request_Follow, *pb.Request_NodeEvidence, *pb.Request_Acknowledgements:
 		allowed = who.Role == pki.Node
 	default:
-		return pb.Reply_INVALID, errors.New("this release does not know the call")
+		return pb.Reply_INVALID, errors.New(pb.UnknownCall)
 	}
 	if act == "" {
 		if request.Object = ""; !allowed {

@@ -65,10 +65,13 @@ func (m *ClusterMap) RaftPurpose() Hello_Purpose {
 	return Hello_RAFT
 }
 
+// HowToUpgrade ends the error for a feature that the cluster does not have yet.
+const HowToUpgrade = `upgrade every machine, and then run "ledgerlock finish-upgrade"`
+
 // RequireLevel returns an error unless a level is in use.
 func (m *ClusterMap) RequireLevel(level uint32) error {
 	if m.LevelInUse() < level {
-		return fmt.Errorf(`this needs feature level %d: upgrade every machine, and then run "ledgerlock finish-upgrade"`, level)
+		return fmt.Errorf("this needs feature level %d: %s", level, HowToUpgrade)
 	}
 	return nil
 }
@@ -100,3 +103,6 @@ func (s *ClusterStatus) CheckLevel(level uint32) error {
 	slices.Sort(behind)
 	return fmt.Errorf("every node must first run a release with feature level %d: upgrade %s", level, strings.Join(behind, ", "))
 }
+
+// UnknownCall is the detail with which a node of any release refuses a call that a later release has added.
+const UnknownCall = "this release does not know the call"
