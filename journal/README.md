@@ -207,8 +207,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md): A returning fleet that fills the network costs shards their leaders.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
-- [unheard-rotations-close-a-commit](bugs/unheard-rotations-close-a-commit.md): Rotations that its node has missed close a client's next commit.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
+- [unheard-rotations-close-a-commit](bugs/unheard-rotations-close-a-commit.md): Rotations that its node has missed close a client's next commit.
 
 ## Fixed bugs
 
@@ -319,8 +319,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [first-narrow-run-says-moved](bugs/first-narrow-run-says-moved.md): `--create` under a narrow prefix could never make a deleted object again.
 - [first-release-rollout-hotfix-overwritten](bugs/first-release-rollout-hotfix-overwritten.md): A rollout that the first release began elsewhere could overwrite a hotfix.
 - [flipped-bit-on-half-full-disk](bugs/flipped-bit-on-half-full-disk.md): On disks that were over half full, the scrub's findings stopped the shard.
-- [hold-loses-an-edit](bugs/hold-loses-an-edit.md): The agent overwrote a file that had just been held.
-- [retired-ca-strands-an-appliance](bugs/retired-ca-strands-an-appliance.md): Retiring a CA shut out the joined appliances that were off, without a word.
 - [forged-join-outlives-ca](bugs/forged-join-outlives-ca.md): A thief's client could outlive the replacement of a stolen CA.
 - [full-disk-cuts-mark-and-proofs](bugs/full-disk-cuts-mark-and-proofs.md): On a full disk, a client cut its marks and newest proofs off its log.
 - [full-disk-ends-node](bugs/full-disk-ends-node.md): A store's write that found no space ended the node.
@@ -342,6 +340,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [heads-damaged-on-every-replica](bugs/heads-damaged-on-every-replica.md): One flipped bit in another head on each replica stopped the shard.
 - [heads-reopened-on-every-replica](bugs/heads-reopened-on-every-replica.md): Heads that are damaged on every replica can't always be rebuilt.
+- [hold-loses-an-edit](bugs/hold-loses-an-edit.md): The agent overwrote a file that had just been held.
 - [hook-unkillable](bugs/hook-unkillable.md): A hung hook that the agent could not kill stopped it without a word.
 - [idle-client-stranded](bugs/idle-client-stranded.md): An idle client loses the cluster after its node vanishes.
 - [inodes-run-out](bugs/inodes-run-out.md): A disk without free inodes went unnoticed, stopped reads, and ended every node.
@@ -472,6 +471,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restored-trial-undoes-later-versions](bugs/restored-trial-undoes-later-versions.md): A record from a snapshot made an agent go back too far.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.
+- [retired-ca-strands-an-appliance](bugs/retired-ca-strands-an-appliance.md): Retiring a CA shut out the joined appliances that were off, without a word.
 - [retried-id-slows-its-shard](bugs/retried-id-slows-its-shard.md): Many attempts of one ID slowed the whole shard, and its restart.
 - [returned-appliance-stays-off](bugs/returned-appliance-stays-off.md): An appliance that returned and was cut off still counted as off.
 - [returned-log-loses-last-copy](bugs/returned-log-loses-last-copy.md): A node deleted the last copy of contents from a log that was put back.

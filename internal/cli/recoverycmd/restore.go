@@ -168,6 +168,9 @@ func describeEnding(r *deploy.Restore) string {
 	if unknown := r.Unknown(); unknown != "" {
 		text += " Only your word can end " + unknown + ", whose addresses are not known here."
 	}
+	if len(r.Unreached()) > 0 || r.Unknown() != "" {
+		text += " Never start those machines again: with auto_resume they would serve unasked."
+	}
 	if r.Waits() {
 		text += fmt.Sprintf(" It will wait for %s, until their memory has expired.", deploy.MemoryWait)
 	}
