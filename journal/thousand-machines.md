@@ -233,3 +233,8 @@ Every condition passed, with 21,316,386 versions. **Without faults p99 was 57 ms
 60000 objects, 21316386 versions, 21715332 calls, 259564 unknown, 21314087 committed, 11859 closed, 2959 not sent, 126863 answered
 Every promise was kept.
 ```
+
+## With the gate against overload
+
+Since `e186edea`, nodes refuse work when they are overloaded, and clients hold back and dial by new rules. A node whose host starves it may now take itself for overloaded, which no quiet machine can show.
+So the question at the top stands again, for `22d14638`. This time we also look at the slowest calls before the machines go back.
