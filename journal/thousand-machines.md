@@ -238,3 +238,86 @@ Every promise was kept.
 
 Since `e186edea`, nodes refuse work when they are overloaded, and clients hold back and dial by new rules. A node whose host starves it may now take itself for overloaded, which no quiet machine can show.
 So the question at the top stands again, for `22d14638`. This time we also look at the slowest calls before the machines go back.
+**The farm refused more than 500 machines a third time.**
+
+Every condition passed, with 21,585,421 versions. **Without faults p99 was 34 ms,** and the storm took 0.9 s. The others' slowest second in it had 76 ms, which misses the 50.
+
+- **The hosts were better:** no node lost over 9% of its time. So the gain from 57 ms may all be theirs, and the gate has still not met a badly starved host. No node logged an overload.
+- **The storm no longer sets the others' tail.** During the two minutes before the heal, their slowest second had 138 ms.
+- **The calls of 11 and 15 s were no calls.** We had put them down to the restored nodes, because the report files a verdict under the step in which it arrives. This run has one of 14 s, though no call in those seconds took even 2 s.
+  The longest waits that ended in seconds 296 to 309 had all begun at about 295, with the clones. A clone is killed within a second, in the middle of a commit. Nobody asks for that ID, until the original reads its history at its own next commit, 3 s later on average.
+- **The other shards' 6 s is shard 7.** Two of its three replicas are on the restored nodes, so it had to wait until one had copied about 260 MiB.
+- The 16 s after the partition did not come again: the last appliance took 6.2 s.
+
+[thousand-machines-3.csv](thousand-machines-3.csv) has each machine's stolen time.
+
+```
+20s measure
+    everyone:                    19991 verdicts/s, 0 closed, p50 13.8 ms, p99 33.6 ms, max 280.6 ms
+100s save node-1,node-4,node-6,node-14,node-7,node-8,anchor-1
+    everyone:                    20047 verdicts/s, 0 closed, p50 17.4 ms, p99 54.0 ms, max 127.9 ms
+105s save-appliances
+    everyone else:               19617 verdicts/s, 0 closed, p50 17.3 ms, p99 52.4 ms, max 179.9 ms
+    their slowest second:        p50 18.4 ms, p99 65.9 ms, max 107.5 ms
+115s cut
+    everyone else:               16001 verdicts/s, 0 closed, p50 15.0 ms, p99 41.5 ms, max 518.3 ms
+    their slowest second:        p50 15.7 ms, p99 137.6 ms, max 230.5 ms
+235s heal
+    time to a verdict:           11991 in doubt, p50 380.0 ms, p99 859.0 ms, max 1147.0 ms
+    everyone else:               16048 verdicts/s, 0 closed, p50 16.3 ms, p99 50.4 ms, max 210.7 ms
+    their slowest second:        p50 18.6 ms, p99 76.0 ms, max 120.6 ms
+255s rotate
+    everyone:                    20011 verdicts/s, 0 closed, p50 15.7 ms, p99 42.8 ms, max 200.8 ms
+265s emergency
+    everyone:                    20258 verdicts/s, 2449 closed, p50 16.3 ms, p99 137.0 ms, max 364.7 ms
+275s lose-intent
+    time to learn what committed: 1200 clients, of which 1142 read commits that they had lost, p50 83.1 ms, p99 120.0 ms, max 219.7 ms
+    their fences' advances, ever: 1248 in all, at most 2 on one object
+    everyone else:               19626 verdicts/s, 0 closed, p50 15.5 ms, p99 34.2 ms, max 163.8 ms
+    their slowest second:        p50 14.9 ms, p99 41.0 ms, max 150.3 ms
+285s restore-appliances
+    time to learn what committed: 1200 clients, of which 1200 read commits that they had lost, p50 117.0 ms, p99 216.3 ms, max 7245.3 ms
+    their fences' advances, ever: 2445 in all, at most 3 on one object
+    everyone else:               19600 verdicts/s, 0 closed, p50 14.5 ms, p99 35.7 ms, max 429.5 ms
+    their slowest second:        p50 16.0 ms, p99 61.8 ms, max 429.5 ms
+295s clone-appliances
+    everyone else:               19952 verdicts/s, 0 closed, p50 15.1 ms, p99 33.4 ms, max 213.7 ms
+    their slowest second:        p50 15.2 ms, p99 37.7 ms, max 113.9 ms
+305s restore node-1,node-4,node-6,anchor-1
+    everyone:                    20024 verdicts/s, 1 closed, p50 14.8 ms, p99 48.1 ms, max 14074.5 ms
+330s restore-shard node-14,node-7,node-8
+    shard 14:                    no verdict, 4296 in doubt, p50 2510.0 ms, p99 2630.0 ms, max 2668.0 ms after the next step
+    the other shards:            19818 verdicts/s, 0 closed, p50 14.6 ms, p99 60.2 ms, max 6044.1 ms
+355s return node-14,node-7,node-8
+    everyone:                    20200 verdicts/s, 2714 closed, p50 14.9 ms, p99 1912.0 ms, max 27652.3 ms
+385s reboot anchor-1,anchor-11,anchor-12,anchor-13,anchor-2,anchor-3,anchor-6,anchor-7,anchor-8
+    everyone:                    no verdict, 60000 in doubt, p50 526.0 ms, p99 762.0 ms, max 826.0 ms after the next step
+400s resume
+    everyone:                    21729 verdicts/s, 0 closed, p50 14.3 ms, p99 15202.9 ms, max 15778.0 ms
+430s partition
+    everyone else:               15961 verdicts/s, 0 closed, p50 14.6 ms, p99 39.1 ms, max 241.2 ms
+    their slowest second:        p50 13.7 ms, p99 54.5 ms, max 82.8 ms
+480s partition-ends
+    time to a verdict:           12000 in doubt, p50 4785.0 ms, p99 5205.0 ms, max 6228.0 ms
+    everyone else:               16024 verdicts/s, 0 closed, p50 13.4 ms, p99 34.7 ms, max 194.2 ms
+    their slowest second:        p50 17.4 ms, p99 54.4 ms, max 80.3 ms
+530s power-cut node-2,node-9,node-13
+    everyone:                    19964 verdicts/s, 0 closed, p50 13.5 ms, p99 31.3 ms, max 1606.5 ms
+570s slow-disk node-1
+    the first 3s:                19966 verdicts/s, 0 closed, p50 15.7 ms, p99 228.2 ms, max 575.1 ms
+    after that:                  20004 verdicts/s, 0 closed, p50 14.2 ms, p99 32.5 ms, max 172.7 ms
+615s slow-ends node-1
+    everyone:                    19968 verdicts/s, 0 closed, p50 14.2 ms, p99 41.2 ms, max 327.3 ms
+660s slow-network node-2
+    the first 3s:                19919 verdicts/s, 0 closed, p50 14.6 ms, p99 342.2 ms, max 585.0 ms
+    after that:                  20025 verdicts/s, 0 closed, p50 14.2 ms, p99 36.0 ms, max 255.5 ms
+705s slow-ends node-2
+    everyone:                    19982 verdicts/s, 0 closed, p50 13.9 ms, p99 35.3 ms, max 225.2 ms
+750s destroy node-12
+    everyone:                    20016 verdicts/s, 0 closed, p50 13.9 ms, p99 42.1 ms, max 1024.4 ms
+870s replace node-12
+    everyone:                    19998 verdicts/s, 0 closed, p50 15.0 ms, p99 47.6 ms, max 724.1 ms
+21585421 versions that the audit read
+60000 objects, 21585421 versions, 21995639 calls, 271378 unknown, 21583138 committed, 11467 closed, 2892 not sent, 126764 answered
+Every promise was kept.
+```
