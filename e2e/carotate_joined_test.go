@@ -16,7 +16,7 @@ func TestTheOldCAIsNotRetiredWhileAJoinedApplianceThatIsOffNeedsIt(t *testing.T)
 	first.run(ok, "keys", "ca", "rotate")
 
 	first.run(failed, "keys", "ca", "retire", "--json").says(`"unconfirmed"`, "3 of the joined appliances", "--force")
-	first.run(ok, "keys", "ca", "status").says("3, such as off, scrapped, visited")
+	first.enroll("alice", "--role", "admin").run(ok, "keys", "ca", "status").says("3, such as off, scrapped, visited")
 	first.run(ok, "revoke", "scrapped")
 	visited := first.enroll("visited", "--joined", "--write", "fleet/visited/", "--read", "fleet/shared/")
 	first.run(ok, "keys", "ca", "status", "--json").says(`"joined_with_old_ca":["off"]`)

@@ -55,3 +55,9 @@ A fleet's clients still have a reading goroutine each. The scheduler was a tenth
 **Reads.** `Head` and `Get` were blocking calls, so 16,384 in flight were as many stacks for the collector to scan. They are now steps of the same state machine (`reading.go`), with or without a pipeline, and reuse their requests.
 At 170,000 reads a second, with five cores for the servers and seven for the load, p99 was 223 ms with blocking calls and 23 ms through pipelines, in one run each on a shared machine.
 With [reads that write nothing](reads-without-writes.md) it is 10 ms. That rate is 400,000 a second for twelve cores. The seven saturated at 334,000, which is 20 µs a read. We had meant to reuse the replies too, but allocation was 5% of that profile, so we left them.
+
+## Late callbacks on a starved machine
+
+With four clusters and their clients on four cores, the independent record saw a callback come up to 3.2 s after its context had ended. The previous release's library was late too.
+We suspected a missed wake-up, and found none. A full pipeline of 4,096 writes was cancelled nine times, on real nodes that had no quorum, were silent or were down. Its last callback returned after 15 to 56 ms, on a busy machine.
+One goroutine verifies every reply and runs every callback, so an ended write waits for up to two batches of that work. We take the delay for that goroutine's lack of processor time, and changed nothing.
