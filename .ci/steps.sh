@@ -14,7 +14,7 @@ step() {
 	local name=$1 started=$SECONDS log status result
 	shift
 	log=$(mktemp -p "$logs")
-	echo "== $name: started"
+	echo "== $name: started, with its output in $log"
 	set +e # Testing the status with || or if would turn off set -e inside the command too.
 	(
 		set -e

@@ -15,7 +15,7 @@ import (
 )
 
 // try breaks the rule, and returns the test that fails.
-func (r rule) try(root string, with []string) (string, error) {
+func (r rule) try(root, warmCache string, with []string) (string, error) {
 	files, err := r.broken(root)
 	if err != nil {
 		return "", err
@@ -23,7 +23,7 @@ func (r rule) try(root string, with []string) (string, error) {
 	if len(with) == 0 {
 		with = testsOf(r)
 	}
-	failed, err := goTest(root, files, with)
+	failed, err := goTest(root, warmCache, files, with)
 	if err == nil && failed == "" {
 		err = fmt.Errorf("it survives go test %s", strings.Join(with, " "))
 	}
@@ -54,7 +54,7 @@ var (
 // goTest runs go test with some files replaced. It returns the first test that fails or panics, or "" if all pass.
 // The test's last words follow its name, so that a reader can tell a catch from a test that a busy machine starved.
 // Code that doesn't build, or a run that times out, is an error: it shows nothing about any test.
-func goTest(root string, files map[string]string, args []string) (failed string, err error) {
+func goTest(root, warmCache string, files map[string]string, args []string) (failed string, err error) {
 	dir, err := os.MkdirTemp("", "ledgerlock-break-")
 	if err != nil {
 		return "", err
@@ -64,7 +64,7 @@ func goTest(root string, files map[string]string, args []string) (failed string,
 	if err != nil {
 		return "", err
 	}
-	goCache, err := exec.Command("go", "env", "GOCACHE").Output()
+	goCache, err := buildCache(dir, warmCache)
 	if err != nil {
 		return "", err
 	}
@@ -76,7 +76,7 @@ func goTest(root string, files map[string]string, args []string) (failed string,
 		cmd := exec.Command("go", args...)
 		// The overlay is in the environment, so that tests which build the binary build the broken one. They keep it in dir.
 		cmd.Dir, cmd.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+buildFlags+" -overlay="+overlay,
-			"GOCACHE="+strings.TrimSpace(string(goCache)), "XDG_CACHE_HOME="+dir)
+			"GOCACHE="+goCache, "XDG_CACHE_HOME="+dir)
 		return cmd.CombinedOutput()
 	}
 	// A test that builds the command fails if that does not compile, which must not pass for a catch.

@@ -26,6 +26,7 @@ var (
 	most     = flag.Int("most", 0, "start no more than this many rules, and list those that are left")
 	with     = flag.String("with", "", "try only these arguments of go test, in place of each rule's own test, such as './internal/testing/sim -run Seeds'")
 	baseline = flag.Bool("baseline", true, "first check that the tests pass with no rule broken")
+	cache    = flag.String("cache", "", "fill Go's build cache in this temporary `directory` with the baseline, and keep nothing that a broken rule compiles")
 	jobs     = flag.Int("j", (runtime.GOMAXPROCS(0)+1)/2, "how many rules to break at once")
 )
 
@@ -61,13 +62,18 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	if *cache != "" {
+		if err := os.Setenv("GOCACHE", *cache); err != nil {
+			return err
+		}
+	}
 	started, with := time.Now(), strings.Fields(*with)
 	if *baseline && len(rules) > 0 {
 		tests := with
 		if len(with) == 0 {
 			tests = testsOf(rules...)
 		}
-		if failed, err := goTest(".", nil, append([]string{"-timeout=0"}, tests...)); err != nil {
+		if failed, err := goTest(".", "", nil, append([]string{"-timeout=0"}, tests...)); err != nil {
 			return err
 		} else if failed != "" {
 			return fmt.Errorf("%s fails with no rule broken", failed)
@@ -86,7 +92,7 @@ func run() error {
 		}
 		workers.Go(func() {
 			defer func() { <-slots }()
-			test, err := r.try(".", with)
+			test, err := r.try(".", *cache, with)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {

@@ -33,7 +33,7 @@ func TestEveryRuleStillMatchesItsCodeAndItsTest(t *testing.T) {
 func TestOnlyAFailingTestCountsAsACatch(t *testing.T) {
 	try := func(from, to string) (string, error) {
 		text := "in internal/shared/pki/identity.go\nbreak it\nfrom " + from + "\nto " + to + "\ntest ./internal/shared/pki TestPermissions"
-		return must.Get(parseRules("made up", text))[0].try(root, nil)
+		return must.Get(parseRules("made up", text))[0].try(root, "", nil)
 	}
 	caught := must.Get(try("strings.HasPrefix", "strings.Contains"))
 	if !regexp.MustCompile(`^pki\.TestPermissions: \w+_test\.go:\d+: \S`).MatchString(caught) {
@@ -50,7 +50,7 @@ func TestOnlyAFailingTestCountsAsACatch(t *testing.T) {
 // The end-to-end tests don't import the command that they build.
 func TestABreakMustBuildEvenIfItsTestDoesNotImportIt(t *testing.T) {
 	text := "in internal/testing/spread/spread.go\nbreak it\nfrom package spread\nto package spread; import \"unsafe\"\ntest ./internal/shared/pki TestPermissions"
-	_, err := must.Get(parseRules("made up", text))[0].try(root, nil)
+	_, err := must.Get(parseRules("made up", text))[0].try(root, "", nil)
 	must.Fail(t, err, "does not build")
 }
 
