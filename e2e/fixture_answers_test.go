@@ -63,7 +63,8 @@ func firstLack(was, is any) string {
 	case map[string]any:
 		fields, _ := is.(map[string]any)
 		for name, value := range was {
-			if place := firstLack(value, fields[name]); place != "" && !slices.Contains(unstoredFields, name) {
+			renewed := name == "expires_at" && fields[name] != nil && fmt.Sprint(fields[name]) > fmt.Sprint(value) // Opening a fixture renews profiles.
+			if place := firstLack(value, fields[name]); place != "" && !renewed && !slices.Contains(unstoredFields, name) {
 				return "." + name + place
 			}
 		}

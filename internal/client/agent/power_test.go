@@ -91,9 +91,12 @@ func TestAChangeEndsRightWheneverThePowerIsCut(t *testing.T) {
 			moments := st.play(t, breaks{})
 			t.Log(moments, "moments")
 			for at := 1; at <= moments; at++ {
-				for _, b := range st.breaksAt(at) {
-					st.play(t, b)
-				}
+				t.Run(fmt.Sprint("moment ", at), func(t *testing.T) {
+					t.Parallel()
+					for _, b := range st.breaksAt(at) {
+						st.play(t, b)
+					}
+				})
 			}
 		})
 	}
