@@ -38,7 +38,7 @@ It left `member` and `Store` whole, in the belief that leadership would first ha
 
 The source grew by 865 lines, mostly declarations and wiring.
 
-- **Parts.** `member` has eleven, and `Store` nine. A part's struct declares, as small interfaces, the methods that it calls of the others. It has no pointer to the whole, so the compiler keeps it from their fields.
+- **Parts.** `member` has eleven, and `Store` nine. A part's struct declares, as small interfaces, the methods that it calls of the others. So the compiler keeps it from their fields.
   The member's parts share a `group`, with Raft's node and the voters. Five of the store's share the memtables and their lock, since a record and its head must change together.
 - **One package each.** A package for each part would have exported those shared types and most of the methods. `Store` embeds its parts, so its callers are unchanged.
 - **`repairer`** used about 25 things of `Replica`. Those that only use the node's services became methods of `env`, and four steps that replace the store or the log moved to `Replica`. That left two interfaces, of nine and four methods.
@@ -48,12 +48,14 @@ The source grew by 865 lines, mostly declarations and wiring.
 
 ## Comparing traces
 
-Each step of the second pass was compared with its parent by `World.Trace`, at the end of 1,549 simulated runs: seeds 1 to 96, every scenario, and the library's tests. Seven differed at some step, and none because of it:
+Each group of steps in the second pass was compared with the code before it by `World.Trace`, at the end of 1,549 simulated runs: seeds 1 to 96, every scenario, and the library's tests. The last renames were compared without the scenarios. Eight runs differed at some step, and none because of it:
 
-- Six scenarios differ between runs of the same code. They are `TestANewEpochTakesNoKeysOfASplitThatHadNotEnded`, `TestAVersionThatTheNewEpochHasShownIsNotDoubted`, `TestAnOnlineCertificateCountsOnlyByTheRegister`,
-  `TestNoCallOfANameIsServedOrDecidedBeforeItHasAcknowledged`, `TestOnlyAdminsAreToldWhatHaltedAShard` and `TestStatusNamesASkewedNode`. The cause was not looked for.
+- Seven tests differ between runs of the same code. They are `TestANewEpochTakesNoKeysOfASplitThatHadNotEnded`, `TestAVersionThatTheNewEpochHasShownIsNotDoubted`, `TestAnOnlineCertificateCountsOnlyByTheRegister`,
+  `TestNoCallOfANameIsServedOrDecidedBeforeItHasAcknowledged`, `TestOnlyAdminsAreToldWhatHaltedAShard`, `TestStatusNamesASkewedNode` and `TestMissedSinceGoesByWhatTheApplicationHasApplied`. The cause was not looked for.
 - Seed 41 gave one trace 16 times before a step, and another 16 times after it, which looked like a real change. But protobuf picks a space or a no-break space for its errors by a hash of the binary,
   and that seed has a malformed frame. Rebuilt with an unrelated file, the two commits swapped their traces.
+
+The 81 changes to broken rules were each tried, and 80 were caught. "A leader waits for a slow follower without limit" survived its scenario, as it did at `22d14638`. A unit test now catches it.
 
 ## What stays
 
