@@ -36,11 +36,16 @@ func (w *writer) contents(version int) []byte {
 }
 
 func (c cluster) startLoad() *load {
+	return c.startLoadAs(func() *ledgerlock.Client { return c.client() })
+}
+
+// startLoadAs calls a function for each writer's client.
+func (c cluster) startLoadAs(client func() *ledgerlock.Client) *load {
 	l := &load{cluster: c, stalls: meterStalls(c.t.Context())}
 	for i := range l.writers {
 		w := &l.writers[i]
 		w.object = fmt.Sprintf("load/%d", i)
-		session := must(c.client().Open(patient(c.t), w.object))
+		session := must(client().Open(patient(c.t), w.object))
 		l.running.Go(func() {
 			for !l.stopping.Load() && l.commit(w, session) {
 				time.Sleep(2 * time.Millisecond)
@@ -111,10 +116,14 @@ func (l *load) stop() {
 
 // finish stops the load, and requires each history to be exactly the receipts that its writer got.
 func (l *load) finish(closuresAllowed int) {
+	l.t.Helper()
+	l.finishAs(l.client(), closuresAllowed)
+}
+
+func (l *load) finishAs(reader *ledgerlock.Client, closuresAllowed int) {
 	t := l.t
 	t.Helper()
 	l.stop()
-	reader := l.client()
 	for i := range l.writers {
 		w := &l.writers[i]
 		if len(w.closed) > closuresAllowed {

@@ -49,7 +49,7 @@ func TestScenarios(t *testing.T) {
 			if s.mixed {
 				size.Clients, size.Duration = 20, 15*time.Second
 			}
-			if slices.Contains([]string{"identity", "disaster", "restore-cluster", "restore-archive-mixed", "collection-under-fire"}, s.Name) { // their steps take time of their own
+			if slices.Contains([]string{"identity", "reverts", "disaster", "restore-cluster", "restore-archive-mixed", "collection-under-fire"}, s.Name) { // their steps take time of their own
 				size.Duration = 4 * time.Second
 			}
 			var out strings.Builder

@@ -108,7 +108,17 @@ var Scenarios = []Scenario{
 		Size: Size{Clients: 30000, Rate: peakRate / 4, Duration: 24 * time.Second}, script: overload, timeout: usualTimeout,
 	},
 	{
-		Name: "resize-under-fire", About: "the same with every kind of call, while nodes are killed, restored and wiped",
+		Name: "overload-under-fire", About: "the faults of mixed, while the load is far more than the cluster can take",
+		Size:   Size{Clients: 30000, Rate: peakRate / 4, Duration: 24 * time.Second},
+		script: overloadUnderFire, rotateEvery: 4 * time.Second, timeout: time.Second,
+	},
+	{
+		Name: "reverts", About: "rollouts go out in waves to real agents, and are reverted, amid faults",
+		Size:   Size{Clients: 100, Rate: 1500, Duration: 30 * time.Second},
+		script: reverts, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
+	},
+	{
+		Name: "resize-under-fire", About: "the changes of resize with every kind of call, while nodes are killed, restored and wiped",
 		Size:   Size{Clients: 100, Rate: 1500, Duration: 12 * time.Second},
 		script: resizeUnderFire, rotateEvery: 2 * time.Second, timeout: time.Second, mixed: true,
 	},
