@@ -1,4 +1,5 @@
-// The TOML file that `ledgerlock enroll` writes.
+// The TOML file that `ledgerlock enroll` or `ledgerlock join` writes.
+import { X509Certificate } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
 import { type SecureContext, createSecureContext } from "node:tls";
@@ -38,7 +39,7 @@ export async function readProfile(path: string): Promise<Profile> {
     addresses.forEach(parseAddress);
     const keyPath = "key_file" in table ? resolve(dirname(path), text("key_file")) : path;
     const key = "key_file" in table ? await readText(keyPath) : text("key");
-    const identity = createSecureContext({ cert: text("certificate"), key, ca: text("ca"), minVersion: "TLSv1.3" });
+    const identity = createSecureContext({ cert: certificateIn(text("certificate")), key, ca: text("ca"), minVersion: "TLSv1.3" });
     await makePrivate(keyPath);
     return { path: resolve(path), addresses, trust: new Trust(text("ca")), identity };
   } catch (cause) {
@@ -47,6 +48,14 @@ export async function readProfile(path: string): Promise<Profile> {
     // eslint-disable-next-line preserve-caught-error
     throw new Error(`can't use the profile ${path}: ${flaw}`);
   }
+}
+
+/** A renewed certificate follows the enrolled one in its field, and counts unless it expires earlier. */
+function certificateIn(field: string): string {
+  const [enrolled, renewed] = field.match(/-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----/g) ?? [];
+  if (!enrolled || !renewed) return field;
+  const expiry = (pem: string): number => Date.parse(new X509Certificate(pem).validTo);
+  return expiry(renewed) < expiry(enrolled) ? enrolled : renewed;
 }
 
 /** Takes up a renewed profile of the same cluster, whose CA the old one's `trust` then follows. Otherwise the old one stays. */
