@@ -58,7 +58,7 @@ func (c *Client) askIssuer(ctx context.Context, call *pb.AccessCall) (*pb.Access
 }
 
 // CreateToken makes a token with which appliances join. Its secret is made here, and nobody else has it.
-// The first token also starts the online issuer, so that clients renew their certificates from then on.
+// The first token also starts the online issuer, by which those that join renew their certificates.
 func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret string, _ Token, _ error) {
 	const day = 24 * time.Hour
 	if terms.ExpiresIn < 0 {

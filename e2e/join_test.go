@@ -219,3 +219,27 @@ func TestARestoreFromAnOlderCopyLetsANameJoinAgainAndLearnsOfRevokedTokens(t *te
 	token.repeats(a1, "a1", "--address", restored.AdminProfile().Addresses[0]).exits(ok)
 	a1.run(ok, "renew", "--self")
 }
+
+func TestANameThatJoinsAgainIsToldOfTheRestoreThatLostIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	first, backup := c.admin(), t.TempDir()
+	token := first.makesToken()
+	first.put("fleet/a1/x", "kept")
+	first.run(ok, "backup", "create", backup)
+	older, a1 := textOf(c.accessCopy()), token.joins("a1")
+	a1.put("fleet/a1/x", "lost")
+	c.each(c.Machines(), c.Kill)
+	check(t, os.WriteFile(c.accessCopy(), []byte(older), 0o600))
+	source := []string{"--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1"}
+
+	restored := first.restored(source...)
+	a1 = a1.at(restored)
+	restored.admin().makesToken().repeats(a1, "a1").exits(ok)
+	a1.failsWith("lost", "get", "fleet/a1/x")
+	a1.run(ok, "acknowledge")
+	a1.holds("fleet/a1/x", "kept")
+
+	// No client of a rehearsal can have seen anything earlier.
+	first.restoredAsItIs(append(source, "--rehearsal")...).admin().makesToken().joins("a1").holds("fleet/a1/x", "kept")
+}

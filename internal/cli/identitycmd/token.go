@@ -28,7 +28,7 @@ func tokenCreateCommand() *cobra.Command {
 In a prefix, {name} stands for the name that joins. It needs text before it, and a separator such as / after it.
 
 Any admin can make one, without ca.key. Revoking a named admin revokes that admin's tokens.
-Once a cluster has had a token, all its clients renew their certificates by themselves. See: ledgerlock issuer --help`,
+Those that join renew their certificates by themselves. See: ledgerlock issuer --help`,
 		Example: `  (umask 077; ledgerlock token create --write 'fleet/{name}/' --read shared/ --uses 500 --expires-in 30d > factory.token)`,
 		Args:    cli.Arguments(),
 	}

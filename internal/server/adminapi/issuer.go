@@ -24,6 +24,10 @@ func (a *API) changeIssuer(c *frontend.Call, call *pb.AccessCall) {
 		c.Fail(pb.Reply_INVALID, "%v", err)
 		return
 	}
+	// A name that joins again may have seen what was lost, so it must be told. A rehearsal has none of the old clients.
+	if token := record.Token; token != nil && t.MayLackJoins() && a.own.Current().CA.Rehearsal() == "" {
+		token.LossRestore, token.LossEpoch = "", 0
+	}
 	change := new(pb.ControlCall)
 	change.Record, _ = record.MarshalVT() // The message has no field that can fail to encode.
 	_, replaces := call.Call.(*pb.AccessCall_ReplaceIssuer)

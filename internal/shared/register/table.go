@@ -25,6 +25,8 @@ type Table struct {
 	// stems has the text before the holder's name in each prefix of rights and of the tokens, or all of a prefix that has none.
 	stems  *btreemap.BTreeMap[string, struct{}]
 	tokens *btreemap.BTreeMap[string, tokenRow] // These are keyed by ID.
+	// unproven is set once the log has a restore that may have lost changes.
+	unproven bool
 
 	issuance
 	keys        *btreemap.BTreeMap[keyUnderCA, keyRow]
@@ -51,8 +53,14 @@ func NewTable() *Table {
 
 // Snapshot returns a table that later changes do not reach, and that must not be changed. It copies nothing.
 func (t *Table) Snapshot() *Table {
-	return &Table{rows: t.rows.Clone(), rights: t.rights, former: t.former, stems: t.stems.Clone(), tokens: t.tokens.Clone(), issuance: t.issuance, keys: t.keys.Clone()}
+	return &Table{
+		rows: t.rows.Clone(), rights: t.rights, former: t.former, stems: t.stems.Clone(), tokens: t.tokens.Clone(), unproven: t.unproven,
+		issuance: t.issuance, keys: t.keys.Clone(),
+	}
 }
+
+// MayLackJoins reports whether a restore may have lost some. No admin can repeat a join, so a confirmation does not rule that out.
+func (t *Table) MayLackJoins() bool { return t.unproven }
 
 // Len is the number of names.
 func (t *Table) Len() int { return t.rows.Len() }
@@ -160,6 +168,7 @@ func (t *Table) Add(e Entry) {
 
 // Apply adds a change's entries.
 func (t *Table) Apply(change *pb.AccessChange) {
+	t.unproven = t.unproven || change.GetEvent() == pb.AccessChange_UNPROVEN_RESTORE
 	t.addFormerClients(change.GetFormerClients())
 	for _, terms := range change.GetEnrolments() {
 		t.enroll(terms)
