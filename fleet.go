@@ -129,9 +129,10 @@ func (f fleetClient) Receipt(ctx context.Context, object string, version Version
 	case p.horizon != nil:
 		return fleet.Receipt{}, fleet.ErrDropped
 	case len(p.receipts) == 0:
-		return fleet.Receipt{}, fleet.ErrNotFound
+		return fleet.Receipt{BeforeLoss: p.state.Epoch > 0}, fleet.ErrNotFound
 	default:
-		return fleet.Receipt{Statement: p.receipts[0].Statement, Matches: Verdict{fact: &p.receipts[0]}.Matches}, nil
+		r := &p.receipts[0]
+		return fleet.Receipt{Statement: r.Statement, Matches: Verdict{fact: r}.Matches, BeforeLoss: p.state.Epoch > r.Epoch}, nil
 	}
 }
 

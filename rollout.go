@@ -21,6 +21,7 @@ type Rollout struct {
 	// It is called for every object of the plan, and returns an error that matches fs.ErrNotExist for one that is to get none.
 	ContentsOf func(object string) ([]byte, error)
 	// SkipUnchanged has the plan leave out the objects that hold their contents from ContentsOf already.
+	// It keeps those whose heads are from before a loss, since their agents may have a lost version.
 	SkipUnchanged bool
 	// Message is stored in the plan, for people to read.
 	Message string
@@ -249,6 +250,9 @@ const (
 	RolloutDropped = fleet.Dropped
 	// RolloutDamaged means that a revert left the object alone, since the earlier contents are damaged on every replica.
 	RolloutDamaged = fleet.Damaged
+	// RolloutLost means that a revert left the object alone, since an accepted loss or a restore may have taken the rollout's version.
+	// An agent that has that version keeps it until a new one is committed.
+	RolloutLost = fleet.Lost
 )
 
 // What an object's agent has reported about the rollout's version.
@@ -300,7 +304,7 @@ func (c *Client) AbortRollout(ctx context.Context, q RolloutQuery) (RolloutRepor
 
 // RevertRollout aborts a rollout, and then puts back each object's own earlier contents wherever the rollout's version is
 // still the head. It starts at most rate commits a second, unless that is 0, and reports on the objects where the rollout
-// had committed. The revert is a rollout under the new ID: it can be run again, shown, aborted and reverted.
+// had committed, or may have before a loss. The revert is a rollout under the new ID: it can be run again, shown, aborted and reverted.
 func (c *Client) RevertRollout(ctx context.Context, q RolloutQuery, id ID, rate float64) (RolloutReport, error) {
 	return c.fleet(q.Patience).Revert(ctx, q.query(), id, rate)
 }

@@ -30,7 +30,8 @@ waves, max_failed and watch_seconds. rollouts abort and rollouts revert print th
 
 It counts only the objects where the rollout committed, and changes only those that it counts as reverted. The others have
 moved on, were created by the rollout, or have earlier contents that are dropped or damaged, or else NEW is closed, reused,
-too_old or unknown there. With --json, reverts in the last line is the rollout's ID.`
+too_old or unknown there. An object also counts, as lost, if a loss may have taken the rollout's version, which its
+appliance then keeps until you commit a new one. With --json, reverts in the last line is the rollout's ID.`
 
 	FleetFormat = `
 

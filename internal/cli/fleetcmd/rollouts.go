@@ -23,7 +23,7 @@ var (
 	}
 	revertStates = []ledgerlock.RolloutState{
 		ledgerlock.RolloutReverted, ledgerlock.RolloutMoved, ledgerlock.RolloutCreated, ledgerlock.RolloutDropped,
-		ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed, ledgerlock.RolloutTooOld, ledgerlock.RolloutReused, ledgerlock.RolloutUnknown,
+		ledgerlock.RolloutDamaged, ledgerlock.RolloutLost, ledgerlock.RolloutClosed, ledgerlock.RolloutTooOld, ledgerlock.RolloutReused, ledgerlock.RolloutUnknown,
 	}
 )
 
@@ -33,6 +33,7 @@ var leftByRevert = map[ledgerlock.RolloutState]string{
 	ledgerlock.RolloutCreated: "keeps the rollout's contents, since it has no earlier version",
 	ledgerlock.RolloutDropped: "keeps the rollout's contents, since the retention has dropped the earlier ones",
 	ledgerlock.RolloutDamaged: "keeps the rollout's contents, since the earlier ones are damaged on every replica",
+	ledgerlock.RolloutLost:    "may have had the rollout's contents before a loss, and its appliance then keeps them: commit a new version",
 	ledgerlock.RolloutClosed:  "keeps the rollout's contents, since the revert's ID is closed there",
 	ledgerlock.RolloutTooOld:  "keeps the rollout's contents, since the revert's ID is too old there: revert again under a new ID",
 	ledgerlock.RolloutReused:  "has the revert's ID for other contents",
@@ -324,7 +325,7 @@ func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, err error) er
 		return cli.ExitReused
 	case unfinished:
 		return cli.ExitUnknown
-	case partial, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutClosed, ledgerlock.RolloutTooOld):
+	case partial, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutLost, ledgerlock.RolloutClosed, ledgerlock.RolloutTooOld):
 		return cli.ExitClosed
 	}
 	return nil

@@ -41,7 +41,7 @@ type Client interface {
 	Read(ctx context.Context, object string, version proof.Version) ([]byte, error)
 	// ReadPair reads a version and the next in one call. It returns the zero Pair unless that brings the contents of both.
 	ReadPair(ctx context.Context, object string, first proof.Version) Pair
-	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped. That of a plan's root has its Author.
+	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped. Version 0 means the head. That of a plan's root has its Author.
 	Receipt(ctx context.Context, object string, version proof.Version) (Receipt, error)
 	// Level returns the feature level that the cluster uses, or 0 if the node is too old to say.
 	Level(ctx context.Context) (uint32, error)
@@ -93,6 +93,9 @@ type Receipt struct {
 	proof.Statement
 	// Matches reports whether the version has these contents.
 	Matches func(contents []byte) bool
+	// BeforeLoss means that the object's shard has had a loss since the version, or at any time if the error is ErrNotFound.
+	// If that is so of the head, the object's appliance may still run a later version, which was lost.
+	BeforeLoss bool
 }
 
 // Answer is what a shard has proven about an ID on one object.
@@ -131,6 +134,7 @@ const (
 	Created   State = "created"
 	Dropped   State = "dropped"
 	Damaged   State = "damaged"
+	Lost      State = "lost"
 )
 
 // Fleet runs operations on many objects, as one identity.

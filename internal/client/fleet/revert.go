@@ -37,7 +37,10 @@ type revert struct {
 
 // step is the version that is to be undone on one object, and that object's head when the rollout was aborted.
 // It is zero for an object that the abort has passed by.
-type step struct{ version, head proof.Version }
+type step struct {
+	version, head proof.Version
+	tooOld        bool // The rollout's ID is too old to tell there, so there is no version.
+}
 
 // borrowed is the state of such an object if the rollout's ID has committed something else there. No report has it.
 const borrowed State = "borrowed"
@@ -146,9 +149,9 @@ func (r *revert) abort(ctx context.Context) (others []string, err error) {
 		return !passed
 	})
 	err = r.judge.askAll(ctx, rest, r.Client.Resolve, r.ticker("closing", r.undone.count), func(s Status) {
-		// A head keeps its receipt for good, so where the ID is too old to tell, the rollout's version is not the head.
-		chosen := s.State == Committed || s.State == Unknown
-		r.chosen[asked[0]], r.steps[asked[0]], asked = chosen, step{s.Version, s.head}, asked[1:]
+		tooOld := s.State == TooOld && (old == nil || old.aimsAt(s.Object))
+		chosen := s.State == Committed || s.State == Unknown || tooOld
+		r.chosen[asked[0]], r.steps[asked[0]], asked = chosen, step{s.Version, s.head, tooOld}, asked[1:]
 		switch s.State {
 		case Unknown:
 			r.unknown[s.Object] = s.Cause
@@ -193,12 +196,26 @@ func (r *revert) revertAll(ctx context.Context, rate float64, report *Report) er
 		switch cause, unknown := r.unknown[e.Object]; {
 		case unknown:
 			done(Status{Object: e.Object, State: Unknown, Cause: cause})
+		case steps[i].tooOld:
+			done(r.checkForLoss(ctx, e.Object))
 		case steps[i] == step{}:
 			r.revertAdvanced(ctx, e, s, done)
 		default:
 			r.revert(ctx, e.Object, steps[i], s, done)
 		}
 	})
+}
+
+// checkForLoss is for an object where the rollout's ID is too old to tell. A head keeps its receipt for good, so the rollout's version
+// is not the head. But if a loss has taken that version, the appliance keeps it until another is committed.
+func (r *revert) checkForLoss(ctx context.Context, object string) Status {
+	switch head, err := r.Client.Receipt(ctx, object, 0); {
+	case err != nil && !errors.Is(err, ErrNotFound):
+		return Status{Object: object, State: Unknown, Cause: err}
+	case head.BeforeLoss:
+		return Status{Object: object, State: Lost}
+	}
+	return Status{Object: object, State: outside}
 }
 
 // revert takes the revert's ID to its verdict on one object.

@@ -42,14 +42,14 @@ func (r *revert) revertAdvanced(ctx context.Context, e entry, s *sweep, done fun
 		pair := r.Client.ReadPair(ctx, e.Object, e.Start)
 		s.holdsBytes(max(len(pair.Before), len(pair.After)))
 		if pair.ID == r.undone.id && sha256.Sum256(pair.After) == cmp.Or(e.Digest, r.undone.Change.Digest) {
-			at := step{e.Start + 1, e.Start + 1}
+			at := step{version: e.Start + 1, head: e.Start + 1}
 			r.Client.PutAt(ctx, e.Object, r.plan.id, at.version, pair.Before, func(a Answer, err error) { done(revertStatus(e.Object, at, "", a, err)) })
 			return
 		}
 	}
 	switch found := r.judge.status(ctx, e, r.Client.Resolve, s); found.State {
 	case Committed:
-		r.revert(ctx, e.Object, step{found.Version, found.head}, s, done)
+		r.revert(ctx, e.Object, step{version: found.Version, head: found.head}, s, done)
 	case Unknown:
 		done(found)
 	case Reused:
