@@ -26,3 +26,19 @@ func TestTheOldCAIsNotRetiredWhileAJoinedApplianceThatIsOffNeedsIt(t *testing.T)
 	off.commits("fleet/off/x")
 	visited.commits("fleet/visited/x")
 }
+
+func TestARestoreFromBeforeAReplacementOfTheCAKeepsTheJoinedAppliances(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	first, backup := c.admin(), t.TempDir()
+	a1 := first.makesToken().joins("a1")
+	first.run(ok, "backup", "create", backup)
+	first.run(ok, "keys", "ca", "rotate")
+	a1.run(ok, "renew", "--self")
+	first.run(ok, "keys", "ca", "retire")
+	c.each(c.Machines(), c.Kill)
+
+	a1 = a1.at(first.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1"))
+	a1.run(ok, "acknowledge")
+	a1.commits("fleet/a1/x")
+}

@@ -142,6 +142,12 @@ With --force, each of those needs a new profile from enroll.`,
 		if err == nil {
 			err = r.ReportRetired(r.ctx)
 		}
+		if err == nil { // Only the access log says that the joined appliances have taken the new CA, and a restore must know.
+			err = r.WithClient(cmd, func(c *cli.Invocation) error {
+				c.NoteAccess()
+				return nil
+			})
+		}
 		if err != nil {
 			return err
 		}
