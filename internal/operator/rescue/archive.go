@@ -27,6 +27,16 @@ func (a *Archive) VerifyAccess(*pb.Backup) error { return nil }
 
 func (a *Archive) access(*pb.Backup) ([][]byte, error) { return a.changes, nil }
 
+// rewind is needed because the followers go on while accept-loss is interrupted.
+func (a *Archive) rewind(ctx context.Context, b *pb.Backup, shard *pb.ShardInfo) (*pb.Backup, error) {
+	base, err := a.RewindTo(ctx, shard)
+	if base == nil {
+		return b, err
+	}
+	a.Base = base
+	return base.Backup, nil
+}
+
 func (a *Archive) errUncovered(ctx context.Context, shard *pb.ShardInfo) error {
 	split := fmt.Errorf("the archive has a split of shard %d that the cluster has not finished, or has forgotten, and one shard can't go on from two logs. "+
 		"To keep all that the archive has, restore the whole cluster", shard.Id)

@@ -75,6 +75,11 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	if err := v.checkLost(shard); err != nil {
 		return nil, err
 	}
+	if lost == nil {
+		if b, err = earlier.source.rewind(ctx, b, newShard); err != nil {
+			return nil, err
+		}
+	}
 	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Backup: b, Begun: lost == nil, source: earlier.source, planned: v.Map, copied: map[uint32]uint64{}}
 	target := cmp.Or(lost, newShard)
 	p.Part = partFor(b, target)

@@ -22,6 +22,8 @@ type Source interface {
 	frames(ctx context.Context, part *pb.Part, visit Visitor) error
 	// access returns as much of the access log as is sound. Verify must have been called.
 	access(b *pb.Backup) ([][]byte, error)
+	// rewind goes back to the state from which a shard's epoch has been started, if it has that, and returns its manifest in any case.
+	rewind(ctx context.Context, b *pb.Backup, shard *pb.ShardInfo) (*pb.Backup, error)
 	// errUncovered says that no one part has all of a shard's range.
 	errUncovered(ctx context.Context, shard *pb.ShardInfo) error
 }
@@ -59,6 +61,10 @@ func (s backupSource) VerifyAccess(b *pb.Backup) error {
 }
 
 func (s backupSource) access(b *pb.Backup) ([][]byte, error) { return soundAccess(s.place, b) }
+
+func (s backupSource) rewind(_ context.Context, b *pb.Backup, _ *pb.ShardInfo) (*pb.Backup, error) {
+	return b, nil
+}
 
 func (s backupSource) errUncovered(_ context.Context, shard *pb.ShardInfo) error {
 	return errUncovered(shard)

@@ -49,3 +49,40 @@ func TestALossIsNotAcceptedFromHalfOfAnArchivedRange(t *testing.T) {
 	must.Do(v.acceptLoss(regexp.MustCompile(`epoch-\S+`).FindString(err.Error())))
 	c.lacksExactly(nil)
 }
+
+// The command has changed the map, and no more. The archive has since got a later entry, and then the new epoch.
+func TestAnInterruptedLossGoesOnFromWhatTheArchiveHadThen(t *testing.T) {
+	c := newChronicle(t, controlOnA)
+	v, rollBack := c.newVault(), c.saveForFalseWord()
+	a := v.follow(keepAll)
+	c.put(0)
+	c.RunFor(shortLag)
+	planned := v.read().Name
+	c.put(1)
+	c.RunFor(shortLag)
+	k := c.newClient()
+	head := func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(0)) }
+	kept := get(k, head)
+	a.Kill()
+	rollBack()
+	_, err := begin(k, head).wait()
+	must.Fail(t, err, "rolled back")
+
+	c.OnConnect = func(p *machine.Pipe) {
+		p.OnWrite = func(first []byte) {
+			if p.OnWrite = nil; purposeOf(first) == pb.Hello_SEED {
+				p.From.Stop()
+			}
+		}
+	}
+	must.Fail(t, v.acceptLoss(planned), "canceled")
+	c.OnConnect = nil
+	v.follow(keepAll)
+	c.RunFor(patience)
+
+	must.Do(v.acceptLoss(v.read().Name))
+	k = c.newClient()
+	must.Equal(t, get(k, head), kept)
+	c.RunFor(patience)
+	must.Do(v.acceptLoss(v.read().Name))
+}

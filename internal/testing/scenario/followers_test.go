@@ -60,12 +60,18 @@ func (c *cluster) watchForCopies() *bool {
 	left := false
 	c.OnConnect = func(p *machine.Pipe) {
 		p.OnWrite = func(first []byte) {
-			hello, end := new(pb.Hello), must.Get(transport.FrameSize(first, transport.MaxFrame))
-			left = left || hello.UnmarshalVT(first[transport.FrameHeader:end]) == nil && hello.Purpose == pb.Hello_TRANSFER
+			left = left || purposeOf(first) == pb.Hello_TRANSFER
 			p.OnWrite = nil
 		}
 	}
 	return &left
+}
+
+// purposeOf reads the Hello that a connection begins with.
+func purposeOf(first []byte) pb.Hello_Purpose {
+	hello, end := new(pb.Hello), must.Get(transport.FrameSize(first, transport.MaxFrame))
+	must.Do(hello.UnmarshalVT(first[transport.FrameHeader:end]))
+	return hello.Purpose
 }
 
 func TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower(t *testing.T) {
