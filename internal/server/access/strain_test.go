@@ -4,6 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv/envtest"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -27,4 +31,18 @@ func TestNodeIsStrainedWhileCommitsAreLaterThanUsual(t *testing.T) {
 	now += time.Minute // Now it is so without a crowd, as between distant sites.
 	must.Equal(t, after(), false)
 	must.Equal(t, after(45*time.Millisecond), false)
+}
+
+func TestHandshakesDoNotGiveWayJustAfterAPeerIsLost(t *testing.T) {
+	envtest.Run(t, func(r *envtest.Rig) {
+		s := &Clients{Env: r.Env, rounds: host.NewPace(r.Runtime, 0)}
+		s.rounds.NoteOverload(true)
+		r.Health.Hear(2, new(pb.HealthReport), r.Runtime.Elapsed())
+		r.Sleep(r.Election / 2)
+		must.Equal(t, s.strain(), transport.Overloaded)
+		r.Sleep(r.Election)
+		must.Equal(t, s.strain(), transport.Unstrained)
+		r.Sleep(5 * time.Second)
+		must.Equal(t, s.strain(), transport.Overloaded)
+	})
 }

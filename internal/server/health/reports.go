@@ -58,7 +58,8 @@ func (j *Judge) Hear(from uint32, report *pb.HealthReport, now time.Duration) (e
 		p.unechoed, p.unechoedAt = report.SentUs, now
 	}
 	if report.EchoUs != 0 {
-		p.worstTrip = max(p.worstTrip, now-micros(report.EchoUs+report.HeldUs))
+		// The peer's clock has timed the hold, and may run faster. A trip that comes out below zero must still displace the old ones.
+		p.worstTrip = max(p.worstTrip, now-micros(report.EchoUs+report.HeldUs), time.Microsecond)
 	}
 	return report.EchoUs != 0
 }
@@ -90,6 +91,21 @@ func (j *Judge) Of(node uint32, now time.Duration) (_ Condition, reported bool) 
 		return conditionOf(p.report), true
 	}
 	return Condition{}, false
+}
+
+// missedFor is how long a peer that has fallen silent counts as just lost, in election time-outs.
+const missedFor = 16
+
+// JustLostPeer reports whether a peer has been silent for longer than a time-out, but only for a few seconds.
+func (j *Judge) JustLostPeer(now, timeout time.Duration) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, p := range j.peers {
+		if silence := now - max(p.heardAt, p.inboundAt); silence > timeout && silence < missedFor*j.election {
+			return true
+		}
+	}
+	return false
 }
 
 // Unreached lists the nodes to which a peer has lately said that its link is broken. The caller must not change the list.
