@@ -12,6 +12,3 @@ In a scripted scene with 10% loss on the third node, the longest of 30 commits t
 **Attempt.** None. The simulator's check is skipped while a machine goes on losing packets.
 
 **Test.** `scenario.TestABrokenLinkBesideALossyNodeStallsNoCall` is expected to fail.
-
-A lead that may be of this kind: at `1eafe86c`, seed 226143 has a path with a low MTU that leads to a node whose network stays slow. Commits got their verdicts, but that node's status did not name the link within 10 s.
-Its elections took 3 s, so we guess that the stretched time-outs made the status wait for the link's test. We did not confirm that.

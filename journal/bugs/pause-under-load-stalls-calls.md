@@ -25,8 +25,7 @@ An earlier fix kept up to four times the usual log in memory instead. With two p
 
 What stays open is a second fault before the first node has caught up. It has no fix that we would take. A follower can't count towards a quorum before it has the bytes that it missed, so only slowing the leader during every fault would bound the wait.
 
-A follower that keeps stalling for longer than its leader remembers must copy again and again. The simulator's seed 73100816 at `5fb7b329`, one of 1,500, failed that way: a node lost 10% of its packets for good, and its leaders remembered 8 entries, or a third of a second.
-All shards served, but the cluster never became healthy. A real node remembers about 390,000 entries, shared among its shards. We changed neither the rule nor the check, so another such seed can fail.
+A follower that keeps stalling [no longer copies every time](../seeds-that-never-recovered.md).
 
 ## Test
 

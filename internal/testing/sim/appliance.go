@@ -18,6 +18,8 @@ type caller struct {
 	library  *ledgerlock.Client
 	process  *machine.Process
 	sessions map[string]*check.Session
+	// cancels is set if its calls have no deadlines, and end by being cancelled.
+	cancels bool
 }
 
 func (s *sim) newCaller(process *machine.Process, credentials *pki.Credentials, disk *machine.Disk) *caller {
@@ -38,12 +40,16 @@ func (s *sim) newCaller(process *machine.Process, credentials *pki.Credentials, 
 	s.log.Info("client", "number", s.callers, "on", process.Machine.Name)
 	witness := s.witness.Client(s.callers, library)
 	witness.IsNamed(credentials.Identity.Name)
-	return &caller{witness, library, process, map[string]*check.Session{}}
+	return &caller{witness, library, process, map[string]*check.Session{}, s.callers%3 == 0}
 }
 
 // within makes a call that may take up to d.
 func (c *caller) within(d time.Duration, call func(context.Context)) {
-	ctx, cancel := c.process.WithTimeout(d)
+	limit := c.process.WithDeadline
+	if c.cancels {
+		limit = c.process.WithTimeout
+	}
+	ctx, cancel := limit(d)
 	defer cancel()
 	call(ctx)
 }

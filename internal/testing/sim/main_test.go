@@ -11,5 +11,5 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		seedsPerProcessor = min(seedsPerProcessor, 8)
 	}
-	spread.Main(m, "TestALossMeetsAChangeOfRootKey", "TestALossIsAccepted", "TestRepairAcrossTwoChangesOfMembers")
+	spread.Main(m, "TestALossMeetsAChangeOfRootKey", "TestALossIsAcceptedFromAnArchive", "TestALossIsAccepted", "TestRepairAcrossTwoChangesOfMembers")
 }

@@ -29,6 +29,8 @@ type Machine struct {
 	Loss  float64
 	// Lateness is about how long each of its tasks waits for a processor, whenever it is woken.
 	Lateness time.Duration
+	// Behind is how long a node's clients wait to be read, as if a crowd were ahead of them. It needs NewPoller.
+	Behind time.Duration
 
 	world  *World
 	number uint32
@@ -107,6 +109,24 @@ func (p *Process) WithTimeout(d time.Duration) (context.Context, context.CancelF
 		p.world.cancel(t)
 		cancel(nil)
 	}
+}
+
+// WithDeadline is WithTimeout for a context that also says when it will end, so that a call can tell its node.
+func (p *Process) WithDeadline(d time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := p.WithTimeout(d)
+	return deadlineContext{ctx, p, p.world.Now() + d}, cancel
+}
+
+type deadlineContext struct {
+	context.Context
+	process *Process
+	end     time.Duration
+}
+
+// Deadline follows a jump of the wall clock, as the monotonic reading of a real one does.
+func (c deadlineContext) Deadline() (time.Time, bool) {
+	p := c.process
+	return p.Now().Add(time.Duration(float64(c.end-p.world.Now()) * p.Machine.Rate)), true
 }
 
 // Stop asks the process to stop, as SIGTERM does.
