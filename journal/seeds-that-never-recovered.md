@@ -26,6 +26,8 @@ A round trip is the time since a report was sent, less the time for which the pe
 The samples of the storm therefore stayed in the window for good, and kept every time-out at eight times its length. In a scripted run, such a node also went on calling itself slow, and sent its clients away.
 A real clock runs that slow only while it is being slewed. An ordinary drift of 100 ppm takes 10 µs from a trip.
 
+The same fault kept a preferred leader from getting its group back, in seed 76000118 of that story at `9d26f16b`.
+
 Every echo now counts as at least 1 µs (`health/reports.go`). The seed then passes, and so does `scenario.TestTimeoutsRelaxOnNodesWhoseClocksRunSlow`.
 
 ## An accept-loss that could not be run again

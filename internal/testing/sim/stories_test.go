@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -18,9 +20,13 @@ import (
 // as a story: the faults that it needs, in order, under the same workload, watchers and checker.
 func tell(t *testing.T, story func(*sim)) {
 	from, count := *first-1, cmp.Or(*seeds, 1+seedsPerProcessor/60)
+	var out io.Writer
+	if *replay != 0 {
+		from, count, out = *replay, 1, os.Stdout
+	}
 	for seed := from; seed < from+count; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
-			s := newSim(t, seed, nil)
+			s := newSim(t, seed, out)
 			s.nodeCount, s.replicas, s.shards, s.think = 3, 3, 1, s.election/2
 			s.longest, s.sizes.Checkpoint, s.sizes.Keep = 1, 4<<10, 0
 			s.reshapes = false
