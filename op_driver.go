@@ -171,7 +171,7 @@ func (d *driver) save() (result, time.Duration) {
 		return result{err: err}, 0
 	}
 	d.fitTurn(d.ctx)
-	d.link = d.pool.NewCall(d.ctx, d.complete(new(pb.Request)), d.sending.transaction(), d.wake)
+	d.link = d.pool.NewCall(d.ctx, d.complete(&pb.Request{WouldReseal: d.wouldReseal()}), d.sending.transaction(), d.wake)
 	if !d.usesDirectory() {
 		return d.block(func() result {
 			err := d.intents.Save(d.ctx, d.object, d.id, slices.Clone(d.sending.saved))

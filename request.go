@@ -123,21 +123,26 @@ func (w *op) build() *Request {
 	} else {
 		t.Replaces, t.Writer = w.view.fence.Message(), successor(w.view.fence).Message()
 	}
+	return w.sealRequest(&t, contents)
+}
+
+// sealRequest completes a transaction with its sealed contents, and encodes it.
+func (w *op) sealRequest(t *pb.Transaction, contents []byte) *Request {
 	scratch := scratches.Get().(*seal.Scratch)
 	defer scratches.Put(scratch)
 	switch keys := w.sealingKeys(); {
 	case w.deletion:
-		keys.SealDeletion(&t, w.object, scratch)
-	case w.reuseSeal(&t, keys):
+		keys.SealDeletion(t, w.object, scratch)
+	case w.reuseSeal(t, keys):
 	case w.compresses():
-		keys.SealCompressed(&t, w.object, contents, scratch)
+		keys.SealCompressed(t, w.object, contents, scratch)
 	default:
-		keys.Seal(&t, w.object, contents, scratch)
+		keys.Seal(t, w.object, contents, scratch)
 	}
 	if w.sending != nil { // The store has an earlier request until this one replaces it.
-		return newRequest(nil, w.cluster, w.object, &t)
+		return newRequest(nil, w.cluster, w.object, t)
 	}
-	r := newRequest(w.buffer, w.cluster, w.object, &t)
+	r := newRequest(w.buffer, w.cluster, w.object, t)
 	w.buffer = r.saved
 	return r
 }
@@ -191,12 +196,12 @@ func (w *op) sealingKeys() *seal.Keys {
 	return &w.view.keys
 }
 
-// turnedBack returns the transaction that was sent, if it is provisional and this answer asks for new wraps.
+// turnedBack returns the transaction that was sent, if it may be turned back and this answer asks for new wraps.
 func (w *op) turnedBack(r result) *pb.Transaction {
 	if len(r.facts) > 0 || r.err != nil {
 		return nil
 	}
-	if t := w.sent.parse(); seal.IsProvisional(t) {
+	if t := w.sent.parse(); seal.IsProvisional(t) || w.mustReseal(t) {
 		return t
 	}
 	return nil
@@ -204,6 +209,9 @@ func (w *op) turnedBack(r result) *pb.Transaction {
 
 // rewrap sends a transaction again, with wraps for the keys that the answer has brought. If it can't, it resolves the ID.
 func (w *op) rewrap(t *pb.Transaction) action {
+	if w.mustReseal(t) {
+		return w.replace(w.reseal(t))
+	}
 	key, ok := w.view.keys.Key(proof.KeyGeneration(t.Wraps[0].Generation))
 	if len(w.oldKey) == seal.KeySize {
 		key, ok = seal.ObjectKey(w.oldKey), true
@@ -212,8 +220,32 @@ func (w *op) rewrap(t *pb.Transaction) action {
 		w.mine = w.identify(w.view.keys.Secret)
 		return w.giveUp()
 	}
+	return w.replace(newRequest(nil, w.cluster, w.object, t))
+}
+
+// replace sends another copy of the request that was turned back.
+func (w *op) replace(r *Request) action {
 	w.provisional.replaced = w.sent.binding()
-	return w.send(newRequest(nil, w.cluster, w.object, t))
+	return w.send(r)
+}
+
+// A node that is cut off announces no rotations, so keys that seem fresh may be retired. That would close a Commit, which has
+// only one attempt. So its first copy asks to be turned back in that case too, and the write then seals its contents again.
+
+// wouldReseal reports whether the write's request is such a first copy. One from the store may have other contents than this call.
+func (w *op) wouldReseal() bool {
+	return (w.kind == kindCommit || w.kind == kindSession) && w.made > 0 && w.provisional.replaced.IsZero()
+}
+
+// mustReseal reports whether that copy's keys have turned out to be retired.
+func (w *op) mustReseal(t *pb.Transaction) bool {
+	return w.wouldReseal() && t.Wraps[len(t.Wraps)-1].Generation < uint64(w.view.keys.Active)
+}
+
+// reseal returns a transaction's request under the newest keys. It keeps the writer, so whatever has fenced the first copy fences this one.
+func (w *op) reseal(t *pb.Transaction) *Request {
+	w.provisional.under = 0
+	return w.sealRequest(&pb.Transaction{Id: t.Id, Expected: t.Expected, Writer: t.Writer, Replaces: t.Replaces}, w.plain)
 }
 
 // A node keeps the ciphertext of a refused attempt that was slow to upload. If the next attempt has the same contents and keys,

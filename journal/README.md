@@ -208,7 +208,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
-- [unheard-rotations-close-a-commit](bugs/unheard-rotations-close-a-commit.md): Rotations that its node has missed close a client's next commit.
 
 ## Fixed bugs
 
@@ -598,6 +597,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [undone-bit-gives-wrong-head](bugs/undone-bit-gives-wrong-head.md): Damage that passed for a flipped bit gave an object a wrong head.
 - [unfinished-copy-keeps-follower-full](bugs/unfinished-copy-keeps-follower-full.md): An unfinished copy kept a follower's disk full for ever.
 - [unfinished-revoke-lost-in-restore](bugs/unfinished-revoke-lost-in-restore.md): A revocation that never finished was missing after a restore.
+- [unheard-rotations-close-a-commit](bugs/unheard-rotations-close-a-commit.md): Rotations that its node has missed close a client's next commit.
 - [unread-segment-is-never-replayed](bugs/unread-segment-is-never-replayed.md): A segment that one start could not read was never replayed.
 - [unreadable-contents-say-no-leader](bugs/unreadable-contents-say-no-leader.md): A read of contents that no replica had never ended, and was told that the shard had no leader.
 - [unreadable-folder-passes-strict-status](bugs/unreadable-folder-passes-strict-status.md): `status --strict` passed a node that could not have started again.

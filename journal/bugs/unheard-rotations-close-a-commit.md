@@ -1,6 +1,6 @@
 # Rotations that its node has missed close a client's next commit
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -18,13 +18,31 @@ On schedule, rotations are at least half a period apart, so a request has that l
 
 ## Fix
 
-None was made. Fetching keys before each commit would cost every commit a round trip. A shard could turn such a request back for new wraps, as it does a [provisional](../provisional-wraps.md) one.
-But it can't tell this request from one that has waited, and clients of earlier releases need a verdict.
+A `Commit` says in its first request that it would seal its contents again (`would_reseal`). If that request's keys are retired, the leader answers with new keys in place of a closure, as it does for a [provisional](../provisional-wraps.md) one.
+The client sends a second copy, with the same ID, expected head and writer, and a new data key. The flag is not logged, so no entry is applied differently. The Go and TypeScript clients both set it.
+
+| Option | Outcome |
+|---|---|
+| Fetch keys before each commit | Not built. Every commit would take another round trip. |
+| A node that is cut off tells its clients to doubt their keys | Not built. It races with the rotations, and does nothing for a connection that has died silently. |
+| Turn back only a request that has not waited | Not built. Only clocks could tell the two apart. So a running `Commit` that has waited through two rotations now commits too. |
+| Turn back every request with retired keys | Not built. Clients of earlier releases need a verdict, and so do a prepared request and a saved one, whose contents the call may lack. |
+| Wrap the same data key again | Not built. The leader would have to hand out keys of any age. |
+| Build the second copy like a new attempt | Wrong. It takes its fence from the reply, so an old `Commit` would displace a session that was opened to fence it. A broken rule shows that. |
+
+An ID that has its answer gets it at once, so a fleet that returns with lost replies uploads and syncs nothing more. An emergency still closes the request, as it is meant to.
+The second copy has no flag. Otherwise a request that always takes two periods to arrive would never end.
+
+## What is left
+
+A request is still closed if its client missed an emergency rotation, or missed one rotation while the next was already in the log ahead of the request.
+It is also closed if its client, its node or its leader is of an earlier release.
 
 ## Test
 
-`TestACommitAfterRotationsThatItsNodeHasMissedIsNotClosed` in `internal/testing/scenario` is expected to fail.
+`TestACommitAfterRotationsThatItsNodeHasMissedIsNotClosed` and `reseal_test.go`, in `internal/testing/scenario`.
+`TestProvisionalRequestHeldAcrossRotations` required a closure after two rotations. It still does after a crash, and otherwise requires a commit under the active key.
 
 ## Cost
 
-None.
+Each `Commit` sends three more bytes. One with retired keys costs the leader a look-up of its ID, and its client a second sync and upload, which a retry under a new ID cost too.

@@ -8,7 +8,7 @@ import type { Heads } from "./heads.js";
 import { checkObjectName } from "./names.js";
 import { type Nodes, statusError } from "./nodes.js";
 import type { Notices } from "./notice.js";
-import { firstKeyOf, isProvisional, saltOf } from "./seal.js";
+import { firstKeyOf, isProvisional, isRetired, saltOf } from "./seal.js";
 import { type Head, type Kind, sameHead } from "./statement.js";
 import { Deadline } from "./time.js";
 import type { Proven, Trust } from "./trust.js";
@@ -31,7 +31,7 @@ export interface Answer extends Proven {
   readonly reply: Reply;
 }
 
-/** A shard has answered a provisional transaction with no verdict, since it has another active key. */
+/** A shard has answered a transaction with no verdict, since it has another active key. */
 export interface TurnedBack {
   /** This opens the first wrap, which the shard's keys may no longer do. */
   readonly oldKey: Bytes | undefined;
@@ -74,13 +74,13 @@ export class Calls {
     });
   }
 
-  commit(transaction: Transaction): Promise<Answer | TurnedBack> {
-    const provisional = isProvisional(transaction);
+  /** A provisional transaction may be turned back. With `wouldReseal`, so may one whose keys are retired. */
+  commit(transaction: Transaction, wouldReseal: boolean): Promise<Answer | TurnedBack> {
     const ownKey = this.#keys && firstKeyOf(transaction, this.#keys);
     return this.#call<Answer | TurnedBack>(() => ({ case: "commit", value: transaction }), (reply, seen) =>
-      provisional && reply.proofs.length === 0
+      reply.proofs.length === 0 && (isProvisional(transaction) || (wouldReseal && isRetired(transaction, this.keys)))
         ? { oldKey: reply.contents[0]?.key ?? ownKey }
-        : this.#decision(reply, seen, transaction.id, ["receipt", "closure", "refusal"]));
+        : this.#decision(reply, seen, transaction.id, ["receipt", "closure", "refusal"]), wouldReseal);
   }
 
   resolve(id: Bytes): Promise<Answer> {
@@ -152,7 +152,7 @@ export class Calls {
   }
 
   /** `accept` takes an OK reply, and returns nothing if that contradicts the request's seen head. */
-  async #call<T>(next: () => Call, accept: (reply: Reply, seen: Proven | undefined) => T | undefined): Promise<T> {
+  async #call<T>(next: () => Call, accept: (reply: Reply, seen: Proven | undefined) => T | undefined, wouldReseal = false): Promise<T> {
     const { object, deadline } = this;
     const { nodes, heads } = this.cluster;
     let vouched: { head: Head; epoch: number } | undefined;
@@ -161,7 +161,7 @@ export class Calls {
       if (loss) throw loss;
       const seen = heads.get(object);
       const seenEpoch = seen && vouched && sameHead(vouched.head, seen.statement.head) ? vouched.epoch : seen?.statement.epoch;
-      const request = { object, call: next(), seen: seen?.statement.head, seenEpoch, keyGeneration: this.#keys?.active };
+      const request = { object, call: next(), seen: seen?.statement.head, seenEpoch, keyGeneration: this.#keys?.active, wouldReseal };
       const reply = await nodes.ask(request, deadline);
       // Another call has heard from a later epoch meanwhile, so this answer may be of a lost version.
       if ((heads.get(object)?.statement.epoch ?? 0) > Math.max(seenEpoch ?? 0, seen?.statement.epoch ?? 0)) continue;

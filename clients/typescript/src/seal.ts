@@ -61,6 +61,10 @@ export function isProvisional({ wraps: [, second] }: Transaction): boolean {
   return second !== undefined && equal(second.dataKey, BLANK_WRAP);
 }
 
+export function isRetired({ wraps }: Transaction, keys: Keys): boolean {
+  return wraps.every(({ generation }) => generation < keys.active);
+}
+
 /** Returns the key of a transaction's first wrap, if it is one of these. */
 export function firstKeyOf({ wraps: [first] }: Transaction, keys: Keys): Bytes | undefined {
   if (first?.generation === keys.active) return keys.activeKey;

@@ -6,7 +6,7 @@ import type { Answer, Calls } from "./calls.js";
 import { check } from "./errors.js";
 import { type Transaction, TransactionSchema } from "./gen/client_pb.js";
 import type { Intents } from "./intents.js";
-import { type Contents, digestOf, isProvisional, provisionalWraps, rewrap, seal } from "./seal.js";
+import { type Contents, digestOf, isProvisional, isRetired, provisionalWraps, rewrap, seal } from "./seal.js";
 import { type Digests, concerns } from "./statement.js";
 import { type ProvenVerdict, judge } from "./verdict.js";
 import type { HeldView, Hints } from "./views.js";
@@ -40,6 +40,8 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
   };
 
   let transaction = (await intents.find(subject))?.transaction;
+  // An expected version allows only one attempt, which retired keys would close. A stored intent may be for other contents.
+  const resealable = !transaction && expect !== undefined ? contents : undefined;
   if (!transaction) {
     view ??= await calls.view(expect);
     let hints: Hints = view;
@@ -48,7 +50,7 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
   }
 
   for (let refusals = 1; ; refusals++) {
-    const answer = await send(calls, intents, transaction);
+    const answer = await send(calls, intents, transaction, resealable);
     // Not the transaction's digest: a stored intent may be for other contents than the caller's.
     const ours = { digest: digestOf(answer.proof.salt, contents), change: EMPTY };
     if (answer.statement.kind !== "refusal" || !concerns(answer.statement, ours)) return settle(calls, intents, answer, ours);
@@ -65,12 +67,18 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
   }
 }
 
-/** A provisional transaction that is turned back is sent again with new wraps. Either copy may commit, but not both. */
-async function send(calls: Calls, intents: Intents, transaction: Transaction): Promise<Answer> {
-  const answer = await calls.commit(transaction);
+/**
+ * A transaction that is turned back is sent again with new wraps, and the same writer. Either copy may commit, but not both.
+ * If its contents are given and its keys turn out to be retired, they are sealed again.
+ */
+async function send(calls: Calls, intents: Intents, transaction: Transaction, contents?: Contents): Promise<Answer> {
+  const answer = await calls.commit(transaction, contents !== undefined);
   if ("statement" in answer) return answer;
   const { object } = calls;
-  const rewrapped = rewrap(calls.keys, { object, id: transaction.id }, transaction, answer.oldKey);
+  const subject = { object, id: transaction.id };
+  const rewrapped = contents !== undefined && isRetired(transaction, calls.keys)
+    ? { ...transaction, ...seal(calls.keys, subject, contents) }
+    : rewrap(calls.keys, subject, transaction, answer.oldKey);
   if (!rewrapped) return calls.resolve(transaction.id);
   await intents.save({ object, transaction: rewrapped });
   return send(calls, intents, rewrapped);

@@ -97,6 +97,18 @@ test("a provisional commit outlasts one more rotation", async (t) => {
   await a.expectContents(2n);
 });
 
+test("a commit on an expected version is sealed again if its keys are retired", async (t) => {
+  const a = await Appliance.start(t, "app/retired");
+  const held = a.relay.holdCommits();
+  const committing = a.client.commit(a.object, CONTENTS, { expect: 1n });
+  const release = await held;
+  await cluster.run(["keys", "rotate"]);
+  await cluster.run(["keys", "rotate"]);
+  release();
+  assert.equal(committed(await committing).key_generation, a.generation + 2n);
+  await a.expectContents(2n);
+});
+
 test("a provisional intent outlasts its process and a rotation", async (t) => {
   const a = await Appliance.start(t, "app/resumed");
   await a.hearRotation();

@@ -30,3 +30,11 @@ func (l *Ledger) skipsSecondWrap(s *state, t *pb.Transaction) bool {
 	began, _ := l.tenure(s, uint64(active), proof.Activation)
 	return ended != nil && ended.Index == began.GetIndex()
 }
+
+// RetiredInTurn reports whether all of a transaction's key generations are retired, with no emergency since the first.
+// The transaction may be nil or malformed.
+func (l *Ledger) RetiredInTurn(t *pb.Transaction) bool {
+	s := l.state.Load()
+	since := s.Keyring.GetInTurnSince()
+	return len(t.GetWraps()) > 0 && retired(t, s.generation()) && since != 0 && since <= t.Wraps[0].Generation
+}

@@ -25,7 +25,7 @@ func (p *Peer) Forward(c *frontend.Call, forAdmin, relay bool) bool {
 	forwarded := &pb.Request{
 		Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, SeenEpoch: r.SeenEpoch, KeyGeneration: r.KeyGeneration, Checked: r.Checked, Call: r.Call,
 		ForAdmin: forAdmin, WouldMove: r.WouldMove, Caller: r.Caller, TurnMs: r.TurnMs, TurnToken: r.TurnToken, Unhurried: r.Unhurried,
-		Abandoned: r.Abandoned, Persists: r.Persists, Relay: relay, Told: r.Told,
+		Abandoned: r.Abandoned, Persists: r.Persists, WouldReseal: r.WouldReseal, Relay: relay, Told: r.Told,
 	}
 	if r.PatienceMs != 0 {
 		forwarded.PatienceMs = uint32(max(int64(r.PatienceMs)-max(now-c.Arrived, 0).Milliseconds(), 1))

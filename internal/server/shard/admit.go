@@ -36,7 +36,7 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		g.set.Router.OldMap().Notify()
 		c.Busy("the leader has yet to learn of the feature level")
 	case c.Request.GetPrepare() != nil:
-		g.prepare(c)
+		g.prepare(c, false)
 	case c.Request.GetList() != nil:
 		g.page(c, g.answerList)
 	case c.Request.GetReadRecords() != nil:
@@ -68,7 +68,7 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		}
 		switch {
 		case errors.Is(err, ledger.ErrRewrap):
-			g.prepare(c)
+			g.prepare(c, !errors.Is(err, errReseal))
 		case errors.Is(err, ledger.ErrAhead):
 			c.Busy(err.Error())
 		case errors.As(err, new(noRoomError)):
@@ -100,6 +100,9 @@ func (g *Shard) admit(request *pb.Request, r *replica.Replica, b *Batch) (*pb.Re
 		}
 		if request.GetCommit().GetAttempt() > pb.MaxAttempt {
 			return g.admitPastLastAttempt(request, b)
+		}
+		if request.WouldReseal && g.ledger.Load().RetiredInTurn(request.GetCommit()) {
+			return g.admitRetired(request, b)
 		}
 		return g.ledger.Load().AdmitWith(&b.scratch, request, &g.set.admitEnv)
 	}
@@ -142,8 +145,9 @@ func (g *Shard) overdue() bool {
 func (s *Set) keyDeadline() time.Duration { return 3*s.period() + time.Minute }
 
 // prepare answers a Prepare, or a commit that needs new wraps. It leaves what is not in memory to the disk's readers.
-func (g *Shard) prepare(c *frontend.Call) {
-	l, rewrap := g.ledger.Load(), c.Request.GetCommit() != nil
+// With rewrap, the reply also has the key of the commit's first wrap.
+func (g *Shard) prepare(c *frontend.Call, rewrap bool) {
+	l := g.ledger.Load()
 	answer := func() {
 		if err := l.Hint(c.Request, &c.Result); err != nil {
 			g.ReadFailed(c, err)

@@ -544,6 +544,9 @@ type Request struct {
 	// With an open, or a commit of attempt 0: its caller is trying again right after a closure. If this commit is closed too,
 	// or this open takes the fence, the caller will follow it with another, and wants a turn for that.
 	Persists bool `protobuf:"varint,27,opt,name=persists,proto3" json:"persists,omitempty"`
+	// With a commit: the client still has the contents. If scheduled rotations have retired all of its wraps,
+	// and its ID has no answer yet, the reply brings keys in place of a verdict. It is not logged.
+	WouldReseal bool `protobuf:"varint,770,opt,name=would_reseal,json=wouldReseal,proto3" json:"would_reseal,omitempty"`
 	// With install_keys: no admin waits for them, so a shard that has only just rotated may put them off. It is not logged.
 	Unhurried bool `protobuf:"varint,230,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	// Set by a node whose link to the leader is broken: the node that gets the request forwards it once more.
@@ -761,6 +764,13 @@ func (x *Request) GetCiphertextOf() uint64 {
 func (x *Request) GetPersists() bool {
 	if x != nil {
 		return x.Persists
+	}
+	return false
+}
+
+func (x *Request) GetWouldReseal() bool {
+	if x != nil {
+		return x.WouldReseal
 	}
 	return false
 }
@@ -2790,7 +2800,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x80\x13\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xa4\x13\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2817,7 +2827,8 @@ const file_client_proto_rawDesc = "" +
 	"\asent_ms\x18\xcc\x03 \x01(\aR\x06sentMs\x12\x1c\n" +
 	"\tabandoned\x18\x19 \x01(\fR\tabandoned\x12#\n" +
 	"\rciphertext_of\x18\x1a \x01(\x04R\fciphertextOf\x12\x1a\n" +
-	"\bpersists\x18\x1b \x01(\bR\bpersists\x12\x1d\n" +
+	"\bpersists\x18\x1b \x01(\bR\bpersists\x12\"\n" +
+	"\fwould_reseal\x18\x82\x06 \x01(\bR\vwouldReseal\x12\x1d\n" +
 	"\tunhurried\x18\xe6\x01 \x01(\bR\tunhurried\x12\x15\n" +
 	"\x05relay\x18\x9a\x03 \x01(\bR\x05relay\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +

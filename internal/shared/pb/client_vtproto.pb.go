@@ -141,6 +141,7 @@ func (m *Request) CloneVT() *Request {
 	r.SentMs = m.SentMs
 	r.CiphertextOf = m.CiphertextOf
 	r.Persists = m.Persists
+	r.WouldReseal = m.WouldReseal
 	r.Unhurried = m.Unhurried
 	r.Relay = m.Relay
 	if rhs := m.Abandoned; rhs != nil {
@@ -1168,6 +1169,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.SentMs != that.SentMs {
+		return false
+	}
+	if this.WouldReseal != that.WouldReseal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2968,6 +2972,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.WouldReseal {
+		i--
+		if m.WouldReseal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.SentMs != 0 {
 		i -= 4
@@ -5692,6 +5708,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.SentMs != 0 {
 		n += 6
+	}
+	if m.WouldReseal {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9282,6 +9301,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Call = &Request_Contacts{Contacts: v}
 			}
 			iNdEx = postIndex
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WouldReseal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WouldReseal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15672,6 +15711,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &Request_Contacts{Contacts: v}
 			}
 			iNdEx = postIndex
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WouldReseal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WouldReseal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

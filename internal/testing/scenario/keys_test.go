@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -107,7 +106,7 @@ func TestACommitAfterRotationsThatItsNodeHasMissedIsNotClosed(t *testing.T) {
 		must.Equal(t, v.Closure.Reason, ledgerlock.KeyRetired)
 		broken = v.Err()
 	}
-	known.Issue(t, "unheard-rotations-close-a-commit", broken)
+	must.Equal(t, broken, nil)
 }
 
 // Until it has the new keys, the shard gives out its old ones. Requests sealed with those have waited through nothing.

@@ -74,10 +74,11 @@ func TestProvisionalRequestHeldAcrossRotations(t *testing.T) {
 	for name, test := range map[string]struct {
 		emergencies []bool
 		want        string
+		afterCrash  string
 	}{
-		"one":          {[]bool{false}, "v2"},
-		"two":          {[]bool{false, false}, "closed key_retired"},
-		"an emergency": {[]bool{true}, "closed key_retired"},
+		"one":          {[]bool{false}, "v2", "v2"},
+		"two":          {[]bool{false, false}, "v2", "closed key_retired"},
+		"an emergency": {[]bool{true}, "closed key_retired", "closed key_retired"},
 	} {
 		for _, crashes := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", crash ", crashes), func(t *testing.T) {
@@ -94,15 +95,16 @@ func TestProvisionalRequestHeldAcrossRotations(t *testing.T) {
 				for _, emergency := range test.emergencies {
 					active = c.rotate(emergency)
 				}
+				want := test.want
 				if crashes {
-					k = c.newClientOn(applianceID, k.disk)
+					k, want = c.newClientOn(applianceID, k.disk), test.afterCrash
 					held = begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
 						return k.Commit(ctx, object, head, []byte("v2"), withID(id))
 					})
 				} else {
 					cut()
 				}
-				if v := c.ends(held, test.want); v.Outcome == ledgerlock.Committed {
+				if v := c.ends(held, want); v.Outcome == ledgerlock.Committed {
 					must.Equal(t, v.Receipt.KeyGeneration, active)
 					must.Equal(t, v.Earlier, crashes) // After a crash, the request is one that the earlier call sealed.
 					c.holds(2)
