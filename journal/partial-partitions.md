@@ -35,6 +35,9 @@ A group tries its other members as relays, then three other nodes, and then the 
 A test runs when a connection fails or falls silent, for each `status`, about every 100 election time-outs, and for as long as it fails.
 It also separates a slow link from one that drops large packets: a call is taken back only if its connection is silent and the test has failed. Nodes now ask each other for the notices of progress that clients get, so a slow upload is not silence.
 
+The steps at first inferred too much. An overloaded node answered the small ping, stalled for a second, and was said to lose large packets. Repeating the small ping afterwards would have the same flaw, with a stall that has ended.
+So once a large ping has waited for one time-out, a second connection sends a small one beside it. The MTU is blamed only if that is answered while the large one is not. A sound link costs nothing more, and a broken one is found as soon as before.
+
 Testing every pair would take 115,000 handshakes for one status of 340 nodes. So beyond 16 nodes a node tests only its group mates, its anchors, and links that have failed it. The rest between two tests of a link also grows with the cluster. We have not measured a cluster of that size.
 
 The node that gathers a status asks through up to three others for a node that it can't reach itself. So the status is the same through every node, and a node behind one broken link is no longer called unreachable.
