@@ -13,7 +13,8 @@ import (
 
 const (
 	// A node asks clients to move while it has more than the other by one in this many.
-	unevenBy = 5
+	// The differences add up between nodes that share no group, which may be six such pairs apart.
+	unevenBy = 20
 	// A client may decline, or be too old to understand. It is asked again after this long.
 	askAgainAfter = time.Hour
 	// A node that has asked every client looks for new ones after so many election time-outs.

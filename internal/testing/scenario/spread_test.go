@@ -37,7 +37,8 @@ func TestIdleClientsSpreadOutAtAPaceWhenANodeReturns(t *testing.T) {
 	}
 	c.RunFor(5 * time.Second)
 	times := dials()
-	if len(times) < clients/5 || len(times) > clients/3 {
+	const fewest = 52 // The other two then have 5% more, and half a second's handshakes.
+	if len(times) < fewest || len(times) > clients/3 {
 		t.Fatalf("%d of %d clients have moved", len(times), clients)
 	}
 	for i := perSecond; i < len(times); i++ {
