@@ -13,4 +13,7 @@ A client signs only in TLS handshakes and certificate requests, and both take a 
 
 The TPM derives the key for each signature, and is open only then. So an agent that starts before its TPM recovers by itself. The key is exempt from the TPM's lock-out, which counts power cuts as wrong guesses.
 
+A process that is killed while it signs leaves its key in a TPM without a resource manager, such as `/dev/tpm0`, and three filled the emulator until it restarted.
+So each signature first lists the loaded keys, and frees those with its own public key. Freeing all of them, or all with our template, could take another program's. A kill during `request` or `join` still leaves one, since that key is never used again.
+
 This was tested only with `swtpm` 0.7.1, on its socket. A real chip's time for a handshake was not measured. The key is not bound to the boot's measurements, and the cluster does not check that it is in a TPM.

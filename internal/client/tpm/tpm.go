@@ -107,6 +107,7 @@ func (k *Key) use(do func(transport.TPM, tpm2.NamedHandle, *ecdsa.PublicKey) err
 		return err
 	}
 	defer chip.Close()
+	k.flushLeftovers(chip)
 	made, err := tpm2.CreatePrimary{PrimaryHandle: tpm2.TPMRHOwner, InPublic: tpm2.New2B(k.template())}.Execute(chip)
 	if err != nil {
 		return err
@@ -117,6 +118,33 @@ func (k *Key) use(do func(transport.TPM, tpm2.NamedHandle, *ecdsa.PublicKey) err
 		return err
 	}
 	return do(chip, tpm2.NamedHandle{Handle: made.ObjectHandle, Name: made.Name}, public)
+}
+
+// flushLeftovers frees the copies of this key that killed processes have left in a TPM without a resource manager.
+// Such a TPM serves one process at a time, so none is in use. A resource manager shows no other process's keys.
+// If this fails, the next command says what is wrong.
+func (k *Key) flushLeftovers(chip transport.TPM) {
+	const firstTransient, most = uint32(tpm2.TPMHTTransient) << 24, 64
+	if k.public == nil {
+		return
+	}
+	listed, err := tpm2.GetCapability{Capability: tpm2.TPMCapHandles, Property: firstTransient, PropertyCount: most}.Execute(chip)
+	if err != nil {
+		return
+	}
+	handles, err := listed.CapabilityData.Data.Handles()
+	if err != nil {
+		return
+	}
+	for _, handle := range handles.Handle {
+		loaded, err := tpm2.ReadPublic{ObjectHandle: handle}.Execute(chip)
+		if err != nil {
+			continue
+		}
+		if public, err := publicKey(loaded.OutPublic); err == nil && public.Equal(k.public) {
+			_, _ = tpm2.FlushContext{FlushHandle: handle}.Execute(chip)
+		}
+	}
 }
 
 // template must never change, since the key is derived from it. NoDA keeps power cuts from locking the key out.
