@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -20,19 +21,19 @@ AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or fr
 
 const FromUsage = "the `backup` or archive: a directory, or s3://bucket/prefix"
 
-// BackupAt returns the place of a backup that is only to be read.
-func BackupAt(ctx context.Context, where string) (backup.Place, error) {
+// BackupAt returns the place of a backup that is only to be read. The time-out is for each wait for a bucket.
+func BackupAt(ctx context.Context, where string, timeout time.Duration) (backup.Place, error) {
 	if !place.IsBucket(where) {
 		return backup.InDir(folder.ReadOnly(where)), nil
 	}
-	store, err := place.Open(where)
+	store, err := place.OpenWithTimeout(where, timeout)
 	return backup.InStore(ctx, store, ""), err
 }
 
 // NewBackupAt returns the place for a new backup.
-func NewBackupAt(ctx context.Context, where string) (backup.Place, error) {
+func NewBackupAt(ctx context.Context, where string, timeout time.Duration) (backup.Place, error) {
 	if place.IsBucket(where) {
-		return BackupAt(ctx, where)
+		return BackupAt(ctx, where, timeout)
 	}
 	dir, err := host.OpenDir(where)
 	return backup.InDir(dir), err

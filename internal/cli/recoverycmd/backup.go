@@ -186,7 +186,7 @@ that was given before the command began. Contents stay sealed: keep the root key
 			return cli.UsageErrorf("--removed needs --salvage")
 		}
 		return withRescue(f, cmd, func(c *cli.Invocation, admin *rescue.Admin) error {
-			dir, err := cli.NewBackupAt(c.Ctx, args[0])
+			dir, err := cli.NewBackupAt(c.Ctx, args[0], f.Timeout)
 			if err != nil {
 				return err
 			}
@@ -225,15 +225,15 @@ records filled in from the other. Use it before a restore, if a salvage lacks an
 	}
 	f := cli.AddClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		salvage, err := plainBackupAt(cmd, args[1])
+		salvage, err := plainBackupAt(cmd, args[1], f.Timeout)
 		if err != nil {
 			return err
 		}
-		other, err := plainBackupAt(cmd, args[2])
+		other, err := plainBackupAt(cmd, args[2], f.Timeout)
 		if err != nil {
 			return err
 		}
-		dir, err := cli.NewBackupAt(cmd.Context(), args[0])
+		dir, err := cli.NewBackupAt(cmd.Context(), args[0], f.Timeout)
 		if err != nil {
 			return err
 		}
@@ -245,6 +245,9 @@ records filled in from the other. Use it before a restore, if a salvage lacks an
 	return cmd
 }
 
+// seedTimeout is how long backup seed waits for a bucket. It has no --timeout.
+const seedTimeout = 2 * time.Minute
+
 func backupSeedCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "seed BACKUP FOLDER",
@@ -255,7 +258,7 @@ the rest from their peers. A replica still rejoins only with all that it promise
 	}
 	output := cli.AddJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		from, err := plainBackupAt(cmd, args[0])
+		from, err := plainBackupAt(cmd, args[0], seedTimeout)
 		if err != nil {
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
@@ -32,8 +31,8 @@ func addSourceFlags(cmd *cobra.Command) *sourceFlags {
 }
 
 // archiveAt returns nil unless a place holds an archive. A manifest beside that does not count, since no node has signed it.
-func archiveAt(ctx context.Context, where string) (backup.Store, error) {
-	store, err := place.Open(where)
+func archiveAt(ctx context.Context, where string, timeout time.Duration) (backup.Store, error) {
+	store, err := place.OpenWithTimeout(where, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -45,16 +44,14 @@ func archiveAt(ctx context.Context, where string) (backup.Store, error) {
 
 // open returns the backup or the archive in a place.
 func (f *sourceFlags) open(ctx context.Context, where string) (rescue.Source, error) {
-	first, cancel := context.WithTimeoutCause(ctx, f.Timeout, link.Timeoutf("%s has not answered in %s", cli.Quote(where), f.Timeout))
-	defer cancel()
-	store, err := archiveAt(first, where)
+	store, err := archiveAt(ctx, where, f.Timeout)
 	switch {
 	case err != nil:
-		return nil, errors.Join(context.Cause(first), err)
+		return nil, err
 	case store == nil && f.upTo != "":
 		return nil, cli.UsageErrorf("--up-to is for an archive, and %s holds none", cli.Quote(where))
 	case store == nil:
-		dir, err := cli.BackupAt(ctx, where)
+		dir, err := cli.BackupAt(ctx, where, f.Timeout)
 		return rescue.BackupIn(dir), err
 	}
 	profile, err := f.LoadProfile()
@@ -71,14 +68,14 @@ func (f *sourceFlags) open(ctx context.Context, where string) (rescue.Source, er
 }
 
 // plainBackupAt is backupAt for a command that needs the terms of a log, which an archive lacks.
-func plainBackupAt(cmd *cobra.Command, where string) (backup.Place, error) {
-	if store, err := archiveAt(cmd.Context(), where); err != nil {
+func plainBackupAt(cmd *cobra.Command, where string, timeout time.Duration) (backup.Place, error) {
+	if store, err := archiveAt(cmd.Context(), where, timeout); err != nil {
 		return nil, err
 	} else if store != nil {
 		return nil, cli.UsageErrorf("%s is an archive, and %q takes only what \"backup create\" has made. An archive works with restore, accept-loss, backup verify and backup extract",
 			cli.Quote(where), "backup "+cmd.Name())
 	}
-	return cli.BackupAt(cmd.Context(), where)
+	return cli.BackupAt(cmd.Context(), where, timeout)
 }
 
 // advisingOnDamage makes a command say how to go on from an archive that it has found damaged.

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
@@ -123,4 +124,37 @@ func TestOnlyItsCABundleMakesAServerTrusted(t *testing.T) {
 		must.Do(backup.Put(t.Context(), s, name, data))
 		must.Equal(t, bytes.Equal(read(t, s, name), data), true)
 	}
+}
+
+func TestATimeoutBoundsEachWaitAndOutlastsOneSilentConnection(t *testing.T) {
+	server, data := objects.S3For(t), random(1<<20)
+	for _, setting := range server.Env() {
+		name, value, _ := strings.Cut(setting, "=")
+		t.Setenv(name, value)
+	}
+	must.Do(backup.Put(t.Context(), must.Get(server.Open("")), "x", data))
+	stallThen := func(fault objects.Fault) {
+		server.Inject(func(r *http.Request) objects.Fault {
+			if r.Header.Get("Range") == "" {
+				return objects.StalledReply
+			}
+			return fault
+		})
+	}
+	stallThen(objects.None)
+	must.Equal(t, bytes.Equal(read(t, must.Get(place.OpenWithTimeout(objects.Bucket, 8*time.Second)), "x"), data), true)
+
+	stallThen(objects.NoReply)
+	s := must.Get(place.OpenWithTimeout(objects.Bucket, 500*time.Millisecond))
+	file, err := s.Open(t.Context(), "x")
+	if err == nil {
+		defer file.Close()
+		_, err = io.ReadAll(file)
+	}
+	must.Fail(t, err, "has not answered in 500ms")
+	var last error
+	for _, err := range s.List(t.Context(), "", "") {
+		last = err
+	}
+	must.Fail(t, last, "has not answered in 500ms")
 }

@@ -35,6 +35,8 @@ type Service struct {
 	// CABundle is a PEM file with the certificates to trust in place of the system's. It may be empty.
 	CABundle    string
 	Credentials *credentials.Credentials
+
+	silenceLimit time.Duration // 0 stands for maxSilence.
 }
 
 // configuredService reads the variables and files that the AWS tools read. It never asks a machine's metadata service.
@@ -101,13 +103,13 @@ func (s Service) transport() (*http.Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	dial := transport.DialContext
+	dial, silenceLimit := transport.DialContext, cmp.Or(s.silenceLimit, maxSilence)
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return watchedConn{conn}, nil
+		return watchedConn{conn, silenceLimit}, nil
 	}
 	transport.IdleConnTimeout, transport.MaxIdleConnsPerHost = silenceLimit/2, 64
 	if s.CABundle != "" {
@@ -119,18 +121,21 @@ func (s Service) transport() (*http.Transport, error) {
 	return transport, nil
 }
 
-// silenceLimit ends a connection on which nothing moves. A whole request has no limit, since it may be large and the link slow.
-const silenceLimit = time.Minute
+// maxSilence ends a connection on which nothing moves. A whole request has no limit, since it may be large and the link slow.
+const maxSilence = time.Minute
 
-type watchedConn struct{ net.Conn }
+type watchedConn struct {
+	net.Conn
+	silenceLimit time.Duration
+}
 
 func (c watchedConn) Read(b []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(silenceLimit))
+	_ = c.SetDeadline(time.Now().Add(c.silenceLimit))
 	return c.Conn.Read(b)
 }
 
 func (c watchedConn) Write(b []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(silenceLimit))
+	_ = c.SetDeadline(time.Now().Add(c.silenceLimit))
 	return c.Conn.Write(b)
 }
 

@@ -3,6 +3,7 @@ package objects
 import (
 	"io"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -27,6 +28,10 @@ const (
 	CutReply
 	// Unconditional acts as a server that ignores If-None-Match.
 	Unconditional
+	// StalledReply sends half of the reply's body, and then nothing.
+	StalledReply
+	// NoReply leaves a request without a body waiting.
+	NoReply
 )
 
 // Inject lets a function choose the fault of each request from now on. Nil ends the faults.
@@ -78,6 +83,18 @@ func (s *S3) handler(transport http.RoundTripper) http.HandlerFunc {
 				}{io.LimitReader(reply.Body, reply.ContentLength/2), reply.Body}
 				return nil
 			}
+		case StalledReply:
+			reply := httptest.NewRecorder()
+			proxy.ServeHTTP(reply, r)
+			maps.Copy(w.Header(), reply.Header())
+			w.WriteHeader(reply.Code)
+			_, _ = w.Write(reply.Body.Next(reply.Body.Len() / 2))
+			_ = http.NewResponseController(w).Flush()
+			<-r.Context().Done()
+			return
+		case NoReply:
+			<-r.Context().Done()
+			return
 		case Unconditional:
 			r = withoutCondition(r)
 		case None:
