@@ -3,6 +3,7 @@ package shard
 import (
 	"crypto/sha256"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
@@ -45,22 +46,36 @@ func (s *Set) ServeControlPage(c *frontend.Call) {
 	case len(call.Seal) > 0:
 		s.attestControlPage(c, &pb.ControlPage{Asked: call})
 	case !call.Confirm:
-		s.Goroutines.Go(func() { s.attestControlPage(c, s.controlPage(c, nil, 0)) })
+		s.Goroutines.Go(func() { s.answerControlCall(c, nil, 0) })
 	default:
 		probe := &pb.Request{Shard: control.Group, Call: &pb.Request_Probe{Probe: &pb.Probe{AsRead: true}}}
 		s.Router.AskWithin(s.Timeout(), probe, func(reply *pb.Reply) {
 			state, entry := reply.Control.CloneVT(), reply.ControlEntry
-			s.Goroutines.Go(func() { s.attestControlPage(c, s.controlPage(c, state, entry)) })
+			s.Goroutines.Go(func() { s.answerControlCall(c, state, entry) })
 		})
 	}
 }
 
-// controlPage makes the answer. The state is the control group's, as of an entry, from after the call's arrival, or nil.
-func (s *Set) controlPage(c *frontend.Call, state *pb.ControlState, entry uint64) *pb.ControlPage {
+// answerControlCall gives out a map only if that map's own revocations leave the caller alone, since the call passes no shard's fence.
+// The state is the control group's, as of an entry, from after the call's arrival, or nil.
+func (s *Set) answerControlCall(c *frontend.Call, state *pb.ControlState, entry uint64) {
 	if state.GetMap() != nil {
 		s.Router.Learn(state.Map)
 	}
-	call, m := c.Request.GetReadControl(), s.Map()
+	from, m := access.Of(c), s.Map()
+	revocable := from.Who.Revocable()
+	switch known := !revocable || s.Await(func() bool { return s.Access.View().Map.Version >= m.Version }); {
+	case revocable && from.Revoked():
+		c.Answer(from.Denial())
+	case !known:
+		c.Unavailable(access.OldRevocations)
+	default:
+		s.attestControlPage(c, s.controlPage(c, m, state, entry))
+	}
+}
+
+func (s *Set) controlPage(c *frontend.Call, m *pb.ClusterMap, state *pb.ControlState, entry uint64) *pb.ControlPage {
+	call := c.Request.GetReadControl()
 	page := &pb.ControlPage{Asked: call, MapVersion: m.Version}
 	page.Epoch, _ = control.LatestLoss(m)
 	if last := m.Access.GetNumber(); call.AccessAfter < last {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
+	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -408,6 +410,37 @@ func TestOnlyAnArchiverOrAnAdminReadsTheControlGroupsPages(t *testing.T) {
 	must.Get(c.officer().revoke(followerID.Name).wait())
 	c.RunFor(patience)
 	must.Equal(t, errors.Is(a.err, ledgerlock.ErrDenied), true)
+}
+
+func TestANodeThatLacksARevocationGivesTheRevokedArchiverNoLaterMap(t *testing.T) {
+	for _, past := range []string{"down meanwhile", "lost its access log"} {
+		t.Run(past, func(t *testing.T) {
+			c := newCluster(t, withGateway)
+			e := c.nodes[4]
+			if past == "down meanwhile" {
+				e.kill()
+			}
+			c.revokeMany()
+			must.Get(c.officer().revoke(followerID.Name).wait())
+			revokedIn := c.currentMap().Version
+			if past != "down meanwhile" {
+				e.kill()
+				e.disk.Delete(accesslog.FileName)
+			}
+			c.keepMapsFrom(e)
+			e.start()
+			c.RunFor(patience)
+			for _, confirm := range []bool{false, true} {
+				ask := func(who pki.Identity) *pb.ControlPage {
+					call, page := &pb.ReadControl{AccessAfter: math.MaxUint64, Confirm: confirm}, new(pb.ControlPage)
+					must.Do(page.UnmarshalVT(c.send(who, e, &pb.Request{Call: &pb.Request_ReadControl{ReadControl: call}}).wait().GetRecordPage()))
+					return page
+				}
+				must.Equal(t, ask(followerID).Map.GetVersion() < revokedIn, true)
+				must.Equal(t, ask(adminID).Map != nil, true)
+			}
+		})
+	}
 }
 
 func TestAFollowerIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
