@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 const (
@@ -79,7 +80,7 @@ func (b *background[S, V]) recount(cluster Cluster, chosen S, c *counting[V], la
 
 // problemOf says why a count has failed, if it has.
 func problemOf(err error) string {
-	if errors.Is(err, ledgerlock.ErrDenied) {
+	if errors.Is(err, ledgerlock.ErrDenied) && !transport.IsRefusal(err) {
 		return "This profile may not read their objects."
 	} else if err != nil {
 		return err.Error()
