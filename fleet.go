@@ -100,6 +100,11 @@ func (f fleetClient) Read(ctx context.Context, object string, version Version) (
 	return value.Contents, err
 }
 
+func (f fleetClient) ReadHead(ctx context.Context, object string) ([]byte, Version, error) {
+	value, err := f.client.Get(ctx, object)
+	return value.Contents, value.Head().Version, err
+}
+
 func (f fleetClient) ReadPair(ctx context.Context, object string, first Version) fleet.Pair {
 	k, err := f.client.begin(ctx, object)
 	if err != nil {

@@ -31,12 +31,14 @@ var (
 	reports = flag.Bool("reports", true, "give each appliance a report")
 	online  = flag.Int("online", 60000, "with -reports, the most `agents` that are connected")
 	waves   = flag.String("waves", "", "time only a rollout in these `waves`, which the connected agents apply while the others are off")
+	again   = flag.String("again", "", "with -waves, time one more such rollout for each of these `commands`, which commas separate")
 )
 
 type rig struct {
 	*local.Cluster
-	dir    string
-	client *ledgerlock.Client
+	dir     string
+	command string // This is the program to time.
+	client  *ledgerlock.Client
 }
 
 func main() {
@@ -45,7 +47,7 @@ func main() {
 		*binary = must.Get(local.Binary())
 	}
 	ctx := context.Background()
-	r := rig{Cluster: must.Get(local.Start(ctx, local.Options{Binary: *binary, Shards: *shards})), dir: must.Get(os.MkdirTemp("", "rollouts-"))}
+	r := rig{command: *binary, Cluster: must.Get(local.Start(ctx, local.Options{Binary: *binary, Shards: *shards})), dir: must.Get(os.MkdirTemp("", "rollouts-"))}
 	defer func() { must.Do(r.Close()); must.Do(os.RemoveAll(r.dir)) }()
 	r.client = must.Get(ledgerlock.New(r.AdminProfile(), ledgerlock.WithStateDir(filepath.Join(r.dir, "state"))))
 	defer r.client.Close()
@@ -105,9 +107,11 @@ func (r rig) timeWaves(ctx context.Context, connected []string, newID func() led
 	r.report(ctx, newID())
 	defer r.connect(ctx, connected)()
 	r.time("fleet status", "online", len(connected), "fleet status site/")
-	wait := r.applyNext(ctx, connected)
-	r.time("rollout in waves", "committed", *objects, "rollout one --waves", *waves, "--id", newID())
-	wait()
+	for r.command = range strings.FieldsFuncSeq(*binary+","+*again, func(c rune) bool { return c == ',' }) {
+		wait := r.applyNext(ctx, connected)
+		r.time("rollout in waves", "committed", *objects, "rollout one --waves", *waves, "--id", newID())
+		wait()
+	}
 }
 
 // text returns 1 KiB in 16 lines, which differ from those of any other call, and compress little.
@@ -147,7 +151,7 @@ func (r rig) time(title, field string, want int, words ...any) {
 	if args[0] != "audit" && args[0] != "fleet" {
 		args = append(args, "--prefix", "site/")
 	}
-	cmd, notes := exec.Command(*binary, args...), new(bytes.Buffer)
+	cmd, notes := exec.Command(r.command, args...), new(bytes.Buffer)
 	var out lastLine
 	cmd.Dir, cmd.Stdout, cmd.Stderr = r.dir, &out, notes
 	began, served := time.Now(), r.serverTime()

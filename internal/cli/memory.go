@@ -12,6 +12,8 @@ const (
 	MaxReportHeads = 1 << 10
 	// bulkGarbage is how far such a command's heap may grow between collections, in percent.
 	bulkGarbage = 40
+	// wavesGarbage is the same for a rollout in waves, which holds about 170 bytes for each object.
+	wavesGarbage = 25
 )
 
 // BoundMemory prepares a command that may visit a million objects. See journal/rollout-plan.md.
@@ -19,3 +21,6 @@ func (c *Invocation) BoundMemory() {
 	c.Directory.AdmitUpTo(maxBulkHeads)
 	debug.SetGCPercent(bulkGarbage)
 }
+
+// BoundWavesMemory follows BoundMemory once a rollout is known to go in waves. See journal/large-waves.md.
+func (*Invocation) BoundWavesMemory() { debug.SetGCPercent(wavesGarbage) }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -173,7 +174,11 @@ func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
 	}
 	waves := &wavesResult{FailedObjects: []ledgerlock.RolloutStatus{}}
 	plan.Reported = waves.add
+	boundMemory := sync.OnceFunc(c.BoundWavesMemory)
 	plan.Progress = func(n ledgerlock.RolloutCounts) {
+		if n.Waves > 0 {
+			boundMemory()
+		}
 		switch {
 		case n.Objects == 0:
 			bar.Show("planning", n.Planned, 0)

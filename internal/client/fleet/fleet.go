@@ -39,6 +39,8 @@ type Client interface {
 	List(ctx context.Context, prefix string) iter.Seq2[Head, error]
 	// Read returns the contents of a version, or ErrNotFound, ErrDeleted or ErrDropped.
 	Read(ctx context.Context, object string, version proof.Version) ([]byte, error)
+	// ReadHead returns the contents of the newest version, and its number. It fails if that has none.
+	ReadHead(ctx context.Context, object string) ([]byte, proof.Version, error)
 	// ReadPair reads a version and the next in one call. It returns the zero Pair unless that brings the contents of both.
 	ReadPair(ctx context.Context, object string, first proof.Version) Pair
 	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped. Version 0 means the head. That of a plan's root has its Author.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,8 +15,40 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// reportIndex is the reports that one listing has shown, sorted by the objects that they are about. It leaves out deleted ones.
-type reportIndex []listedReport
+// reportIndex is the reports that one listing has shown. It leaves out deleted ones.
+type reportIndex struct {
+	reports []listedReport // These are sorted by the objects that they are about.
+	// starts divides the values of about into equal ranges. It has the place of each range's first report, and then the end.
+	// A search of all of a million reports would spend its time on cache misses.
+	starts []int32
+}
+
+func newReportIndex(reports []listedReport) reportIndex {
+	slices.SortFunc(reports, compareReports)
+	index := reportIndex{reports, make([]int32, len(reports)/2+2)}
+	for _, r := range reports {
+		index.starts[index.rangeOf(r.about)+1]++
+	}
+	for i := 1; i < len(index.starts); i++ {
+		index.starts[i] += index.starts[i-1]
+	}
+	return index
+}
+
+func (index reportIndex) rangeOf(about uint64) uint64 {
+	n, _ := bits.Mul64(about, uint64(len(index.starts)-1))
+	return n
+}
+
+// search returns the place that a report has, or would have.
+func (index reportIndex) search(about uint64, name string) (place int, found bool) {
+	if len(index.reports) == 0 {
+		return 0, false
+	}
+	bounds := index.starts[index.rangeOf(about):]
+	place, found = slices.BinarySearchFunc(index.reports[bounds[0]:bounds[1]], listedReport{about: about, name: name}, compareReports)
+	return int(bounds[0]) + place, found
+}
 
 // listedReport is a report whose marker a listing has shown.
 type listedReport struct {
@@ -42,14 +75,13 @@ func (r listedReport) key() nameKey {
 // listReports lists all that the profile may read, since a report may have any name. It passes on each ordinary object that is no report, in order.
 // It brings an earlier index up to date in place, so that a large one is not held twice. After an error it has done only some of that.
 func (f Fleet) listReports(ctx context.Context, index reportIndex, other func(Head)) (reportIndex, error) {
-	var added reportIndex
-	seen := make([]bool, len(index))
+	var added []listedReport
+	known, seen := index.reports, make([]bool, len(index.reports))
 	note := func(about uint64, name string, version, marker proof.Version) {
-		r := listedReport{about: about, name: name, version: version, marker: marker}
-		if i, found := slices.BinarySearchFunc(index, r, compareReports); found {
-			index[i].version, index[i].marker, seen[i] = version, marker, true
+		if i, found := index.search(about, name); found {
+			known[i].version, known[i].marker, seen[i] = version, marker, true
 		} else {
-			added = append(added, r)
+			added = append(added, listedReport{about: about, name: name, version: version, marker: marker})
 		}
 	}
 	var last Head // This is the last ordinary object. A marker comes right after its report.
@@ -80,8 +112,8 @@ func (f Fleet) listReports(ctx context.Context, index reportIndex, other func(He
 	if passLast(); err != nil {
 		return index, err
 	}
-	kept := index[:0]
-	for i, r := range index {
+	kept := known[:0]
+	for i, r := range known {
 		if seen[i] {
 			kept = append(kept, r)
 		}
@@ -91,8 +123,7 @@ func (f Fleet) listReports(ctx context.Context, index reportIndex, other func(He
 	} else {
 		kept = append(kept, added...)
 	}
-	slices.SortFunc(kept, compareReports)
-	return kept, nil
+	return newReportIndex(kept), nil
 }
 
 func compareReports(a, b listedReport) int {
@@ -105,10 +136,10 @@ func compareReports(a, b listedReport) int {
 // on returns the reports that claim to be about an object.
 func (index reportIndex) on(object string) []listedReport {
 	about := aboutOf(object)
-	start, _ := slices.BinarySearchFunc(index, about, func(r listedReport, about uint64) int { return cmp.Compare(r.about, about) })
+	start, _ := index.search(about, "")
 	end := start
-	for end < len(index) && index[end].about == about {
+	for end < len(index.reports) && index.reports[end].about == about {
 		end++
 	}
-	return index[start:end]
+	return index.reports[start:end]
 }

@@ -24,8 +24,6 @@ type run struct {
 	plan    *plan
 	targets iter.Seq[entry]
 	due     time.Duration // This is the earliest start of the next commit, by the rate.
-	// beforeBatch, if set, comes before the commits to each batch of targets.
-	beforeBatch func(context.Context, []target) error
 
 	mu        sync.Mutex
 	counts    Counts
@@ -211,21 +209,27 @@ func (r *run) plannedContents(e entry) ([]byte, error) {
 
 // commitNext takes the ID to its verdict on the next n targets that have none.
 func (r *run) commitNext(ctx context.Context, n int) error {
-	for before, batch := range batches(r.rest(), min(n, batchSize)) {
-		batch = batch[:min(len(batch), n-before)]
-		if err := r.commitBatch(ctx, batch); err != nil || before+len(batch) == n {
+	for batch := range r.next(n, batchSize) {
+		if err := r.commitBatch(ctx, batch); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *run) commitBatch(ctx context.Context, batch []target) error {
-	if r.beforeBatch != nil {
-		if err := r.beforeBatch(ctx, batch); err != nil {
-			return err
+// next yields the first n of the rest, up to size at a time. It reuses the slice.
+func (r *run) next(n, size int) iter.Seq[[]target] {
+	return func(yield func([]target) bool) {
+		for before, batch := range batches(r.rest(), min(n, size)) {
+			batch = batch[:min(len(batch), n-before)]
+			if !yield(batch) || before+len(batch) == n {
+				return
+			}
 		}
 	}
+}
+
+func (r *run) commitBatch(ctx context.Context, batch []target) error {
 	s := r.sweep(maxCalls, r.progress)
 	s.rate, s.due = r.Rate, r.due
 	defer func() { r.due = s.due }()

@@ -174,7 +174,7 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 			}
 		}
 		if !hasListed && len(commits) > 0 {
-			listed, unread = f.listReports(ctx, nil, func(Head) {})
+			listed, unread = f.listReports(ctx, reportIndex{}, func(Head) {})
 			hasListed = true
 		}
 		if hasListed && unread == nil {

@@ -68,7 +68,7 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 	}
 	var heads [][]wanted
 	total := 0
-	listed, err := f.listReports(ctx, nil, func(h Head) {
+	listed, err := f.listReports(ctx, reportIndex{}, func(h Head) {
 		if h.Deleted || !strings.HasPrefix(h.Object, q.Prefix) || !Matches(q.Match, h.Object) {
 			return
 		}

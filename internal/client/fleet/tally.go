@@ -173,12 +173,16 @@ func (t *tally) sourcesOf(listed reportIndex, commits []commit) iter.Seq[source]
 	}
 }
 
-// read takes whatever is not a report on the very version for silence, so no appliance can stop the count.
 func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, error) {
 	outcomes, err := t.readOutcomes(ctx, s.reportOn, s.version, sweep)
 	if err != nil {
 		return reading{}, err
 	}
+	return t.interpret(ctx, s, outcomes, sweep)
+}
+
+// interpret takes whatever is not a report on the very version for silence, so no appliance can stop the count.
+func (t *tally) interpret(ctx context.Context, s source, outcomes []Outcome, sweep *sweep) (reading, error) {
 	for i, o := range outcomes {
 		if shortHash(o.Hash[:]) == s.about.hash && (o.Status != Confirming || i == 0) { // A later version may have overtaken one that was never confirmed.
 			return reading{status: State(Clip(string(o.Status))), failure: Clip(o.Error), rolledBack: o.RolledBack && o.Status == Failed}, nil

@@ -102,7 +102,8 @@ func (w *waves) absencesBefore(ctx context.Context, agents []reportOn, contacts 
 		}
 	}
 	pending := make([]bool, len(changed))
-	err := w.sweep(maxCalls, nil).run(ctx, len(changed), func(ctx context.Context, n int) error {
+	const width = maxCalls / 4 // These calls are made beside an earlier stage's commits.
+	err := w.sweep(width, nil).run(ctx, len(changed), func(ctx context.Context, n int) error {
 		a, err := w.Client.Lookup(ctx, agents[changed[n]].object, w.ID)
 		pending[n] = err == nil && a.State == Unknown
 		return fatal(err)

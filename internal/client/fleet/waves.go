@@ -18,7 +18,7 @@ import (
 // the record of who was off (wave_log.go). So a run on any machine takes up the same wave, and stops for the same reasons.
 
 const (
-	// minPoll is the least pause between two counts of the reports. A listing that took longer sets the pause.
+	// minPoll is the least pause between two counts of the reports. See pauseForReports for the longest.
 	minPoll = 200 * time.Millisecond
 	// checkEvery is how long a wave with a rate commits before it looks for failures.
 	checkEvery = 5 * time.Second
@@ -60,6 +60,8 @@ type waves struct {
 	tally *tally
 	// wave is the number that the log has for the wave under way, and entered is that of the last to which this run has added objects.
 	wave, entered int
+	// unjudged counts the objects whose shards could not tell whether an earlier run has committed there, as after a loss.
+	unjudged int
 
 	// These are as of the last count.
 	listed    reportIndex
@@ -71,8 +73,8 @@ type waves struct {
 
 func (r *run) commitInWaves(ctx context.Context) error {
 	log := r.newWaveLog(r.plan)
-	w := &waves{run: r, log: log, tally: r.newTally(log)}
-	r.beforeBatch = w.enter
+	w := &waves{run: r, log: log, tally: r.newTally(log), unjudged: r.counts.TooOld + r.counts.Halted}
+	r.committed = slices.Grow(r.committed, r.left)
 	err := w.commitAll(ctx)
 	if err != nil && r.counts.Stopped == "" {
 		r.counts.Stopped = StopUnfinished
@@ -95,6 +97,10 @@ func (w *waves) commitAll(ctx context.Context) error {
 	for {
 		if err := w.await(ctx); err != nil || w.left == 0 {
 			return err
+		}
+		if w.counts.Failed+w.awaited+w.unjudged > w.MaxFailed {
+			return fmt.Errorf("the change may have failed on %d of the objects, whose shard is halted or has the ID as too old, so the waves can't go on: "+
+				"check those appliances, and then use a new ID, or allow that many more failures", w.unjudged)
 		}
 		if err := w.commitUpTo(ctx, w.Waves[w.waveOf(w.reached()+1)].Size(w.counts.Objects)); err != nil {
 			return err
@@ -130,6 +136,8 @@ func (w *waves) addOtherRuns(ctx context.Context) error {
 	err := w.newJudge(w.plan).askAll(ctx, others, w.Client.Lookup, nil, func(s Status) {
 		if unknown = cmp.Or(unknown, s.Cause); s.State == Committed {
 			w.committed = append(w.committed, s.commit())
+		} else if s.State == TooOld {
+			w.unjudged++
 		}
 	})
 	return cmp.Or(err, unknown)
@@ -168,7 +176,7 @@ func (w *waves) commitUpTo(ctx context.Context, size int) error {
 		batch = int(min(math.Ceil(w.Rate*checkEvery.Seconds()), float64(size)))
 	}
 	for {
-		if err := w.commitNext(ctx, min(size-w.reached(), batch)); err != nil {
+		if err := w.commitInStages(ctx, min(size-w.reached(), batch)); err != nil {
 			return err
 		}
 		if w.left == 0 || w.reached() >= size {
@@ -211,8 +219,11 @@ func (w *waves) await(ctx context.Context) error {
 func (w *waves) awaitReports(ctx context.Context) error {
 	c := &w.counts
 	most := math.MinInt
-	for heard, pause := w.Runtime.Elapsed(), time.Duration(0); ; pause = max(minPoll, w.pollTook) {
-		if err := w.countAfter(ctx, pause); err != nil {
+	for heard, counted := w.Runtime.Elapsed(), false; ; counted = true {
+		if err := w.pauseForReports(ctx, counted); err != nil {
+			return err
+		}
+		if err := w.count(ctx); err != nil {
 			return err
 		}
 		now := w.Runtime.Elapsed()

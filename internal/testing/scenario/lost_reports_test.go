@@ -3,11 +3,15 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -45,5 +49,51 @@ func TestAWaveWaitsForAnAgentThatLastReportedALostVersion(t *testing.T) {
 				w.ends(running, "2 committed, 2 applied, 0 failed, 0 silent, stopped: ")
 			})
 		}
+	}
+}
+
+func TestAStoppedRolloutDoesNotGoOnBecauseALossHasTakenItsFailedCanary(t *testing.T) {
+	for _, repeat := range []string{"names the canary", "names only the others"} {
+		t.Run(repeat, func(t *testing.T) {
+			// The first shard holds the canary, and so little else that the plan is on the second.
+			const border = math.MaxUint64 >> 12
+			c := newCluster(t, controlOnA, func(m *pb.ClusterMap) {
+				m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: border, Last: m.Shards[1].Last, Members: m.Shards[1].Members[:1]})
+				m.Shards[1].Last = border - 1
+			})
+			w := &waveRig{c, c.rolloutPlan(3), c.newClient()}
+			for i := 0; proof.Locate(w.plan.Objects[0]) >= border; i++ {
+				w.plan.Objects[0] = fmt.Sprint(object, "-canary-", i)
+			}
+			for _, name := range w.plan.Objects {
+				w.agents.putTo(name, "old")
+			}
+			d := c.newDesk()
+			d.backUp(false)
+			w.plan.ID, w.plan.Prefix, w.plan.Patience = c.newID(), object, 2*time.Second
+			w.plan.Waves = []ledgerlock.RolloutWave{{Objects: 1}, {Percent: 100}}
+			running := w.newClient().rollout(w.plan)
+			w.report(0, fleet.Failed)
+			w.ends(running, "1 committed, 0 applied, 1 failed, 0 silent, stopped: failed")
+
+			each([]*server{c.a, c.b, c.c}, (*server).kill)
+			c.a.start()
+			must.Equal(t, c.a.joins(), true)
+			must.Do(d.acceptLoss())
+			again := w.plan
+			w.plan.Objects, w.agents = w.plan.Objects[1:], c.newClient()
+			if repeat == "names only the others" {
+				again = w.plan
+			}
+			_, err := w.newClient().rollout(again).wait()
+			must.Equal(t, w.committed(), 0)
+			must.Fail(t, err, "may have failed")
+
+			again.MaxFailed = 1
+			running = w.newClient().rollout(again)
+			w.report(0, fleet.Applied)
+			w.report(1, fleet.Applied)
+			w.ends(running, "2 committed, 2 applied, 0 failed, 0 silent, stopped: ")
+		})
 	}
 }
