@@ -64,3 +64,7 @@ for loss in "" "$work/cluster/node-3/data/log/0-access"; do
 	timed "a node rejoins${loss:+ without its copy}" 1 status --strict --wait 60s
 	timed "  and has the next revocation" 1 revoke new-1
 done
+
+timed "keys ca rotate" 1 keys ca rotate
+timed "keys ca status" 3 keys ca status
+timed "keys ca retire" 1 keys ca retire

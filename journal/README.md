@@ -482,6 +482,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [revocation-dated-ahead-after-loss](bugs/revocation-dated-ahead-after-loss.md): After a loss or a restore, revocations were dated 11 minutes ahead.
 - [revocations-run-out-of-room](bugs/revocations-run-out-of-room.md): A full map left a stolen appliance in.
 - [revoke-accepts-misspelt-name](bugs/revoke-accepts-misspelt-name.md): `revoke` exits 0 for a misspelt name.
+- [revoked-archiver-gets-later-map](bugs/revoked-archiver-gets-later-map.md): A node that lacked a revocation gave the revoked archiver a later map.
 - [rollback-cannot-be-acknowledged](bugs/rollback-cannot-be-acknowledged.md): A damaged state directory turned an accepted loss into a rollback for ever.
 - [rollout-from-misreads-dotdot](bugs/rollout-from-misreads-dotdot.md): With `..` after a link, a rollout committed another directory's files.
 - [rollout-id-takes-two-contents](bugs/rollout-id-takes-two-contents.md): A rollout committed an edited file in its next region.
@@ -615,6 +616,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [waves-pass-agent-on-lost-version](bugs/waves-pass-agent-on-lost-version.md): Waves did not wait for a second agent whose report named a lost version.
 - [waves-pass-agent-without-first-report](bugs/waves-pass-agent-without-first-report.md): Waves passed a failing agent that had yet to make its first report.
 - [waves-pass-failing-second-agent](bugs/waves-pass-failing-second-agent.md): A wave passed a failing appliance that shared its object with another.
+- [waves-pass-lost-canary](bugs/waves-pass-lost-canary.md): A stopped rollout went on once a loss had taken its failed canary.
 - [waves-pass-silent-canaries-after-hotfix](bugs/waves-pass-silent-canaries-after-hotfix.md): A stopped rollout went on past silent canaries once they had a hotfix.
 - [waves-stuck-after-canary-replaced](bugs/waves-stuck-after-canary-replaced.md): A rollout could never go on once its only canary had skipped to a hotfix.
 - [witness-window-full-disk](bugs/witness-window-full-disk.md): On a full disk, anchors that were put back in place went unnoticed at any age.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
@@ -22,6 +23,8 @@ type rotation struct {
 	*cli.ClientFlags
 	cmd *cobra.Command
 	ctx context.Context
+	// timer ends ctx when it fires.
+	timer *time.Timer
 }
 
 func rotationCommand(cmd *cobra.Command, run func(*rotation) error) *cobra.Command {
@@ -39,9 +42,11 @@ func rotationCommand(cmd *cobra.Command, run func(*rotation) error) *cobra.Comma
 			return err
 		}
 		defer r.Close()
-		ctx, cancel := context.WithTimeoutCause(cmd.Context(), f.Timeout, link.Timeoutf("timed out after %s", f.Timeout))
-		defer cancel()
-		return run(&rotation{r, f, cmd, ctx})
+		ctx, cancel := context.WithCancelCause(cmd.Context())
+		defer cancel(nil)
+		timer := time.AfterFunc(f.Timeout, func() { cancel(link.Timeoutf("timed out after %s", f.Timeout)) })
+		defer timer.Stop()
+		return run(&rotation{r, f, cmd, ctx, timer})
 	}
 	return cmd
 }
@@ -175,9 +180,25 @@ func checkRetirable(survey deploy.CASurvey, force bool) error {
 	return nil
 }
 
+// findStragglers shows its progress, and calls answered at each step, since a large fleet's access log may take longer than a time-out.
+func findStragglers(ctx context.Context, cmd *cobra.Command, survey deploy.CASurvey, admin *ledgerlock.Profile, answered func()) ([]string, error) {
+	bar, read := cli.NewProgressBar(cmd), 0
+	defer bar.Clear()
+	names, err := survey.Stragglers(ctx, admin, func() {
+		answered()
+		if read++; read%256 == 0 {
+			bar.Show("reading the access log", read, 0)
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("cannot tell which joined appliances lack the new CA: %w", err)
+	}
+	return names, nil
+}
+
 // checkStragglers refuses to shut out the joined appliances that have been off since the rotation.
 func (r *rotation) checkStragglers(survey deploy.CASurvey) error {
-	names, err := survey.Stragglers(r.ctx, r.Admin)
+	names, err := findStragglers(r.ctx, r.cmd, survey, r.Admin, func() { r.timer.Reset(r.Timeout) })
 	if err != nil || len(names) == 0 {
 		return err
 	}
@@ -217,11 +238,11 @@ func caStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			stragglers, err := survey.Stragglers(c.Ctx, admin)
-			if err != nil {
-				return err
-			}
 			text := strings.TrimSuffix(describeSurvey(survey), "\n")
+			stragglers, err := findStragglers(c.Ctx, cmd, survey, admin, func() { c.Timer.Reset(f.Timeout) })
+			if err != nil { // The machines' states matter most when the cluster does not serve.
+				return errors.Join(f.Print(cmd, map[string]any{"machines": survey}, text), err)
+			}
 			if count := len(stragglers); count > 0 {
 				text += fmt.Sprintf("\nJoined appliances that have yet to fetch the new CA: %d, such as %s", count, strings.Join(stragglers[:min(count, 5)], ", "))
 			}

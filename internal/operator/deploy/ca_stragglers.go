@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"context"
+	"crypto/ed25519"
 	"maps"
 	"slices"
 
@@ -14,29 +15,29 @@ import (
 
 // Stragglers returns the sorted names of the joined clients that have yet to take the admin's CA, and could still do so by connecting.
 // Retiring the former CA would shut them out. One that the admin has since revoked, or has enrolled under its CA, is not among them.
-func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile) ([]string, error) {
+// It calls progress for each change or revocation that it reads.
+func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile, progress func()) ([]string, error) {
 	ca := admin.Credentials.CA
 	if !ca.ListsClients || len(s.In(ServesFormer)) == 0 {
 		return nil, nil
 	}
 	pool := connect(admin)
 	defer pool.Close()
-	table, waiting, served := register.NewTable(), map[string]pki.ClientKey{}, map[string]bool{}
-	note := func(change *pb.AccessChange) {
-		table.Apply(change)
-		for _, c := range change.Certified {
-			for i, name := range c.Terms.Names {
-				if slices.Equal(c.Ca, ca.Key()) {
-					served[name] = true
-				} else if c.Token != "" {
-					waiting[name] = pki.ClientKey(c.Keys[i])
-				}
-			}
-		}
-	}
-	var err error
-	if table.InBulk(func() { err = readAccessLog(ctx, pool, note) }); err != nil {
+	joined := newJoinedKeys(ca.Key())
+	if err := readAccessLog(ctx, pool, func(change *pb.AccessChange) { joined.add(change); progress() }); err != nil {
 		return nil, err
+	}
+	waiting := joined.listedAsFormer()
+	if len(waiting) == 0 {
+		return nil, nil
+	}
+	for entry, err := range pool.Entries(ctx, "", true) {
+		if err != nil {
+			return nil, err
+		}
+		if progress(); entry.Revoked > entry.Enrolled {
+			delete(waiting, entry.Name)
+		}
 	}
 	registrar, err := enrolment.OpenRegistrar(admin, func(string, ...any) {})
 	if err != nil {
@@ -44,12 +45,44 @@ func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile) ([]str
 	}
 	enrolled, _, err := registrar.Issued()
 	for _, issued := range enrolled {
-		served[issued.Name] = true
+		delete(waiting, issued.Name)
 	}
-	maps.DeleteFunc(waiting, func(name string, key pki.ClientKey) bool {
-		listed, _ := table.FormerClient(ca.Key(), key)
-		entry := table.Lookup(name)
-		return served[name] || !listed || entry.Revoked > entry.Enrolled
-	})
 	return slices.Sorted(maps.Keys(waiting)), err
+}
+
+// joinedKeys is what the access log says of the joined clients and one CA.
+type joinedKeys struct {
+	ca    ed25519.PublicKey
+	lists *register.Table // This has only the CAs' lists of their predecessors' clients.
+	// keys has each name's last key under another CA, or the zero key once it has had a certificate of this one.
+	keys map[string]pki.ClientKey
+}
+
+func newJoinedKeys(ca ed25519.PublicKey) *joinedKeys {
+	return &joinedKeys{ca, register.NewTable(), map[string]pki.ClientKey{}}
+}
+
+func (j *joinedKeys) add(change *pb.AccessChange) {
+	j.lists.Apply(&pb.AccessChange{FormerClients: change.FormerClients})
+	for _, c := range change.Certified {
+		for i, name := range c.Terms.Names {
+			if last, known := j.keys[name]; slices.Equal(c.Ca, j.ca) {
+				j.keys[name] = pki.ClientKey{}
+			} else if c.Token != "" && (!known || last != pki.ClientKey{}) {
+				j.keys[name] = pki.ClientKey(c.Keys[i])
+			}
+		}
+	}
+}
+
+// listedAsFormer comes after the last add, and returns the names whose keys the CA lists.
+func (j *joinedKeys) listedAsFormer() map[string]pki.ClientKey {
+	maps.DeleteFunc(j.keys, func(_ string, key pki.ClientKey) bool {
+		if key == (pki.ClientKey{}) {
+			return true
+		}
+		listed, _ := j.lists.FormerClient(j.ca, key)
+		return !listed
+	})
+	return j.keys
 }

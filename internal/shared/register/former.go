@@ -43,8 +43,17 @@ func (t *Table) FormerClient(ca ed25519.PublicKey, key pki.ClientKey) (listed, w
 		if !bytes.Equal(part.Ca, ca) {
 			continue
 		}
-		_, found := sort.Find(len(part.Keys)/keySize, func(i int) int { return bytes.Compare(key[:], part.Keys[i*keySize:][:keySize]) })
-		listed, whole = listed || found, whole || part.Last
+		listed, whole = listed || hasKey(part.Keys, key), whole || part.Last
 	}
 	return listed, whole
+}
+
+// hasKey searches some sorted keys. A large fleet's list has hundreds of parts, of which the ends rule out all but one.
+func hasKey(keys []byte, key pki.ClientKey) bool {
+	count, compare := len(keys)/keySize, func(i int) int { return bytes.Compare(key[:], keys[i*keySize:][:keySize]) }
+	if count == 0 || compare(count-1) > 0 || compare(0) < 0 {
+		return false
+	}
+	_, found := sort.Find(count, compare)
+	return found
 }
