@@ -19,6 +19,26 @@ Its contents depend on the head, so each attempt must read and upload afresh, an
 None is possible that keeps the other writers' bound. Either they wait for the whole transfer, however slow it is, or the `Update` loses.
 Keeping the ciphertext, which mends a `Put`, does not help, since the next attempt has other contents.
 
+We tried turns of up to 30 s. Each row is one simulated run of 120 s, beside a near writer that pauses 2 s between commits.
+
+| The `Update`'s upload | Longest turn | It commits after | The near writer's commits | Its longest wait |
+|---|---|---|--:|--:|
+| 3.5 s | 5 s | 22 s | 57 | 2.5 s |
+| | 30 s | 15 s | 58 | 2.6 s |
+| 7 s | 5 s | Never | 36 | 4.6 s |
+| | 30 s | 22 s | 57 | 5.6 s |
+| 21 s | 5 s | Never | 52 | 4.5 s |
+| | 30 s | 92 s | 35 | 19.5 s |
+
+A turn that is a little too short is bad for both, since the others wait in vain during each attempt. But a longer limit only moves that point, and makes one slow link every writer's wait.
+1 MiB takes over two minutes at 64 kbit/s, and callers have set their deadlines by the documented 5 s. So the limit stays.
+
+| Other option | Why it was not built |
+|---|---|
+| Stop the turn's clock while the holder's bytes arrive | A dead writer would still cost only 5 s, but a live one costs its whole transfer, as above. |
+| Keep the ciphertext if the function returns the same contents | The test would pass, since its function ignores the head. An `Update` that needs the head would starve as before. |
+| Read and upload later attempts as differences | This would serve small edits of large contents at no cost to the others, and is what we would try next. The leader would have to rebuild and seal the contents before admission. It does nothing for a large change, or for a caller that has turned compression off. |
+
 ## Test
 
 `TestUpdateOnASlowLinkGetsItsTurn` in `internal/testing/scenario` is expected to fail.
