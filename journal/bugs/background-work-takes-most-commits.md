@@ -1,10 +1,8 @@
 # Background work can take over two thirds of a writer's commits
 
-Status: open
+Status: fixed
 
 **Found by** a review of the tests. This one's bound had gone from a third to an eighth after it failed.
-
-Known issue: While a repair, a split and a backup all run on disks that they saturate, a writer may make only a fifth to a half as many commits as usual. Nothing is lost. Put off splits and backups until a repair has ended.
 
 **How it showed.** With seeds 1 to 12, a writer made 21 to 35 commits in a second, and 82 or 83 without the background work. The fewest in any run were 18.
 
@@ -16,8 +14,35 @@ We took that out again. By the code, short steps keep each write under the 20 ms
 A job rests for at most one time-out, so three jobs with long steps take more than their share. With rests of up to two time-outs the writer made 25 to 37 commits, and with three or four 24 to 38 (16 seeds each).
 With two, and a repair's share cut to a third or a quarter as well, it made 23 to 50. So some runs still stayed under a third, and the work took longer. We kept none of it.
 
-**Test.** `TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork` in `internal/testing/scenario` is expected to fail. With one backup it once needed at most 6 tries, and at `e5db4824` it needed 140: the writer then made 29 to 44 commits in ten tries.
-We did not find which change did that. So it now runs eight backups, as many copies as a backup of many shards has. The writer then made 14 to 25 in four tries.
-`TestCommitsKeepTheirShareOfTheDiskBesideARepairASplitAndABackup` requires a fifth.
+**A second try.** With one backup the test had come to need up to 140 tries to fail, and we did not find which change did that. So it runs eight, as many copies as a backup of many shards has.
+Those begin together, and a sync waits behind all their steps. These are a writer's commits in the first second, of about 82, in six simulated runs each:
 
-**Cost.** None.
+| Change | One backup | Eight |
+|---|--:|--:|
+| None | 29 to 43 | 17 to 29 |
+| Rests of up to 100 time-outs, which would outlast a copy's peer | 27 to 41 | 40 to 49 |
+| Steps of 64 KiB, always | 60 to 64 | 56 to 61 |
+| That, and a write counts as slow from 4 ms | 63 to 72 | 66 to 71 |
+| Steps of 256 KiB, rests of two time-outs, and slow from 7.5 ms | 52 to 57 | 53 to 62 |
+
+Short steps gained more than in the first try. Our guess is that those began long.
+The simulator does not model reading ahead, so on a real disk that has to shrink too. On ours, a script scanned a cold file at 1,014 to 1,112 MiB/s by fetching 1 MiB at once, at 869 to 935 with 256 KiB, and at 436 to 484 with 64 KiB.
+
+**Fix.** A source reads, and reads ahead, 256 KiB for its first frame and whenever its node's writes are slow (`replica/pacing.go`). That is the state in which it already gave up part of its share, so there is no new limit.
+Otherwise, and whenever the copy is urgent, it takes 1 MiB as before. Rests are unchanged.
+
+| Simulated | Steps of 1 MiB | The fix |
+|---|--:|--:|
+| Commits in the first second, one backup, 12 runs | 28 to 44 | 44 to 51 |
+| The same with eight backups, 52 runs | 6 to 35 | 35 to 55 |
+| Commits in each of four later seconds, eight backups, 10 runs | 2 to 66 | 32 to 67 |
+| The repair ends, one backup, 6 runs | 2.1 to 3.0 s | 1.7 to 2.1 s |
+| The same with eight backups | 1.9 to 6.4 s | 1.6 to 3.9 s |
+| The split and the first backup have ended too, one backup | 3.6 to 8.2 s | 2.9 to 5.6 s |
+| The same with eight backups | 5.9 to 12.2 s | 7.8 to 13.6 s |
+
+The gain was not measured on a real disk that is slow. A step ends only between chunks, so one over large contents stays long.
+
+**Test.** `TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork` in `internal/testing/scenario`. No test covers the shorter reading ahead.
+
+**Cost.** Many backups at once end later, since commits get the time.

@@ -71,6 +71,7 @@ type Job struct {
 	// These are guarded by the share's lock. The job counts in the division until a little after its rest.
 	priority    Priority
 	activeUntil time.Duration
+	leftQuick   bool
 }
 
 // NewJob returns a job, which takes nothing until its first step.
@@ -88,11 +89,19 @@ func (j *Job) Charge(priority Priority, busy time.Duration) (rest time.Duration)
 	for _, job := range s.active {
 		total += job.priority
 	}
-	if divisor := s.divisor(priority, now, write); priority != Awaited {
+	divisor := s.divisor(priority, now, write)
+	if j.leftQuick = divisor == 1; priority != Awaited {
 		rest = min(time.Duration(float64(busy)*divisor*float64(total)/float64(priority))-busy, max(s.maxRest, busy))
 	}
 	j.activeUntil = now + rest + min(2*busy, s.maxRest) + s.maxRest/4
 	return rest
+}
+
+// LeftWritesQuick reports whether the node's writes were quick at the end of the job's last step. It is false before the first.
+func (j *Job) LeftWritesQuick() bool {
+	j.share.mu.Lock()
+	defer j.share.mu.Unlock()
+	return j.leftQuick
 }
 
 // End gives the job's part to the others at once. Otherwise many short jobs would leave most of the share unused.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// A copy does not rest while it has read less than this many times what its shard has gained since the cut.
 	// So each round is well shorter than the one before.
 	minLead = 3
+	// shortStep is what a copy reads at once while commits may be waiting behind it. A shorter one would waste much of a disk's rate.
+	shortStep = transferFrame / 4
 )
 
 // pacing is what a replica's member tells its copies.
@@ -69,17 +72,27 @@ type sourcePacer struct {
 	splitSnapshot bool  // The parent has given up the range that is being copied.
 	grownAt       int64 // This is what the replica had applied at the start.
 	read          int64 // This is about how much of the store and the log has been read.
+	urgent        bool  // The last frame was too urgent for a rest.
+	step          int   // About this much was read for the current frame. It is 0 unless nextStep has chosen it.
 }
 
 func (r *Replica) newSourcePacer(request *pb.TransferRequest) *sourcePacer {
 	return &sourcePacer{copyPacer: r.newCopyPacer(request.Unhurried), replica: r, request: request, grownAt: r.grown.Load()}
 }
 
+// nextStep returns how many bytes of rows to read for the next frame. A rest does nothing for a commit that waits behind a step.
+func (p *sourcePacer) nextStep() int {
+	if p.step = shortStep; p.urgent || p.job.LeftWritesQuick() {
+		p.step = transferFrame
+	}
+	return p.step
+}
+
 // mark gives a frame its urgency.
 func (p *sourcePacer) mark(frame *pb.Transfer) {
 	r, request := p.replica, p.request
 	p.splitSnapshot = p.splitSnapshot || frame.Offer.GetBequest()
-	p.read += transferFrame
+	p.read, p.step = p.read+int64(cmp.Or(p.step, transferFrame)), 0
 	// For one time-out the group may only be electing a leader.
 	leaderless := r.Leader() == 0 && r.Tenure() > r.Timeout() && !r.recovering.Load()
 	switch {
@@ -89,6 +102,7 @@ func (p *sourcePacer) mark(frame *pb.Transfer) {
 	case p.read < minLead*(r.grown.Load()-p.grownAt):
 		frame.Urgency = pb.Transfer_OUTRUN
 	}
+	p.urgent = frame.Urgency != pb.Transfer_NONE
 }
 
 // rest follows the sending of a frame.

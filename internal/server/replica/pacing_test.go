@@ -33,3 +33,25 @@ func TestACopyRestsOnlyWhileItIsWellAheadOfItsShard(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyTakesLongStepsOnlyWhileWritesAreQuickOrItIsUrgent(t *testing.T) {
+	var write time.Duration
+	r := newReplica(Config{
+		Runtime: host.Real, Timeout: func() time.Duration { return time.Hour },
+		Background: background.NewShare(host.Real, time.Hour, func() time.Duration { return write }),
+	}, new(pb.Promise))
+	pacer := r.newSourcePacer(&pb.TransferRequest{Promise: &pb.Promise{Replica: 1}})
+	step := func() int {
+		size := pacer.nextStep()
+		pacer.mark(new(pb.Transfer))
+		pacer.job.Charge(pacer.priority, 0)
+		return size
+	}
+	must.Equal(t, step(), shortStep)
+	write = time.Hour
+	must.Equal(t, step(), transferFrame)
+	must.Equal(t, step(), shortStep)
+	r.grown.Add(transferFrame) // Four long steps would be well ahead of this.
+	must.Equal(t, step(), shortStep)
+	must.Equal(t, step(), transferFrame)
+}

@@ -33,7 +33,7 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 		progress(sourceTimeout)
 		r.quarantineReaders.Add(1)
 		defer r.quarantineReaders.Add(-1)
-		return r.serveQuarantined(ctx, conn, request, send)
+		return r.serveQuarantined(ctx, conn, request, pacer, send)
 	case request.Chunk != 0 && request.Unhurried: // The asker is of a later shard, and needs nothing that waits for a checkpoint.
 		return r.sendContents(conn, r.store.Load(), store.Chunk(request.Chunk))
 	case request.Chunk != 0:
@@ -44,11 +44,11 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 	if err := r.prepareCut(ctx, request); err != nil {
 		return err
 	}
-	return r.serveCut(ctx, conn, request, r.store.Load(), &r.tail, send)
+	return r.serveCut(ctx, conn, request, r.store.Load(), &r.tail, pacer, send)
 }
 
 // serveCut sends a store, and the entries of a log that follow it.
-func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, s *store.Store, t *tail, send func(*pb.Transfer) error) error {
+func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, s *store.Store, t *tail, pacer *sourcePacer, send func(*pb.Transfer) error) error {
 	if patch := request.Progress.GetPatch(); patch != nil {
 		return servePatch(conn, patch, s)
 	}
@@ -79,7 +79,7 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 			return errors.Join(failure, sendLast(conn, &pb.Transfer{Rows: rows, Progress: snapshot.Progress(), Damaged: failure != nil}))
 		}
 		for err == nil && !snapshot.Done() {
-			rows, failure := snapshot.Next(transferFrame)
+			rows, failure := snapshot.Next(pacer.nextStep())
 			frame := &pb.Transfer{Rows: rows, Progress: snapshot.Progress()}
 			r.Scrubber.Note(s, failure, r.Scrubber.Advances(s, request.Promise.Replica, frame.Progress))
 			if failure != nil && request.PastDamage && conn.Peer().Role == pki.Admin { // A salvage has no other way to get heads.
@@ -139,7 +139,7 @@ func offerToChild(cut *store.Cut) *pb.Offer {
 }
 
 // serveQuarantined is Serve for a store that has been quarantined. If there is none with that number, it sends nothing.
-func (r *Replica) serveQuarantined(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, send func(*pb.Transfer) error) error {
+func (r *Replica) serveQuarantined(ctx context.Context, conn *transport.Conn, request *pb.TransferRequest, pacer *sourcePacer, send func(*pb.Transfer) error) error {
 	quarantined, err := store.Quarantined(r.Store)
 	number := int(request.Aside)
 	if r.former != nil && number >= pb.FirstKept { // It is ServeKept's.
@@ -163,7 +163,7 @@ func (r *Replica) serveQuarantined(ctx context.Context, conn *transport.Conn, re
 	if state, entries, ok := r.pieceTogether(s.Stored()); ok {
 		log = &tail{state: state, base: s.Stored(), entries: entries}
 	}
-	return r.serveCut(ctx, conn, request, s, log, send)
+	return r.serveCut(ctx, conn, request, s, log, pacer, send)
 }
 
 // servePieces answers fetchPieces. A replica that is uninitialized since it has lost its store still has its log.

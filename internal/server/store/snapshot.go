@@ -82,6 +82,7 @@ func (f *frame) add(key, value []byte) {
 // Next returns the wanted ones among about size bytes of rows. With an error come the rows before it, which are good.
 func (s *Snapshot) Next(size int) ([]*pb.Transfer_Row, error) {
 	f, end := frame{room: size}, firstOf(s.Index+1)
+	s.log.Limit(size)
 	var doubted []position
 	err := s.store.db.use(func(p *pebble.DB) (err error) {
 		switch {

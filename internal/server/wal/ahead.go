@@ -2,7 +2,7 @@ package wal
 
 import "github.com/ledgerlock/ledgerlock/internal/shared/host"
 
-// ahead is how much a Scanner fetches into the page cache at once. A shard's entries lie apart, in files that were written past
+// ahead is the most that a Scanner fetches into the page cache at once. A shard's entries lie apart, in files that were written past
 // that cache, so reading each alone would wait for the disk each time. It copies only its own, which may be a hundredth of them.
 const ahead = 1 << 20
 
@@ -13,10 +13,14 @@ type Scanner struct {
 	// So many bytes from this place have been fetched.
 	start   Place
 	fetched int64
+	step    int64 // It fetches this many bytes at once.
 }
 
 // Scanner returns a new one.
-func (p *Pins) Scanner() *Scanner { return &Scanner{pins: p} }
+func (p *Pins) Scanner() *Scanner { return &Scanner{pins: p, step: ahead} }
+
+// Limit bounds what it fetches at once, and so what the log's next write may have to wait for.
+func (s *Scanner) Limit(size int) { s.step = int64(min(size, ahead)) }
 
 // Read is Pins.Read.
 func (s *Scanner) Read(at Place, size int) ([]byte, error) {
@@ -38,10 +42,10 @@ func (s *Scanner) Read(at Place, size int) ([]byte, error) {
 
 // fetch takes as much as it can, but stays clear of the writer.
 func (s *Scanner) fetch(at Place) {
-	s.start, s.fetched = at, ahead
+	s.start, s.fetched = at, s.step
 	s.pins.with(at.Segment, func(written *segment) {
 		if written.used > 0 {
-			s.fetched = max(min(ahead, int64(written.used)-at.Offset), 0)
+			s.fetched = max(min(s.step, int64(written.used)-at.Offset), 0)
 		}
 	})
 	host.ReadAhead(s.file, at.Offset, s.fetched)

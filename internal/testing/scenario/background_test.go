@@ -108,6 +108,22 @@ func TestCommitsKeepTheirShareOfTheDiskBesideARepairASplitAndABackup(t *testing.
 	c.finishes(backedUp)
 }
 
+// A fault here may show in only some runs, so the test makes many.
+func TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork(t *testing.T) {
+	var broken error
+	for try := 0; try < 30 && broken == nil; try++ {
+		c := newFullCluster(t)
+		c.RunFor(time.Duration(try) * moment) // This gives each try another run.
+		for range 7 {                         // A backup of many shards has as many copies under way.
+			c.After(wholeRead, func() { c.beginBackup() })
+		}
+		if alone, beside, _ := c.shareBesideBackgroundWork(); beside < alone/3 {
+			broken = fmt.Errorf("in try %d, %d commits beside the background work, and %d without it", try+1, beside, alone)
+		}
+	}
+	must.Equal(t, broken, nil)
+}
+
 func TestARepairThatAQuorumWaitsForGoesFirst(t *testing.T) {
 	c := newFullCluster(t)
 	c.beginSplit()

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,22 +8,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
-
-// This limit is missed in only some runs. So the test looks until it is missed, for long enough that any seed shows it.
-func TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork(t *testing.T) {
-	var broken error
-	for try := 0; try < 30 && broken == nil; try++ {
-		c := newFullCluster(t)
-		c.RunFor(time.Duration(try) * moment) // This gives each try another run.
-		for range 7 {                         // A backup of many shards has as many copies under way.
-			c.After(wholeRead, func() { c.beginBackup() })
-		}
-		if alone, beside, _ := c.shareBesideBackgroundWork(); beside < alone/3 {
-			broken = fmt.Errorf("in try %d, %d commits beside the background work, and %d without it", try+1, beside, alone)
-		}
-	}
-	known.Issue(t, "background-work-takes-most-commits", broken)
-}
 
 // By chance, three seconds of losses can spare every packet by which a node measures itself. Here they do, and strike only its answers to clients.
 func TestANodeThatLosesPacketsHandsOverWithinThreeSecondsWhicheverAreLost(t *testing.T) {
