@@ -46,3 +46,4 @@ The gain was not measured on a real disk that is slow. A step ends only between 
 **Test.** `TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork` in `internal/testing/scenario`. No test covers the shorter reading ahead.
 
 **Cost.** Many backups at once end later, since commits get the time.
+A real backup of 151 MB, on two busy cores, ran at 73, 88 and 93 MB/s before, at 90, 67 and 87 after, and at 73, 79 and 67 with every step forced short.
