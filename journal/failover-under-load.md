@@ -43,7 +43,7 @@ The rate is 70% of what one run of 3 s reached at saturation. No answer was wron
 | 12 | 144,000/s | 0.42, 0.48, 0.45 | 0.98, 0.97, 1.01 | 0.98, 1.00, 1.01 |
 
 After a pause or a cut, no second of the return had a p99 above 52 ms. One restart of six reached 80 ms, and one 229.
-Another such machine saturated three nodes at 212,000/s, and not 169,000, so that peak may be understated. A real disk, and a fleet, were not measured on a quiet machine.
+Another such machine saturated three nodes at 212,000/s, and not 169,000, so that peak may be understated. [A fleet on a real disk](failover-of-a-fleet.md) takes longer.
 
 ## What was left as it is
 

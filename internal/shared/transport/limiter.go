@@ -34,12 +34,14 @@ type turn struct {
 // If it returns false then so does begin, without a slot.
 func (t *turn) begin(l *limiter, admit func() bool) bool {
 	l.entrance <- struct{}{}
-	defer func() { <-l.entrance }()
 	if !admit() {
+		<-l.entrance
 		return false
 	}
-	t.limiter = l
-	t.resume()
+	l.slots <- struct{}{}
+	t.limiter, t.holding = l, true
+	<-l.entrance
+	runtime.Gosched() // This is as in resume. Inside the entrance, it would let in only one handshake for each pass through the run queue.
 	return true
 }
 
