@@ -1,6 +1,6 @@
 # Seeds that never recovered
 
-**Two of the simulator's seeds failed on progress, and a new simulated test found a third such failure. Each was a fault of the product, and no check was changed.**
+**Two of the simulator's seeds failed on progress, and new seeds and a new test found two more such faults. Each was a fault of the product, and no check was changed.**
 
 A fix gives a seed another run, so a seed that passes afterwards shows little. We patched each old commit so that the fix took effect only once the storm was over, and replayed the seed.
 
@@ -29,6 +29,16 @@ A real clock runs that slow only while it is being slewed. An ordinary drift of 
 The same fault kept a preferred leader from getting its group back, in seed 76000118 of that story at `9d26f16b`.
 
 Every echo now counts as at least 1 µs (`health/reports.go`). The seed then passes, and so does `scenario.TestTimeoutsRelaxOnNodesWhoseClocksRunSlow`.
+
+## A fast clock that passed for a slow network
+
+Seed 87000012 of `TestTheStatusNamesASlowLeaderWhichGivesWay` was the only one of 150 to fail any story. It is the same sum the other way: a node's fast clock added about 14 ms to each trip, so it called itself slow for good.
+
+| Option | Verdict |
+|---|---|
+| Give that story right clocks | That loosens the test. |
+| Take the ratio of the clocks since a peer's first report | A first report that came late would make a sound node look slow for many seconds. Not built. |
+| Take the ratio between each two reports, and lengthen the hold only by what four in five of them show | Built. It can only shorten a trip, and changes nothing where delays come and go. |
 
 ## An accept-loss that could not be run again
 

@@ -137,3 +137,16 @@ func TestTimeoutsRelaxOnNodesWhoseClocksRunSlow(t *testing.T) {
 	must.Equal(t, linksIn(get(k, k.Admin().Status)), "b>c")
 	must.Equal(t, tookOver(3*time.Second, c.Now()-began), nil)
 }
+
+func TestANodeWhoseClockRunsFastDoesNotFindItsNetworkSlow(t *testing.T) {
+	c := newCluster(t)
+	each(c.nodes, (*server).kill)
+	c.a.Rate, c.b.Rate, c.c.Rate = 1.2, 0.9, 0.9
+	each(c.nodes, (*server).start)
+	c.startLoad(1, 100, 50*time.Millisecond)
+	c.RunFor(patience)
+	must.Equal(t, c.a.status().GetSlowness(), nil)
+	c.a.Delay = 50 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	must.Equal(t, c.a.status().GetSlowness().GetCause(), pb.Slowness_NETWORK)
+}
