@@ -80,8 +80,26 @@ These figures are from a busy machine, and each is one run.
 
 The tests with real processes pass on three cores. Under the race detector `e2e` took 28 minutes there, and found two things.
 The upgrade test stopped a node that was already exiting with an error, and now waits for that exit.
-`TestATopologyGrowsAcrossZones` failed three times of three beside other tests, waiting for every node to lead. A leader hands nothing back to a node that looks slower, which may be the cause.
-Small machines now run one package at a time under the race detector, which has not been shown to be enough.
+`TestATopologyGrowsAcrossZones` failed three times of three beside other tests, waiting for every node to lead. We blamed the load, and small machines now run one package at a time under the race detector.
+That guess was wrong. The node that led nothing was always the sixth, and [the product had given it one thread](many-nodes.md#wrong-guesses-and-what-is-left).
+
+With the steps side by side, `e2e` passed in 19 minutes, but a simulated test got only 101 processor seconds in 16 minutes. At that pace its package could time out, so small machines now run those steps in turn too.
+
+## What the long checks cost
+
+Each figure is one run on a busy machine. In turn, the steps would leave most cores idle behind their longest tests, so they run side by side, with shares that follow these costs.
+
+| Step | Processor minutes |
+|---|--:|
+| Every broken rule, estimated from 25 that took 21 s each, without the baseline | 370 |
+| 10,000 seeds, estimated from 100 | 155 |
+| The simulated tests under the race detector, which found nothing. The longest took 6 minutes. | 105 |
+| The fixtures twelve years on, most of it compiling | 11 |
+| The agent with every cut, on tmpfs. On a disk we stopped it unfinished after as long. | 10 |
+
+One scenario took 23 GB under the race detector. With `GOGC=50` in place of 400 it took 12.
+Each broken rule used to leave what it compiled in Go's cache. With `-cache` it gets hard links to a warm cache, and its directory is deleted afterwards. That cache was 917 MB both before and after 27 rules.
+The first run of the new fixtures twelve years on failed: opening one renews a profile, which by then moves its expiry in the register. A saved answer's expiry may now move forward.
 
 ## The first run of every broken rule
 

@@ -68,6 +68,7 @@ func run() error {
 		}
 	}
 	started, with := time.Now(), strings.Fields(*with)
+	var baselineErr error // The run goes on after it, since a rule that survives is worth knowing either way.
 	if *baseline && len(rules) > 0 {
 		tests := with
 		if len(with) == 0 {
@@ -76,7 +77,8 @@ func run() error {
 		if failed, err := goTest(".", "", nil, append([]string{"-timeout=0"}, tests...)); err != nil {
 			return err
 		} else if failed != "" {
-			return fmt.Errorf("%s fails with no rule broken", failed)
+			baselineErr = fmt.Errorf("a catch may be false, since a test fails with no rule broken: %s", failed)
+			fmt.Println(baselineErr)
 		}
 	}
 
@@ -109,9 +111,9 @@ func run() error {
 		fmt.Printf("%d more were not tried, and are left to .ci/long: %s\n", len(left), countByTopic(left))
 	}
 	if caught < len(rules) {
-		return errors.New("each rule that FAILED needs a test, or its substitution mended")
+		return errors.Join(baselineErr, errors.New("each rule that FAILED needs a test, or its substitution mended"))
 	}
-	return nil
+	return baselineErr
 }
 
 func countByTopic(rules []rule) string {
