@@ -20,13 +20,15 @@ const (
 func (p *Pace) InStep() bool { return p.Round() == steppedRound }
 
 // ReadRest is how long an event loop waits for its next round, after one that has taken some time.
-func (p *Pace) ReadRest(took time.Duration) time.Duration { return p.rest(took, 0) }
+func (p *Pace) ReadRest(took time.Duration) time.Duration { return p.rest(took, maxReadRound, 0) }
 
 // SyncRest is how long the log waits for its next round, after one that has taken some time.
-func (p *Pace) SyncRest(took time.Duration) time.Duration { return p.rest(took, syncPhase) }
+func (p *Pace) SyncRest(took time.Duration) time.Duration {
+	return p.rest(took, maxSyncRound, syncPhase)
+}
 
-func (p *Pace) rest(took, phase time.Duration) time.Duration {
-	if round := p.Round(); round != steppedRound || took >= round {
+func (p *Pace) rest(took, most, phase time.Duration) time.Duration {
+	if round := p.roundUpTo(most); round != steppedRound || took >= round {
 		return round - took
 	}
 	now := p.rt.Now().Add(-phase)

@@ -21,7 +21,7 @@ func TestTheRoundFollowsTheLoad(t *testing.T) {
 	for _, step := range []struct {
 		perSecond int
 		round     time.Duration
-	}{{1000, 0}, {20_000, 0}, {30_000, time.Millisecond}, {50_000, 3 * time.Millisecond}, {160_000, 4 * time.Millisecond}, {1_000_000, 3 * time.Millisecond}, {5000, 0}, {100_000, 5 * time.Millisecond}} {
+	}{{1000, 0}, {20_000, 0}, {30_000, time.Millisecond}, {50_000, 3 * time.Millisecond}, {160_000, 4 * time.Millisecond}, {1_000_000, 3 * time.Millisecond}, {5000, 0}, {100_000, 7 * time.Millisecond}} {
 		for range 200 {
 			clock.now += time.Millisecond
 			pace.Count(step.perSecond/2000, step.perSecond/250) // Half of the load is reads.
@@ -33,6 +33,22 @@ func TestTheRoundFollowsTheLoad(t *testing.T) {
 	clock.now += time.Minute
 	if pace.Count(1, 0); pace.Round() != 0 {
 		t.Errorf("after a quiet minute the round is %v", pace.Round())
+	}
+}
+
+func TestLoopsAndTheLogCutALongRoundShortUnlessWritesAreSlow(t *testing.T) {
+	const ms = time.Millisecond
+	for write, want := range map[time.Duration][3]time.Duration{2 * ms: {7 * ms, 2 * ms, 5 * ms}, 11 * ms: {7 * ms, 6 * ms, 6 * ms}, time.Second: {8 * ms, 8 * ms, 8 * ms}} {
+		clock := new(stoppedClock)
+		pace := host.NewPace(clock, 0)
+		for range 200 {
+			clock.now += ms
+			pace.NoteWrite(write)
+			pace.Count(100, 0)
+		}
+		if got := [3]time.Duration{pace.Round(), pace.ReadRest(0), pace.SyncRest(0)}; got != want {
+			t.Errorf("with writes of %v, the rounds of entries, reads and syncs are %v, want %v", write, got, want)
+		}
 	}
 }
 
