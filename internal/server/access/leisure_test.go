@@ -15,3 +15,11 @@ func TestOnlyTheNoticesOfTheNextGenerationAreSpreadOut(t *testing.T) {
 	must.Equal(t, burstFor(100*fleet, rotationLeisure(7, 7, period)), mostBurst)
 	must.Equal(t, burstFor(1, rotationLeisure(7, 7, period)), leastBurst)
 }
+
+func TestABusyNodePutsOffOnlyTheNoticesThatHaveTimeLeft(t *testing.T) {
+	const fleet, within = 16000, 2 * time.Second
+	must.Equal(t, aheadOfSchedule(fleet/4, fleet, within/2, within), true)
+	must.Equal(t, aheadOfSchedule(fleet/4-1, fleet, within/2, within), false)
+	must.Equal(t, aheadOfSchedule(fleet-1, fleet, within, within), false)
+	must.Equal(t, aheadOfSchedule(fleet-1, fleet, 0, rotationLeisure(7, 8, time.Minute)), false)
+}

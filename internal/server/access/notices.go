@@ -15,6 +15,8 @@ const maxAddresses = 8
 const (
 	leastBurst, mostBurst = 8, 64
 	burstPause            = 2 * time.Millisecond
+	// earlyBurst is the burst of a busy node whose notices are ahead of their schedule.
+	earlyBurst = 2
 )
 
 // burstFor is the size of burst that tells so many connections in about a time, or as quickly as allowed if that is 0.
@@ -25,6 +27,17 @@ func burstFor(connections int, within time.Duration) int {
 	return min(max(int(time.Duration(connections)*burstPause/within), leastBurst), mostBurst)
 }
 
+// aheadOfSchedule reports whether a busy node has passed enough of its connections, after so much of the time for them all.
+// The schedule starts slowly, because a client that gets a reply meanwhile needs no notice, and those replies are dearest
+// at the start, when each carries keys. journal/shorter-waits.md has the measurements.
+func aheadOfSchedule(passed, connections int, elapsed, within time.Duration) bool {
+	if elapsed >= within {
+		return false
+	}
+	share := float64(elapsed) / float64(within)
+	return float64(passed) >= share*share*float64(connections)
+}
+
 // announce offers each connection a notice, which is a reply to no request. It leaves time for the node's other work.
 func (s *Clients) announce(tell func(*Client) (sent bool)) {
 	s.announceWithin(tell, func() time.Duration { return 0 })
@@ -32,15 +45,19 @@ func (s *Clients) announce(tell func(*Client) (sent bool)) {
 
 // announceWithin is announce for notices that may take some time in all. It asks for that again after each burst.
 func (s *Clients) announceWithin(tell func(*Client) (sent bool), leisure func() time.Duration) {
-	owners := s.Conns.Owners()
+	owners, began := s.Conns.Owners(), s.Runtime.Elapsed()
 	left := burstFor(len(owners), leisure())
-	for _, owner := range owners {
+	for passed, owner := range owners {
 		if !tell(owner.(*Client)) {
 			continue
 		}
 		if left--; left == 0 {
 			s.Sleep(burstPause)
-			left = burstFor(len(owners), leisure())
+			within := leisure()
+			left = burstFor(len(owners), within)
+			if s.rounds.Busy() && aheadOfSchedule(passed, len(owners), s.Runtime.Elapsed()-began, within) {
+				left = earlyBurst
+			}
 		}
 	}
 }
