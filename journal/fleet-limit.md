@@ -177,7 +177,7 @@ The next step is to repeat them on a quiet host. The text's tail was alike in al
 
 ## Once more, on a quieter host
 
-These runs are of `98004ff4`, with no wrong answer. Valkey was to run in turns with them, but that command failed each time, and we had not kept its error.
+These runs are of `98004ff4`, with no wrong answer. Valkey was to run in turns with them, but our filter dropped its result, since a comparison of one point logged no line for it.
 
 | Core-seconds stolen | 130,000/s: p50 and p99 in ms, and µs | 20,000/s: p50 and p99 in ms |
 |--:|---|---|
@@ -185,4 +185,4 @@ These runs are of `98004ff4`, with no wrong answer. Valkey was to run in turns w
 | 1.0 | 20.8, 49.0, 71.2 | 4.57, 8.98 |
 | 1.7 | 20.7, 47.9, 71.5 | 5.06, 10.26 |
 
-So the seconds of the starved runs did not come back, and both goals are missed by a few percent.
+So the seconds of the starved runs did not come back, and both goals are missed by a few percent. [Shorter waits](shorter-waits.md) followed.
