@@ -1,6 +1,6 @@
 # Seeds that never recovered
 
-**Two of the simulator's seeds failed on progress, and new seeds and a new test found two more such faults. Each was a fault of the product, and no check was changed.**
+**Two of the simulator's seeds failed on progress, and new seeds and a new test found three more such faults. Each was a fault of the product, and no check was changed.**
 
 A fix gives a seed another run, so a seed that passes afterwards shows little. We patched each old commit so that the fix took effect only once the storm was over, and replayed the seed.
 
@@ -39,6 +39,13 @@ Seed 87000012 of `TestTheStatusNamesASlowLeaderWhichGivesWay` was the only one o
 | Give that story right clocks | That loosens the test. |
 | Take the ratio of the clocks since a peer's first report | A first report that came late would make a sound node look slow for many seconds. Not built. |
 | Take the ratio between each two reports, and lengthen the hold only by what four in five of them show | Built. It can only shorten a trip, and changes nothing where delays come and go. |
+
+## A rebuild that outlasted the need for it
+
+Seed 88004619 was the only one of 6,000 to fail. A replica found no peer to copy, and began to rebuild its damaged store. Its dials were slow, and it asked its peers one after another for rows that it never got. That took 28 s, though the peers had been serving after 1 s.
+
+Asking all peers at once would still take a dial for each damaged row. So a rebuild now stops asking once a heartbeat shows a new leader, and the replica tries to copy again (`replica/repair_rebuild.go`).
+That leader's store may be damaged too, so the next rebuild runs to its end. The seed then recovers 6.4 s after the storm.
 
 ## An accept-loss that could not be run again
 

@@ -96,6 +96,9 @@ func (r *Replica) Hear(from uint32, h Heartbeat) {
 			}
 		}
 	}
+	if !h.Answer {
+		r.repairer.noteLeader(h.Term)
+	}
 	r.put(event{repeated: new(h)})
 }
 

@@ -43,6 +43,17 @@ type repairer struct {
 	ready       bool          // The replica is a split child, and has told its parent that it may give up the range.
 	nextRebuild time.Duration // No rebuild begins before this time.
 	copyRoom
+
+	leaderTerm    atomic.Uint64 // This is the highest term in which a leader's heartbeat has come.
+	triedInTerm   uint64        // That had this value when the replica last began to ask for logs.
+	gaveUpRebuild bool          // The last rebuild ended because the two differed.
+}
+
+// noteLeader sees each heartbeat, whether or not the replica is in its group. Any goroutine may call it.
+func (r *repairer) noteLeader(term uint64) {
+	for known := r.leaderTerm.Load(); term > known && !r.leaderTerm.CompareAndSwap(known, term); {
+		known = r.leaderTerm.Load()
+	}
 }
 
 // repairTarget is the store and the log that a repairer replaces.
@@ -122,6 +133,7 @@ func (r *repairer) repair(ctx context.Context, promise *pb.Promise, leader uint3
 			return err
 		}
 		before := r.importing.Progress()
+		r.triedInTerm = r.leaderTerm.Load()
 		adopted, failures, err := r.tryLogs(ctx, leader)
 		if adopted || err != nil {
 			return err

@@ -23,6 +23,15 @@ import (
 // patchRounds is how often a rebuild asks each peer for the same rows. A peer's store may be on its way into quarantine, or back.
 const patchRounds = 2
 
+// Each row that a rebuild lacks may take it many dials. If the group elects a leader meanwhile, that probably has a store to copy.
+var errNewLeader = errors.New("the group has elected a leader meanwhile")
+
+// rebuildNeeded reports whether a rebuild should go on asking for rows. The leader's store may be damaged too,
+// so the rebuild after one that was given up always runs to its end.
+func (r *repairer) rebuildNeeded() bool {
+	return r.gaveUpRebuild || r.leaderTerm.Load() == r.triedInTerm
+}
+
 // rebuild reports whether the replica has brought its store up to one that it had quarantined.
 func (r *repairer) rebuild(ctx context.Context) (rebuilt bool, err error) {
 	began := r.Runtime.Elapsed()
@@ -38,7 +47,9 @@ func (r *repairer) rebuild(ctx context.Context) (rebuilt bool, err error) {
 		r.Logger.Debug("cannot rebuild a damaged store", "dir", c.Dir, "reason", err)
 		err = nil
 	}
-	r.nextRebuild = r.elections(spliceAgainAfter) + spliceRest*(r.Runtime.Elapsed()-began)
+	if r.gaveUpRebuild = !rebuilt && !r.rebuildNeeded(); !r.gaveUpRebuild {
+		r.nextRebuild = r.elections(spliceAgainAfter) + spliceRest*(r.Runtime.Elapsed()-began)
+	}
 	if rebuilt {
 		r.Logger.Info("rebuilt a damaged store", "store_index", r.replica.currentStore().Stored().Index)
 		r.quarantine.noteRebuilt()
@@ -114,7 +125,7 @@ func (r *repairer) readNamed(ctx context.Context, damaged *store.Store, skip fun
 		if all = append(all, rows...); err == nil {
 			continue
 		}
-		if rows, err = r.patchNamed(ctx, own, err); err != nil {
+		if rows, err = r.patchNamed(ctx, own, err, r.rebuildNeeded); err != nil {
 			return nil, fmt.Errorf("no peer has the heads or values that it lacks: %w", err)
 		}
 		all = append(all, rows...)
@@ -124,7 +135,7 @@ func (r *repairer) readNamed(ctx context.Context, damaged *store.Store, skip fun
 
 // patchNamed takes a snapshot past a failure among its heads or values, with a peer's, or else by correcting a wrapped key.
 // If it can't, it returns that failure.
-func (e *env) patchNamed(ctx context.Context, own *store.Snapshot, failure error) (rows []*pb.Transfer_Row, _ error) {
+func (e *env) patchNamed(ctx context.Context, own *store.Snapshot, failure error, needed func() bool) (rows []*pb.Transfer_Row, _ error) {
 	if !store.IsDamage(failure) || !own.AtNamed() {
 		return nil, failure
 	}
@@ -132,7 +143,7 @@ func (e *env) patchNamed(ctx context.Context, own *store.Snapshot, failure error
 		Promise: unkeepable(e.shard), Applied: math.MaxUint64,
 		Progress: &pb.Progress{Patch: &pb.Patch{From: own.NamedFrom(), Index: own.Index, Term: own.Term, LastKept: own.Kept().GetLast()}},
 	}
-	if e.askForPatch(ctx, request, func(source answer) (moved bool) {
+	if e.askForPatch(ctx, request, needed, func(source answer) (moved bool) {
 		rows, moved = own.TakePatch(store.Patch{Rows: source.first.Rows, Until: source.first.Progress.GetPatch().GetUntil(), Kept: source.first.Offer.GetKept()})
 		return moved
 	}) {
@@ -151,7 +162,7 @@ func (r *repairer) nextPositioned(ctx context.Context, own *store.Cut, complete 
 	rows, err := own.Next(transferFrame)
 	borrow := func(pastDamage bool) bool {
 		request := &pb.TransferRequest{Promise: &pb.Promise{Shard: r.shard}, Progress: store.ToBorrow(own.Progress(), own.Index), PastDamage: pastDamage}
-		return r.askForPatch(ctx, request, func(source answer) bool {
+		return r.askForPatch(ctx, request, r.rebuildNeeded, func(source answer) bool {
 			var theirs pb.Transfer
 			if source.first.Offer == nil || source.next(&theirs) != nil {
 				return false
@@ -165,6 +176,8 @@ func (r *repairer) nextPositioned(ctx context.Context, own *store.Cut, complete 
 		return rows, err
 	} else if borrow(false) {
 		return rows, nil
+	} else if !r.rebuildNeeded() { // Some peers may not have been asked, so this is no reason for a placeholder.
+		return nil, errNewLeader
 	}
 	own.PastDamage = true
 	more, err := own.Next(1)
@@ -175,10 +188,14 @@ func (r *repairer) nextPositioned(ctx context.Context, own *store.Cut, complete 
 	return rows, err
 }
 
-// askForPatch asks the store of each peer, and the one that it may have quarantined, until take reports that an answer has helped.
-func (e *env) askForPatch(ctx context.Context, request *pb.TransferRequest, take func(answer) bool) bool {
+// askForPatch asks the store of each peer, and the one that it may have quarantined, until take reports that an answer has helped,
+// or none is needed any more.
+func (e *env) askForPatch(ctx context.Context, request *pb.TransferRequest, needed func() bool, take func(answer) bool) bool {
 	for _, m := range slices.Repeat(e.peers(), patchRounds) {
 		for number := range uint32(2) {
+			if !needed() {
+				return false
+			}
 			request.Aside = number
 			source, err := e.ask(ctx, m.Node, request)
 			if err != nil {

@@ -83,7 +83,7 @@ func (e *env) patchForSalvage(ctx context.Context, own *store.Snapshot, failure 
 			return rows, nil
 		}
 	}
-	return e.patchNamed(ctx, own, failure)
+	return e.patchNamed(ctx, own, failure, func() bool { return true })
 }
 
 // Committed returns the store of a replica that was opened for a salvage, and the entries after it that its disk calls committed.
