@@ -28,7 +28,7 @@ type FleetQuery struct {
 //
 // Wanted is the object's head, and Applied the last version that the agent has applied or gone back to, or 0.
 // State is ApplianceCurrent, ApplianceBehind, ApplianceUnreported or ApplianceConfirming, or else RolloutFailed, RolloutHeld or,
-// if the report can't be read, RolloutUnknown. Presence is ApplianceOnline, RolloutOff or RolloutUnknown.
+// if the report can't be read or a loss leaves it in doubt, RolloutUnknown. Presence is ApplianceOnline, RolloutOff or RolloutUnknown.
 // LastContact is zero if it is not known, and Detail then says why. An appliance is Cloned if it runs in two places at once.
 type Appliance = fleet.Appliance
 

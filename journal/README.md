@@ -216,6 +216,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [abort-refused-when-short-of-space](bugs/abort-refused-when-short-of-space.md): A rollout that had filled the disks could not be aborted.
 - [abort-takes-silence-for-no-rollout](bugs/abort-takes-silence-for-no-rollout.md): An abort that got no answer said that there was no such rollout.
 - [aborted-revert-commits](bugs/aborted-revert-commits.md): A revert that was aborted just after it began still committed.
+- [absent-appliance-current-after-loss](bugs/absent-appliance-current-after-loss.md): After a loss, an appliance that was out of touch was shown as current.
 - [accept-loss-ends-serving-shard](bugs/accept-loss-ends-serving-shard.md): With one link down, `accept-loss` ended a shard that served.
 - [accept-loss-refused-by-newer-map](bugs/accept-loss-refused-by-newer-map.md): `accept-loss` failed if the map changed while it verified the backup.
 - [accept-loss-starved-by-map-changes](bugs/accept-loss-starved-by-map-changes.md): `accept-loss` never finished while a script enrolled appliances.

@@ -110,6 +110,9 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 	if asking.Wait(); err != nil || unasked != nil {
 		return cmp.Or(err, unasked)
 	}
+	if err := q.doubtAbsent(ctx, rows, contacts); err != nil {
+		return err
+	}
 	next := 0
 	for i, head := range heads {
 		found := false
@@ -125,6 +128,33 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 	}
 	return nil
 }
+
+// mayRunLost is the error of an appliance that has applied the head, and perhaps a later version too.
+const mayRunLost = "it may run a later version, which a loss has taken: commit a new one"
+
+// doubtAbsent makes a Current appliance Unknown if it is not online, and its object's shard has had a loss since the head.
+// The loss may have taken both a later version and the report on it. Only an agent that is in touch makes that report again.
+func (f Fleet) doubtAbsent(ctx context.Context, rows []Appliance, contacts []Contact) error {
+	var absent []*Appliance
+	for i := range rows {
+		if rows[i].State == Current && contacts[i].Presence != Online {
+			absent = append(absent, &rows[i])
+		}
+	}
+	return f.sweep(maxCalls, nil).run(ctx, len(absent), func(ctx context.Context, i int) error {
+		row := absent[i]
+		applied, err := f.Client.Receipt(ctx, row.Object, row.Wanted)
+		if err != nil {
+			row.State, row.Error = Unknown, err.Error()
+		} else if applied.BeforeLoss {
+			row.State, row.Error = Unknown, mayRunLost
+		}
+		return fatal(err)
+	})
+}
+
+// mayBeInstalled reports whether the outcome's version may have reached the file, and stayed there.
+func (o Outcome) mayBeInstalled() bool { return !o.RolledBack && o.Step != "check" }
 
 // describeAgent leaves the State empty unless the report or its marker is from a reader of the object.
 func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appliance, error) {
@@ -152,6 +182,8 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appl
 		row.State = Behind
 	case outcomes[onHead].Status == Applied && row.Applied > row.Wanted: // An agent keeps a lost version until the next is committed.
 		row.State, row.Error = Behind, "it last applied a version that the cluster has lost: commit a new one"
+	case outcomes[onHead].Status == Applied && slices.ContainsFunc(outcomes[:onHead], Outcome.mayBeInstalled):
+		row.State, row.Error = Unknown, mayRunLost
 	case outcomes[onHead].Status == Applied:
 		row.State = Current
 	case slices.Contains([]State{Failed, Held, Confirming}, outcomes[onHead].Status):

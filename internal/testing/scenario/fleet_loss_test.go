@@ -1,0 +1,55 @@
+package scenario
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/rollouts"
+)
+
+func (k *client) applianceStates() string {
+	var words []string
+	for _, a := range k.appliances() {
+		if a.ReportObject != "" {
+			words = append(words, string(a.State))
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+func TestAnApplianceThatIsOutOfTouchAfterALossIsNotCurrent(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.Applies)
+	f.admin.putTo("depot/1", "old")
+	r := &regions{cluster: f.cluster, admin: f.admin}
+	r.restoreWithout(func() {
+		f.admin.putTo(configOf(0), "lost")
+		f.RunFor(time.Second)
+		f.agents[0].Kill()
+		f.agents[1].Kill()
+		f.RunFor(overdue)
+		must.Equal(t, f.admin.applianceStates(), "current current")
+	})
+	must.Equal(t, r.admin.applianceStates(), "unknown unknown")
+	r.admin.putTo(configOf(0), "later")
+	must.Equal(t, r.admin.applianceStates(), "behind unknown")
+}
+
+func TestAnApplianceThatMayHaveInstalledALostVersionIsNotCurrent(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies)
+	const report = "fleet/a0/status"
+	before := get(f.admin, func(ctx context.Context) (ledgerlock.Value, error) { return f.admin.Get(ctx, report) }).Contents
+	stateAfter := func(lost fleet.Outcome) string {
+		lost.Version, lost.Hash, lost.ID = 2, ledgerlock.Hash{2}, f.plan.ID
+		f.admin.putTo(report, string(fleet.AddToReport(before, configOf(0), lost)))
+		return f.admin.applianceStates()
+	}
+	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Failed, Step: "check"}), "current")
+	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Failed, Step: "hook", RolledBack: true, BackTo: 1}), "current")
+	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Failed, Step: "hook"}), "unknown")
+	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Confirming}), "unknown")
+}
