@@ -88,6 +88,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [sharing-a-node](sharing-a-node.md): Limiting what one client can take from a node.
 - [garbage-of-large-contents](garbage-of-large-contents.md): Why a node took 2 GiB under large contents.
 - [shedding-late-calls](shedding-late-calls.md): An overload from callers that give up.
+- [notices-in-an-overload](notices-in-an-overload.md): Why a few callers waited over 30 s on starved nodes, and what is left.
 - [failover-under-load](failover-under-load.md): Deputies, catching up from the segments, and a node that wakes.
 - [packets-of-a-crowd](packets-of-a-crowd.md): A returning fleet that runs out of packets, and a status in time.
 - [starved-machines](starved-machines.md): A suspected regression on starved machines, with old and new builds crossed.
@@ -203,6 +204,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
+- [starved-nodes-leave-callers-in-doubt](bugs/starved-nodes-leave-callers-in-doubt.md): On starved nodes, an overload leaves some callers in doubt for over 30 s.
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md): A returning fleet that fills the network costs shards their leaders.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.

@@ -87,3 +87,18 @@ An emergency's notices go at full speed in both rows. With 12,000 clients on a b
 
 Public-key work is thus 0.46 ms, which bounds a core at 2,200 a second, and the whole handshake bounds it at 1,350. No other part is large, so 1,000 would need most of them halved.
 The shares are the same with 15,000 appliances on two cores, where each took 0.97 ms. So size adds no cost of its own. We think that each core is simply slower when all 32 are busy.
+
+Two later runs of that small size, on a busy machine, brought back 845 and 889 appliances a second for each core. Handshakes had 48% of the cores' time, the loops 7%, the collector 5%, page faults 5% and growing stacks 2%, and 9% was idle.
+Without any collection or growing of stacks, a core would thus gain under a tenth. We changed nothing.
+
+## A lower limit, tried again
+
+We tried a limit of 15 ms or twice the usual delay, which would suit distant sites too (`trial/more.py` in `e53b755a`). The host held back 737 core-seconds in these three runs, so they decide nothing, and we kept the rule.
+
+| `partition-storm --duration 16s` | p99 before the fault | Verdicts' p99 | The others' p99 in their worst second |
+|---|--:|--:|--:|
+| Unchanged | 159 ms | 5.7 s | 474 ms |
+| The lower limit | 805 ms | 5.2 s | 332 ms |
+| That, and a crowd begins at half the rate | 122 ms | 4.4 s | 183 ms |
+
+With 10,000 clients on a busy machine, the first two had 1.19 and 1.34 s, and 190 and 181 ms.

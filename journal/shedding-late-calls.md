@@ -106,3 +106,7 @@ In the first run p99 was already 82 to 93 ms at 24,000/s, so its own peak was lo
 
 At `737d7379`, with everything on five cores and the data on a disk, it failed two runs of three, with 14 and 18 violations. Those that we saw were waits of up to 35 s, against the bound of 30.
 So other work on the machine is not the whole cause. We ran no earlier build there, and have not traced it.
+[A later trace](notices-in-an-overload.md) found four causes.
+
+After those changes, one run at half size on a busy machine offered 26,000/s to two server cores, with a patience of 1 s. They made 15, 17, 19, 19, 20, 21 and 19 thousand commits a second, and were busy throughout. There was no dial, and 47 commits were left in doubt.
+The p99 was 58 ms in the second second after it, and 12 in the third. We did not measure that machine's peak, so this says only that nothing collapsed.
