@@ -73,41 +73,47 @@ func TestALoopThatIsBehindTellsTheClientsThatWait(t *testing.T) {
 	for i := range loops * clientsOfLoop {
 		clients = append(clients, r.dial(pki.Client, fmt.Sprint("client-", i)))
 	}
-	send := func(all []client) {
-		for _, c := range all {
-			c.Send(commit(1, 1))
-			must.Do(c.Drain(t.Context(), 0))
+	send := func(from, to int) {
+		for i := from; i < to; i++ {
+			clients[i].Send(commit(uint64(i+1), 1))
+			must.Do(clients[i].Drain(t.Context(), 0))
 		}
 	}
-	answer := func(calls int) {
-		for range calls {
-			(<-r.calls).Answer(new(pb.Reply))
+	// answerAll returns how many calls each client's loop has read before its own, and whether it was told to wait.
+	answerAll := func() (places []int, told []bool) {
+		places, told = make([]int, len(clients)), make([]bool, len(clients))
+		var read [loops]int
+		for range clients {
+			call := <-r.calls
+			i := call.Request.Tag - 1
+			places[i] = read[i%loops] // The loops get connections in turn.
+			read[i%loops]++
+			call.Answer(new(pb.Reply))
 		}
-	}
-	notices := func() (n int) {
-		for _, c := range clients {
+		for i, c := range clients {
 			for reply := c.receive(); reply.Tag == 0; reply = c.receive() {
 				must.Equal(t, reply.BusyForMs >= 500, true)
-				n++
+				told[i] = true
 			}
 		}
-		return n
+		return places, told
 	}
-	send(clients)
-	answer(len(clients))
-	notices()
+	send(0, len(clients))
+	answerAll()
 
 	r.hold.Lock()
-	send(clients[:loops])
+	send(0, loops)
 	held := []*frontend.Call{<-r.calls, <-r.calls}
-	send(clients[loops:])
+	send(loops, len(clients))
 	rt.leap.Store(int64(200 * time.Millisecond))
-	r.hold.Unlock()
 	r.calls <- held[0]
 	r.calls <- held[1]
-	answer(len(clients))
-	if n := notices(); n < loops*(clientsOfLoop-readUntold) {
-		t.Errorf("only %d clients were told", n)
+	r.hold.Unlock()
+	places, told := answerAll()
+	for i, place := range places {
+		if !told[i] && place >= readUntold {
+			t.Fatalf("client %d waited behind %d others, and was not told", i, place)
+		}
 	}
 }
 
