@@ -14,9 +14,13 @@ import (
 func TestACallerInDoubtDoesNotWaitBehindAllNewWork(t *testing.T) {
 	const bound = 30 * time.Second
 	c := newCluster(t)
+	crowd := c.newImpatientClient("crowd", c.a, time.Second) // The first connection stands in for the crowd, and never waits.
+	get(crowd.client, crowd.NewID)
 	k := c.newImpatientClient("doubter", c.a, 10*time.Second)
 	id := get(k.client, k.NewID)
 	c.fallBehind(bound + time.Second)
+	c.a.status() // Its loop wakes up, and measures its queue.
+	c.RunFor(2 * time.Second)
 	began, verdict := c.Now(), ledgerlock.Verdict{}
 	k.process.Go(func() {
 		for verdict.Outcome != ledgerlock.Closed {
