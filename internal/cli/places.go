@@ -33,7 +33,8 @@ func BackupAt(ctx context.Context, where string, timeout time.Duration) (backup.
 // NewBackupAt returns the place for a new backup.
 func NewBackupAt(ctx context.Context, where string, timeout time.Duration) (backup.Place, error) {
 	if place.IsBucket(where) {
-		return BackupAt(ctx, where, timeout)
+		store, err := place.OpenForUploads(where, timeout)
+		return backup.InStore(ctx, store, ""), err
 	}
 	dir, err := host.OpenDir(where)
 	return backup.InDir(dir), err

@@ -14,6 +14,15 @@ import (
 // OpenWithTimeout is Open for a command that gives up on a read or a list once a bucket has left it waiting for so long.
 // A connection that is silent for half of that is replaced, so that one alone fails nothing.
 func OpenWithTimeout(where string, timeout time.Duration) (backup.Store, error) {
+	return openTimed(where, timeout, min(timeout/2, maxSilence))
+}
+
+// OpenForUploads is OpenWithTimeout for a command that writes. It replaces no connection early, since a bucket is silent while it stores an upload.
+func OpenForUploads(where string, timeout time.Duration) (backup.Store, error) {
+	return openTimed(where, timeout, maxSilence)
+}
+
+func openTimed(where string, timeout, silenceLimit time.Duration) (backup.Store, error) {
 	if !IsBucket(where) {
 		return Open(where)
 	}
@@ -21,7 +30,7 @@ func OpenWithTimeout(where string, timeout time.Duration) (backup.Store, error) 
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", where, err)
 	}
-	service.silenceLimit = min(timeout/2, maxSilence)
+	service.silenceLimit = silenceLimit
 	store, err := service.Open(where)
 	if err != nil {
 		return nil, err
