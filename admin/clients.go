@@ -20,6 +20,8 @@ type Holder struct {
 	Expires time.Time `json:"expires_at,omitzero"` // Expires is when the holder's latest certificate expires.
 	// Renews is set, in place of Expires, if the holder renews by itself. The register does not record each renewal.
 	Renews bool `json:"renews,omitempty"`
+	// Lapses is set in place of both if the holder has renewed by itself, and may no longer. Its last certificate runs out at an unrecorded time.
+	Lapses bool `json:"lapses,omitempty"`
 	// Token is the ID of the one with which the name has joined.
 	Token string `json:"token,omitempty"`
 	// Connected is set for a name without a Role, if a certificate with that name has connected.
@@ -43,13 +45,39 @@ func holderOf(e register.Entry) Holder {
 	return h
 }
 
+// describer returns a holderOf that knows who may still renew. It asks for that once, and only if it matters.
+func (c *Client) describer(ctx context.Context) func(register.Entry) (Holder, error) {
+	var issuer *Issuer
+	return func(e register.Entry) (Holder, error) {
+		h := holderOf(e)
+		if !h.Renews || h.Token != "" {
+			return h, nil
+		}
+		if issuer == nil {
+			found, err := c.Issuer(ctx)
+			if err != nil {
+				return Holder{}, err
+			}
+			issuer = &found
+		}
+		h.Renews = register.IsRenewer(issuer.Allowed, h.Name)
+		h.Lapses = !h.Renews
+		return h, nil
+	}
+}
+
 // Holders yields the register's names that start with a prefix, in order, and ends after an error. It asks for a page at a time,
 // so it takes little memory, and may or may not show a change that is made meanwhile.
 // A name that only the first release has enrolled is missing until it connects, or is enrolled again or revoked.
 func (c *Client) Holders(ctx context.Context, prefix string) iter.Seq2[Holder, error] {
 	return func(yield func(Holder, error) bool) {
+		describe := c.describer(ctx)
 		for e, err := range c.pool.Entries(ctx, prefix, false) {
-			if !yield(holderOf(e), err) {
+			var h Holder
+			if err == nil {
+				h, err = describe(e)
+			}
+			if !yield(h, err) || err != nil {
 				return
 			}
 		}
@@ -77,9 +105,11 @@ func (c *Client) LookUp(ctx context.Context, names ...string) ([]Holder, error) 
 	if err != nil {
 		return nil, err
 	}
-	holders := make([]Holder, len(names))
+	holders, describe := make([]Holder, len(names)), c.describer(ctx)
 	for i, name := range names {
-		holders[i] = holderOf(known.Lookup(name))
+		if holders[i], err = describe(known.Lookup(name)); err != nil {
+			return nil, err
+		}
 	}
 	return holders, nil
 }

@@ -89,7 +89,11 @@ func TestAnEnrolledClientRenewsOnlyWhileAnAdminAllowsIt(t *testing.T) {
 		t.Errorf("a client whose time is up got %v", err)
 	}
 
+	first.run(ok, "clients", "store-").says("renews")
 	first.run(ok, "issuer", "allow", "--none")
+	if first.run(ok, "clients", "store-").says("lapses").said("renews") {
+		t.Error("a client that may no longer renew is said to")
+	}
 	store.run(failed, "renew", "--self").says("issuer allow")
 	store.commits("s/x")
 }

@@ -120,6 +120,8 @@ func formatHolders(holders []admin.Holder, asJSON, headings bool) []byte {
 		}
 		if h.Renews {
 			expires = "renews"
+		} else if h.Lapses {
+			expires = "lapses"
 		}
 		if h.Revoked {
 			revoked = cli.Date(h.RevokedAt)

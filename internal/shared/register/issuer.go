@@ -148,7 +148,12 @@ func (t *Table) Grace() time.Duration { return time.Duration(t.grace.GetMs()) * 
 // LetsRenew reports whether a name's certificates from the CA may be renewed by their holders. That is so if it has joined, or an admin has allowed it.
 func (t *Table) LetsRenew(name string) bool {
 	r, _ := t.get(name)
-	return t.rights[r.rights].GetToken() != "" || slices.ContainsFunc(t.renewers.GetPatterns(), func(pattern string) bool {
+	return t.rights[r.rights].GetToken() != "" || IsRenewer(t.renewers.GetPatterns(), name)
+}
+
+// IsRenewer reports whether a name matches any of the patterns that an admin has allowed to renew.
+func IsRenewer(patterns []string, name string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		matches, _ := path.Match(pattern, name) // CheckRenewers has passed it.
 		return matches
 	})
