@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 )
 
 const acknowledgeFlag = "acknowledge-loss"
@@ -39,7 +40,7 @@ func reconcile(c *cli.Invocation, object string) error {
 		}
 	}
 	session, err := c.Open(c.Ctx, object)
-	if acknowledge && errors.Is(err, ledgerlock.ErrDenied) { // A client that may only read has no writers to fence.
+	if acknowledge && errors.Is(err, link.ErrMayNotWrite) { // A client that may only read has no writers to fence.
 		if c.JSON {
 			return nil
 		}

@@ -58,3 +58,6 @@ func Printable(text string) string {
 	}
 	return strings.Clone(text)
 }
+
+// ErrMayNotWrite goes with ErrDenied if the profile itself lacks the right to write, and not if a node has refused it, as after a revocation.
+var ErrMayNotWrite = errors.New("may not write")
