@@ -1,0 +1,34 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestAChangeOfRootKeyEndsThoughEveryEntryBringsARotation(t *testing.T) {
+	s := newShard(t)
+	s.startLevel2()
+	s.live(3, 1)
+	rotate := func() {
+		revision := s.keyring.Revision
+		s.keyring = control.Rotation(s.keyring, threeRoots, false).Rotate.To
+		s.keyring.Revision = revision
+	}
+	rotate()
+	s.beginRootChange(threeRoots[1])
+	for range 100 {
+		rotate()
+		must.Do(s.apply(install(s.keyring)))
+	}
+	var broken error
+	if s.Installed() == nil {
+		broken = errors.New("the change is unfinished after 100 entries")
+	}
+	must.Do(s.apply(install(s.keyring))) // One entry without a rotation is enough.
+	must.Equal(t, s.Installed() != nil, true)
+	known.Issue(t, "root-change-starved-by-rotations", broken)
+}
