@@ -45,7 +45,7 @@ That costs up to one heartbeat for each wave. Those that stay unheard are record
 On 32 quiet cores, two runs took 82.6 and 85.3 s, and 508 and 521 MB. That misses the goal of 60 s and 500 MB. Creating the same objects, without waves or reports, took 21 s.
 
 Before those runs, four changes were made together, so their gains are not known one by one. Questions about contacts go in batches. The index of reports is updated in place and holds the readings, and a commit keeps 8 bytes of its hash. The pause between counts no longer includes the time to read reports.
-In a profile of 250,000 on two cores, about a third of the time went to commits, a quarter to reading reports, and most of the rest to listings and their pauses. Following the prefix in place of listing it, and reading reports during the commits, were not tried.
+In a profile of 250,000 on two cores, about a third of the time went to commits, a quarter to reading reports, and most of the rest to listings and their pauses. [Later work](large-waves.md) overlaps those phases.
 
 ## Checks
 

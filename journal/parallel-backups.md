@@ -80,5 +80,6 @@ We also guessed that one slow write left an idle node's share divided by four. A
 ## What is left
 
 - With 256 shards on three nodes, the copies now spend half to three quarters of their time resting. A node gives background work one goroutine's time, and small scattered entries cost more of that. We kept the limit, since it protects commits.
+- In a node's profile with 256 shards and 300 MB, `FADV_WILLNEED` took 0.68 of the 1.5 s that its copies computed, since each shard asks for the whole log again. Asking only after a read has missed the cache, or sharing the fetched ranges among the shards, was not tried.
 - The check holds about 100 bytes for each object of the parts under way.
 - A restore holds the access log in memory.

@@ -29,3 +29,7 @@ Letting such an appliance renew after the retirement was the other option. It tr
 
 Both commands read the whole access log while a replacement is under way. The log shows that a certificate was made, and not that it was stored.
 So an appliance that loses that reply and then stays off, or goes back to an earlier snapshot, is still shut out.
+
+At first they built the whole register from that log, within one time-out. They now keep only the joined keys, and the time-out starts afresh at each change that they read.
+With a million enrolled names, 200,000 of them revoked and none joined, on two busy cores, `keys ca status` went from 3.6, 4.0 and 3.8 s in up to 370 MB to 0.75, 0.72 and 0.72 s in up to 68 MB. `keys ca retire` then took 1.1 s in 66 MB, and `keys ca rotate` 9.8 s in 446 MB.
+A million joined names ran only in `BenchmarkStragglersAmongAMillion`, without a cluster, in about 300 MB. Ruling out each part of the CA's list by its ends took that from 7.3 to 4.9 s of processor time, in one run each.
