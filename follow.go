@@ -69,7 +69,7 @@ func (c *Change) Head() Head { return Head{Version: c.Version, Hash: c.Hash} }
 // again won't mend: ErrDenied, ErrInvalid for the cursor of another prefix or cluster, or ErrRolledBack until an admin has accepted the loss.
 func (c *Client) Follow(ctx context.Context, q FollowQuery) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
-		query := records.Query{After: q.After, Call: c.followCall(q.Prefix), Follow: !q.Once, OnTrouble: q.OnTrouble, GiveUpAfter: q.GiveUpAfter}
+		query := records.Query{After: q.After, Call: c.followCall(q.Prefix), Follow: !q.Once, Bounded: q.Once, OnTrouble: q.OnTrouble, GiveUpAfter: q.GiveUpAfter}
 		err := records.Read(ctx, c.records(), query, batchOf, func(batch Batch, cursor Cursor) bool {
 			batch.Cursor = cursor
 			return yield(batch, nil)

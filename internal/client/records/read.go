@@ -26,6 +26,8 @@ type Query struct {
 	Call *pb.ReadRecords
 	// Follow waits for new records, in place of ending when every range has caught up.
 	Follow bool
+	// Bounded also ends a range that has not caught up, once it has had all that was decided before the reading began.
+	Bounded bool
 	// OnTrouble, unless it is nil, is called between pages: with the cause when a page is overdue, and with nil once none is.
 	OnTrouble func(cause error)
 	// GiveUpAfter ends the reading once a page has taken so long. With 0 it never gives up.
@@ -48,7 +50,7 @@ func Read[T any](ctx context.Context, s Source, q Query, parse func(Page) (T, er
 	ctx, cancel := context.WithCancel(ctx)
 	r := reading[T]{
 		Source: s, query: q, parse: parse, due: slices.Clone(cursor.positions),
-		calls: host.NewGroup(s.Runtime), results: host.NewMailbox[*result[T]](s.Runtime),
+		calls: host.NewGroup(s.Runtime), results: host.NewMailbox[*result[T]](s.Runtime), ends: map[shardLog]uint64{},
 	}
 	defer r.calls.Wait()
 	defer cancel()
@@ -68,7 +70,7 @@ func Read[T any](ctx context.Context, s Source, q Query, parse func(Page) (T, er
 				r.countOverdue(-1, nil)
 			}
 			var due []*pb.RecordsPosition
-			if cursor, due = cursor.after(got.page.RecordPage); !got.page.CaughtUp {
+			if cursor, due = cursor.after(got.page.RecordPage); !got.page.CaughtUp && !r.reachedEnd(got) {
 				due = append(due, got.page.Next)
 			} else if q.Follow {
 				r.await(ctx, got.page.Next)
@@ -108,6 +110,29 @@ type reading[T any] struct {
 	due     []*pb.RecordsPosition
 	// So many pages are being fetched. Those that are overdue make way for others, so that a shard which is down holds up no other.
 	fetching, overdue int
+	// ends has the logs in which a bounded reading has been behind, each with where it ended then, or 0 until that is known.
+	ends map[shardLog]uint64
+}
+
+// shardLog names a log in which positions can be compared.
+type shardLog struct{ shard, epoch uint32 }
+
+func logOf(p *pb.RecordsPosition) shardLog { return shardLog{p.Shard, p.Epoch} }
+
+// reachedEnd notes a page that has not caught up, and reports whether a bounded reading needs no more of its range.
+func (r *reading[T]) reachedEnd(got *result[T]) bool {
+	if !r.query.Bounded {
+		return false
+	}
+	if got.end != nil {
+		r.ends[logOf(got.end)] = got.end.Next
+	}
+	at := got.page.Next
+	end, behind := r.ends[logOf(at)]
+	if !behind {
+		r.ends[logOf(at)] = 0
+	}
+	return end != 0 && at.Next >= end
 }
 
 // result is news of a call. A page is passed on before it is parsed, so that the next call need not wait for that.
@@ -116,7 +141,8 @@ type result[T any] struct {
 	woken   *pb.RecordsPosition // This range has waited, and may now have more.
 	trouble error               // This is why a page has become overdue. Its call goes on.
 	page    Page
-	late    bool // The page was overdue.
+	end     *pb.RecordsPosition // This is the shard's end, if that was asked for with the page.
+	late    bool                // The page was overdue.
 	// The rest is set once parsed has been notified.
 	parsed    host.Signal
 	value     T
@@ -133,18 +159,26 @@ func (r *reading[T]) callFrom(position *pb.RecordsPosition) *pb.ReadRecords {
 func (r *reading[T]) fetchDue(ctx context.Context, more ...*pb.RecordsPosition) {
 	for r.due = append(r.due, more...); len(r.due) > 0 && r.fetching-r.overdue < maxPagesAhead; r.due, r.fetching = r.due[1:], r.fetching+1 {
 		call, got := r.callFrom(r.due[0]), &result[T]{parsed: r.Runtime.NewSignal()}
+		end, behind := r.ends[logOf(call.From)]
+		waiting := func(waited time.Duration, cause error) error {
+			if limit := r.query.GiveUpAfter; limit > 0 && waited >= limit {
+				return link.Timeoutf("timed out after %s out of touch: %v", limit, cause)
+			}
+			if waited >= troubleAfter && !got.late {
+				got.late = true
+				r.results.Put(&result[T]{trouble: cause})
+			}
+			return nil
+		}
 		r.calls.Go(func() {
 			defer got.parsed.Notify()
-			got.page, got.err = r.fetch(ctx, call, func(waited time.Duration, cause error) error {
-				if limit := r.query.GiveUpAfter; limit > 0 && waited >= limit {
-					return link.Timeoutf("timed out after %s out of touch: %v", limit, cause)
-				}
-				if waited >= troubleAfter && !got.late {
-					got.late = true
-					r.results.Put(&result[T]{trouble: cause})
-				}
-				return nil
-			})
+			got.page, got.err = r.fetch(ctx, call, waiting)
+			if got.err == nil && !got.page.CaughtUp && behind && end == 0 {
+				skip := r.callFrom(&pb.RecordsPosition{First: call.From.First, Last: call.From.Last})
+				skip.Skip = true
+				last, err := r.fetch(ctx, skip, waiting)
+				got.end, got.err = last.GetNext(), err
+			}
 			if r.results.Put(got); got.err == nil {
 				got.value, got.malformed = r.parse(got.page)
 			}
