@@ -121,7 +121,7 @@ func TestAgentRefusesToConfirmWithAStateDirectoryThatARebootEmpties(t *testing.T
 	t.Parallel()
 	a := start(t, local.Options{Nodes: 1}).appliance("config")
 	state := must(local.NewMemoryBase())
-	defer os.RemoveAll(state)
+	t.Cleanup(func() { _ = os.RemoveAll(state) })
 	if !host.InMemory(state) || host.InMemory(a.disk) {
 		t.Skip("this needs a tmpfs, and a temporary directory on a disk")
 	}
