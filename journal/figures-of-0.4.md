@@ -24,3 +24,37 @@ The host held back 6, 14 and 1,154 core-seconds from the others' turns, so **the
 
 The rates were too low to find the peak of PostgreSQL or of 0.3. The 217 ms was not traced.
 These were the first runs with all three [shorter waits](shorter-waits.md). On another host, the code before them had p99 48 to 53 ms at 130,000/s, at 71 to 74 µs, and p50 4.6 to 5.2 ms at 20,000/s. The two did not run in turns, so neither a gain nor a loss is shown.
+
+## Storms
+
+`benchmarks/faults.sh SCENARIO`, with seed 1, at d9198625, one at a time. **Every run kept every promise.**
+
+| `rotation-storm`, with `SERVER_CPUS=0-4 LOAD_CPUS=0-4` | First | Second | Third |
+|---|--:|--:|--:|
+| Slowest call in the measured phases, s | 26.2 | 28.8 | 25.9 |
+| Verdicts a second during scheduled rotations, of 20,000 offered | 6,919 | 6,709 | 7,122 |
+| Their p99, s | 18.1 | 20.3 | 17.6 |
+| New connections for each client | 0.14 | 0.28 | 0.14 |
+
+The host held back under 0.1 core-seconds in each. The bound is 30 s, so the margin is thin, and [the known issue](bugs/starved-nodes-leave-callers-in-doubt.md) stands.
+
+The rest ran once each, on the usual cores. The host held back 19 core-seconds from the first two together, and 5 from the last two.
+
+| Scenario | Figures |
+|---|---|
+| `partition-storm --duration 16s` | The 12,000 had verdicts with p50 2.25 s and p99 2.62 s, and 1.00 handshakes each. The others' p99 was 49.8 ms, and 61.8 in their worst second. |
+| `rotation-storm --duration 12s` | Scheduled rotations closed nothing, with p99 31.9 ms, and 62.6 in the worst second. Three emergencies closed 2,524, 1,408 and 1,413, with p99 56.7, 40.8 and 45.0 ms. |
+| `fleet-return --rate 200 --duration 4s --bound 60s` | 90,000 returned at 7,680 a second, or 640 for each core, with p99 11.6 s and 1.01 handshakes each. Commits meanwhile had p99 447 ms. |
+| `failover`, with 256 clients | The slowest call took 335 ms after a kill, 576 after a pause, 55 after a stop, and 21 after an anchor's kill. |
+
+## Single points
+
+`benchmarks/ledgerlock.sh ARGUMENTS --keep`, straight after the storms on the same VM, with no pause for the disk. The host held back 3 core-seconds in all. No answer was wrong.
+
+| Arguments | Done a second | p50, ms | p99, ms | Server CPU, µs |
+|---|--:|--:|--:|--:|
+| `20000 --fleet --duration 15s`, with `NODES=24 SHARDS=96 CLIENTS=12000` | 20,003 | 16.2 | 30.6 | 330 |
+| The same, with `SHARDS=24` | 19,974 | 15.1 | 24.9 | 252 |
+| `200000 --duration 15s` | 191,133 | 15.3 | 1,163 | 39.9 |
+| `- --read-rate 400000` | 400,295 | 6.1 | 24.1 | |
+| `20000 --heavy-tail --duration 8s`, the small commits | 18,327 | 5.6 | 14.1 | |
