@@ -58,7 +58,8 @@ func (j *Judge) Hear(from uint32, report *pb.HealthReport, now time.Duration) (e
 		p.unechoed, p.unechoedAt = report.SentUs, now
 	}
 	if report.EchoUs != 0 {
-		p.worstTrip = max(p.worstTrip, now-micros(report.EchoUs+report.HeldUs))
+		// The peer's clock has timed the hold, and may run faster. A trip that comes out below zero must still displace the old ones.
+		p.worstTrip = max(p.worstTrip, now-micros(report.EchoUs+report.HeldUs), time.Microsecond)
 	}
 	return report.EchoUs != 0
 }

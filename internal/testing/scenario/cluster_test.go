@@ -71,9 +71,6 @@ type server struct {
 	folderErr error         // If set, this is why an anchor can't write in its folder.
 	listens   string        // If set, this is where it really is.
 
-	// behind, if set, is how long a node's clients wait to be read, as if a crowd were ahead of them.
-	behind time.Duration
-
 	tune func(*pebble.Options) // if set, it changes the options of each store that a node opens
 	// These are the bytes of the tables that a node has, and of all that it has written, once countTables is called.
 	tableBytes, tablesWritten atomic.Int64
@@ -161,7 +158,7 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 			Sizes:     cmp.Or(c.sizes, replica.Sizes{Segment: 32 << 10, Checkpoint: 8 << 10, Keep: 2 << 10}),
 			Poison:    true,
 			TuneStore: s.tuneStore,
-			NewPoller: s.newPoller,
+			NewPoller: s.NewPoller,
 
 			RecordsNoNames: !c.recordsNames,
 		})

@@ -118,3 +118,22 @@ func TestAShardWaitsForTheFarNodeThatItsMajorityNeeds(t *testing.T) {
 		t.Errorf("%d elections and %d commits in 30 s", elections, commits)
 	}
 }
+
+// On a quick link, the time for which a peer says that it held a report can be more than a slower clock has counted in all.
+func TestTimeoutsRelaxOnNodesWhoseClocksRunSlow(t *testing.T) {
+	c := newCluster(t)
+	each(c.nodes, (*server).kill)
+	c.b.Rate = 0.8
+	each(c.nodes, (*server).start)
+	c.Latency = 10 * time.Microsecond
+	each(c.nodes, func(s *server) { s.Delay = 400 * time.Millisecond })
+	c.RunFor(2 * patience)
+	each(c.nodes, func(s *server) { s.Delay = 0 })
+	c.RunFor(2 * patience)
+	c.BlockDials(c.b.Machine, c.c.Machine)
+	k := c.newConfinedClient(adminID, c.b)
+	c.RunFor(time.Second) // A link that has just passed a test gets no other.
+	began := c.Now()
+	must.Equal(t, linksIn(get(k, k.Admin().Status)), "b>c")
+	must.Equal(t, tookOver(3*time.Second, c.Now()-began), nil)
+}

@@ -16,6 +16,9 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
+// fallBehind makes every node's clients wait so long to be read. 0 ends the overload.
+func (c *cluster) fallBehind(by time.Duration) { each(c.nodes, func(s *server) { s.Behind = by }) }
+
 // timedWrite is a write with a deadline. Its contents are unique.
 type timedWrite struct {
 	contents     string
@@ -206,7 +209,7 @@ func (c *cluster) heldWrite(timeout time.Duration) (*impatientClient, *timedWrit
 		return k.lastWrite()
 	}
 	c.RunUntil(patience, start().hasEnded)
-	c.a.behind = timeout / 6
+	c.a.Behind = timeout / 6
 	c.a.status() // Its loop wakes up, and measures its queue.
 	c.RunFor(4 * moment)
 	k.reads(k.Name, 1, 0) // The reply names that.

@@ -33,9 +33,12 @@ type archiving struct {
 
 // startArchiving does so in one seed of three.
 func (s *sim) startArchiving(seed uint64) {
-	if seed%3 != 2 || s.cluster.LevelInUse() < 2 {
-		return
+	if seed%3 == 2 && s.cluster.LevelInUse() >= 2 {
+		s.startArchivers(seed)
 	}
+}
+
+func (s *sim) startArchivers(seed uint64) {
 	a := &archiving{store: memstore.New(), config: archive.Config{Keep: pick(s, time.Second, time.Hour), BaseEvery: pick(s, 0, time.Second, 4*time.Second)}}
 	s.archiving, a.config.PageBytes = a, [...]int{0, 1 << 10, 8 << 10}[seed/3%3]
 	for i := range a.machines {

@@ -33,6 +33,13 @@ type taken struct {
 	began int64
 }
 
+// opener opens what a shard is to go on from, for one run of the command. If its part is current, that has every verdict from before the time safe.
+type opener func(*machine.Process) (_ rescue.Source, safe int64)
+
+func (t *taken) open(p *machine.Process) (_ rescue.Source, safe int64) {
+	return rescue.BackupIn(backup.InDir(p.Dir(t.disk))), t.began
+}
+
 // atDesk runs one of the admin's commands, for up to some time.
 func (s *sim) atDesk(waiter *machine.Process, limit time.Duration, command func(context.Context, *machine.Process, *rescue.Admin)) {
 	var stands []*machine.Process // in the names of nodes
@@ -124,13 +131,14 @@ func (s *sim) startRescuer() {
 			b = s.takeBackup(p, rescue.Scope{Shard: shard.Id, Salvage: true})
 		}
 		if b != nil {
-			s.acceptLoss(p, shard, b)
+			s.acceptLoss(p, shard, b.open)
 		}
 	})
 }
 
 // strand kills two nodes of a shard, or leaves them only each other, their anchors and some clients. The control group can spare them.
-func (s *sim) strand() *pb.ShardInfo {
+// They are cut off from the admin's desk, and from any further machines.
+func (s *sim) strand(further ...*machine.Machine) *pb.ShardInfo {
 	outside := func(m *pb.Member) bool { return s.current.Shards[0].MemberOn(m.Node) == nil }
 	shards := slices.DeleteFunc(slices.Clone(s.current.Shards), func(shard *pb.ShardInfo) bool { return !slices.ContainsFunc(shard.Members, outside) })
 	if len(shards) == 0 || s.calm {
@@ -139,7 +147,7 @@ func (s *sim) strand() *pb.ShardInfo {
 	shard, kills := pick(s, shards...), s.Chance(0.3)
 	first := slices.IndexFunc(shard.Members, outside)
 	pair := []*member{s.nodes[shard.Members[first].Node-1], s.nodes[shard.Members[(first+1)%len(shard.Members)].Node-1]}
-	others := []*machine.Machine{s.desk}
+	others := append([]*machine.Machine{s.desk}, further...)
 	for _, p := range s.everyone() {
 		if !slices.Contains(pair, p.member) && (p.Role == pki.Node || kills || p.Role == pki.Client && s.Chance(0.5)) {
 			others = append(others, p.machine)
@@ -152,7 +160,7 @@ func (s *sim) strand() *pb.ShardInfo {
 	return shard
 }
 
-func (s *sim) acceptLoss(waiter *machine.Process, lost *pb.ShardInfo, b *taken) {
+func (s *sim) acceptLoss(waiter *machine.Process, lost *pb.ShardInfo, open opener) {
 	loss := check.AcceptedLoss{Start: s.witness.Now(), First: lost.First, Last: lost.Last}
 	for done := false; !done; {
 		limit := pick(s, s.elections(0.1, 10), s.elections(5, 40), s.elections(30, 80))
@@ -160,7 +168,8 @@ func (s *sim) acceptLoss(waiter *machine.Process, lost *pb.ShardInfo, b *taken) 
 			limit = progressBound
 		}
 		s.atDesk(waiter, limit, func(ctx context.Context, p *machine.Process, admin *rescue.Admin) {
-			plan, err := admin.Assess(ctx, lost.Id, rescue.BackupIn(backup.InDir(p.Dir(b.disk))))
+			source, safe := open(p)
+			plan, err := admin.Assess(ctx, lost.Id, source)
 			if err != nil || s.calm && !plan.Begun {
 				s.log.Info("no loss is accepted", "error", err)
 				s.returnRoot(err)
@@ -173,7 +182,7 @@ func (s *sim) acceptLoss(waiter *machine.Process, lost *pb.ShardInfo, b *taken) 
 				return
 			}
 			if plan.Part.Current {
-				loss.Safe = b.began
+				loss.Safe = safe
 			}
 			loss.End, loss.Epoch, loss.Index = s.witness.Now(), next.Loss.Epoch, next.Loss.Index
 			for control.ReleaseOf(s.current, next.Id) == nil {

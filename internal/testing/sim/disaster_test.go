@@ -72,6 +72,16 @@ func TestALossIsAccepted(t *testing.T) {
 	}, "rescue: losses accepted", "rescue: losses acknowledged", "rescue: deletions in a node's name")
 }
 
+func TestALossIsAcceptedFromAnArchive(t *testing.T) {
+	disasters(t, func(s *sim) {
+		shapeForALoss(s)
+		s.beingUpgraded = false
+	}, func(s *sim) {
+		s.gap *= time.Duration(pick(s, 1, 3, 10))
+		s.startArchiveRescuer()
+	}, "rescue: losses accepted", "rescue: archives whose time was checked", "archived shards compared")
+}
+
 func TestALossMeetsAChangeOfRootKey(t *testing.T) {
 	disasters(t, func(s *sim) {
 		shapeForALoss(s)

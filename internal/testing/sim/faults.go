@@ -39,6 +39,7 @@ func allFaults() (all []fault) {
 	add("one link filtered", (*sim).filterLink, node, node, anchor, client)
 	add("slow dials", (*sim).slowDials, node, client)
 	add("queue of handshakes", (*sim).queueHandshakes, node)
+	add("overload", (*sim).overload, node, node)
 	add("eager spreading", (*sim).spreadEagerly, node)
 	add("reset", (*sim).reset, node, anchor, client)
 	add("black hole", (*sim).blackHole, node, anchor, client)

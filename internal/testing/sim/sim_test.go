@@ -81,6 +81,7 @@ func TestSeeds(t *testing.T) {
 		"contents read compressed", "compressed contents read plain", "contents read as differences",
 		"anchors that filled themselves", "words given", "anchors' newest disks returned", "fault: anchor twin",
 		"acknowledgements relayed", "reads relayed", "fault: node site lost",
+		"gates closed", "clients called back", "writes that ended at a gate",
 		"tables of heads damaged", "tables of records damaged", "tables of values damaged", "heads compared with records", "records read", "gaps in the records: dropped",
 	} {
 		if count >= 250 && total[rare] == 0 {

@@ -146,6 +146,7 @@ func (s *sim) expect(head ledgerlock.Head) ledgerlock.Head {
 // judge fails the run on an error that no fault of the model explains.
 func (s *sim) judge(c *caller, err error) {
 	s.acknowledge(c, err)
+	s.countHeldWrite(err)
 	if errors.Is(err, ledgerlock.ErrBadProof) || errors.Is(err, ledgerlock.ErrRolledBack) || errors.Is(err, ledgerlock.ErrDenied) ||
 		errors.Is(err, ledgerlock.ErrDropped) && s.retention == 0 && s.keepHistory == 0 {
 		s.failf("%s: %w", c.process.Machine.Name, err)

@@ -29,6 +29,8 @@ type Machine struct {
 	Loss  float64
 	// Lateness is about how long each of its tasks waits for a processor, whenever it is woken.
 	Lateness time.Duration
+	// Behind is how long a node's clients wait to be read, as if a crowd were ahead of them. It needs NewPoller.
+	Behind time.Duration
 
 	world  *World
 	number uint32

@@ -1,4 +1,4 @@
-package scenario
+package machine
 
 import (
 	"context"
@@ -16,7 +16,7 @@ const crowdedTurn = 10 * time.Millisecond
 // each poll is slow and full, and each event waits for a rotation. Needless events of the first connection stand in for the crowd.
 type crowdedPoller struct {
 	transport.Poller
-	server  *server
+	machine *Machine
 	sleep   host.Signal
 	waiting []waitingEvent // The oldest is first.
 	perTurn int            // A poll takes so many events. It is 0 until the loop has a connection.
@@ -27,23 +27,24 @@ type waitingEvent struct {
 	since time.Duration
 }
 
-func (s *server) newPoller(rt host.Runtime, wake host.Signal) (transport.Poller, error) {
+// NewPoller is a transport.NewPoller for a node that falls behind while its machine's Behind is set.
+func (m *Machine) NewPoller(rt host.Runtime, wake host.Signal) (transport.Poller, error) {
 	poller, err := transport.NewGoroutinePoller(rt, wake)
-	return &crowdedPoller{Poller: poller, server: s, sleep: rt.NewSignal()}, err
+	return &crowdedPoller{Poller: poller, machine: m, sleep: rt.NewSignal()}, err
 }
 
 func (p *crowdedPoller) Poll(events []transport.Event) []transport.Event {
-	if p.server.behind == 0 && len(p.waiting) == 0 {
+	if p.machine.Behind == 0 && len(p.waiting) == 0 {
 		return p.Poller.Poll(events)
 	}
 	p.sleep.Wait(context.Background(), crowdedTurn)
-	now := p.server.cluster.Now()
+	now := p.machine.world.Now()
 	for _, e := range p.Poller.Poll(events) {
 		p.waiting, p.perTurn = append(p.waiting, waitingEvent{e, now}), cap(events)
 	}
 	for len(events) < p.perTurn {
 		var next transport.Event
-		if len(p.waiting) > 0 && now-p.waiting[0].since >= p.server.behind {
+		if len(p.waiting) > 0 && now-p.waiting[0].since >= p.machine.Behind {
 			next, p.waiting = p.waiting[0].Event, p.waiting[1:]
 		}
 		events = append(events, next)
@@ -56,8 +57,5 @@ func (p *crowdedPoller) Unread(events []transport.Event) []transport.Event {
 	for _, e := range p.waiting {
 		events = append(events, e.Event)
 	}
-	return slices.Concat(events, make([]transport.Event, p.perTurn*int(p.server.behind/crowdedTurn)))
+	return slices.Concat(events, make([]transport.Event, p.perTurn*int(p.machine.Behind/crowdedTurn)))
 }
-
-// fallBehind makes every node's clients wait so long to be read. 0 ends the overload.
-func (c *cluster) fallBehind(by time.Duration) { each(c.nodes, func(s *server) { s.behind = by }) }
