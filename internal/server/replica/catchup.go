@@ -30,6 +30,8 @@ type catchUp struct {
 	loading  bool   // A goroutine is reading entries back.
 	keeping  bool   // The node's log keeps segments that this member's store no longer needs.
 	keptFor  uint64 // It does so for a follower that has the entries up to this index.
+	// longestHistory is how many entries the history may have while a follower lacks them. It is 0 until one has had to copy.
+	longestHistory uint64
 }
 
 // loadedEntries is the outcome of reading entries back.
@@ -45,8 +47,22 @@ func (c *catchUp) busy() bool { return c.loading }
 // noteWritten takes each write of the member once it is anchored.
 func (c *catchUp) noteWritten(record *wal.Record) { c.history.note(record, &c.decoded) }
 
-// limitHistory bounds the memory that describes the entries before the tail.
-func (c *catchUp) limitHistory() { c.history.limit(c.Sizes.Keep / entryOverhead) }
+// limitHistory bounds the memory that describes the entries before the tail. Beyond its share of the node's,
+// a leader remembers only what an expected follower lacks.
+func (c *catchUp) limitHistory() {
+	base := c.tail.base.Index
+	lacking := base - min(c.slowestExpected(), base)
+	c.history.limit(max(c.historyShare(), min(lacking, c.longestHistory)))
+}
+
+func (c *catchUp) historyShare() uint64 { return uint64(c.Sizes.Keep / entryOverhead) }
+
+// noteCopy says that a follower has been told to copy a store. Its next stall may be as long, and it would then never stay in its group.
+// So each copy lets the history grow longer, up to that of a whole node.
+func (c *catchUp) noteCopy() {
+	const growth, least = 4, 8
+	c.longestHistory = min(growth*max(c.longestHistory, c.historyShare(), least), uint64(DefaultSizes.Keep/entryOverhead))
+}
 
 // loadForFollowers begins to read the next entries for a follower that is waiting for them. It runs in every turn of the member.
 func (c *catchUp) loadForFollowers() {
@@ -109,6 +125,10 @@ func (c *catchUp) slowestHeardWithin(period, earliest time.Duration) uint64 {
 	return slowest
 }
 
+func (c *catchUp) slowestExpected() uint64 {
+	return c.slowestHeardWithin(expectedFor*c.ElectionTimeout, c.joinedAt)
+}
+
 // neededToCatchUp reports whether a follower may need the segments that only this leader keeps for it. A leader waits that long
 // for a follower that is catching up, but not for one that has been silent for awaitedTimeouts.
 func (c *catchUp) neededToCatchUp() bool {
@@ -118,7 +138,7 @@ func (c *catchUp) neededToCatchUp() bool {
 // keepSegments tells the node's log which entries the followers lack, and reports whether that has freed any segments.
 // A disk that has less than another reserve to spare keeps none for them.
 func (c *catchUp) keepSegments() (freed bool) {
-	slowest := c.slowestHeardWithin(expectedFor*c.ElectionTimeout, c.joinedAt)
+	slowest := c.slowestExpected()
 	if disk := c.Log.Disk(); slowest >= c.applied.Load() || disk.Spare() < disk.Reserve {
 		slowest = math.MaxUint64
 	}

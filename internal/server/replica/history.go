@@ -71,8 +71,8 @@ func (h *history) forgetThrough(index uint64) {
 }
 
 // limit forgets all but so many of the entries before the tail.
-func (h *history) limit(entries int) {
-	h.forgetThrough(h.base.Index - min(uint64(entries), h.base.Index))
+func (h *history) limit(entries uint64) {
+	h.forgetThrough(h.base.Index - min(entries, h.base.Index))
 }
 
 // from returns a copy of what describes the entries before the tail, from an index on, that fit in one message.

@@ -16,6 +16,7 @@ import (
 // no vote or acknowledgement leaves the node, or counts on it, before its write is anchored.
 type logWriter struct {
 	*group
+	catchUp interface{ noteCopy() }
 	replica interface {
 		anchoredPromise() *pb.Promise
 		currentPromise() *pb.Promise
@@ -154,6 +155,7 @@ func (w *logWriter) send(message *raftpb.Message) {
 	}
 	w.Send(pb.NodeOf(message.GetTo()), message)
 	if message.GetType() == raftpb.MsgSnap {
+		w.catchUp.noteCopy()
 		w.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure) // Raft then asks again when the follower is back.
 	}
 }
