@@ -93,6 +93,21 @@ func (j *Judge) Of(node uint32, now time.Duration) (_ Condition, reported bool) 
 	return Condition{}, false
 }
 
+// missedFor is how long a peer that has fallen silent counts as just lost, in election time-outs.
+const missedFor = 16
+
+// JustLostPeer reports whether a peer has stopped reporting in the last few seconds.
+func (j *Judge) JustLostPeer(now time.Duration) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, p := range j.peers {
+		if silence := now - max(p.heardAt, p.inboundAt); silence > j.election && silence < missedFor*j.election {
+			return true
+		}
+	}
+	return false
+}
+
 // Unreached lists the nodes to which a peer has lately said that its link is broken. The caller must not change the list.
 func (j *Judge) Unreached(node uint32, now time.Duration) []uint32 {
 	j.mu.Lock()
