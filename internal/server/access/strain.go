@@ -69,8 +69,12 @@ func (s *Clients) strain() transport.Strain {
 	switch {
 	case s.Health.DelaysClients() && !s.peersCrowded.Load():
 		return transport.Slow
+	case transport.Trial("both") && s.Health.JustLostPeer(s.Runtime.Elapsed()):
+		return transport.Unstrained
 	case s.rounds.Overloaded():
 		return transport.Overloaded
+	case transport.Trial("late") && s.Health.JustLostPeer(s.Runtime.Elapsed()):
+		return transport.Unstrained
 	case s.lateness.judge(s.Runtime.Elapsed(), func() time.Duration { return s.Health.Own().Delay }):
 		return transport.Strained
 	}
