@@ -58,6 +58,7 @@ done
 sleep 5 # The load starts after a second, and warms up for another.
 
 victim=$(<"$LOG_DIR/node-2.pid")
+date +%s%3N >"$LOG_DIR/struck"
 case $fault in
 pause)
 	kill -STOP "$victim"

@@ -81,6 +81,7 @@ func (c *conn) heardAt() time.Duration { return time.Duration(c.stream.at.Load()
 // dial connects, and sends the Hello. The caller holds no lock.
 func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, hello *pb.Hello) (*conn, error) {
 	shown, start := p.shown(), p.rt.Elapsed()
+	transport.DialsBegun.Add(1)
 	stream, err := p.network.Dial(ctx, address, pki.Node, timeout)
 	if err != nil {
 		return nil, err
@@ -88,6 +89,8 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 	now := p.rt.Elapsed()
 	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}
 	c.shown = shown
+	transport.DialsEnded.Add(1)
+	transport.DialLongest.Store(max(transport.DialLongest.Load(), int64(now-start)))
 	c.stream.at.Store(int64(now))
 	transport.OnBytes(stream, func() {
 		c.stream.at.Store(int64(p.rt.Elapsed()))

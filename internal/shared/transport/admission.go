@@ -28,7 +28,7 @@ const (
 // Handshakes are a listener's counts. Full and Resumed have succeeded since it began.
 type Handshakes struct{ Waiting, Full, Resumed int64 }
 
-func (l *tlsListener) GiveWay(strain func() Strain) { l.strain = strain }
+func (l *tlsListener) GiveWay(strain func() Strain) { l.strain = strain; traced.Store(l) }
 
 func (l *tlsListener) Handshakes() Handshakes {
 	return Handshakes{l.line.length(), l.full.Load(), l.resumed.Load()}
@@ -129,6 +129,9 @@ type pace struct {
 
 // next returns how long a handshake must wait.
 func (p *pace) next(now time.Time, strain Strain, slots int) time.Duration {
+	if strains[strain].Add(1); Trial("nopace") {
+		return 0
+	}
 	idle := now.Sub(p.filledAt)
 	if idle > paceLull {
 		p.rate = firstRate
