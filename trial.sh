@@ -1,8 +1,9 @@
 #!/bin/bash
 # Usage: trial.sh "FAULT NODES RATE SWITCHES"... Each call runs the next case.
-n=$(cat ${COUNT:=/tmp/trial-count} 2>/dev/null || echo 0); echo $((n+1)) >$COUNT
+: ${COUNT:=/tmp/trial-count}; n=$(cat $COUNT 2>/dev/null || echo 0); echo $((n+1)) >$COUNT
 shift $n || exit 0; [ -n "$1" ] || exit 0
 read -r fault nodes rate sw <<<"$1"
+[ $nodes = 3 ] && export CLIENTS=30000
 export LL_TRIAL=$sw LL_TRACE=$(mktemp -d) NODES=$nodes PARTS=${PARTS:-4} LEDGERLOCK=${LEDGERLOCK:-$PWD/ll}; export LOG_DIR=$LL_TRACE/logs
 benchmarks/failover.sh $fault $rate --duration 9s --fleet --keep --series --interval 500ms >$LL_TRACE/out 2>&1
 echo "$1; per 250ms: nodeCores loadCores dials ok longest waiting strained overl slow"

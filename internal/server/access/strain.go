@@ -69,7 +69,7 @@ func (s *Clients) strain() transport.Strain {
 	switch {
 	case s.Health.DelaysClients() && !s.peersCrowded.Load():
 		return transport.Slow
-	case s.Health.JustLostPeer(s.Runtime.Elapsed(), s.Timeout()):
+	case !transport.Trial("old") && s.Health.JustLostPeer(s.Runtime.Elapsed(), s.Timeout()):
 		// Its failover makes commits late whatever the pace, and those who wait are its clients, with calls under way.
 		return transport.Unstrained
 	case s.rounds.Overloaded():

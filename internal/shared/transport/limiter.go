@@ -34,6 +34,16 @@ type turn struct {
 // If it returns false then so does begin, without a slot.
 func (t *turn) begin(l *limiter, admit func() bool) bool {
 	l.entrance <- struct{}{}
+	if Trial("door") {
+		admitted := admit()
+		if admitted {
+			l.slots <- struct{}{}
+			t.limiter, t.holding = l, true
+		}
+		<-l.entrance
+		runtime.Gosched()
+		return admitted
+	}
 	defer func() { <-l.entrance }()
 	if !admit() {
 		return false
