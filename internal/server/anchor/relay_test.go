@@ -130,10 +130,10 @@ func TestAListenerReplacesConnectionsThatHaveDiedSilently(t *testing.T) {
 // The new map may have taken the replica's promise out of the record.
 func TestNoRelayGoesWithTheRecordOfAnotherMap(t *testing.T) {
 	_, follower, leader := newRelayRig(t)
-	for _, text := range []string{"first", "second", "queued"} {
+	for _, text := range []string{"first", "second", "third", "fourth", "queued"} {
 		follower.relay(text)
 	}
 	follower.set.Store(&pb.Record{MapVersion: 1}, nil, relayOf("beside"))
 	follower.set.Store(&pb.Record{MapVersion: 1}, nil, relayOf("later"))
-	leader.hasTaken("first second later")
+	leader.hasTaken("first second third fourth later")
 }

@@ -165,9 +165,13 @@ func (s *Set) lacksRecord(l *link) bool {
 	return l.conn != nil && l.listed() && l.sent < s.record.Version.Counter
 }
 
+// recordsUnderWay is how many records a near anchor may owe an answer for. A record takes two to three times as long as a sync
+// of the log, so with fewer the newest would often wait to be sent. journal/shorter-waits.md has the measurements.
+const recordsUnderWay = 4
+
 // write sends the newest record and confirmation, if they are due. A slow anchor skips those that come while it has no room.
 func (s *Set) write(l *link) {
-	if s.lacksRecord(l) && s.hasRoom(l.writesOwed(), 2, l.sentAt) && s.due(l) {
+	if s.lacksRecord(l) && s.hasRoom(l.writesOwed(), recordsUnderWay, l.sentAt) && s.due(l) {
 		relays := s.recordRelays.after(l.sent)
 		l.sent, l.sentAt = s.record.Version.Counter, s.Runtime.Elapsed()
 		l.delay.sent(l.sent, l.sentAt)
