@@ -16,10 +16,13 @@ import (
 // batchesUnderWay is how many entries may wait to be committed, or rounds of reads to be answered, before calls gather.
 // Over a distance it allows for followers that can't relay, and so take two round trips.
 func (p *proposer) batchesUnderWay() int {
-	if p.Log.Distance() == 0 {
-		return maxUncommitted
+	switch {
+	case p.Log.Distance() > 0:
+		return maxUncommitted + 2*anchor.BatchesPerTrip
+	case p.Log.Pace.Round() == 0: // The node has processor time to spare, and one more batch shortens the wait.
+		return maxUncommitted + 1
 	}
-	return maxUncommitted + 2*anchor.BatchesPerTrip
+	return maxUncommitted
 }
 
 // batchSpacing is the least time from one entry, or one round of reads, to the next.
