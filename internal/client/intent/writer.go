@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"io"
 	"io/fs"
 	"slices"
@@ -174,6 +175,7 @@ func (d *Directory) describe(err error) error {
 
 // flush writes the queue, and answers those who wait for it.
 func (d *Directory) flush(withHeads bool) error {
+	defer trial.Since("intent", time.Now())
 	wasSound := !d.log.failed
 	savers, batch, err := d.writeQueue(withHeads)
 	if errors.Is(err, fs.ErrNotExist) && d.log.rewrite == nil {

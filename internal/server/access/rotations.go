@@ -1,6 +1,7 @@
 package access
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"sync/atomic"
 	"time"
 
@@ -79,6 +80,7 @@ func (s *Clients) dueIn(generation uint64) int64 {
 func (s *Clients) AnnounceRotations() {
 	var last uint64
 	for s.rotated.Wait(s.Ctx, host.Forever) && s.Ctx.Err() == nil {
+		trial.Note("rotate", 50*time.Millisecond)
 		next := last + 1
 		last = s.generation.Load()
 		s.announceWithin((*Client).tellRotation, func() time.Duration {

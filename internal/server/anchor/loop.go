@@ -3,6 +3,7 @@ package anchor
 import (
 	"errors"
 	"fmt"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"slices"
 	"time"
 
@@ -145,6 +146,7 @@ func (s *server) turn(chores []*chore, began time.Duration) error {
 		return err
 	}
 	held := s.Runtime.Elapsed() - began
+	trial.Note("anchor", held)
 	for _, r := range s.requests {
 		s.passOn(r)
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -115,6 +116,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		l.mu.Unlock()
 		took := l.rt.Elapsed() - started
 		l.Syncs.Observe(took)
+		trial.Note("sync", took)
 		if rest := l.Pace.SyncRest(took); rest > 0 {
 			host.Sleep(ctx, l.rt, rest)
 		}
@@ -155,6 +157,8 @@ func (l *Log) release() {
 			l.worstWrite = max(l.worstWrite, l.lastWrite)
 		}
 		l.Durable.Observe(now - w.submitted)
+		trial.Note("durable", now-w.submitted)
+		trial.Note("logwait", w.syncBegan-w.submitted)
 		w.Done(w)
 		n++
 	}

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"cmp"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"slices"
 	"sync"
 	"time"
@@ -168,4 +169,5 @@ func (l *loop) endTurn() {
 	took := l.Runtime.Elapsed() - l.now
 	l.Pace.NoteTurn(min(took, l.lastTurn))
 	l.lastTurn = took
+	trial.Note("loop", took)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/background"
@@ -89,6 +90,7 @@ func (m *member) inBackground(write func() error) {
 	m.Runtime.Go(func() {
 		began := m.Runtime.Elapsed()
 		err := m.tidy(write)
+		trial.Note("ckpt", m.Runtime.Elapsed()-began)
 		m.inbox.Put(event{checkpointed: &checkpoint{err, m.Runtime.Elapsed() - began}})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -113,6 +114,7 @@ func openDB(c Config) (*db, error) {
 		FormatMajorVersion: pebblefs.FormatVersion,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,
+			CompactionEnd:   func(i pebble.CompactionInfo) { trial.Note("compact", i.TotalDuration) },
 			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // Whoever was reading gets the error.
 		},
 		// Pebble must never make a write wait: on a full disk it would wait for ever. write does the waiting.
