@@ -3,8 +3,8 @@
 A job that begins with ! is a shell command."""
 import re, json, os, statistics as st, subprocess, sys, tempfile, time, glob, shutil
 root = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
-def cpu(pid):
-    try: return sum(int(open(f).read().split()[0]) for f in glob.glob(f'/proc/{pid}/task/*/schedstat')) / 1e3
+def cpu(pid, field=0):
+    try: return sum(int(open(f).read().split()[field]) for f in glob.glob(f'/proc/{pid}/task/*/schedstat')) / 1e3
     except OSError: return 0
 def cores(spec):
     a, b = map(int, spec.split('-')); rows = [list(map(int, l.split()[1:])) for l in open('/proc/stat').readlines()[1+a:2+b]]
@@ -14,27 +14,29 @@ for job in sys.argv[1:]:
     job = job.strip()
     if job[0] == '!': subprocess.run(job[1:], shell=True); continue
     rate, secs, x, *rest = job.split(); rate, secs = int(rate), int(secs)
-    flags = [f for f in rest if f.startswith('--') and f not in ('--few', '--perf', '--brief')] + ([] if '--few' in rest else ['--fleet']); phases = [f for f in rest if not f.startswith('--')]
+    flags = [f for f in rest if f.startswith('--') and f not in ('--few', '--perf', '--trace', '--brief')] + ([] if '--few' in rest else ['--fleet']); phases = [f for f in rest if not f.startswith('--')]
     d = tempfile.mkdtemp(dir='/dev/shm'); x, _, even = x.partition('/')
     env = dict(os.environ, LEDGERLOCK=root+'/trials/ll.sh', LOG_DIR=d, X_EVENTS=d+'/events', X=('slow=15,' if rate > 50000 else '')+x, X_EVEN=even, X_FILE=d+'/x'); env.setdefault('LL', root+'/ll')
     for s in x.split(','):
         if s[0].isupper(): env[s.split('=')[0]] = s.split('=', 1)[1]
     p = subprocess.Popen([root+'/benchmarks/ledgerlock.sh', str(rate), '--keep', '--json', '--duration', f'{secs}s', '--interval', '250ms' if phases else '100ms'] + flags, env=env, stdout=open(d+'/out', 'w'), stderr=open(d+'/err', 'w'))
-    samples, loads, disks, ready = {}, {}, {}, 0
+    samples, loads, disks, queued, ready = {}, {}, {}, {}, 0
     while p.poll() is None:
         t = int(time.time()+.05)+1; time.sleep(max(t-.04-time.time(), 0))
         if phases: open(d+'/x', 'w').write(phases[t % len(phases)])
         time.sleep(max(t-time.time(), 0))
         loads[t] = cores(env.get('LOAD_CPUS', '12-31')); disks[t] = disk()
         samples[t] = [cpu(open(f).read().strip()) for f in sorted(glob.glob(d+'/*.pid'))] + list(cores(env.get('SERVER_CPUS', '0-11')))
+        queued[t] = sum(cpu(open(f).read().strip(), 1) for f in glob.glob(d+'/*.pid'))
         parts = glob.glob(d+'/part*.log'); ready += '--few' in rest or bool(parts) and all('\nready' in open(f).read() for f in parts)
+        if ready == 4 and '--trace' in rest: open(d+'/x.trace', 'w'); open(d+'/x.pprof', 'w')
         if ready == 5 and '--perf' in rest: subprocess.Popen(f"perf record -q -F 1000 -g -C {env.get('SERVER_CPUS', '0-11')} -o {root}/trials/perf.data sleep 5", shell=True)
     try: r = json.load(open(d+'/out'))
     except ValueError: print(job, 'FAILED', open(d+'/err').read()[-300:]); continue
     start = float(subprocess.check_output(['date', '-d', r['from'], '+%s.%N'])); ts = range(int(start)+1, int(start+secs))
     used = [(b-a)/len(ts) for a, b in zip(samples[ts[0]], samples[ts[-1]+1])]; done = r['per_s']
     print(f"{rate} {x}/{even}: {done:.0f}/s {r['p50_ms']:.2f};{r['p99_ms']:.1f} {r['server_cpu_us_per_commit']}us {r['server']['memory_bytes']>>20}M load {r['load']['cores']:.1f} wrong {r['wrong']}",
-          f"anch {sum(used[:3])/done:.1f} nodes", *[f'{u/done:.2f}' for u in used[3:-2][:4]], f'idle {used[-2]:.1f} steal {used[-1]:.2f} {(disks[ts[-1]+1]-disks[ts[0]])/len(ts):.0f}MB/s')
+          f"anch {sum(used[:3])/done:.1f} nodes", *[f'{u/done:.2f}' for u in used[3:-2][:4]], f'runq {(queued[ts[-1]+1]-queued[ts[0]])/len(ts)/1e6:.1f} idle {used[-2]:.1f} steal {used[-1]:.2f} {(disks[ts[-1]+1]-disks[ts[0]])/len(ts):.0f}MB/s')
     lines = list(map(str.split, open(d+'/events')))
     def stages(some):
         sums = {}
@@ -61,5 +63,5 @@ for job in sys.argv[1:]:
         mine = [i for i in iv if int(start+i['at_s']) == int(start+i['at_s']+.25) and int(start+i['at_s']) % len(phases) == n]
         own = [t for t in ts if t % len(phases) == n]
         us = st.median(sum(samples[t+1][:-2])-sum(samples[t][:-2]) for t in own)/rate
-        print(f"  {phase}: {st.median(i['p50_ms'] for i in mine):.2f};{st.median(i['p99_ms'] for i in mine):.1f};{max(i['p99_ms'] for i in mine):.0f} {us:.1f}us", stages(own) if 'STAGES' in env else '')
+        print(f"  {phase}: {st.median(i['p50_ms'] for i in mine):.2f};{st.median(i['p99_ms'] for i in mine):.1f};{st.mean(i['p99_ms'] for i in mine):.1f} {us:.1f}us", stages(own) if 'STAGES' in env else '')
     sys.stdout.flush(); shutil.rmtree(d); subprocess.run(['sync', '-f', env.get('TMPDIR', '/tmp')])

@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"hash/crc32"
 	"io/fs"
+	"os"
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -28,7 +30,9 @@ const slotReserve = 256 << 10
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type disk struct {
-	slots [2]host.File
+	slots  [2]host.File
+	direct [3][2]*os.File
+	buffer []byte
 	// inPlace is set for a file once it has been made ready for writes that need no new space.
 	inPlace [2]bool
 	state   *pb.AnchorState
@@ -118,7 +122,20 @@ func (d *disk) save() error {
 		host.KeepInPlace(d.slots[i], slotReserve)
 		d.inPlace[i] = true
 	}
-	if _, err := d.slots[i].WriteAt(encodeState(d.state), 0); err != nil {
+	if mode := trial.Get("direct"); mode > 0 {
+		if d.direct[mode][i] == nil {
+			d.direct[mode][i], _ = os.OpenFile(d.slots[i].(interface{ Name() string }).Name(), os.O_RDWR|0x4000|int(mode-1)*0x1000, 0)
+			d.buffer = host.Blocks(64 << 10)
+		}
+		n := copy(d.buffer, encodeState(d.state))
+		if _, err := d.direct[mode][i].WriteAt(d.buffer[:(n+4095)&^4095], 0); err != nil {
+			return err
+		}
+		if mode == 2 {
+			d.durable.Store(d.state.Sequence)
+			return nil
+		}
+	} else if _, err := d.slots[i].WriteAt(encodeState(d.state), 0); err != nil {
 		return err
 	}
 	if err := d.slots[i].Sync(); err != nil {

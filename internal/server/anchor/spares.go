@@ -3,6 +3,7 @@ package anchor
 import (
 	"cmp"
 	"context"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"math"
 	"slices"
 	"time"
@@ -80,7 +81,7 @@ func (s *Set) chooseMajority() {
 	}
 	slices.SortStableFunc(s.ranked, func(a, b *link) int { return cmp.Compare(cost(a), cost(b)) })
 	for i, l := range s.ranked {
-		l.spare = i >= s.majority() && s.Distance() == 0
+		l.spare = i >= s.majority() && s.Distance() == 0 && trial.Get("all") == 0
 	}
 	s.hedgeWait = min(max(2*s.ranked[s.majority()-1].delay.usual, minHedgeWait), maxHedgeWait)
 	if s.anchored+1 == s.record.Version.Counter {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -119,6 +120,9 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 		trial.Note("sync", took)
 		if rest := l.Pace.SyncRest(took); rest > 0 {
 			host.Sleep(ctx, l.rt, rest)
+		}
+		if trial.Get("yield") > 0 {
+			runtime.Gosched()
 		}
 		clear(records)
 	}

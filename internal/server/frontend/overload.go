@@ -2,7 +2,9 @@ package frontend
 
 import (
 	"cmp"
+	"context"
 	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
+	"runtime/trace"
 	"slices"
 	"sync"
 	"time"
@@ -170,4 +172,7 @@ func (l *loop) endTurn() {
 	l.Pace.NoteTurn(min(took, l.lastTurn))
 	l.lastTurn = took
 	trial.Note("loop", took)
+	if took > 12*time.Millisecond {
+		trace.Logf(context.Background(), "turn", "%d %d %d", took, l.work, len(l.events))
+	}
 }

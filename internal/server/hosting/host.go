@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -296,7 +297,7 @@ func (h *Host) start(rep *hosted, opening error) {
 
 func (h *Host) share() replica.Sizes {
 	shares := int(h.shares.Load())
-	checkpoint := min(int64(h.Sizes.Checkpoint), max(h.Log.Disk().Batch(), host.BlockSize))
+	checkpoint := min(int64(h.Sizes.Checkpoint*max(1, trial.Get("ckpt"))), max(h.Log.Disk().Batch(), host.BlockSize))
 	return replica.Sizes{Checkpoint: int(checkpoint) / shares, Keep: h.Sizes.Keep / shares}
 }
 

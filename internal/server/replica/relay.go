@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,7 +18,7 @@ import (
 // Over a distance it allows for followers that can't relay, and so take two round trips.
 func (m *member) batchesUnderWay() int {
 	if m.Log.Distance() == 0 {
-		return maxUncommitted
+		return max(maxUncommitted, trial.Get("entries"))
 	}
 	return maxUncommitted + 2*anchor.BatchesPerTrip
 }

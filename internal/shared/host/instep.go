@@ -1,6 +1,9 @@
 package host
 
-import "time"
+import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
+	"time"
+)
 
 // A node is crowded if its machine has at least two nodes for each core. Its time then goes to wake-ups, system calls and syncs,
 // and hardly at all to its requests. Longer rounds would save those, but a commit waits for up to a round at each stage.
@@ -20,10 +23,20 @@ const (
 func (p *Pace) InStep() bool { return p.Round() == steppedRound }
 
 // ReadRest is how long an event loop waits for its next round, after one that has taken some time.
-func (p *Pace) ReadRest(took time.Duration) time.Duration { return p.rest(took, 0) }
+func (p *Pace) ReadRest(took time.Duration) time.Duration {
+	if r := trial.Get("read"); r > 0 {
+		return time.Duration(r)*time.Millisecond - took
+	}
+	return p.rest(took, 0)
+}
 
 // SyncRest is how long the log waits for its next round, after one that has taken some time.
-func (p *Pace) SyncRest(took time.Duration) time.Duration { return p.rest(took, syncPhase) }
+func (p *Pace) SyncRest(took time.Duration) time.Duration {
+	if r := trial.Get("sync"); r > 0 {
+		return time.Duration(r)*time.Millisecond - took
+	}
+	return p.rest(took, syncPhase)
+}
 
 func (p *Pace) rest(took, phase time.Duration) time.Duration {
 	if round := p.Round(); round != steppedRound || took >= round {

@@ -60,7 +60,7 @@ type Conn struct {
 	length   [FrameHeader]byte
 	canDelay bool          // The connection carries requests, which can wait a moment. Every commit waits for the other kinds.
 	yields   atomic.Bool   // YieldBeforeWrites has been called.
-	wroteAt  time.Duration // Only flush uses this.
+	wroteAt  time.Duration // Only whoever writes uses this.
 	member   membership
 	progress
 
@@ -95,13 +95,14 @@ func (c *Conn) Send(m Outgoing) { c.SendAfter(m, 0) }
 func (c *Conn) SendAfter(m Outgoing, gap time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.startFrame(gap) {
+	if c.startFrame() {
 		*c.queued = AppendFrame(*c.queued, m, 0)
+		c.endFrame(gap)
 	}
 }
 
-// startFrame reports whether a frame may be added to the queue, and sees to it that it will be written. The caller holds the lock.
-func (c *Conn) startFrame(gap time.Duration) bool {
+// startFrame reports whether a frame may be added to the queue. The caller holds the lock.
+func (c *Conn) startFrame() bool {
 	if c.err != nil {
 		return false
 	}
@@ -112,11 +113,15 @@ func (c *Conn) startFrame(gap time.Duration) bool {
 		c.closeLocked(errBacklog)
 		return false
 	}
-	if c.gap = gap; !c.writing {
+	return true
+}
+
+// endFrame sees to it that the queue will be written. The caller holds the lock.
+func (c *Conn) endFrame(gap time.Duration) {
+	if c.gap = gap; !c.writing && !c.writeDirectly() {
 		c.writing = true
 		c.rt.Go(c.flush)
 	}
-	return true
 }
 
 // requestBuffers are apart from the far larger ones of Raft and transfers, or each would have to grow to that size.
@@ -129,6 +134,11 @@ func (c *Conn) buffers() *sync.Pool {
 	return &buffers
 }
 
+func (c *Conn) reuse(queue *[]byte) {
+	*queue = (*queue)[:0]
+	c.buffers().Put(queue)
+}
+
 func (c *Conn) flush() {
 	if c.canDelay || c.yields.Load() {
 		runtime.Gosched() // On a busy machine, this lets the goroutines that are ready add their frames.
@@ -138,8 +148,7 @@ func (c *Conn) flush() {
 		if err := c.write(*batch, spliced); err != nil {
 			c.CloseWith(err)
 		}
-		*batch = (*batch)[:0]
-		c.buffers().Put(batch)
+		c.reuse(batch)
 		c.gather()
 	}
 }

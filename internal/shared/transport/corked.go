@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"io"
 	"net"
 	"sync"
@@ -44,7 +45,7 @@ func (c *corked) Write(p []byte) (int, error) {
 	if c.gathered == nil {
 		return c.Conn.Write(p)
 	}
-	if *c.gathered = append(*c.gathered, p...); len(*c.gathered) < maxWrite {
+	if *c.gathered = append(*c.gathered, p...); len(*c.gathered) < max(maxWrite, trial.Get("gather")<<10) {
 		return len(p), nil
 	}
 	return len(p), c.sendGathered()

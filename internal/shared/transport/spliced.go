@@ -24,7 +24,7 @@ type splice struct {
 func (c *Conn) SendParts(parts ...[]byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.startFrame(0) {
+	if !c.startFrame() {
 		return
 	}
 	size := 0
@@ -40,15 +40,21 @@ func (c *Conn) SendParts(parts ...[]byte) {
 		}
 	}
 	*c.queued = queued
+	c.endFrame(0)
+}
+
+// appendParts appends the parts of a queue and its splices, in order.
+func appendParts(parts [][]byte, queue []byte, spliced []splice) [][]byte {
+	from := 0
+	for _, next := range spliced {
+		parts, from = append(parts, queue[from:next.at], next.bytes), next.at
+	}
+	return append(parts, queue[from:])
 }
 
 // write sends a queue with its splices.
 func (c *Conn) write(queue []byte, spliced []splice) error {
-	parts, from := make([][]byte, 0, 8), 0
-	for _, next := range spliced {
-		parts, from = append(parts, queue[from:next.at], next.bytes), next.at
-	}
-	parts = append(parts, queue[from:])
+	parts := appendParts(make([][]byte, 0, 8), queue, spliced)
 	if stream, ok := c.stream.(*tlsStream); ok {
 		return stream.writeParts(parts, c.moved)
 	}

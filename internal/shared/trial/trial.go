@@ -4,6 +4,9 @@ package trial
 import (
 	"fmt"
 	"os"
+	"runtime"
+	"runtime/pprof"
+	"runtime/trace"
 	"strconv"
 	"strings"
 	"sync"
@@ -56,6 +59,21 @@ func init() {
 				time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 				b, _ := os.ReadFile(f)
 				set(string(b))
+				if len(os.Args) > 2 && os.Args[1] == "serve" && strings.Contains(os.Args[2], "node-") {
+					if p := Get("p"); p > 0 {
+						runtime.GOMAXPROCS(p)
+					}
+					if strings.HasSuffix(os.Args[2], "node-2") && os.Remove(f+".trace") == nil {
+						out, _ := os.Create("/dev/shm/trial.trace")
+						trace.Start(out)
+						time.AfterFunc(8*time.Second, trace.Stop)
+					}
+					if strings.HasSuffix(os.Args[2], "node-3") && os.Remove(f+".pprof") == nil {
+						out, _ := os.Create("/dev/shm/trial.pprof")
+						pprof.StartCPUProfile(out)
+						time.AfterFunc(8*time.Second, pprof.StopCPUProfile)
+					}
+				}
 				mu.Lock()
 				old := sums
 				sums = map[string][2]int64{}
