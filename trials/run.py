@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """run.py 'RATE SECONDS SWITCHES[/EVEN_NODES] [PHASE...] [--flag...]'... measures trial switches. Phases take turns, a second each.
 A job that begins with ! is a shell command."""
-import re, json, os, statistics as st, subprocess, sys, tempfile, time, glob, shutil
+import hashlib, math, threading, re, json, os, statistics as st, subprocess, sys, tempfile, time, glob, shutil
 root = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
 def cpu(pid, field=0):
     try: return sum(int(open(f).read().split()[field]) for f in glob.glob(f'/proc/{pid}/task/*/schedstat')) / 1e3
@@ -10,17 +10,32 @@ def cores(spec):
     a, b = map(int, spec.split('-')); rows = [list(map(int, l.split()[1:])) for l in open('/proc/stat').readlines()[1+a:2+b]]
     return sum(r[3]+r[4] for r in rows)/100, sum(r[7] for r in rows)/100
 def disk(): return int(open('/sys/block/vda/stat').read().split()[6])*512/1e6
+def effects(rows, k):
+    # A robust fit to the changes from slot to slot, so that a drifting host cancels out.
+    pairs = [([y-x for x, y in zip(a[0], b[0])], 100*math.log(max(b[k], .1)/max(a[k], .1))) for a, b in zip(rows, rows[1:])]; beta = [0.]*len(rows[0][0])
+    for _ in range(20):
+        for j in range(len(beta)):
+            left = [y-sum(u*v for u, v in zip(x, beta)) for x, y in pairs]; spread = 1.5*st.median(map(abs, left))
+            beta[j] += sum(x[j]*max(min(e, 1.3*spread), -1.3*spread) for (x, _), e in zip(pairs, left))/max(sum(x[j]**2 for x, _ in pairs), 1)
+    return beta, 1.3*spread/math.sqrt(len(pairs)/2)
 for job in sys.argv[1:]:
     job = job.strip()
     if job[0] == '!': subprocess.run(job[1:], shell=True); continue
     rate, secs, x, *rest = job.split(); rate, secs = int(rate), int(secs)
-    flags = [f for f in rest if f.startswith('--') and f not in ('--few', '--perf', '--trace', '--brief')] + ([] if '--few' in rest else ['--fleet']); phases = [f for f in rest if not f.startswith('--')]
+    flags = [f for f in rest if f.startswith('--') and f not in ('--few', '--perf', '--trace', '--series', '--brief')] + ([] if '--few' in rest else ['--fleet']); phases = [f for f in rest if not f.startswith('--')]
     d = tempfile.mkdtemp(dir='/dev/shm'); x, _, even = x.partition('/')
     env = dict(os.environ, LEDGERLOCK=root+'/trials/ll.sh', LOG_DIR=d, X_EVENTS=d+'/events', X=('slow=15,' if rate > 50000 else '')+x, X_EVEN=even, X_FILE=d+'/x'); env.setdefault('LL', root+'/ll')
     for s in x.split(','):
         if s[0].isupper(): env[s.split('=')[0]] = s.split('=', 1)[1]
-    p = subprocess.Popen([root+'/benchmarks/ledgerlock.sh', str(rate), '--keep', '--json', '--duration', f'{secs}s', '--interval', '250ms' if phases else '100ms'] + flags, env=env, stdout=open(d+'/out', 'w'), stderr=open(d+'/err', 'w'))
+    vary = []
+    if 'slot=' in x: vary, phases, slot = phases, [], int(re.search(r'slot=(\d+)', x)[1])/1e3; env['X_VARY'] = ' '.join(vary)
+    p = subprocess.Popen([root+'/benchmarks/ledgerlock.sh', str(rate), '--keep', '--json', '--duration', f'{secs}s', '--interval', '50ms' if vary else '250ms' if phases else '100ms'] + flags, env=env, stdout=open(d+'/out', 'w'), stderr=open(d+'/err', 'w'))
     samples, loads, disks, queued, ready = {}, {}, {}, {}, 0
+    fine = {}
+    def meter():
+        while p.poll() is None:
+            n = int(time.time()/slot)+1; time.sleep(max(n*slot-time.time(), 0)); fine[n] = sum(cpu(open(f).read().strip()) for f in glob.glob(d+'/*.pid')), time.time()
+    if vary: (metering := threading.Thread(target=meter)).start()
     while p.poll() is None:
         t = int(time.time()+.05)+1; time.sleep(max(t-.04-time.time(), 0))
         if phases: open(d+'/x', 'w').write(phases[t % len(phases)])
@@ -30,7 +45,8 @@ for job in sys.argv[1:]:
         queued[t] = sum(cpu(open(f).read().strip(), 1) for f in glob.glob(d+'/*.pid'))
         parts = glob.glob(d+'/part*.log'); ready += '--few' in rest or bool(parts) and all('\nready' in open(f).read() for f in parts)
         if ready == 4 and '--trace' in rest: open(d+'/x.trace', 'w'); open(d+'/x.pprof', 'w')
-        if ready == 5 and '--perf' in rest: subprocess.Popen(f"perf record -q -F 1000 -g -C {env.get('SERVER_CPUS', '0-11')} -o {root}/trials/perf.data sleep 5", shell=True)
+        if ready == 8 and '--perf' in rest: subprocess.Popen(f"perf record -q -F 1000 -g -C {env.get('SERVER_CPUS', '0-11')} -o {root}/trials/perf.data sleep 5", shell=True)
+    if vary: metering.join()
     try: r = json.load(open(d+'/out'))
     except ValueError: print(job, 'FAILED', open(d+'/err').read()[-300:]); continue
     start = float(subprocess.check_output(['date', '-d', r['from'], '+%s.%N'])); ts = range(int(start)+1, int(start+secs))
@@ -44,7 +60,19 @@ for job in sys.argv[1:]:
         return ' '.join(f'{k} {n/len(some):.0f}x{ns/n/1e6:.2f}' for k, (n, ns) in sorted(sums.items()) if k != 'rotate')
     iv = r['intervals']
     if '--brief' not in rest: print('  ', stages(ts))
-    if not phases: print('   worst', *[f"{max(i['p99_ms'] for i in iv[k:k+10]):.0f}" for k in range(0, len(iv), 10)])
+    if vary:
+        rows = []
+        for n in range(int((start+2)/slot), int((start+secs)/slot)):
+            whole = [i for i in iv if n*slot <= start+i['at_s']+.025 < (n+1)*slot]; mine = [i for i in whole if n*slot+.01 <= start+i['at_s'] <= (n+1)*slot-.05]
+            rows.append(([b & 1 for b in hashlib.sha256(str(n).encode()).digest()[:len(vary)]], st.median(i['p50_ms'] for i in mine), st.median(i['p99_ms'] for i in mine), (fine[n+1][0]-fine[n][0])/(fine[n+1][1]-fine[n][1])/rate if n in fine and n+1 in fine else r['server_cpu_us_per_commit']))
+        fits = [effects(rows, k) for k in (1, 2, 3)]
+        print('  usual', *[f'{st.median(r[k] for r in rows):.2f}' for k in (1, 2, 3)], 'error', *[f'{f[1]:.1f}%' for f in fits])
+        for n, name in enumerate(vary): print(f'  {name}:', *[f'{f[0][n]:+.1f}%' for f in fits])
+        rest.append('--brief')
+    elif '--series' in rest:
+        for k in '_notice', '_prepare', '_keys': print('  ', k, *[sum(int(l[2]) for l in lines if len(l) == 4 and l[0] == k and int(l[1]) == t)//1000 for t in range(ts[0]-2, ts[-1])])
+        print('   us', *[f'{(sum(samples[t+1][:-2])-sum(samples[t][:-2]))/rate:.0f}' for t in range(ts[0]-2, ts[-1])])
+    if not phases and not vary: print('   worst', *[f"{max(i['p99_ms'] for i in iv[k:k+10]):.0f}" for k in range(0, len(iv), 10)])
     if not phases and '--brief' not in rest:
         ev = [(l[0], int(l[1])/1e3, int(l[2])) for l in lines if len(l) == 3 and l[0] not in ('durable', 'logwait') and l[0][0] != '_']
         for f in glob.glob(d+'/node*.log')+glob.glob(d+'/part*.log')+[d+'/err']:

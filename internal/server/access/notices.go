@@ -1,6 +1,7 @@
 package access
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -34,8 +35,18 @@ func (s *Clients) announce(tell func(*Client) (sent bool)) {
 func (s *Clients) announceWithin(tell func(*Client) (sent bool), leisure func() time.Duration) {
 	owners := s.Conns.Owners()
 	left := burstFor(len(owners), leisure())
-	for _, owner := range owners {
+	began, sent := s.Runtime.Elapsed(), 0
+	for i, owner := range owners {
 		if !tell(owner.(*Client)) {
+			continue
+		}
+		trial.Note("_notice", 0)
+		if trial.Get("late") > 0 {
+			passed := float64(s.Runtime.Elapsed()-began) / float64(leisure())
+			if sent++; sent >= mostBurst || sent >= 2 && float64(i) >= passed*passed*float64(len(owners)) {
+				s.Sleep(burstPause)
+				sent = 0
+			}
 			continue
 		}
 		if left--; left == 0 {

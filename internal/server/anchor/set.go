@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"slices"
 	"sync"
 	"time"
@@ -167,7 +168,7 @@ func (s *Set) lacksRecord(l *link) bool {
 
 // write sends the newest record and confirmation, if they are due. A slow anchor skips those that come while it has no room.
 func (s *Set) write(l *link) {
-	if s.lacksRecord(l) && s.hasRoom(l.writesOwed(), 2, l.sentAt) && s.due(l) {
+	if s.lacksRecord(l) && s.hasRoom(l.writesOwed(), max(2, trial.Get("owed")), l.sentAt) && s.due(l) {
 		relays := s.recordRelays.after(l.sent)
 		l.sent, l.sentAt = s.record.Version.Counter, s.Runtime.Elapsed()
 		l.delay.sent(l.sent, l.sentAt)

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 	"slices"
 	"time"
 
@@ -144,6 +145,7 @@ func (s *Set) keyDeadline() time.Duration { return 3*s.period() + time.Minute }
 // prepare answers a Prepare, or a commit that needs new wraps. It leaves what is not in memory to the disk's readers.
 func (g *Shard) prepare(c *frontend.Call) {
 	l, rewrap := g.ledger.Load(), c.Request.GetCommit() != nil
+	trial.Note("_prepare", 0)
 	answer := func() {
 		if err := l.Hint(c.Request, &c.Result); err != nil {
 			g.ReadFailed(c, err)

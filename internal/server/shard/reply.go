@@ -5,6 +5,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
 )
 
 // Complete makes the reply for a call's result, and returns false if it has taken the call over instead.
@@ -37,6 +38,7 @@ func (s *Set) replyTo(c *frontend.Call) {
 	}
 	reply.Turn = (result.Statement.Kind == proof.Refusal || request.TurnToken != 0) && s.turns.HasLine(request.Object)
 	if lacksKeys {
+		trial.Note("_keys", 0)
 		reply.Keys = result.Shard.Keys(request.Object, s.Clock.Now())
 		reply.Keys.PeriodMs = s.Map().Settings.RotateEveryMs
 	}

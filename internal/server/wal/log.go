@@ -7,6 +7,8 @@ package wal
 
 import (
 	"errors"
+	"github.com/ledgerlock/ledgerlock/internal/shared/trial"
+	"golang.org/x/sys/unix"
 	"maps"
 	"slices"
 	"sync"
@@ -85,10 +87,13 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 		return err
 	}
 	data = l.fillUnit(data)
-	if _, err := l.file.WriteAt(data, l.next.Offset); err != nil {
+	if trial.Get("dsync") > 0 {
+		if _, err := unix.Pwritev2(int(l.file.(interface{ Fd() uintptr }).Fd()), [][]byte{data}, l.next.Offset, unix.RWF_DSYNC); err != nil {
+			return err
+		}
+	} else if _, err := l.file.WriteAt(data, l.next.Offset); err != nil {
 		return err
-	}
-	if err := l.file.Sync(); err != nil {
+	} else if err := l.file.Sync(); err != nil {
 		return err
 	}
 	l.next, l.room = l.next.Plus(len(data)), l.room-len(data)

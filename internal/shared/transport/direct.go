@@ -23,7 +23,7 @@ func (c *Conn) writeDirectly() bool {
 		return false
 	}
 	size, last := len(*c.queued)+c.splices.size, c.wroteAt
-	if c.wroteAt = c.rt.Elapsed(); c.wroteAt-last < directGap || size > maxDirect || !stream.raw.corkAtOnce() {
+	if c.wroteAt = c.rt.Elapsed(); c.wroteAt-last < directGap && c.canDelay || size > maxDirect || !stream.raw.corkAtOnce() {
 		return false
 	}
 	queue, spliced := c.queued, c.splices.list

@@ -2,6 +2,7 @@
 package trial
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"runtime"
@@ -53,12 +54,32 @@ func set(s string) {
 
 func init() {
 	set("")
+	// Each of the switches in X_VARY is on in a random half of the slots, the same in all processes.
+	vary := strings.Fields(os.Getenv("X_VARY"))
+	if slot := time.Duration(Get("slot")) * time.Millisecond; len(vary) > 0 {
+		go func() {
+			for {
+				time.Sleep(time.Until(time.Now().Truncate(slot).Add(slot)))
+				bits, on := sha256.Sum256(fmt.Append(nil, time.Now().UnixNano()/int64(slot))), ""
+				for i, s := range vary {
+					if bits[i]&1 == 1 {
+						on += " " + s
+					}
+				}
+				if set(on); Get("p") > 0 && len(os.Args) > 2 && strings.Contains(os.Args[2], "node-") {
+					runtime.GOMAXPROCS(Get("p"))
+				}
+			}
+		}()
+	}
 	if f := os.Getenv("X_FILE"); f != "" {
 		go func() {
 			for {
 				time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 				b, _ := os.ReadFile(f)
-				set(string(b))
+				if len(vary) == 0 {
+					set(string(b))
+				}
 				if len(os.Args) > 2 && os.Args[1] == "serve" && strings.Contains(os.Args[2], "node-") {
 					if p := Get("p"); p > 0 {
 						runtime.GOMAXPROCS(p)
