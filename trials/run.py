@@ -24,7 +24,7 @@ for job in sys.argv[1:]:
     rate, secs, x, *rest = job.split(); rate, secs = int(rate), int(secs)
     flags = [f for f in rest if f.startswith('--') and f not in ('--few', '--perf', '--trace', '--series', '--brief')] + ([] if '--few' in rest else ['--fleet']); phases = [f for f in rest if not f.startswith('--')]
     d = tempfile.mkdtemp(dir='/dev/shm'); x, _, even = x.partition('/')
-    env = dict(os.environ, LEDGERLOCK=root+'/trials/ll.sh', LOG_DIR=d, X_EVENTS=d+'/events', X=('slow=15,' if rate > 50000 else '')+x, X_EVEN=even, X_FILE=d+'/x'); env.setdefault('LL', root+'/ll')
+    env = dict(os.environ, LEDGERLOCK=root+'/trials/ll.sh', LOG_DIR=d, X_EVENTS=d+'/events', X=('slow=15,' if rate > 50000 else '')+x, X_EVEN=even, X_FILE=d+'/x'); env.setdefault('LL', root+'/ll'); env['PATH'] += ':'+root
     for s in x.split(','):
         if s[0].isupper(): env[s.split('=')[0]] = s.split('=', 1)[1]
     vary = []
