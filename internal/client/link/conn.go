@@ -302,9 +302,10 @@ func (c *conn) slowness() time.Duration {
 // watch pings a silent node, doubts one that stays silent, and returns how soon to look again.
 func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 	quiet, silence := p.timing.quiet(), now-max(c.heardAt(), c.owedSince, c.busyUntil)
+	again := max(quiet, min(silence/2, maxQuiet)) // A process may have thousands of calls that wait for a busy node.
 	if c.doubt != nil {
 		p.startSearch()
-		return quiet
+		return again
 	}
 	if now < c.busyUntil {
 		return c.busyUntil - now
@@ -322,7 +323,7 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 	}
 	// The time runs from the ping, so that a stall of this process is not held against the node.
 	if left := p.pongWait(c) - min(silence, now-c.ping.sentAt); left > 0 {
-		return min(left, quiet)
+		return min(left, again)
 	}
 	p.timing.alarmed()
 	p.distrust(c, errSilent)

@@ -47,7 +47,7 @@ type Conn struct {
 
 	unread    unread
 	gate      gate
-	readLate  bool          // Its last request had little or no time left when it was read, so a retry will probably follow.
+	retry     retry
 	busyUntil time.Duration // The client has been told not to expect a reply before then.
 	progress  time.Duration // This is when bytes last moved, or when the connection began to hold a buffer.
 }

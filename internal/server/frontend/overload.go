@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -14,33 +13,36 @@ import (
 // When more connections are ready than one turn takes, they are read in rotation, and each waits for all the others.
 // That is fair among clients, but another node's connection carries the calls of thousands. With one read in each
 // rotation those would starve, and their node would take this one for dead. So nodes are read in every turn, and so are a few admins.
-// Nor do their new connections wait behind the notices to a crowd.
+// No new connection waits behind the pushes to a crowd, which may take many rotations.
 //
 // A client's ping waits for the rotation too, so the client would take a busy node for a dead one, and dial another.
 // So a loop that is behind says for how long it may be silent: in its replies, and in a notice to each client that waits
-// and has not been told. A notice costs one write, and no read. See journal/signs-of-life.md.
+// and has not been told. A notice costs one write, and no read. A turn sends only so many, so that other nodes are still heard.
+// See journal/signs-of-life.md and journal/notices-in-an-overload.md.
 
 // overloadedAfter is for how long a loop must have had more connections ready than it could read, before the node counts as overloaded.
 // It is a few hundred milliseconds less than a client waits before it dials another node.
 const overloadedAfter = 100 * time.Millisecond
 
 const (
-	// An overloaded loop looks this often for the connections that wait.
-	surveyEvery = 100 * time.Millisecond
+	// An overloaded loop looks this often for the connections that wait, or in a steady overload at least that often.
+	surveyEvery, steadySurveyEvery = 100 * time.Millisecond, time.Second
 	// It asks for the patience of so many rotations, within these bounds. If it then fails, its clients notice that much later.
 	rotationsOfPatience, leastBusy, mostBusy = 4, 500 * time.Millisecond, 10 * time.Second
 	// A shorter rotation needs no patience. Clients ping after about twice this time.
 	shortRotation = 75 * time.Millisecond
 	// Further admins and operators are read only at each survey.
 	maxFavouredAdmins = 16
-	// A survey reads at most this many retries ahead of the rotation, so that the turn still ends soon.
-	maxRetriesAhead = 2 * maxEvents
+	// A turn sends at most this many notices. With fewer, more clients dial, and each dial costs as much as several notices.
+	maxNotices = 8 * maxEvents
+	// A rotation is estimated from about so many turns. Any one may have waited for a processor, or for the collector.
+	turnsAveraged = 16
 )
 
 // overload is a loop's part in that.
 type overload struct {
 	favoured []*Conn // These connections are read in every turn. Some may have been closed.
-	// newcomers are the new connections of all but clients. Any goroutine may add to them.
+	// newcomers are the new connections. Any goroutine may add to them.
 	newcomers struct {
 		sync.Mutex
 		conns []*Conn
@@ -50,14 +52,17 @@ type overload struct {
 	behindSince        time.Duration
 	lastTurn           time.Duration // This is how long the turn before took.
 
-	answers  answers
-	rotation time.Duration // This is the last survey's estimate. It is 0 unless the loop is overloaded.
-	busyFor  time.Duration // This is the patience that the loop asks for. It is 0 unless the loop is overloaded.
-	// The loop has made so many full polls since it fell behind, or since its last survey, which was then.
-	polls      int
-	surveyedAt time.Duration
+	// meanTurn is the moving average of the time between full polls. There have been so many in a row, and the last was then.
+	meanTurn, polledAt time.Duration
+	fullPolls          int
+
+	answers    answers
+	rotation   time.Duration     // This is the last survey's estimate. It is 0 unless the loop is overloaded.
+	busyFor    time.Duration     // This is the patience that the loop asks for. It is 0 unless the loop is overloaded.
+	surveyedAt time.Duration     // This is when the loop made its last survey, or else fell behind.
 	unread     []transport.Event // These connections were waiting then.
-	// steady is set if that survey found hardly anyone to tell. The next then waits for a quarter of a rotation, since its cost grows with those.
+	untold     []*Conn           // These of them are still owed a notice, in the order in which they will be read.
+	// steady is set if that survey found hardly anyone to tell. The next then waits for up to a quarter of a rotation, since its cost grows with that.
 	steady bool
 }
 
@@ -81,11 +86,9 @@ func (l *loop) noteAdopted(c *Conn) {
 
 // expect sees each new connection before it is posted to the loop. Any goroutine may call it.
 func (l *loop) expect(c *Conn) {
-	if c.stream.Peer().Role != pki.Client {
-		l.newcomers.Lock()
-		defer l.newcomers.Unlock()
-		l.newcomers.conns = append(l.newcomers.conns, c)
-	}
+	l.newcomers.Lock()
+	defer l.newcomers.Unlock()
+	l.newcomers.conns = append(l.newcomers.conns, c)
 }
 
 func (l *loop) adoptNewcomers() {
@@ -103,21 +106,23 @@ func (l *loop) adoptNewcomers() {
 // notePoll follows each poll. Full says that it may have left out some connections that were ready.
 func (l *loop) notePoll(full bool) {
 	if l.adoptNewcomers(); !l.behind {
-		l.behindSince, l.surveyedAt, l.polls = l.now, l.now, 0
+		l.behindSince, l.surveyedAt, l.fullPolls = l.now, l.now, 0
+	} else {
+		l.meanTurn += (l.now - l.polledAt - l.meanTurn) / time.Duration(min(l.fullPolls, turnsAveraged))
 	}
-	l.behind = full
+	l.behind, l.polledAt = full, l.now
 	if overloaded := full && l.now-l.behindSince > overloadedAfter; overloaded != l.overloaded {
 		l.overloaded = overloaded
 		l.Pace.NoteOverload(overloaded)
 	}
 	if !full {
-		l.rotation, l.busyFor, l.unread, l.steady = 0, 0, nil, false
+		l.rotation, l.busyFor, l.unread, l.untold, l.steady = 0, 0, nil, nil, false
 		return
 	}
-	if l.overloaded && l.now-l.surveyedAt >= surveyEvery && len(l.conns) > 0 && (!l.steady || 4*l.polls*cap(l.events) >= len(l.unread)) {
+	if since := l.now - l.surveyedAt; l.overloaded && since >= surveyEvery && len(l.conns) > 0 && (!l.steady || since >= l.longestSurveyGap()) {
 		l.survey()
 	}
-	l.polls++
+	l.fullPolls++
 	for _, c := range l.favoured {
 		if c.socket != nil {
 			l.attend(c, false)
@@ -125,34 +130,60 @@ func (l *loop) notePoll(full bool) {
 	}
 }
 
-// survey estimates the time of a rotation, and tells the clients that wait. Admins and operators are read at once instead.
+// survey estimates the time of a rotation, and lists the waiting clients that need a notice. Admins and operators are read at once instead.
 func (l *loop) survey() {
 	l.unread = l.poller.Unread(slices.Grow(l.unread[:0], len(l.conns)))
-	rotation := (l.now - l.surveyedAt) * time.Duration(len(l.unread)) / time.Duration(l.polls*cap(l.events))
-	if l.surveyedAt, l.polls, l.rotation, l.busyFor = l.now, 0, rotation, 0; rotation >= shortRotation {
+	rotation := l.meanTurn * time.Duration(len(l.unread)) / time.Duration(cap(l.events))
+	unseen := l.now - l.surveyedAt
+	if l.surveyedAt, l.rotation, l.busyFor = l.now, rotation, 0; rotation >= shortRotation {
 		l.busyFor = min(max(rotationsOfPatience*rotation, leastBusy), mostBusy)
 	}
-	told, retries := 0, 0
+	retries := 0
+	l.untold = l.untold[:0]
 	for _, e := range l.unread {
 		c := l.conns[e.Token]
 		if c == nil {
 			continue
 		}
-		switch c.unread.since = cmp.Or(c.unread.since, l.now); {
+		if c.unread.since == 0 {
+			c.unread.since, c.unread.unseen = l.now, unseen
+		}
+		switch {
 		case c.account.key.role == pki.Node:
 		case c.account.key.role != pki.Client:
 			l.attend(c, e.Failed)
-		case c.readLate && retries < maxRetriesAhead: // Otherwise a client whose time-out is about one rotation would be too late every time.
-			c.readLate, retries = false, retries+1
+		case c.retry.goesAhead && retries < maxRetriesAhead:
+			c.retry.goesAhead, retries = false, retries+1
 			l.attend(c, e.Failed)
-		case l.busyFor > 0 && c.busyUntil < l.now+min(max(surveyEvery, rotation/4), mostBusy/2) && c.unsent == 0:
+		case l.needsNotice(c):
+			l.untold = append(l.untold, c)
+		}
+	}
+	l.steady = l.busyFor > 0 && len(l.untold) < len(l.unread)/16
+}
+
+// needsNotice reports whether a client waits to be read, and may lose its patience before the next survey.
+func (l *loop) needsNotice(c *Conn) bool {
+	waits := c.unread.since != 0 && c.socket != nil && c.unsent == 0
+	return waits && l.busyFor > 0 && c.busyUntil < l.now+l.longestSurveyGap()
+}
+
+func (l *loop) longestSurveyGap() time.Duration {
+	return min(max(surveyEvery, l.rotation/4), steadySurveyEvery)
+}
+
+// sendNotices follows each turn's reading. It begins with the clients that will wait longest.
+func (l *loop) sendNotices() {
+	for sent := 0; sent < maxNotices && len(l.untold) > 0; {
+		last := len(l.untold) - 1
+		c := l.untold[last]
+		if l.untold = l.untold[:last]; l.needsNotice(c) {
 			notice := new(pb.Reply)
 			l.markBusy(c, notice)
 			l.push(c, notice, nil)
-			told++
+			sent++
 		}
 	}
-	l.steady = l.busyFor > 0 && told < len(l.unread)/16
 }
 
 // markBusy sees each reply. It replaces whatever another node has put in one that was forwarded.

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -22,3 +25,122 @@ func TestANodeIsOverloadedWhileALoopStaysBehind(t *testing.T) {
 	must.Equal(t, poll(l, time.Second, true), true)
 	must.Equal(t, poll(l, 0, false), false)
 }
+
+// waitingSockets is a poller on which every connection has bytes.
+type waitingSockets struct {
+	transport.Poller
+	conns int
+}
+
+func (p waitingSockets) Unread(events []transport.Event) []transport.Event {
+	for token := range uint32(p.conns) {
+		events = append(events, transport.Event{Token: token})
+	}
+	return events
+}
+
+// countingSocket counts its writes, and its reads, which bring nothing.
+type countingSocket struct {
+	transport.Socket
+	reads, writes int
+}
+
+func (s *countingSocket) Read([]byte) (int, error) {
+	s.reads++
+	return 0, nil
+}
+
+func (s *countingSocket) Write(p []byte) (int, error) {
+	s.writes += min(len(p), 1)
+	return 0, nil
+}
+
+func (*countingSocket) WithinRecord() bool { return false }
+
+// crowded returns a loop whose clients all wait to be read, and the socket that they share.
+func crowded(clients int) (*loop, *countingSocket) {
+	l, socket := serving(time.Millisecond, 1), new(countingSocket)
+	l.Server = &Server{Config: Config{Pace: host.NewPace(host.Real, 0)}, budget: budget{Limits: DefaultLimits}}
+	l.poller, l.events = waitingSockets{conns: clients}, make([]transport.Event, 0, maxEvents)
+	for range clients {
+		l.conns = append(l.conns, &Conn{loop: l, socket: socket, account: l.budget.open(pki.Identity{Role: pki.Client})})
+	}
+	return l, socket
+}
+
+// fullTurn begins a turn with a full poll, some time after the last.
+func (l *loop) fullTurn(after time.Duration) {
+	l.now += after
+	l.notePoll(true)
+	l.sendNotices()
+}
+
+func TestNoticesToACrowdAreSpreadOverTurns(t *testing.T) {
+	const clients = 3*maxNotices + 1
+	l, socket := crowded(clients)
+	for turn := range 6 {
+		l.fullTurn(2 * surveyEvery)
+		must.Equal(t, socket.writes, min(turn*maxNotices, clients))
+	}
+}
+
+func TestOneSlowTurnDoesNotMakeARotationLookEndless(t *testing.T) {
+	const turns, turn = 20, 50 * time.Millisecond
+	l, _ := crowded(turns * maxEvents)
+	for range turns {
+		l.fullTurn(turn)
+	}
+	must.Equal(t, l.rotation, turns*turn)
+	l.now += turns * turn
+	for range turns {
+		if l.fullTurn(turn); l.rotation > 3*turns*turn {
+			t.Fatalf("a rotation of %v is taken for one of %v", 2*turns*turn, l.rotation)
+		}
+	}
+}
+
+func TestOnlyTheRetryAfterAUselessAnswerGoesAheadAndOnlyOnce(t *testing.T) {
+	const second = time.Second
+	proven, refused := &pb.Reply{Proofs: []*pb.Proof{{}}}, busy(tooLate)
+	for name, test := range map[string]struct {
+		unseen, unread, underWay time.Duration // The caller's patience is 10 s.
+		replies                  []*pb.Reply
+		reads                    int
+	}{
+		"a verdict in time":          {unread: 5 * second, underWay: second, replies: []*pb.Reply{proven}},
+		"a call that was read late":  {unread: 9 * second, replies: []*pb.Reply{proven}, reads: 1},
+		"one that was answered late": {unread: 5 * second, underWay: 5 * second, replies: []*pb.Reply{proven}, reads: 1},
+		"one that a survey saw late": {unseen: 4 * second, unread: 6 * second, replies: []*pb.Reply{proven}, reads: 1},
+		"one that was dropped":       {unread: 11 * second, replies: []*pb.Reply{nil}, reads: 1},
+		"one that needs other keys":  {replies: []*pb.Reply{{}}, reads: 1},
+		"a refusal":                  {replies: []*pb.Reply{refused, refused, proven, refused}, reads: 1},
+		"an outage":                  {replies: []*pb.Reply{refused, refused, refused}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, socket := crowded(1)
+			l.handler = silentHandler{}
+			c := l.conns[0]
+			serve := func(request *pb.Request, reply *pb.Reply) {
+				call := &Call{Conn: c, loop: l, Request: request}
+				c.unread = unread{since: l.now - test.unread, unseen: test.unseen}
+				l.shed(call)
+				l.now += test.underWay
+				call.Reply, c.firstReply = reply.CloneVT(), call
+				l.writeReplies(c)
+			}
+			c.signers = []uint64{0}
+			for _, reply := range test.replies {
+				serve(&pb.Request{PatienceMs: 10000, SentMs: 1, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}, reply)
+			}
+			serve(&pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}}, new(pb.Reply)) // Most clients that wait have sent one.
+			for range 2 {
+				l.survey()
+				must.Equal(t, socket.reads, test.reads)
+			}
+		})
+	}
+}
+
+type silentHandler struct{ Handler }
+
+func (silentHandler) Replying(*Call) {}

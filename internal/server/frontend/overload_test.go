@@ -66,6 +66,7 @@ func (h *hurried) Elapsed() time.Duration {
 func TestALoopThatIsBehindTellsTheClientsThatWait(t *testing.T) {
 	t.Parallel()
 	const loops, clientsOfLoop = 2, 600 // That is more than two turns read.
+	const readUntold = 1 + 2*256        // So many need no notice, since they have been read by the time that their loop is overloaded.
 	rt := &hurried{Runtime: host.Real}
 	r := newPacedRig(t, rt, host.NewPace(rt, 0), transport.NewSystemPoller, frontend.DefaultLimits)
 	var clients []client
@@ -105,7 +106,7 @@ func TestALoopThatIsBehindTellsTheClientsThatWait(t *testing.T) {
 	r.calls <- held[0]
 	r.calls <- held[1]
 	answer(len(clients))
-	if n := notices(); n < clientsOfLoop {
+	if n := notices(); n < loops*(clientsOfLoop-readUntold) {
 		t.Errorf("only %d clients were told", n)
 	}
 }
@@ -134,8 +135,13 @@ func (s stallingSocket) Write(p []byte) (int, error) {
 	return s.Socket.Write(p)
 }
 
-func TestAnAdminsNewConnectionDoesNotWaitBehindNoticesToACrowd(t *testing.T) {
+func TestANewConnectionDoesNotWaitBehindNoticesToACrowd(t *testing.T) {
 	t.Parallel()
+	t.Run("an admin's", func(t *testing.T) { connectBehindNotices(t, pki.Admin) })
+	t.Run("a client's", func(t *testing.T) { connectBehindNotices(t, pki.Client) })
+}
+
+func connectBehindNotices(t *testing.T, role pki.Role) {
 	const notices = 2000
 	var writesLeft atomic.Int64
 	writesLeft.Store(notices / 2)
@@ -151,9 +157,9 @@ func TestAnAdminsNewConnectionDoesNotWaitBehindNoticesToACrowd(t *testing.T) {
 	for range notices {
 		crowd.served.Push(new(pb.Reply), nil)
 	}
-	admin := r.dial(pki.Admin, "admin")
-	admin.Send(commit(2, 1))
-	must.Do(admin.Drain(t.Context(), 0))
+	newcomer := r.dial(role, "c")
+	newcomer.Send(commit(2, 1))
+	must.Do(newcomer.Drain(t.Context(), 0))
 	r.hold.Unlock()
-	r.await("the admin is read", func() bool { return len(r.calls) > 0 })
+	r.await("the new connection is read", func() bool { return len(r.calls) > 0 })
 }

@@ -55,6 +55,7 @@ func (a *answers) queueTime() time.Duration {
 // unread is what an overloaded loop knows of the bytes that wait on a connection. The zero value knows nothing.
 type unread struct {
 	since     time.Duration // Some were already waiting then.
+	unseen    time.Duration // They may have been waiting for this long before.
 	firstSent uint32        // The first of their requests was sent then, by its client's clock.
 	parsed    bool          // That request has been seen.
 }
@@ -76,7 +77,7 @@ func (l *loop) shed(call *Call) bool {
 	c, patience := call.Conn, time.Duration(call.Request.PatienceMs)*time.Millisecond
 	c.gate.patienceMs = cmp.Or(call.Request.PatienceMs, c.gate.patienceMs)
 	left := patience - c.unread.leastAge(call.Request, l.now)
-	c.readLate = left < patience/4
+	call.lateAt = c.unread.lateAt(l.now, left, patience)
 	// Commits give way first. A Resolve ends a caller's doubt, so it may use all of its time.
 	if call.Request.GetResolve() == nil {
 		left = min(left, patience/2)

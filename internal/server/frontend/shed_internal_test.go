@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -64,47 +63,5 @@ func TestRetryBehindAnExpiredRequestIsServed(t *testing.T) {
 	for try := range uint32(3) {
 		request := &pb.Request{PatienceMs: 10000, SentMs: 1<<32 - 5000 + try*10000, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}
 		must.Equal(t, l.shed(&Call{Conn: c, loop: l, Request: request}), try < 2)
-	}
-}
-
-// waitingSockets is a poller on which every connection has bytes.
-type waitingSockets struct {
-	transport.Poller
-	conns int
-}
-
-func (p waitingSockets) Unread(events []transport.Event) []transport.Event {
-	for token := range uint32(p.conns) {
-		events = append(events, transport.Event{Token: token})
-	}
-	return events
-}
-
-// countingSocket counts its reads, which bring nothing.
-type countingSocket struct {
-	transport.Socket
-	reads int
-}
-
-func (s *countingSocket) Read([]byte) (int, error) {
-	s.reads++
-	return 0, nil
-}
-func (*countingSocket) Write([]byte) (int, error) { return 0, nil }
-func (*countingSocket) WithinRecord() bool        { return false }
-
-func TestRetryOfARequestThatWasReadLateGoesAheadOnce(t *testing.T) {
-	l := serving(time.Millisecond, 1)
-	l.Server, l.poller, l.events = &Server{budget: budget{Limits: DefaultLimits}}, waitingSockets{conns: 2}, make([]transport.Event, 0, maxEvents)
-	for _, waited := range []time.Duration{900 * time.Millisecond, 100 * time.Millisecond} {
-		c := &Conn{loop: l, socket: new(countingSocket), account: l.budget.open(pki.Identity{Role: pki.Client}), unread: unread{since: l.now - waited}}
-		l.shed(&Call{Conn: c, loop: l, Request: &pb.Request{PatienceMs: 1000, SentMs: 1}})
-		l.conns = append(l.conns, c)
-	}
-	for range 2 {
-		l.polls = 1
-		l.survey()
-		must.Equal(t, l.conns[0].socket.(*countingSocket).reads, 1)
-		must.Equal(t, l.conns[1].socket.(*countingSocket).reads, 0)
 	}
 }
