@@ -58,3 +58,22 @@ The rest ran once each, on the usual cores. The host held back 19 core-seconds f
 | `200000 --duration 15s` | 191,133 | 15.3 | 1,163 | 39.9 |
 | `- --read-rate 400000` | 400,295 | 6.1 | 24.1 | |
 | `20000 --heavy-tail --duration 8s`, the small commits | 18,327 | 5.6 | 14.1 | |
+
+## PostgreSQL's next rates, and a backup
+
+These are single runs at fac59946, on a third VM. Behind gateways, PostgreSQL kept up with 120,000/s, with p50 21.5 ms and p99 271 ms, at 88 µs. At 100,000/s it had 12.6 and 245 ms, at 97 µs.
+The host held back 14 core-seconds. The tails were not traced, so its peak may be well above 70,000/s.
+
+`benchmarks/backup.sh LEDGERLOCK 3 300000` made a backup of 903 MB at 290 MB/s, verified it at 705 and restored it at 544. For an archive's base, the rates were 759, 262 and 237.
+
+## An agent's memory
+
+`benchmarks/agent-memory.sh` ran on a busy machine, built with `CGO_ENABLED=0`. The figures are resident kB.
+
+| Build | Idle, 1 KiB | Its peak | Idle, 1 MiB | Its peak |
+|---|---|---|---|---|
+| 40112237, stripped | 13,496; 13,484; 13,420 | 29,900; 27,024; 27,404 | 15,920; 16,688; 16,428 | 31,132; 30,904; 31,060 |
+| eaa35d46, with the release's flags | 13,848 | 29,328 | 16,588 | 31,144 |
+
+One more run of the second build gave no figure in 120 s, and was stopped. A whole run usually takes a minute. The script deletes its log, so the cause is unknown.
+A plain `go build` of e5c3263b had given 32 to 34 MB when idle, which was not looked into.
