@@ -321,3 +321,9 @@ Every condition passed, with 21,585,421 versions. **Without faults p99 was 34 ms
 60000 objects, 21585421 versions, 21995639 calls, 271378 unknown, 21583138 committed, 11467 closed, 2892 not sent, 126764 answered
 Every promise was kept.
 ```
+
+## With direct writes and faster admission
+
+Since the last drill, servers write short frames directly to their sockets, and survivors admit a lost node's clients at full pace.
+Do those hold under real partitions, power cuts and delays, which loopback and the simulator can't show?
+We use the rehearsal, the smallest cluster that the timetable allows: 7 nodes of 8 cores, 5 anchors, 1 admin and 15 fleet machines of 3 cores, with 30,000 appliances at 10,000 commits a second.
