@@ -327,3 +327,112 @@ Every promise was kept.
 Since the last drill, servers write short frames directly to their sockets, and survivors admit a lost node's clients at full pace.
 Do those hold under real partitions, power cuts and delays, which loopback and the simulator can't show?
 We use the rehearsal, the smallest cluster that the timetable allows: 7 nodes of 8 cores, 5 anchors, 1 admin and 15 fleet machines of 3 cores, with 30,000 appliances at 10,000 commits a second.
+
+**The run has no verdict: we lost 12 of the 15 fleet machines' digests, so the report fails.** It was of `04cc0988`, which is `f338e93e` with the question above. Every fault came on time.
+
+We copied the results of all 28 machines at once, and gave the machines back before we had seen what arrived. The farm shares 64 MiB equally among the machines of one copy, which is 2.29 MiB each.
+The three digests that arrived have 2.09 MiB each, and their appliances were cut off for 170 s. The others will have had about 2.5 MiB, which we take to be the cause.
+Next time, copy the fleet's results apart from the servers', and run the report before the machines go back.
+
+What is left covers 6,000 of the 30,000 appliances, those that the cut and the partition hit, under the whole fleet's load. **Their 1,766,686 versions broke no rule:** the report's only complaint is the missing digests.
+We know nothing of the other 24,000 histories, nor of those appliances' latency during the two storms.
+
+- **Without faults p50 was 18 ms and p99 53,** where the earlier rehearsals had 16 and 62, and 25 and 182. Two nodes lost 34 and 26% of their time to their hosts, and one of the three fleet machines 31%. Machines differ between runs, so these figures don't compare builds.
+- **No call took a second when a node was lost.** The slowest took 792 ms after the power cut, and 961 ms after the node was destroyed. The cluster had no problem left 6 s after the power cut, and 33 s after the replacement.
+- **The storm after the cut was slower than in either rehearsal:** p99 was 5.4 s, against 4.1 and 3.7. After the real partition it was 4.6 s, against 7.2 and 3.5. The starved fleet machine may be the cause. We did not trace it.
+- **With the slow disk, p99 stayed at 144 ms** after the first 3 s. In that time node-2, the most starved, called its disk slow too. With the slow network it was 43 ms.
+- No server logged an error, a panic or an overload, and the cluster ended healthy.
+
+In the report, "everyone" is those 6,000.
+
+```
+20s measure
+    everyone:                    2001 verdicts/s, 0 closed, p50 17.8 ms, p99 52.6 ms, max 149.2 ms
+100s save node-1,node-7,node-3,node-4,anchor-1
+    everyone:                    2009 verdicts/s, 0 closed, p50 20.6 ms, p99 49.4 ms, max 80.4 ms
+105s save-appliances
+    everyone else:               1952 verdicts/s, 0 closed, p50 23.3 ms, p99 79.2 ms, max 225.7 ms
+    their slowest second:        p50 26.3 ms, p99 136.5 ms, max 225.7 ms
+115s cut
+    everyone else:               0 verdicts/s, 0 closed, no samples
+    their slowest second:        no samples
+235s heal
+    time to a verdict:           5998 in doubt, p50 2634.0 ms, p99 5418.0 ms, max 5664.0 ms
+    everyone else:               0 verdicts/s, 0 closed, no samples
+    their slowest second:        no samples
+255s rotate
+    everyone:                    1990 verdicts/s, 0 closed, p50 16.9 ms, p99 45.8 ms, max 86.8 ms
+265s emergency
+    everyone:                    2025 verdicts/s, 313 closed, p50 16.9 ms, p99 46.3 ms, max 206.1 ms
+275s lose-intent
+    time to learn what committed: 120 clients, of which 115 read commits that they had lost, p50 158.0 ms, p99 204.9 ms, max 210.3 ms
+    their fences' advances, ever: 123 in all, at most 2 on one object
+    everyone else:               1948 verdicts/s, 0 closed, p50 14.4 ms, p99 31.7 ms, max 95.8 ms
+    their slowest second:        p50 16.4 ms, p99 57.5 ms, max 95.8 ms
+285s restore-appliances
+    time to learn what committed: 120 clients, of which 120 read commits that they had lost, p50 164.0 ms, p99 279.7 ms, max 2823.3 ms
+    their fences' advances, ever: 256 in all, at most 3 on one object
+    everyone else:               1927 verdicts/s, 0 closed, p50 16.0 ms, p99 43.4 ms, max 132.6 ms
+    their slowest second:        p50 17.0 ms, p99 100.8 ms, max 132.6 ms
+295s clone-appliances
+    everyone else:               1984 verdicts/s, 0 closed, p50 16.1 ms, p99 39.7 ms, max 73.2 ms
+    their slowest second:        p50 17.0 ms, p99 46.7 ms, max 73.2 ms
+305s restore node-1,anchor-1
+    everyone:                    2015 verdicts/s, 0 closed, p50 17.8 ms, p99 57.4 ms, max 396.7 ms
+330s restore-shard node-7,node-3,node-4
+    shard 7:                     no verdict, 824 in doubt, p50 2835.0 ms, p99 3250.0 ms, max 3745.0 ms after the next step
+    the other shards:            1965 verdicts/s, 0 closed, p50 27.6 ms, p99 4322.5 ms, max 6730.2 ms
+355s return node-7,node-3,node-4
+    everyone:                    2012 verdicts/s, 778 closed, p50 17.3 ms, p99 24123.6 ms, max 28317.9 ms
+385s reboot anchor-1,anchor-2,anchor-3
+    everyone:                    no verdict, 6000 in doubt, p50 580.0 ms, p99 803.0 ms, max 898.0 ms after the next step
+400s resume
+    everyone:                    2165 verdicts/s, 0 closed, p50 18.1 ms, p99 15245.7 ms, max 15770.9 ms
+430s partition
+    everyone else:               0 verdicts/s, 0 closed, no samples
+    their slowest second:        no samples
+480s partition-ends
+    time to a verdict:           6000 in doubt, p50 2335.0 ms, p99 4568.0 ms, max 4673.0 ms
+    everyone else:               0 verdicts/s, 0 closed, no samples
+    their slowest second:        no samples
+530s power-cut node-2
+    everyone:                    2015 verdicts/s, 0 closed, p50 20.4 ms, p99 94.4 ms, max 792.3 ms
+570s slow-disk node-1
+    the first 3s:                1991 verdicts/s, 0 closed, p50 19.4 ms, p99 280.1 ms, max 433.0 ms
+    after that:                  1992 verdicts/s, 0 closed, p50 20.4 ms, p99 143.5 ms, max 360.5 ms
+615s slow-ends node-1
+    everyone:                    1999 verdicts/s, 0 closed, p50 17.3 ms, p99 57.6 ms, max 132.3 ms
+660s slow-network node-2
+    the first 3s:                2018 verdicts/s, 0 closed, p50 17.2 ms, p99 265.9 ms, max 366.9 ms
+    after that:                  1993 verdicts/s, 0 closed, p50 15.4 ms, p99 43.2 ms, max 129.6 ms
+705s slow-ends node-2
+    everyone:                    1994 verdicts/s, 0 closed, p50 15.5 ms, p99 43.3 ms, max 219.6 ms
+750s destroy node-6
+    everyone:                    2000 verdicts/s, 0 closed, p50 18.6 ms, p99 169.7 ms, max 960.6 ms
+870s replace node-6
+    everyone:                    2006 verdicts/s, 0 closed, p50 19.6 ms, p99 76.9 ms, max 265.8 ms
+1766686 versions that the audit read
+6000 objects, 1766686 versions, 1891614 calls, 107131 unknown, 1766449 committed, 4045 closed, 797 not sent, 13192 answered
+Error: the digests are not those of 30000 appliances, each once: look at number 6000
+```
+
+The stolen time from second 20 to 100, on the 16 machines whose results we have:
+
+```
+ 34.1% stolen  40.8% idle node-2
+ 31.3% stolen  34.5% idle fleet-1
+ 26.1% stolen  51.4% idle node-6
+ 25.8% stolen  47.3% idle anchor-5
+ 12.8% stolen  56.2% idle fleet-2
+  8.5% stolen  61.0% idle fleet-3
+  7.1% stolen  43.4% idle anchor-1
+  7.0% stolen  71.8% idle node-1
+  6.8% stolen  50.1% idle anchor-3
+  3.7% stolen  76.5% idle node-4
+  3.3% stolen  74.3% idle node-5
+  3.2% stolen  47.2% idle anchor-4
+  2.6% stolen  77.7% idle node-7
+  2.3% stolen  53.5% idle anchor-2
+  1.3% stolen  77.1% idle node-3
+  0.2% stolen  98.8% idle admin-1
+```
