@@ -48,6 +48,9 @@ func salvageWithAHole(t *testing.T, dir string) (c cluster, all []ledgerlock.Ver
 		return errors.Is(err, ledgerlock.ErrTooOld)
 	})
 	admin.run(ok, "retention", "--contents", "0", "--history", "0")
+	for i := range 60 { // These keep "aged" out of the block that will be zeroed, even if it is in the same table.
+		must(writer.Put(patient(t), fmt.Sprintf("spacer/%02d", i), fmt.Append(nil, "spacer ", i)))
+	}
 	for i := range 60 {
 		all = append(all, must(writer.Put(patient(t), fmt.Sprintf("site/%02d", i), fmt.Append(nil, "contents ", i))))
 	}

@@ -65,3 +65,8 @@ Two later failures were the test's own: it held the loss to the time of the arch
 
 The scenarios' poller that makes a real event loop fall behind is now a fault (`machine/crowded_poller.go`). Runs of 250 seeds or more fail unless a gate closed, a client was called back, and a write ended at a gate.
 At first none did. No simulated call had ever had a deadline, since each ended by being cancelled, so nodes had never been told a caller's patience. Two callers in three now have deadlines.
+
+## A seed whose faults took both copies
+
+Of 10,000 seeds at `d9198625`, 342294898 failed: one version's contents were damaged on every replica. One node was down for the whole storm, and the other two had parts of their disks put back 0.3 s apart.
+The simulator returns such disks only if it has struck every member's. In a trial without that condition, the audit passed once a disk of node-3 was returned, so the fault had taken the last copy. The check is unchanged, and the seed still fails.
