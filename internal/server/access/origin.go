@@ -14,6 +14,8 @@ import (
 type Origin struct {
 	Arrival
 	noticed atomic.Int64
+	// Overlaps is as in a pb.Sighting. It belongs to the node's contact.Book, whose lock guards it.
+	Overlaps []uint64
 }
 
 // Arrival is the part of an Origin that never changes.

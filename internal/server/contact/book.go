@@ -30,6 +30,8 @@ const (
 	maxDepartures = 1 << 19
 	// maxSightings is how many connections a node describes for one agent or name.
 	maxSightings = 3
+	// maxOverlaps is how many of its clones are remembered for one connection. The oldest go first.
+	maxOverlaps = 8
 	// longestSilence is the time within which every release of the library pings, whatever its heartbeat is.
 	longestSilence = 10 * time.Minute
 	// moveTime is how long an agent whose connection has ended may take to show up at another node.
@@ -72,6 +74,7 @@ type visit struct {
 	heard, noticed time.Duration
 	heartbeat      time.Duration
 	ended          time.Duration // This is 0 while it is open.
+	overlaps       []uint64
 }
 
 // NewBook returns an empty record. Named is access.Clients.Named.
@@ -143,12 +146,37 @@ func (b *Book) departure(key agentKey) *visit { return cmp.Or(b.departed[key], b
 func (b *Book) visitOf(c *access.Client) visit {
 	return visit{
 		Arrival: c.Origin.Arrival, name: c.Who.Name,
-		heard: max(c.Heard(), c.Origin.Opened), noticed: c.Origin.Noticed(), heartbeat: b.conns[c].heartbeat,
+		heard: max(c.Heard(), c.Origin.Opened), noticed: c.Origin.Noticed(), heartbeat: b.conns[c].heartbeat, overlaps: c.Origin.Overlaps,
 	}
+}
+
+// noteOverlap records a clone on the connections of one of its two places.
+func (b *Book) noteOverlap(overlap *pb.Overlap) {
+	clients := b.named(overlap.Name)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, c := range clients {
+		if o := c.Origin; o.Machine == overlap.Place || o.Process == overlap.Place {
+			o.Overlaps = addOverlaps(o.Overlaps, overlap.Other)
+		}
+	}
+}
+
+// addOverlaps returns a new list, since an answer that is being sent may hold the old one.
+func addOverlaps(known []uint64, places ...uint64) []uint64 {
+	for _, place := range places {
+		if !slices.Contains(known, place) {
+			known = append(slices.Clone(known[max(len(known)+1-maxOverlaps, 0):]), place)
+		}
+	}
+	return known
 }
 
 // Sightings answers another node, or this one.
 func (b *Book) Sightings(call *pb.SightingsCall) *pb.Sightings {
+	for _, overlap := range call.Overlaps {
+		b.noteOverlap(overlap)
+	}
 	answer := new(pb.Sightings)
 	add := func(index int, visits []visit) {
 		slices.SortStableFunc(visits, func(x, y visit) int { return cmp.Or(cmp.Compare(x.ended, y.ended), cmp.Compare(y.heard, x.heard)) })
@@ -189,6 +217,7 @@ func (b *Book) visitsOfName(name string) (visits []visit) {
 		v := b.visitOf(c)
 		if i, ok := places[v.Machine]; ok {
 			visits[i].Opened, visits[i].heard = min(visits[i].Opened, v.Opened), max(visits[i].heard, v.heard)
+			visits[i].overlaps = addOverlaps(visits[i].overlaps, v.overlaps...)
 		} else if v.Machine != 0 {
 			places[v.Machine], visits = len(visits), append(visits, v)
 		}
@@ -201,7 +230,7 @@ func (b *Book) describe(index int, v visit) *pb.Sighting {
 	s := &pb.Sighting{
 		Index: uint32(index), Presence: pb.Contact_OFF, Name: v.name, Place: &pb.Place{Machine: v.Machine, Process: v.Process},
 		OpenedAgoMs: millis(now - v.Opened), HeardAgoMs: millis(now - v.heard), OverdueAfterMs: millis(overdue), ReadLate: b.MayBeStale(v.heard),
-		Stamp: uint32(v.heard%math.MaxUint32) + 1,
+		Stamp: uint32(v.heard%math.MaxUint32) + 1, Overlaps: v.overlaps,
 	}
 	if v.Address != nil {
 		s.Address = v.Address.String()

@@ -99,15 +99,44 @@ func TestASightingFromBeforeARestartSettlesNothing(t *testing.T) {
 	must.Equal(t, later.Presence == pb.Contact_OFF && later.Last == nil, true)
 }
 
+func isClone(sightings []*pb.Sighting, spread time.Duration) bool {
+	pair, _ := findClones(sightings, (*pb.Place).GetProcess, spread)
+	return len(pair) == 2
+}
+
+func TestASlowerInquiryFindsACloneThatHasBeenShown(t *testing.T) {
+	r := newRig()
+	clients := []*access.Client{r.connect(0), r.connect(0)}
+	clients[0].Origin.Process, clients[1].Origin.Process = 1, 2
+	r.named = func(string) []*access.Client { return clients }
+	r.clock.now += maxDelay + time.Second
+	clonedAfter := func(delay time.Duration) bool {
+		ask := func(_ uint32, call *pb.SightingsCall) *pb.Sightings {
+			answer := r.Sightings(call)
+			for _, s := range answer.Sightings {
+				s.HeardAgoMs = 0
+			}
+			r.clock.now += delay
+			return answer
+		}
+		q := inquiry{Service: NewService(r.Env, ask), nodes: []*pb.NodeInfo{{Id: 1}}}
+		return q.contacts([]string{markerOf(0)}).Agents[0].Clones != nil
+	}
+	must.Equal(t, clonedAfter(0), true)
+	must.Equal(t, clonedAfter(time.Second), true)
+	r.NoteClosed(clients[1])
+	must.Equal(t, clonedAfter(0), false)
+}
+
 func TestARequestThatWasReadLateMakesNoClone(t *testing.T) {
 	sightings := []*pb.Sighting{
 		{Presence: pb.Contact_ONLINE, Place: &pb.Place{Process: 1}, OpenedAgoMs: 90_000},
 		{Presence: pb.Contact_ONLINE, Place: &pb.Place{Process: 2}, OpenedAgoMs: 30_000},
 		{Presence: pb.Contact_ONLINE, OpenedAgoMs: 30_000},
 	}
-	must.Equal(t, len(findClones(sightings, (*pb.Place).GetProcess, 0)), 2)
+	must.Equal(t, isClone(sightings, 0), true)
 	sightings[0].ReadLate = true
-	must.Equal(t, len(findClones(sightings, (*pb.Place).GetProcess, 0)), 0)
+	must.Equal(t, isClone(sightings, 0), false)
 }
 
 func TestTwoAgentsOfOneMachineAtTwoNodesMakeNoClone(t *testing.T) {

@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -106,11 +107,18 @@ func (q *inquiry) contacts(markers []string) *pb.Contacts {
 	}
 	ofName, _ := q.gather(names, len(names.Names))
 	spread := q.Runtime.Elapsed() - began
+	found := new(pb.SightingsCall)
 	for i, c := range contacts {
-		if c.Clones = findClones(ofAgent[i], (*pb.Place).GetProcess, spread); c.Clones == nil && c.Last != nil {
-			c.Clones = findClones(ofName[places[c.Last.Name]], (*pb.Place).GetMachine, spread)
+		var overlaps []*pb.Overlap
+		if c.Clones, overlaps = findClones(ofAgent[i], (*pb.Place).GetProcess, spread); c.Clones == nil && c.Last != nil {
+			c.Clones, overlaps = findClones(ofName[places[c.Last.Name]], (*pb.Place).GetMachine, spread)
 		}
+		if c.Clones == nil && len(c.Last.GetOverlaps()) > 0 && len(q.unanswered) > 0 {
+			c.Detail = cmp.Or(c.Detail, "it has had a clone, which may be at a node that does not answer")
+		}
+		found.Overlaps = append(found.Overlaps, overlaps...)
 	}
+	q.gather(found, len(found.Overlaps)) // The nodes learn of a clone before the caller does, so its next inquiry finds it too.
 	return &pb.Contacts{Agents: contacts, Unanswered: q.unanswered}
 }
 

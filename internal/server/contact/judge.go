@@ -3,6 +3,7 @@ package contact
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -63,16 +64,30 @@ func judge(sightings []*pb.Sighting, all coverage) *pb.Contact {
 // findClones returns two sightings in different places, each of which has been heard since the other began.
 // The connection that a reboot or a lost link leaves behind is never heard again, so it makes no clone.
 // The nodes' answers were given within spread of each other.
-func findClones(sightings []*pb.Sighting, placeOf func(*pb.Place) uint64, spread time.Duration) []*pb.Sighting {
+//
+// The times prove less in a slower inquiry, or after a node's pause. So the nodes remember what was proven once, and such a pair
+// stays a clone until one of the two has left. For a new pair, findClones also returns what they are to remember.
+func findClones(sightings []*pb.Sighting, placeOf func(*pb.Place) uint64, spread time.Duration) ([]*pb.Sighting, []*pb.Overlap) {
 	heardBeside := func(s, other *pb.Sighting) bool {
 		return s.Presence == pb.Contact_ONLINE && !s.ReadLate && placeOf(s.Place) != 0 && s.HeardAgoMs+millis(spread+maxDelay) < other.OpenedAgoMs
 	}
+	hasLeft := func(s *pb.Sighting) bool { return s.Presence == pb.Contact_OFF || s.Presence == pb.Contact_LEAVING }
+	unrecorded := func(s, other *pb.Sighting) []*pb.Overlap {
+		if slices.Contains(s.Overlaps, placeOf(other.Place)) {
+			return nil
+		}
+		return []*pb.Overlap{{Name: s.Name, Place: placeOf(s.Place), Other: placeOf(other.Place)}}
+	}
 	for i, a := range sightings {
 		for _, b := range sightings[:i] {
-			if placeOf(a.Place) != placeOf(b.Place) && heardBeside(a, b) && heardBeside(b, a) {
-				return []*pb.Sighting{b, a}
+			if placeOf(a.Place) == placeOf(b.Place) || hasLeft(a) || hasLeft(b) {
+				continue
+			}
+			news := append(unrecorded(a, b), unrecorded(b, a)...)
+			if recorded := len(news) < 2; recorded || heardBeside(a, b) && heardBeside(b, a) {
+				return []*pb.Sighting{b, a}, news
 			}
 		}
 	}
-	return nil
+	return nil, nil
 }

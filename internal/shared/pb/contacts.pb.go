@@ -319,6 +319,7 @@ type Sighting struct {
 	OverdueAfterMs uint64                 `protobuf:"varint,8,opt,name=overdue_after_ms,json=overdueAfterMs,proto3" json:"overdue_after_ms,omitempty"` // the longest that the client stays silent while it is in touch
 	ReadLate       bool                   `protobuf:"varint,9,opt,name=read_late,json=readLate,proto3" json:"read_late,omitempty"`                     // its last request may have waited through a pause of the node
 	Stamp          uint32                 `protobuf:"fixed32,10,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // differs after each request, and is never 0
+	Overlaps       []uint64               `protobuf:"fixed64,11,rep,packed,name=overlaps,proto3" json:"overlaps,omitempty"`                            // the machines and processes that an inquiry has found to run at once with this connection
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -423,11 +424,19 @@ func (x *Sighting) GetStamp() uint32 {
 	return 0
 }
 
+func (x *Sighting) GetOverlaps() []uint64 {
+	if x != nil {
+		return x.Overlaps
+	}
+	return nil
+}
+
 // SightingsCall asks one node about agents, or about the open connections of names.
 type SightingsCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Agents        []byte                 `protobuf:"bytes,1,opt,name=agents,proto3" json:"agents,omitempty"` // 16 bytes of the SHA-256 of each marker's name
 	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	Overlaps      []*Overlap             `protobuf:"bytes,3,rep,name=overlaps,proto3" json:"overlaps,omitempty"` // what the node is to remember, for as long as the connections are open
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +485,74 @@ func (x *SightingsCall) GetNames() []string {
 	return nil
 }
 
+func (x *SightingsCall) GetOverlaps() []*Overlap {
+	if x != nil {
+		return x.Overlaps
+	}
+	return nil
+}
+
+// Overlap says that a name's connections from one place, which is a machine or a process, have been in use at once with another place.
+type Overlap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Place         uint64                 `protobuf:"fixed64,2,opt,name=place,proto3" json:"place,omitempty"`
+	Other         uint64                 `protobuf:"fixed64,3,opt,name=other,proto3" json:"other,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overlap) Reset() {
+	*x = Overlap{}
+	mi := &file_contacts_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overlap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overlap) ProtoMessage() {}
+
+func (x *Overlap) ProtoReflect() protoreflect.Message {
+	mi := &file_contacts_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overlap.ProtoReflect.Descriptor instead.
+func (*Overlap) Descriptor() ([]byte, []int) {
+	return file_contacts_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Overlap) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Overlap) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *Overlap) GetOther() uint64 {
+	if x != nil {
+		return x.Other
+	}
+	return 0
+}
+
 // Sightings answers a SightingsCall.
 type Sightings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -487,7 +564,7 @@ type Sightings struct {
 
 func (x *Sightings) Reset() {
 	*x = Sightings{}
-	mi := &file_contacts_proto_msgTypes[6]
+	mi := &file_contacts_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +576,7 @@ func (x *Sightings) String() string {
 func (*Sightings) ProtoMessage() {}
 
 func (x *Sightings) ProtoReflect() protoreflect.Message {
-	mi := &file_contacts_proto_msgTypes[6]
+	mi := &file_contacts_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +589,7 @@ func (x *Sightings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sightings.ProtoReflect.Descriptor instead.
 func (*Sightings) Descriptor() ([]byte, []int) {
-	return file_contacts_proto_rawDescGZIP(), []int{6}
+	return file_contacts_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sightings) GetSightings() []*Sighting {
@@ -557,7 +634,7 @@ const file_contacts_proto_rawDesc = "" +
 	"\x06ONLINE\x10\x01\x12\a\n" +
 	"\x03OFF\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\x10\n" +
-	"\fDISCONNECTED\x10\x04\"\xd4\x02\n" +
+	"\fDISCONNECTED\x10\x04\"\xf0\x02\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x128\n" +
 	"\bpresence\x18\x02 \x01(\x0e2\x1c.ledgerlock.Contact.PresenceR\bpresence\x12\x12\n" +
@@ -570,10 +647,16 @@ const file_contacts_proto_rawDesc = "" +
 	"\x10overdue_after_ms\x18\b \x01(\x04R\x0eoverdueAfterMs\x12\x1b\n" +
 	"\tread_late\x18\t \x01(\bR\breadLate\x12\x14\n" +
 	"\x05stamp\x18\n" +
-	" \x01(\aR\x05stamp\"=\n" +
+	" \x01(\aR\x05stamp\x12\x1a\n" +
+	"\boverlaps\x18\v \x03(\x06R\boverlaps\"n\n" +
 	"\rSightingsCall\x12\x16\n" +
 	"\x06agents\x18\x01 \x01(\fR\x06agents\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"g\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12/\n" +
+	"\boverlaps\x18\x03 \x03(\v2\x13.ledgerlock.OverlapR\boverlaps\"I\n" +
+	"\aOverlap\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\x06R\x05place\x12\x14\n" +
+	"\x05other\x18\x03 \x01(\x06R\x05other\"g\n" +
 	"\tSightings\x122\n" +
 	"\tsightings\x18\x01 \x03(\v2\x14.ledgerlock.SightingR\tsightings\x12&\n" +
 	"\x0fcomplete_for_ms\x18\x02 \x01(\x04R\rcompleteForMsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
@@ -591,7 +674,7 @@ func file_contacts_proto_rawDescGZIP() []byte {
 }
 
 var file_contacts_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_contacts_proto_goTypes = []any{
 	(Contact_Presence)(0), // 0: ledgerlock.Contact.Presence
 	(*Place)(nil),         // 1: ledgerlock.Place
@@ -600,7 +683,8 @@ var file_contacts_proto_goTypes = []any{
 	(*Contact)(nil),       // 4: ledgerlock.Contact
 	(*Sighting)(nil),      // 5: ledgerlock.Sighting
 	(*SightingsCall)(nil), // 6: ledgerlock.SightingsCall
-	(*Sightings)(nil),     // 7: ledgerlock.Sightings
+	(*Overlap)(nil),       // 7: ledgerlock.Overlap
+	(*Sightings)(nil),     // 8: ledgerlock.Sightings
 }
 var file_contacts_proto_depIdxs = []int32{
 	4, // 0: ledgerlock.Contacts.agents:type_name -> ledgerlock.Contact
@@ -609,12 +693,13 @@ var file_contacts_proto_depIdxs = []int32{
 	5, // 3: ledgerlock.Contact.clones:type_name -> ledgerlock.Sighting
 	0, // 4: ledgerlock.Sighting.presence:type_name -> ledgerlock.Contact.Presence
 	1, // 5: ledgerlock.Sighting.place:type_name -> ledgerlock.Place
-	5, // 6: ledgerlock.Sightings.sightings:type_name -> ledgerlock.Sighting
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 6: ledgerlock.SightingsCall.overlaps:type_name -> ledgerlock.Overlap
+	5, // 7: ledgerlock.Sightings.sightings:type_name -> ledgerlock.Sighting
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_contacts_proto_init() }
@@ -628,7 +713,7 @@ func file_contacts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_contacts_proto_rawDesc), len(file_contacts_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -108,3 +108,19 @@ func TestContactsNeedTheRightToTheReport(t *testing.T) {
 	f.RunFor(overdue)
 	f.contactsAre("online off")
 }
+
+func TestACloneThatHasBeenShownOutlastsAPauseOfTheNodes(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies)
+	f.startAgent(0, rollouts.Applies)
+	f.RunFor(overdue)
+	f.contactsAre("online:cloned")
+	var resumes []func()
+	each(f.nodes, func(s *server) { resumes = append(resumes, s.process.Pause()) })
+	f.RunFor(time.Second)
+	for _, resume := range resumes {
+		resume()
+	}
+	for range 5 {
+		f.contactsAre("online:cloned")
+	}
+}
