@@ -109,7 +109,7 @@ func TestTheOldAnchorsProveWhetherARestoreLacksAChange(t *testing.T) {
 
 func TestThePreviousReleasesCommandsLoseNoRevocation(t *testing.T) {
 	t.Parallel()
-	released, _ := buildPreviousRelease(t)
+	released, _ := buildRelease(t, level1Release)
 	c, own, old, dir := start(t, local.Options{Nodes: 1}), t.TempDir(), t.TempDir(), t.TempDir()
 	admin := c.admin()
 	admin.enroll("a1", "--write", "a1/")

@@ -9,10 +9,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
-// Each release's command revokes while both run. The previous one has also begun to replace the CA, and so has listed no clients.
+// Revocations from feature level 1 outlast the upgrade. That level's release has also begun to replace the CA, and so has listed no clients.
 func TestAccessOutlastsTheUpgrade(t *testing.T) {
 	t.Parallel()
-	released, _ := buildPreviousRelease(t)
+	released, _ := buildRelease(t, level1Release)
 	dir, installed, backup := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock"), t.TempDir()
 	admin := newShell(t, filepath.Join(dir, profile.AdminFile))
 	oldAdmin := admin.using(released)
@@ -40,13 +40,6 @@ func TestAccessOutlastsTheUpgrade(t *testing.T) {
 		}
 		holders["honest"].commits("honest/x")
 	}
-	upgrade := func(names ...string) {
-		for _, name := range names {
-			check(t, c.Stop(name))
-			check(t, c.Restart(name))
-			admin.run(ok, "status", "--wait", patience.String(), "--strict")
-		}
-	}
 	revoke(oldAdmin, "before")
 	oldAdmin.run(ok, "backup", "create", backup)
 	for _, args := range [][]string{
@@ -54,14 +47,15 @@ func TestAccessOutlastsTheUpgrade(t *testing.T) {
 	} {
 		admin.run(failed, args...).says("finish-upgrade")
 	}
-	install(t, must(local.Binary()), installed)
-	upgrade(slices.Concat(c.Anchors(), c.Nodes()[:1])...)
 	revoke(admin, "by-new")
 	admin.enroll("meanwhile", "--write", "meanwhile/")
 	revoke(oldAdmin, "by-old")
 	listed := oldAdmin.run(ok, "clients", "--json").says("meanwhile").stdout.String()
 
-	upgrade(c.Nodes()[1:]...)
+	c.each(slices.Concat(c.Nodes(), c.Anchors()), c.Stop)
+	install(t, must(local.Binary()), installed)
+	c.each(c.Machines(), func(name string) error { return c.Restart(name) })
+	admin.run(ok, "status", "--wait", patience.String(), "--strict")
 	admin.run(ok, "finish-upgrade", "--timeout", patience.String())
 	if now := admin.run(ok, "clients", "--json").stdout.String(); now != listed {
 		t.Errorf("the register was\n%s\nand is\n%s", listed, now)

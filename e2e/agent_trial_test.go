@@ -177,7 +177,7 @@ func TestAgentTakesDifferencesAfterGoingBack(t *testing.T) {
 func TestAgentGoesBackToAVersionThatThePreviousReleaseApplied(t *testing.T) {
 	long(t)
 	t.Parallel()
-	previous, _ := buildPreviousRelease(t)
+	previous, _ := buildRelease(t, level1Release)
 	a := start(t, local.Options{Nodes: 1}).appliance("config")
 	old := *a
 	old.shell = a.using(previous)

@@ -62,7 +62,7 @@ func TestWavesTellAppliancesThatWereOffFromThoseThatWentSilent(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits for heartbeats to be overdue")
 	}
-	released, _ := buildPreviousRelease(t)
+	released, _ := buildRelease(t, level1Release)
 	f := startSmallFleet(t, 4, map[int]string{1: released, 2: released})
 	f.agents[2].terminate()
 	f.awaitCounts("3 online, 1 off")

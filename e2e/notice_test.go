@@ -116,7 +116,7 @@ func TestAnAgentKeepsAFileThatMayHoldALostVersionWhateverBecameOfItsState(t *tes
 func TestThePreviousReleasesClientGetsAnErrorUntilAnAdminAcknowledgesForIt(t *testing.T) {
 	long(t)
 	t.Parallel()
-	previous, _ := buildPreviousRelease(t)
+	previous, _ := buildRelease(t, level1Release)
 	c := start(t, local.Options{Shards: 1})
 	old := c.admin().enroll("old", "--write", "config")
 	c.admin().put("config", "kept")

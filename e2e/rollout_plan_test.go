@@ -118,7 +118,7 @@ func TestRolloutTakesTheListThatEnrollTakes(t *testing.T) {
 // The previous release's command begins a rollout, and the cluster is upgraded under it.
 func TestARolloutOfThePreviousReleaseAcrossTheUpgrade(t *testing.T) {
 	t.Parallel()
-	released, _ := buildPreviousRelease(t)
+	released, _ := buildRelease(t, level1Release)
 	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
 	sh := newShell(t, filepath.Join(dir, "admin.toml"))
 	old := newShell(t, sh.profile).using(released)

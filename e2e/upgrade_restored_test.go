@@ -9,11 +9,11 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
-// The previous release keeps taking a restored cluster's date until its first write. This one takes it once more, and keeps it.
+// Release 0.3 keeps taking a restored cluster's date until its first write. This one takes it once more, and keeps it.
 func TestUpgradeARestoredClusterThatHasTakenNoWrite(t *testing.T) {
 	long(t)
 	t.Parallel()
-	released, _ := buildPreviousRelease(t)
+	released, _ := buildRelease(t, level1Release)
 	dir, backup, installed := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
 	old := newShell(t, filepath.Join(dir, profile.AdminFile)).using(released)
 	old.run(ok, "init", "--dir", dir)
@@ -33,16 +33,12 @@ func TestUpgradeARestoredClusterThatHasTakenNoWrite(t *testing.T) {
 	c := launchBinary(t, restore(), installed)
 	admin := c.admin()
 	admin.run(ok, "status", "--wait", patience.String(), "--strict")
+	c.each(slices.Concat(c.Nodes(), c.Anchors()), c.Stop)
 	install(t, must(local.Binary()), installed)
-	var id string
-	for _, name := range slices.Concat(c.Anchors(), c.Nodes()) {
-		check(t, c.Stop(name))
-		check(t, c.Restart(name))
-		admin.run(ok, "status", "--wait", patience.String(), "--strict")
-		if admin.holds("config", "kept"); name == c.Nodes()[1] {
-			id = admin.newID()
-		}
-	}
+	c.each(c.Machines(), func(name string) error { return c.Restart(name) })
+	admin.run(ok, "status", "--wait", patience.String(), "--strict")
+	admin.holds("config", "kept")
+	id := admin.newID()
 	admin.run(ok, "finish-upgrade", "--timeout", patience.String())
 	admin.run(unknown, "lookup", "config", lost.ID).says("too old")
 	admin.with("new").run(ok, "commit", "config", "-", "--id", id)

@@ -226,7 +226,7 @@ func (r *Resizer) startUnusedSet(ctx context.Context, m *pb.ClusterMap, anchorNa
 		reports, _ := caller.InspectAll(ctx, set.Anchors)
 		filling := false
 		for i, report := range reports {
-			if report.GetLevel() == pb.PreviousLevel { // It was added before the upgrade.
+			if report.GetLevel() == pb.LowestLevel { // It was added before the upgrade.
 				report, _ = caller.Start(ctx, set.Anchors[i], set)
 			}
 			if state := report.GetLife().GetState(); state == pb.AnchorLifeState_LIFE_COLD || state == pb.AnchorLifeState_LIFE_ATTESTED {

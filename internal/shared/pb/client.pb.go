@@ -35,9 +35,8 @@ const (
 	Hello_ANCHOR_ADMIN Hello_Purpose = 311 // AnchorCall and AnchorReport
 	Hello_MAP          Hello_Purpose = 50  // MapNews
 	Hello_APPLY        Hello_Purpose = 660 // one Application, and its Reply
-	// Each feature level has its own purpose for Raft, so that a node refuses entries of a level that it lacks.
-	Hello_RAFT_LEVEL_1 Hello_Purpose = 150
-	Hello_RAFT         Hello_Purpose = 151
+	Hello_RAFT_LEVEL_2 Hello_Purpose = 151
+	Hello_RAFT         Hello_Purpose = 152
 )
 
 // Enum value maps for Hello_Purpose.
@@ -51,8 +50,8 @@ var (
 		311: "ANCHOR_ADMIN",
 		50:  "MAP",
 		660: "APPLY",
-		150: "RAFT_LEVEL_1",
-		151: "RAFT",
+		151: "RAFT_LEVEL_2",
+		152: "RAFT",
 	}
 	Hello_Purpose_value = map[string]int32{
 		"REQUESTS":     0,
@@ -63,8 +62,8 @@ var (
 		"ANCHOR_ADMIN": 311,
 		"MAP":          50,
 		"APPLY":        660,
-		"RAFT_LEVEL_1": 150,
-		"RAFT":         151,
+		"RAFT_LEVEL_2": 151,
+		"RAFT":         152,
 	}
 )
 
@@ -2759,7 +2758,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x92\x05\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x9a\x05\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2777,7 +2776,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\x12\x17\n" +
 	"\x06renews\x18\x94\x05 \x01(\bR\x06renews\x12#\n" +
 	"\funregistered\x18\x95\x05 \x01(\bR\funregistered\x12\x15\n" +
-	"\x05renew\x18\x96\x05 \x01(\bR\x05renew\"\x99\x01\n" +
+	"\x05renew\x18\x96\x05 \x01(\bR\x05renew\"\xa1\x01\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
@@ -2789,8 +2788,8 @@ const file_client_proto_rawDesc = "" +
 	"\x03MAP\x102\x12\n" +
 	"\n" +
 	"\x05APPLY\x10\x94\x05\x12\x11\n" +
-	"\fRAFT_LEVEL_1\x10\x96\x01\x12\t\n" +
-	"\x04RAFT\x10\x97\x01\"\x04\b\x01\x10\x01\"B\n" +
+	"\fRAFT_LEVEL_2\x10\x97\x01\x12\t\n" +
+	"\x04RAFT\x10\x98\x01\"\x04\b\x01\x10\x01\"\x06\b\x96\x01\x10\x96\x01\"B\n" +
 	"\bNodeList\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"4\n" +

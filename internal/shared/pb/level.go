@@ -9,11 +9,13 @@ import (
 
 // Level is this build's feature level. It rises with each release that adds something which older nodes
 // would ignore, or apply differently.
-const Level = 2
+const Level = 3
 
-// PreviousLevel is that of the release that a rolling upgrade starts from. This build works at that level until the
-// upgrade is finished. So does a cluster whose stored map has a lower one, which needs no migration.
-const PreviousLevel = 1
+// PreviousLevel is that of the release that a rolling upgrade starts from. This build works at that level until the upgrade is finished.
+const PreviousLevel = 2
+
+// LowestLevel is that of a stored map or shard that records a lower one, or none. That needs no migration.
+const LowestLevel = 1
 
 // The map holds two levels. They are plain values, so that the replicas of every release store them alike.
 const (
@@ -27,7 +29,7 @@ func (m *ClusterMap) LevelReached() uint32 { return m.level(levelReached) }
 
 // LevelInUse is the level that every node must have. It never falls, and nodes below it are shut out.
 // A feature may be used only once this has reached the feature's level.
-func (m *ClusterMap) LevelInUse() uint32 { return max(m.level(levelInUse), PreviousLevel) }
+func (m *ClusterMap) LevelInUse() uint32 { return max(m.level(levelInUse), LowestLevel) }
 
 // ReachLevel is the change that records the lowest level among this map's nodes.
 func (m *ClusterMap) ReachLevel(level uint32) *MapChange { return m.setLevel(levelReached, level) }
@@ -59,8 +61,8 @@ func FirstValues() []*Value { return LevelValues(Level) }
 
 // RaftPurpose is what a node with this map opens its Raft connections with.
 func (m *ClusterMap) RaftPurpose() Hello_Purpose {
-	if m.LevelInUse() == PreviousLevel {
-		return Hello_RAFT_LEVEL_1
+	if m.LevelInUse() <= PreviousLevel {
+		return Hello_RAFT_LEVEL_2
 	}
 	return Hello_RAFT
 }

@@ -16,7 +16,7 @@ import (
 
 // Node c is put back, and the control group's leader does not hear of that. Its stand-in answers only on the connections for Raft.
 func TestConnectionsFromBeforeTheLevelWasInUseAreClosed(t *testing.T) {
-	c := newCluster(t, beingUpgraded)
+	c := newCluster(t, atPreviousLevel)
 	c.fill(1, 1)
 	c.c.kill()
 	var toOld, fromOld int // These count the open connections.
@@ -24,7 +24,7 @@ func TestConnectionsFromBeforeTheLevelWasInUseAreClosed(t *testing.T) {
 		for _, other := range c.nodes[:2] {
 			p.Go(func() {
 				stream := must.Get(p.Dial(context.Background(), other.Name, pki.Node, patience))
-				hello := must.Get((&pb.Hello{WireFormat: transport.Format, Purpose: pb.Hello_RAFT_LEVEL_1, Level: pb.PreviousLevel}).MarshalVT())
+				hello := must.Get((&pb.Hello{WireFormat: transport.Format, Purpose: pb.Hello_RAFT_LEVEL_2, Level: pb.PreviousLevel}).MarshalVT())
 				must.Get(stream.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(hello))), hello...)))
 				fromOld++
 				_, _ = io.Copy(io.Discard, stream)
@@ -34,7 +34,7 @@ func TestConnectionsFromBeforeTheLevelWasInUseAreClosed(t *testing.T) {
 		_ = p.Listen(c.c.Name).Serve(func(stream transport.Stream) {
 			conn := transport.NewConn(p, stream, new(pb.Hello))
 			defer conn.Close()
-			if hello, err := conn.ReceiveHello(); err != nil || hello.Purpose != pb.Hello_RAFT_LEVEL_1 {
+			if hello, err := conn.ReceiveHello(); err != nil || hello.Purpose != pb.Hello_RAFT_LEVEL_2 {
 				return
 			}
 			toOld++
@@ -57,7 +57,7 @@ func TestConnectionsFromBeforeTheLevelWasInUseAreClosed(t *testing.T) {
 
 // It could pass entries of the new kind on to an older release. Here the node that says so has no map to give.
 func TestANodeTakesNoEntriesOfALevelThatItsMapLacks(t *testing.T) {
-	c := newCluster(t, beingUpgraded)
+	c := newCluster(t, atPreviousLevel)
 	c.c.kill()
 	closed := false
 	c.NewMachine("caller").Start(c.c.identity, func(p *machine.Process) {

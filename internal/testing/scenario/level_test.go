@@ -16,8 +16,13 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-// beingUpgraded makes a cluster whose upgrade from the previous release has not been finished.
+// beingUpgraded makes a cluster that was stored at feature level 1.
 func beingUpgraded(m *pb.ClusterMap) {
+	m.Values = append([]*pb.Value{acknowledgedInAdvance}, pb.LevelValues(pb.LowestLevel)...)
+}
+
+// atPreviousLevel makes a cluster whose upgrade from the previous release has not been finished.
+func atPreviousLevel(m *pb.ClusterMap) {
 	m.Values = append([]*pb.Value{acknowledgedInAdvance}, pb.LevelValues(pb.PreviousLevel)...)
 }
 
@@ -62,7 +67,7 @@ func (s *server) downgrade() (dialed map[pb.Hello_Purpose]bool) {
 }
 
 func TestLevelWaitsForEveryNode(t *testing.T) {
-	c := newCluster(t, beingUpgraded)
+	c := newCluster(t, atPreviousLevel)
 	c.c.downgrade()
 	must.Equal(t, c.currentMap().LevelReached(), pb.PreviousLevel)
 	must.Fail(t, c.useLevel(), "upgrade c")
@@ -81,7 +86,7 @@ func TestLevelWaitsForEveryNode(t *testing.T) {
 func TestLevelThatWasReachedNeedsNoNodeThatIsDown(t *testing.T) {
 	c := newCluster(t, func(m *pb.ClusterMap) { m.Values = nil }) // as the first release made it
 	c.RunFor(patience)
-	must.Equal(t, c.currentMap().LevelInUse(), pb.PreviousLevel) // so the upgrade can still be undone
+	must.Equal(t, c.currentMap().LevelInUse(), pb.LowestLevel) // so the upgrade can still be undone
 	c.c.kill()
 	each(c.nodes[:2], (*server).losePower)
 	c.RunFor(patience)
@@ -93,10 +98,10 @@ func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
 	must.Do(c.useLevel())
 	c.RunFor(time.Second)
 	dialed := c.c.downgrade()
-	must.Equal(t, dialed[pb.Hello_RAFT] && !dialed[pb.Hello_RAFT_LEVEL_1], true)
+	must.Equal(t, dialed[pb.Hello_RAFT] && !dialed[pb.Hello_RAFT_LEVEL_2], true)
 	must.Equal(t, c.currentMap().LevelInUse(), pb.Level)
 	officer := c.newClientOf([]string{"a"}, adminID, c.NewDisk("state")) // The stand-in for c answers every call alike.
-	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 1, and the cluster uses level 2")
+	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 2, and the cluster uses level 3")
 
 	for _, level := range []uint32{pb.PreviousLevel, pb.Level} {
 		served := false
@@ -119,15 +124,15 @@ func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
 }
 
 func TestFinishingAnUpgradeWaitsUntilEveryShardHasStartedTheLevel(t *testing.T) {
-	c := newCluster(t, beingUpgraded)
+	c := newCluster(t, atPreviousLevel)
 	c.fill(1, 1)
 	officer := c.officer()
 	before := get(officer, officer.Admin().Status)
 	must.Equal(t, before.Level, pb.PreviousLevel)
 	must.Equal(t, get(officer, officer.Admin().FinishUpgrade), pb.Level)
 	keyring := c.send(adminID, c.a, &pb.Request{Call: &pb.Request_ClusterStatus{ClusterStatus: new(pb.ClusterStatusCall)}}).wait().ClusterStatus.Keyring
-	must.Equal(t, keyring.Revision, 1)
-	must.Equal(t, keyring.InstalledRevision, 1)
+	must.Equal(t, keyring.Revision, 2) // There is one for each level.
+	must.Equal(t, keyring.InstalledRevision, 2)
 	must.Equal(t, get(officer, officer.Admin().Status).Level, pb.Level)
 	c.fill(2, 3)
 }

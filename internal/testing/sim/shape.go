@@ -96,7 +96,7 @@ func (s *sim) build() {
 	if s.rotateEvery < s.storm/2 { // The storm's first or second rotation then closes a page of keys.
 		s.cluster.Settings.LeastGeneration = 126 + uint64(s.rotateEvery%2)
 	}
-	if s.cluster.Values = pb.LevelValues(pb.PreviousLevel); !s.beingUpgraded {
+	if s.cluster.Values = pb.LevelValues(pb.LowestLevel); !s.beingUpgraded {
 		s.cluster.Values = pb.FirstValues()
 	}
 	s.current = s.cluster
