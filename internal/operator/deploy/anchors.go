@@ -28,64 +28,69 @@ const replacedDir = "replaced"
 // AddAnchors makes a new anchor set, for nodes that are added later, and writes its folders in dir.
 // An empty address is a free port on loopback. The anchors get the zones in turn, if there are any.
 func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses, zones []string, autoResume bool) (anchors []topology.Machine, _ error) {
-	m, err := r.Change(ctx, nil)
+	c, err := r.newCluster(nil)
 	if err != nil {
 		return nil, err
-	}
-	c, err := r.newCluster(m)
-	if err != nil {
-		return nil, err
-	}
-	if len(addresses) == 6 && m.LevelInUse() < pb.LivesLevel {
-		return nil, fmt.Errorf("a set of six anchors needs feature level %d: run ledgerlock finish-upgrade first", pb.LivesLevel)
 	}
 	c.autoResume = autoResume
+	c.clusterMap, err = r.update(ctx, func(m *pb.ClusterMap) (change *pb.MapChange, err error) {
+		change, anchors, err = planAnchorSet(m.CloneVT(), dir, set, addresses, zones)
+		return change, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return anchors, c.installAnchors(dir, anchors)
+}
+
+// planAnchorSet names a new set's anchors, adds them to a map, and notes in dir that their folders are due. It returns no change if the map has them.
+func planAnchorSet(m *pb.ClusterMap, dir, set string, addresses, zones []string) (_ *pb.MapChange, anchors []topology.Machine, err error) {
+	if len(addresses) == 6 && m.LevelInUse() < pb.LivesLevel {
+		return nil, nil, fmt.Errorf("a set of six anchors needs feature level %d: run ledgerlock finish-upgrade first", pb.LivesLevel)
+	}
 	t := topology.Of(m)
 	if members := t.AnchorsIn(set); len(members) > 0 {
 		if err := t.CheckMachines(); err != nil { // This fills in their defaults.
-			return nil, err
+			return nil, nil, err
 		}
 		if anchors = halfAddedSet(dir, t, set, addresses); anchors != nil {
-			return anchors, c.installAnchors(dir, anchors)
+			return nil, anchors, nil
 		}
-		return nil, fmt.Errorf("the set %q has the anchors %v, and a set never changes its size", set, members)
+		return nil, nil, fmt.Errorf("the set %q has the anchors %v, and a set never changes its size", set, members)
 	}
 	change := new(pb.MapChange)
 	for i, address := range addresses {
 		a := topology.Machine{Name: topology.FreeName(m, "anchor", len(m.Anchors)), AnchorSet: set}
 		if a.Address, err = topology.AddressOrFreePort(t, address); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if err := MustBeFree(filepath.Join(dir, a.Name)); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if len(zones) > 0 {
 			if err := putInZone(change, m, a.Name, zones[i%len(zones)]); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		}
 		info := &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: set}
 		t.Anchors, m.Anchors, change.Anchors = append(t.Anchors, a), append(m.Anchors, info), append(change.Anchors, info)
 	}
 	if err := t.CheckMachines(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	anchors = t.Anchors[len(t.Anchors)-len(addresses):]
 	if err := t.CheckAliases(anchors...); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if _, err := host.OpenDir(dir); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, a := range anchors {
 		if err := writeFile(filepath.Join(dir, a.Name+addingSuffix), nil); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	if _, err := r.Change(ctx, change); err != nil {
-		return nil, err
-	}
-	return anchors, c.installAnchors(dir, anchors)
+	return change, anchors, nil
 }
 
 // putInZone adds a machine's zone to a change of a map.
@@ -134,8 +139,11 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Mac
 	if err != nil {
 		return err
 	}
-	for written := false; ; written = true {
+	for old, written := m.Anchor(a.Name), false; ; written = true {
 		change, err := wish.Plan(status, m)
+		if now := m.Anchor(a.Name); err == nil && !now.EqualVT(old) && (now.GetAddress() != a.Address || now.GetMoves() > old.GetMoves()+1) {
+			err = fmt.Errorf("%s has been replaced or removed meanwhile: destroy the folder that this command has written", a.Name)
+		}
 		if err == nil && a.Zone != "" {
 			err = putInZone(change, m, a.Name, a.Zone)
 		}

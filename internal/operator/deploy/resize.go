@@ -30,6 +30,8 @@ type Resizer struct {
 	profile *profile.Profile
 	pool    *link.Pool
 	root    string // This is the ID of the root key in use, once it is known.
+	// send is askCluster, except in tests.
+	send func(context.Context, *pb.MapChange) (*pb.ClusterMap, error)
 }
 
 // NewResizer takes the path of an admin's profile.
@@ -43,14 +45,43 @@ func NewResizer(path string) (*Resizer, error) {
 
 // ResizerOf is NewResizer for a profile that has been loaded from that path.
 func ResizerOf(p *profile.Profile, path string) *Resizer {
-	return &Resizer{path: path, profile: p, pool: connect(p)}
+	r := &Resizer{path: path, profile: p, pool: connect(p)}
+	r.send = r.askCluster
+	return r
 }
 
 // Close ends its connections.
 func (r *Resizer) Close() { r.pool.Close() }
 
 // Change has the control group make a change, which may be nil, and returns the map after it. A refusal comes with the map too.
+// A change that names no version of the map gets the current one, so that a late copy of it can't undo a later change.
 func (r *Resizer) Change(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
+	if change == nil || change.IfVersion != nil {
+		return r.send(ctx, change)
+	}
+	return r.update(ctx, func(*pb.ClusterMap) (*pb.MapChange, error) { return change.CloneVT(), nil })
+}
+
+// update makes the change that plan returns for the current map, if any. It plans again whenever another change gets in first.
+// That may be its own, if the reply was lost.
+func (r *Resizer) update(ctx context.Context, plan func(*pb.ClusterMap) (*pb.MapChange, error)) (*pb.ClusterMap, error) {
+	m, err := r.send(ctx, nil)
+	if err != nil {
+		return m, err
+	}
+	for {
+		change, err := plan(m)
+		if change == nil || err != nil {
+			return m, err
+		}
+		change.IfVersion = new(m.Version)
+		if m, err = r.send(ctx, change); err == nil || m.GetVersion() <= *change.IfVersion {
+			return m, err
+		}
+	}
+}
+
+func (r *Resizer) askCluster(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
 	if change == nil && r.profile.Credentials.Identity.Role == pki.Operator { // An operator gets the map only with a status.
 		status, err := r.pool.CurrentStatusForOperator(ctx)
 		return status.GetMap(), err

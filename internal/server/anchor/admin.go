@@ -2,6 +2,7 @@ package anchor
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor/quorum"
@@ -15,6 +16,9 @@ var (
 	errOtherLife   = errors.New("it has restarted since it was inspected")
 	errUnannounced = errors.New("too few of the other anchors have answered it since it started: check that they run, and can dial each other")
 )
+
+// callerSilence is after how many time-outs a report leaves out a silent node, whose host may be gone.
+const callerSilence = 4
 
 // answerCall serves an admin's connection, which carries one call. Package anchoradmin has the other side.
 func (s *server) answerCall(conn *transport.Conn) error {
@@ -90,6 +94,9 @@ func (s *server) attest(word *pb.AnchorCall_Attest) error {
 	case !s.life.Announced(uint8(word.Budget)):
 		return errUnannounced
 	}
+	if err := s.endOtherMemories(); err != nil {
+		return fmt.Errorf("it has run with another memory directory, which must be deleted first: %w", err)
+	}
 	s.Logger.Warn("an admin has given the word for this anchor's disk", "disk", s.evidence, "budget", word.Budget)
 	s.mergeNodes(word.First)
 	s.life.Attest(uint8(word.Budget))
@@ -106,6 +113,11 @@ func (s *server) report(refusal error) *pb.AnchorReport {
 	}
 	if s.storeLife(); s.life.State != 0 {
 		r.Life = s.describeLife()
+	}
+	for _, c := range s.callers {
+		if c != nil && s.Runtime.Elapsed()-c.heard < callerSilence*s.Timeout {
+			r.Callers = append(r.Callers, c.name)
+		}
 	}
 	for _, p := range s.peers {
 		if p != nil {

@@ -44,10 +44,13 @@ func (s *server) recall() (err error) {
 		return err
 	}
 	s.moves = remembered.GetLife().GetMoves() // The disk may be from another address.
+	onDisk := s.state.Memories
 	if remembered != nil && !s.resume(remembered) {
 		s.retire(remembered.Retirement)
 		s.useLevel2()
 	}
+	s.noteMemories(onDisk...)
+	s.noteMemories(s.Memory.location())
 	set := s.state.Set
 	s.state.Set = nil
 	for _, set := range []*pb.AnchorSet{set, remembered.GetSet()} {
@@ -75,10 +78,17 @@ func (s *server) judgeDisk() (pb.DiskEvidence, error) {
 		return pb.DiskEvidence_DISK_EMPTY, nil
 	case s.level() < pb.LivesLevel:
 		return pb.DiskEvidence_DISK_LEVEL_1, nil
+	case !hasBeenWarm(s.state):
+		return pb.DiskEvidence_DISK_UNUSED, nil
 	case earlier == pb.DiskEvidence_DISK_UNREADABLE:
 		return found, nil
 	}
 	return cmp.Or(earlier, found), nil
+}
+
+// hasBeenWarm reports whether a disk holds anything but what init and cold lives write.
+func hasBeenWarm(state *pb.AnchorState) bool {
+	return state.Witnessed || state.Life.GetState() == pb.AnchorLifeState_LIFE_WARM || slices.ContainsFunc(state.Nodes, hasRun)
 }
 
 // resume goes on with a remembered life, whatever the disk holds. It reports false if that life has nothing to vouch for,
@@ -102,7 +112,7 @@ func (s *server) beginLife() {
 		known = standingOf(s.state.Life).Ranks
 	}
 	s.life = quorum.Begin(len(s.state.Set.Anchors), place, nextRank(known[place], s.Runtime.Now()), known, s.alone())
-	if s.state.FirstWord && s.evidence == pb.DiskEvidence_DISK_OWN {
+	if s.state.FirstWord && s.evidence == pb.DiskEvidence_DISK_UNUSED {
 		s.life.Attest(uint8(s.state.Set.Budget))
 	}
 }
@@ -137,6 +147,9 @@ func (s *server) storeLife() {
 	s.edition++
 	if now.Rank != old.Rank || now.State != old.State || now.Budget != old.Budget || now.moves != old.moves {
 		s.wakePeers()
+	}
+	if now.State == quorum.Warm && (old.State == quorum.Cold || old.State == quorum.Attested) {
+		_ = s.endOtherMemories() // This only tidies up after a fill. A word tries again.
 	}
 	if now.State == quorum.Outranked {
 		s.outranked.Notify()

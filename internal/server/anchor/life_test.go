@@ -289,3 +289,20 @@ func TestAnUnreadableWitnessIsKeptAsEvidence(t *testing.T) {
 	r.restart(s, s.disk)
 	must.Equal(t, r.inspect(s).Life.Disk, pb.DiskEvidence_DISK_COPY)
 }
+
+func TestADiskIsUnusedUntilALifeOnItIsWarm(t *testing.T) {
+	r := newEmptyRig(t, 3)
+	r.witnessed = []*machine.Disk{}
+	for _, s := range r.anchors {
+		s.Do(pki.Identity{}, patience, func(p *machine.Process) { must.Do(anchor.RegisterLevel2(p.Dir(s.disk), r.cluster, s.name, false)) })
+	}
+	for _, want := range []pb.DiskEvidence{pb.DiskEvidence_DISK_UNUSED, pb.DiskEvidence_DISK_OWN} {
+		for range 2 {
+			r.reboot(r.anchors...)
+			must.Equal(t, r.inspect(r.anchors[0]).Life.Disk, want)
+		}
+		r.giveWord(1, r.anchors...)
+		r.become(warm, r.anchors...)
+		r.life(0, 0)
+	}
+}

@@ -44,6 +44,7 @@ type caller struct {
 	told    int    // This is the server's edition as of the last reply, or 0.
 	level   uint32 // This is the feature level of the node's release.
 
+	heard   time.Duration // This is when its last request was handled.
 	relayed []*pb.Relayed // These are sent at the end of the turn.
 }
 
@@ -135,7 +136,7 @@ func (s *server) turn(chores []*chore, began time.Duration) error {
 		c.run()
 	}
 	for i, r := range s.requests {
-		if r.Listen {
+		if r.from.heard = began; r.Listen {
 			s.requests[i].reply = s.addListener(r.from)
 		} else {
 			s.requests[i].reply = s.handle(r.from.name, r.AnchorRequest)

@@ -1,12 +1,14 @@
 package anchor
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -17,6 +19,8 @@ import (
 type Memory struct {
 	// Dir must be in the machine's memory, and no other process may be using it.
 	Dir host.Dir
+	// Location names Dir to later processes, which may be given another. It is empty if they can't be.
+	Location string
 	// Uptime is the time since the machine booted.
 	Uptime func() time.Duration
 	// Expiry ends a life that has had no process for so long, unless it is 0. A cluster that has been stopped then stays so.
@@ -133,4 +137,34 @@ func (m *memory) close() {
 			_ = f.Close()
 		}
 	}
+}
+
+// noteMemories adds locations to those that the state names. A life saves its state before it answers anyone.
+func (s *server) noteMemories(locations ...string) {
+	for _, location := range locations {
+		if location != "" && !slices.Contains(s.state.Memories, location) {
+			s.state.Memories = append(s.state.Memories, location)
+		}
+	}
+}
+
+// endOtherMemories deletes what earlier lives on this disk have left in other memory directories. Such a life is not over:
+// it would go on if the anchor got that directory again, on an older disk. The ranks allow for that after a fill, but a word does not.
+func (s *server) endOtherMemories() (failure error) {
+	s.state.Memories = slices.DeleteFunc(s.state.Memories, func(location string) bool {
+		if location == s.Memory.location() {
+			return false
+		}
+		err := s.EndMemory(location)
+		failure, s.unsaved = cmp.Or(failure, err), s.unsaved || err == nil
+		return err == nil
+	})
+	return failure
+}
+
+func (m *Memory) location() string {
+	if m == nil {
+		return ""
+	}
+	return m.Location
 }

@@ -3,6 +3,7 @@ package anchor_test
 import (
 	"flag"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"testing"
 	"time"
@@ -45,6 +46,8 @@ type server struct {
 	kept    *pb.AnchorSet // It has asked for this to be put there.
 	// badReads is how many more times each file can't be read.
 	badReads map[string]int
+	// memoryDenied keeps the anchor from deleting a memory.
+	memoryDenied bool
 }
 
 // newRig has anchors of level 1.
@@ -89,7 +92,13 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
 			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, AutoResume: r.autoResume, Metrics: s.metrics,
 			KeepSet: func(set *pb.AnchorSet) error { s.kept = set; return nil },
-			Memory:  &anchor.Memory{Dir: p.Dir(s.Memory()), Uptime: r.Now, Expiry: anchor.MemoryExpiry},
+			Memory:  &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Uptime: r.Now, Expiry: anchor.MemoryExpiry},
+			EndMemory: func(location string) error {
+				if s.memoryDenied {
+					return fs.ErrPermission
+				}
+				return s.EndMemory(location)
+			},
 		})
 	})
 	r.RunFor(10 * time.Millisecond)

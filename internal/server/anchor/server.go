@@ -29,6 +29,8 @@ type Config struct {
 	Timeout  time.Duration     // This limits the wait for a peer's answer. If it is 0, it is defaultTimeout.
 	Dir      host.Dir
 	Memory   *Memory // If this is nil, a life ends with its process.
+	// EndMemory deletes this anchor's memory at a Memory.Location, if there is one. It fails if a process is using that.
+	EndMemory func(location string) error
 	// Set is given if the anchor's folder was made for feature level 2. The anchor then has that level on any disk.
 	Set *pb.AnchorSet
 	// KeepSet, if it is not nil, stores a Set for the next start, outside Dir. It is called until it succeeds, once an anchor without one has level 2.

@@ -63,7 +63,7 @@ func (w *witness) identities(witnessName string) (all []string, _ error) {
 	return all, nil
 }
 
-// judge says whether the directory is as the anchor left it. One that has never had a witness tells nothing.
+// judge says whether the directory is as the anchor left it. One that has never had a witness tells nothing: see judgeDisk.
 func (w *witness) judge(state *pb.AnchorState) (pb.DiskEvidence, error) {
 	if w.identify == nil {
 		return pb.DiskEvidence_DISK_OWN, nil

@@ -3,6 +3,8 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
@@ -18,19 +20,32 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 	if err != nil {
 		return err
 	}
+	base, err := filepath.Abs(folder.MemoryBase())
+	if err != nil {
+		return err
+	}
+	endMemory := func(base string) error { return folder.EndMemory(base, f.Credentials.CA, f.Credentials.Identity.Name) }
 	c := anchor.Config{
 		Name: f.Credentials.Identity.Name, Set: f.Set, AutoResume: f.AutoResume,
 		Runtime: host.Real, Network: transport.TLS{Credentials: f.Credentials}, Listener: listener, NewPoller: transport.NewSystemPoller,
 		Dir: records, Identify: identify, Logger: log, Metrics: metrics,
-		KeepSet: func(set *pb.AnchorSet) error { return folder.WriteSet(path, f.Credentials.Identity.Name, set) },
+		KeepSet:   func(set *pb.AnchorSet) error { return folder.WriteSet(path, f.Credentials.Identity.Name, set) },
+		EndMemory: endMemory,
 	}
-	memory, lock, err := folder.OpenMemory(folder.MemoryBase(), f.Credentials)
+	memory, lock, err := folder.OpenMemory(base, f.Credentials)
 	if err != nil {
+		_ = endMemory(base) // A disk of release 0.4 does not name its memory. If a later one does, a word tries again.
 		log.Warn("this anchor has no memory beyond its process, so each restart counts as a reboot", "reason", err, "variable", folder.MemoryVariable)
 		return anchor.Serve(ctx, c)
 	}
 	defer lock.Close()
-	c.Memory = &anchor.Memory{Dir: memory, Uptime: folder.Uptime}
+	c.Memory = &anchor.Memory{Dir: memory, Location: base, Uptime: folder.Uptime}
+	c.EndMemory = func(other string) error {
+		if sameDirectory(base, other) {
+			return nil
+		}
+		return endMemory(other)
+	}
 	// A restore waits out the expiry of anchors that it can't reach. On loopback it ends their memory itself.
 	if !onLoopback(f) {
 		c.Memory.Expiry = anchor.MemoryExpiry
@@ -45,4 +60,11 @@ func onLoopback(f *folder.Folder) bool {
 		}
 	}
 	return topology.IsLoopback(f.Listen)
+}
+
+// sameDirectory reports whether two paths lead to one directory, as through a link or a bind mount.
+func sameDirectory(a, b string) bool {
+	one, _ := os.Stat(a) // SameFile reports false for nil.
+	other, _ := os.Stat(b)
+	return os.SameFile(one, other)
 }

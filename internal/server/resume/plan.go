@@ -32,6 +32,7 @@ func (v *survey) plan(call *pb.Resume) (*pb.ResumePlan, error) {
 			p.SilentNodes = append(p.SilentNodes, v.Nodes[i].Name)
 		}
 	}
+	p.SilentNodes = append(p.SilentNodes, v.strangers()...)
 	anchored := v.anchored()
 	p.Shards, p.RestoredNodes = v.describeShards(anchored), v.restoredNodes(anchored)
 	if !slices.ContainsFunc(p.Anchors, (*pb.ResumePlan_Anchor).GetNeedsWord) {
@@ -65,19 +66,22 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 			silent = append(silent, a.Name)
 		case isCopy(r):
 			waiting, copies = append(waiting, a), append(copies, a.Name)
-		case level2 && life.GetDisk() == pb.DiskEvidence_DISK_EMPTY:
+		case level2 && isEmpty(r):
 			waiting, empty = append(waiting, a), append(empty, a.Name)
 		case level2:
 			waiting = append(waiting, a)
 		}
+	}
+	// A set gets its first word from node add, which has the control group's map. This map may only be too old to have the set's nodes.
+	if len(s.nodes)+len(v.strangersOf(s)) == 0 {
+		return
 	}
 	// A fill needs a majority. Half of an even set is enough for a life on its own disk, with auto_resume.
 	needed := len(s.Anchors) - s.majority() + 1
 	if len(copies)+len(empty) > 0 || slices.ContainsFunc(waiting, func(a *pb.ResumePlan_Anchor) bool { return !a.AutoResume }) {
 		needed = s.majority()
 	}
-	// Nothing can be lost by a set that no node uses, or by a cluster that has never served.
-	hasPast := len(s.nodes) > 0 && !p.FirstStart
+	hasPast := !p.FirstStart
 	budget, spare := int(s.Budget), warm+len(waiting)-needed
 	switch {
 	case !level2 && s.answers() > 0: // At level 1 only copies wait for an admin.
@@ -108,7 +112,7 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 			"If it was put back, return the newer data, or leave it out with --without", strings.Join(copies, ", ")))
 	}
 	// A development cluster starts by the word that init leaves in its anchors' data, so without that data it is never new.
-	if len(empty) > budget && len(s.nodes) > 0 && (hasPast || v.Settings.Development) {
+	if len(empty) > budget && (hasPast || v.Settings.Development && count(s.reports, isWiped) > budget) {
 		p.Vetoes = append(p.Vetoes, fmt.Sprintf("the data of %s is empty, which is more than this set can make up for", strings.Join(empty, ", ")))
 	}
 	for _, a := range waiting {
@@ -141,9 +145,15 @@ func isCopy(r *pb.AnchorReport) bool {
 	if r.Level < pb.LivesLevel {
 		return slices.ContainsFunc(r.Nodes, func(n *pb.AnchorState_Node) bool { return n.Copies > 0 })
 	}
-	disk := r.Life.GetDisk()
-	return disk != pb.DiskEvidence_DISK_OWN && disk != pb.DiskEvidence_DISK_EMPTY
+	return r.Life.GetDisk() != pb.DiskEvidence_DISK_OWN && !isEmpty(r)
 }
+
+// isEmpty reports whether an anchor's life began on a disk that can hold no promise: a wiped one, or one as init wrote it.
+func isEmpty(r *pb.AnchorReport) bool {
+	return isWiped(r) || r.Life.GetDisk() == pb.DiskEvidence_DISK_UNUSED
+}
+
+func isWiped(r *pb.AnchorReport) bool { return r.GetLife().GetDisk() == pb.DiskEvidence_DISK_EMPTY }
 
 var lifeStates = map[pb.AnchorLifeState]string{
 	pb.AnchorLifeState_LIFE_NONE: pb.StateCold, pb.AnchorLifeState_LIFE_COLD: pb.StateCold, pb.AnchorLifeState_LIFE_ATTESTED: pb.StateAttested,
@@ -152,6 +162,7 @@ var lifeStates = map[pb.AnchorLifeState]string{
 
 var diskDetails = map[pb.DiskEvidence]string{
 	pb.DiskEvidence_DISK_EMPTY:      "its data is empty",
+	pb.DiskEvidence_DISK_UNUSED:     "its data has never been used",
 	pb.DiskEvidence_DISK_COPY:       "its data is a copy",
 	pb.DiskEvidence_DISK_UNREADABLE: "it can't check whether its data is a copy",
 	pb.DiskEvidence_DISK_LEVEL_1:    "its data is from before the upgrade",

@@ -18,7 +18,7 @@ const (
 )
 
 // surveyOf describes three nodes with one shard, all at lastIndex, and one set of anchors for each text.
-// An anchor is a letter: w is warm, a attested, c cold, m cold on a copy, e cold and empty, and - silent.
+// An anchor is a letter: w is warm, a attested, c cold, m cold on a copy, e cold and empty, u cold on what init wrote, and - silent.
 func surveyOf(sets ...string) *survey {
 	v := &survey{ClusterMap: &pb.ClusterMap{Version: 3, Settings: &pb.Settings{AnchorBudget: 1}}}
 	members := make([][]string, len(sets))
@@ -52,6 +52,9 @@ func reportOf(letter rune, nodes []string, place int) *pb.AnchorReport {
 		return nil
 	case 'e':
 		r.Life.Disk = pb.DiskEvidence_DISK_EMPTY
+		return r
+	case 'u':
+		r.Life.Disk = pb.DiskEvidence_DISK_UNUSED
 		return r
 	case 'w':
 		r.Life.State = pb.AnchorLifeState_LIFE_WARM
@@ -107,6 +110,9 @@ func TestWhichLivesGetTheWord(t *testing.T) {
 		{anchors: "acc", want: "111"}, // The word reaches back to each anchor's last fill.
 		{anchors: "cce", want: "111"},
 		{anchors: "cee", want: "a2, a3 is empty"},
+		{anchors: "ccu", want: "111"},
+		{anchors: "cuu", moved: true, want: "a2, a3 is empty"},
+		{anchors: "cue", moved: true, want: "a2, a3 is empty"},
 		{anchors: "ccm", want: "a3 is a copy"},
 		{anchors: "mmm", moved: true, want: "111"},
 		{anchors: "ccm", without: "a3", want: "00."},
@@ -128,7 +134,7 @@ func TestWhichLivesGetTheWord(t *testing.T) {
 		{anchors: "cccccc---", want: "111111..."},
 		{anchors: "www ccc", want: "...111"},
 		{anchors: "c-- ccc", want: "...111"},
-		{anchors: "www www www eee", want: ".........111"}, // No node uses the last set.
+		{anchors: "ccc www www eee", want: "111........."}, // No node of this map uses the last set, but one of a later map may.
 	} {
 		expect(t, c, surveyOf(strings.Fields(c.anchors)...), &pb.Resume{Without: strings.Fields(c.without), Moved: c.moved}, c.want)
 	}
@@ -256,13 +262,13 @@ func TestNoWordIsGivenInAdvanceUnlessEveryAnchorHasIt(t *testing.T) {
 				r.AutoResume = r.Life.State != pb.AnchorLifeState_LIFE_WARM
 			}
 		}
-		if got := whyNotUnattended(must.Get(v.plan(new(pb.Resume)))); !strings.Contains(got, want) || want == "" && got != "" {
+		if got := v.whyNotUnattended(must.Get(v.plan(new(pb.Resume)))); !strings.Contains(got, want) || want == "" && got != "" {
 			t.Errorf("%s: %q, want %q", letters, got, want)
 		}
 	}
 	v := surveyOf("ccc")
 	v.sets[0].reports[0].AutoResume = true
-	must.Equal(t, whyNotUnattended(must.Get(v.plan(new(pb.Resume)))), "a2 does not have auto_resume")
+	must.Equal(t, v.whyNotUnattended(must.Get(v.plan(new(pb.Resume)))), "a2 does not have auto_resume")
 }
 
 func TestNoFirstStartIsMadeInAdvance(t *testing.T) {
@@ -271,5 +277,5 @@ func TestNoFirstStartIsMadeInAdvance(t *testing.T) {
 	for _, r := range v.sets[0].reports {
 		r.AutoResume = true
 	}
-	must.Equal(t, whyNotUnattended(must.Get(v.plan(new(pb.Resume)))), "this looks like the cluster's first start")
+	must.Equal(t, v.whyNotUnattended(must.Get(v.plan(new(pb.Resume)))), "this looks like the cluster's first start")
 }

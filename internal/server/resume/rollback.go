@@ -28,7 +28,7 @@ type anchored struct {
 func (v *survey) anchored() anchored {
 	all := anchored{nodes: map[string]*pb.AnchorState_Node{}, shards: map[uint32]uint64{}, unknown: map[string]bool{}}
 	for _, s := range v.sets {
-		for _, name := range s.nodes {
+		for _, name := range slices.Concat(s.nodes, v.strangersOf(s)) {
 			if all.nodes[name] = new(pb.AnchorState_Node); s.answers() < s.majority() {
 				all.unknown[name] = true
 			}

@@ -94,6 +94,9 @@ func (s *Service) resume(from *access.Client, c *frontend.Call, call *pb.Resume)
 	case err != nil:
 		c.Fail(pb.Reply_INVALID, "%v", err)
 		return
+	case plan.Token != "" && found.missingEvidence() != "": // The caller tries another node.
+		c.Unavailable("%s", found.missingEvidence())
+		return
 	case plan.Token == "" || call.Confirm != plan.Token:
 	case plan.FirstStart && !from.Who.FirstAdmin():
 		c.Fail(pb.Reply_DENIED, "only the first admin, whose register records it, may start a cluster for the first time")

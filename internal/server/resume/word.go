@@ -74,7 +74,7 @@ func (s *Service) resumeUnattended(wait uint64) {
 		if err != nil || found.hasNewerMap() {
 			continue
 		}
-		if refusal := whyNotUnattended(plan); refusal != "" && refusal != told {
+		if refusal := found.whyNotUnattended(plan); refusal != "" && refusal != told {
 			s.Logger.Error("cannot resume without an admin: see ledgerlock resume", "reason", refusal)
 			told = refusal
 		} else if refusal == "" && plan.Token != "" {
@@ -84,7 +84,7 @@ func (s *Service) resumeUnattended(wait uint64) {
 	}
 }
 
-func whyNotUnattended(plan *pb.ResumePlan) string {
+func (v *survey) whyNotUnattended(plan *pb.ResumePlan) string {
 	if i := slices.IndexFunc(plan.Anchors, func(a *pb.ResumePlan_Anchor) bool { return a.NeedsWord && !a.AutoResume }); i >= 0 {
 		return plan.Anchors[i].Name + " does not have auto_resume"
 	}
@@ -93,6 +93,8 @@ func whyNotUnattended(plan *pb.ResumePlan) string {
 		return "this looks like the cluster's first start"
 	case plan.Token == "":
 		return strings.Join(slices.Concat(plan.Vetoes, plan.Obstacles), "; ")
+	case len(v.strangers()) > 0:
+		return "this node's map is too old to have " + strings.Join(v.strangers(), ", ")
 	}
-	return ""
+	return v.missingEvidence()
 }

@@ -33,6 +33,7 @@ const (
 	DiskEvidence_DISK_UNREADABLE DiskEvidence = 3 // Its witness can't be read.
 	DiskEvidence_DISK_LEVEL_1    DiskEvidence = 4 // It was last used before the upgrade to level 2.
 	DiskEvidence_DISK_OUTRANKED  DiskEvidence = 5 // Another life has run in the anchor's place since.
+	DiskEvidence_DISK_UNUSED     DiskEvidence = 6 // No life has been warm on it, so it has no more than init wrote.
 )
 
 // Enum value maps for DiskEvidence.
@@ -44,6 +45,7 @@ var (
 		3: "DISK_UNREADABLE",
 		4: "DISK_LEVEL_1",
 		5: "DISK_OUTRANKED",
+		6: "DISK_UNUSED",
 	}
 	DiskEvidence_value = map[string]int32{
 		"DISK_OWN":        0,
@@ -52,6 +54,7 @@ var (
 		"DISK_UNREADABLE": 3,
 		"DISK_LEVEL_1":    4,
 		"DISK_OUTRANKED":  5,
+		"DISK_UNUSED":     6,
 	}
 )
 
@@ -1217,6 +1220,7 @@ type AnchorReport struct {
 	Peers         []*AnchorReport_Peer   `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
 	Remembers     bool                   `protobuf:"varint,9,opt,name=remembers,proto3" json:"remembers,omitempty"`                      // the life outlasts its process
 	AutoResume    bool                   `protobuf:"varint,10,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its configuration gives the word in advance
+	Callers       []string               `protobuf:"bytes,11,rep,name=callers,proto3" json:"callers,omitempty"`                          // the nodes that are connected to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1325,13 @@ func (x *AnchorReport) GetAutoResume() bool {
 	return false
 }
 
+func (x *AnchorReport) GetCallers() []string {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
 // AnchorState is an anchor's disk.
 type AnchorState struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1333,6 +1344,7 @@ type AnchorState struct {
 	Life            *AnchorLife            `protobuf:"bytes,312,opt,name=life,proto3" json:"life,omitempty"` // only the copy in memory continues a life
 	Retirement      *Retirement            `protobuf:"bytes,313,opt,name=retirement,proto3" json:"retirement,omitempty"`
 	FirstWord       bool                   `protobuf:"varint,314,opt,name=first_word,json=firstWord,proto3" json:"first_word,omitempty"` // lives are attested as they begin, until one has been warm
+	Memories        []string               `protobuf:"bytes,315,rep,name=memories,proto3" json:"memories,omitempty"`                     // the locations on its host at which a life on this disk may have left its memory
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1428,6 +1440,13 @@ func (x *AnchorState) GetFirstWord() bool {
 		return x.FirstWord
 	}
 	return false
+}
+
+func (x *AnchorState) GetMemories() []string {
+	if x != nil {
+		return x.Memories
+	}
+	return nil
 }
 
 // AnchorWitness is the file by which an anchor recognizes the directory that it left.
@@ -1856,7 +1875,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\aPrepare\x12'\n" +
 	"\x03set\x18\x01 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodesB\b\n" +
-	"\x06action\"\xb9\x03\n" +
+	"\x06action\"\xd3\x03\n" +
 	"\fAnchorReport\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12\x0e\n" +
@@ -1871,10 +1890,11 @@ const file_anchor_proto_rawDesc = "" +
 	"\tremembers\x18\t \x01(\bR\tremembers\x12\x1f\n" +
 	"\vauto_resume\x18\n" +
 	" \x01(\bR\n" +
-	"autoResume\x1a4\n" +
+	"autoResume\x12\x18\n" +
+	"\acallers\x18\v \x03(\tR\acallers\x1a4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xd2\x04\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xef\x04\n" +
 	"\vAnchorState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x12\x1c\n" +
@@ -1887,7 +1907,8 @@ const file_anchor_proto_rawDesc = "" +
 	"retirement\x18\xb9\x02 \x01(\v2\x16.ledgerlock.RetirementR\n" +
 	"retirement\x12\x1e\n" +
 	"\n" +
-	"first_word\x18\xba\x02 \x01(\bR\tfirstWord\x1a\xdc\x01\n" +
+	"first_word\x18\xba\x02 \x01(\bR\tfirstWord\x12\x1b\n" +
+	"\bmemories\x18\xbb\x02 \x03(\tR\bmemories\x1a\xdc\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aclaimed\x18\x02 \x01(\x04R\aclaimed\x12\x14\n" +
@@ -1899,7 +1920,7 @@ const file_anchor_proto_rawDesc = "" +
 	"written_ms\x18\xb6\x02 \x01(\x03R\twrittenMsJ\x04\bf\x10g\"G\n" +
 	"\rAnchorWitness\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequenceJ\x04\b\x03\x10\x04*v\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequenceJ\x04\b\x03\x10\x04*\x87\x01\n" +
 	"\fDiskEvidence\x12\f\n" +
 	"\bDISK_OWN\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1907,7 +1928,8 @@ const file_anchor_proto_rawDesc = "" +
 	"\tDISK_COPY\x10\x02\x12\x13\n" +
 	"\x0fDISK_UNREADABLE\x10\x03\x12\x10\n" +
 	"\fDISK_LEVEL_1\x10\x04\x12\x12\n" +
-	"\x0eDISK_OUTRANKED\x10\x05B5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x0eDISK_OUTRANKED\x10\x05\x12\x0f\n" +
+	"\vDISK_UNUSED\x10\x06B5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_anchor_proto_rawDescOnce sync.Once

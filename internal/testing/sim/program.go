@@ -161,13 +161,13 @@ func (s *sim) runAnchor(p *program) error {
 	process := p.process
 	var memory *anchor.Memory
 	if s.anchorsRemember {
-		memory = &anchor.Memory{Dir: process.Dir(p.machine.Memory())}
+		memory = &anchor.Memory{Dir: process.Dir(p.machine.Memory()), Location: p.machine.MemoryLocation()}
 	}
 	p.metrics = new(anchor.Metrics)
 	return anchor.Serve(process.Context(), anchor.Config{
 		Name: p.Name, Network: process, Timeout: 4 * s.election, Memory: memory, Set: p.folderSet, Metrics: p.metrics,
 		Runtime: process, Listener: process.Listen(p.listensAt()), Dir: process.Dir(p.data.disk), Logger: s.log.With("on", p),
-		Identify: s.identify(p.data),
+		Identify: s.identify(p.data), EndMemory: p.machine.EndMemory,
 	})
 }
 

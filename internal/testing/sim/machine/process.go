@@ -34,7 +34,7 @@ type Machine struct {
 
 	world  *World
 	number uint32
-	memory *Disk
+	memory memories
 }
 
 // NewMachine adds a machine whose clock is right.

@@ -1,0 +1,66 @@
+package deploy
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// controlGroup applies a Resizer's changes to a map in memory.
+type controlGroup struct {
+	current *pb.ClusterMap
+	sent    []*pb.MapChange
+	// overtake runs once, just before the next change is applied.
+	overtake func(*pb.MapChange)
+}
+
+func newControlGroup(t *testing.T) (*controlGroup, *Resizer) {
+	dir := t.TempDir()
+	admin := must.Get(Init(dir, topology.Loopback(topology.PortsFrom(7400, 6), 3)))
+	g := &controlGroup{current: must.Get(folder.Read(filepath.Join(dir, "node-1"))).Map}
+	return g, &Resizer{profile: admin, send: g.apply}
+}
+
+func (g *controlGroup) apply(_ context.Context, change *pb.MapChange) (_ *pb.ClusterMap, err error) {
+	if change != nil {
+		if overtake := g.overtake; overtake != nil {
+			g.overtake = nil
+			overtake(change)
+		}
+		g.sent = append(g.sent, change)
+		g.current, err = control.Changed(g.current, change)
+	}
+	return g.current.CloneVT(), err
+}
+
+func TestTwoSetsThatAreAddedAtOnceGetTheirOwnNames(t *testing.T) {
+	g, r := newControlGroup(t)
+	dir := t.TempDir()
+	add := func(set string, addresses ...string) {
+		for i, a := range must.Get(r.AddAnchors(t.Context(), dir, set, addresses, nil, false)) {
+			must.Equal(t, g.current.Anchor(a.Name).EqualVT(&pb.AnchorInfo{Name: a.Name, Address: addresses[i], Set: set}), true)
+			must.Equal(t, must.Get(folder.Read(filepath.Join(dir, a.Name))).Listen, addresses[i])
+		}
+	}
+	g.overtake = func(*pb.MapChange) { add("west", "127.0.0.1:7511", "127.0.0.1:7512", "127.0.0.1:7513") }
+	add("east", "127.0.0.1:7501", "127.0.0.1:7502", "127.0.0.1:7503")
+	g.overtake = func(own *pb.MapChange) { must.Get(g.apply(t.Context(), own)) } // The first reply is lost.
+	add("north", "127.0.0.1:7521", "127.0.0.1:7522", "127.0.0.1:7523")
+	must.Equal(t, len(g.current.Anchors), 12)
+}
+
+func TestALateCopyOfAChangeUndoesNothing(t *testing.T) {
+	g, r := newControlGroup(t)
+	for _, zone := range []string{"a", "b"} {
+		must.Get(r.Change(t.Context(), &pb.MapChange{Zones: []*pb.MapChange_Zone{{Name: "node-1", Zone: zone}}}))
+	}
+	_, err := g.apply(t.Context(), g.sent[0])
+	must.Fail(t, err, "by now")
+	must.Equal(t, g.current.Nodes[0].Zone, "b")
+}
