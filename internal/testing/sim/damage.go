@@ -77,8 +77,7 @@ func (s *sim) replace(p *program, change func(current *data) *data) bool {
 }
 
 func (s *sim) replaceData(p *program, next *data) {
-	p.saved, p.data, p.damaged = append(p.saved, p.data), next, true
-	p.takenAway = append(p.takenAway, p.saved[len(p.saved)-1])
+	s.strikeDisk(p, func() { p.saved, p.data, p.damaged = append(p.saved, p.data), next, true })
 }
 
 func (s *sim) anySaved(m *member) *data { return recent(s, m.saved).copy() }
@@ -162,7 +161,7 @@ func (s *sim) rot(*program, scene) bool {
 	p := pick(s, s.rotting.programs...)
 	s.log.Info("rotting", "on", p)
 	if p.damaged, p.rotted, p.damagedLive = true, true, true; s.Chance(0.3) {
-		s.damageFile(p.member, p.data)
+		s.strikeDisk(p, func() { s.damageFile(p.member, p.data) })
 		return true
 	}
 	return s.replace(p, func(d *data) *data {
@@ -186,7 +185,9 @@ func (s *sim) damageStoreFile(store *vfs.MemFS, path string) {
 	if s.must(store.Remove(path)); s.Chance(0.9) {
 		f, err = store.Create(path, vfs.WriteCategoryUnspecified)
 		s.must(err)
-		_, err = f.Write(s.spoil(contents))
+		contents = s.spoil(contents)
+		s.spoiledTables = append(s.spoiledTables, slices.Clone(contents))
+		_, err = f.Write(contents)
 		s.must(errors.Join(err, f.Sync(), f.Close()))
 	}
 	dir, err := store.OpenDir(store.PathDir(path))

@@ -37,7 +37,6 @@ func disasters(t *testing.T, shape, start func(*sim), expected ...string) {
 			t.Logf("%8d  %s", total[name], name)
 		}
 	}
-	checkLastCopies(t, total, count)
 	for _, name := range expected {
 		if count >= 30 && total[name] == 0 {
 			t.Errorf("%d seeds never reached %q", count, name)

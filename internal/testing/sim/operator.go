@@ -64,7 +64,7 @@ func (s *sim) recover(c *caller) bool {
 		}
 		s.note("good disks returned", "on", p)
 		s.kill(p)
-		p.data = good
+		s.strikeDisk(p, func() { p.data = good })
 		s.start(p)
 	}
 	s.failf("returning good disks does not end the refusal")

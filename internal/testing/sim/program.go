@@ -25,7 +25,6 @@ type member struct {
 	main                func(*program) error
 	programs            []*program      // the original, and any clones
 	saved               []*data         // snapshots and abandoned states, which never change while they are here
-	takenAway           []*data         // those of them that a fault has replaced
 	copying             map[uint32]bool // the shards for which a node has ever asked for a peer's log
 	rotted              bool            // its disk may hold damage that nothing has read yet
 	damaged             bool            // it has run on something other than its own intact disk
@@ -74,7 +73,7 @@ func (s *sim) remove(p *program) {
 	if p.Role == pki.Node {
 		s.inspectLog(p.data)
 	}
-	p.removed, p.saved = true, append(p.saved, p.data)
+	s.strikeDisk(p, func() { p.removed, p.saved = true, append(p.saved, p.data) })
 	p.programs = slices.DeleteFunc(p.programs, func(other *program) bool { return other == p })
 }
 

@@ -59,6 +59,7 @@ type sim struct {
 	copies
 	disaster
 	decay
+	lastCopies
 	watchers
 
 	blockedWatches []follower // These have ended on damaged contents.

@@ -72,7 +72,6 @@ func TestSeeds(t *testing.T) {
 	if !t.Failed() && (total["runs"] != int(count) || total["versions"] == 0) {
 		t.Errorf("%d of %d seeds ran, and committed %d versions", total["runs"], count, total["versions"])
 	}
-	checkLastCopies(t, total, count)
 	for _, rare := range []string{
 		"good disks returned", "exit: superseded", "exit: failed write", "followers told that they are behind the log",
 		"aimed at: rows sent", "stated: key_retired", "calls: reused", "stores compared", "fault: restore of every node and anchor",
@@ -87,13 +86,6 @@ func TestSeeds(t *testing.T) {
 		if count >= 250 && total[rare] == 0 {
 			t.Errorf("%d seeds never reached %q", count, rare)
 		}
-	}
-}
-
-// checkLastCopies allows one run in a thousand to need a disk back for its contents, and so none of the usual ones.
-func checkLastCopies(t *testing.T, total map[string]int, runs uint64) {
-	if taken := total[lastCopyTaken]; uint64(taken)*1000 > runs {
-		t.Errorf("%d of %d runs had contents only on a disk that a fault had taken away: check that no repair drops them", taken, runs)
 	}
 }
 

@@ -47,6 +47,7 @@ func (s *sim) raftFrame(at scene, frame []byte) {
 	for in.More() {
 		m.Entries = append(m.Entries, in.Entry())
 	}
+	s.sentEntries = append(s.sentEntries, m.Entries...)
 	s.raftMessage(at, l, m)
 }
 
