@@ -3,12 +3,15 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/scrub"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -53,6 +56,9 @@ func (r *Replica) sendContents(conn *transport.Conn, s *store.Store, chunk store
 	status, holds := r.Status(), s.Holds(chunk)
 	rows, err := s.Contents(chunk)
 	r.Scrubber.Note(s, err, false)
+	if !holds {
+		rows = append(rows, r.loggedRequests(chunk.Index())...)
+	}
 	frame := &pb.Transfer{Rows: rows}
 	frame.Unsure = !status.Joined || !holds && chunk.Index() <= status.Last || scrub.FailedToRead(err) || errors.Is(err, store.ErrClosed)
 	if frame.End = holds && !frame.Unsure; frame.End && err == nil {
@@ -61,6 +67,56 @@ func (r *Replica) sendContents(conn *transport.Conn, s *store.Store, chunk store
 	}
 	r.Scrubber.NoteAsked()
 	return sendLast(conn, frame)
+}
+
+// loggedRequests returns the requests of the entry that the replica's log has at an index, as rows without keys.
+// The replica may not learn that this entry is committed until the asker has rejoined.
+func (r *Replica) loggedRequests(index uint64) []*pb.Transfer_Row {
+	if e := r.tail.entryAt(index); e != nil {
+		return requestRows(e)
+	}
+	for _, fragment := range slices.Backward(r.fragments()) {
+		if e := entryAt(fragment.Entries, index); e != nil {
+			return requestRows(e)
+		}
+	}
+	return nil
+}
+
+func requestRows(e *raftpb.Entry) (rows []*pb.Transfer_Row) {
+	requests, _ := RequestsIn(toTransfer(e)) // An entry that does not decode has committed none.
+	for _, request := range requests {
+		rows = append(rows, &pb.Transfer_Row{Value: request.Data})
+	}
+	return rows
+}
+
+var errContentsOwed = errors.New("its log lacks contents that its store points to")
+
+// recoverOwed returns once the replica owes no contents (scrub/owed.go). If no peer has them, it keeps asking.
+func (r *Replica) recoverOwed(ctx context.Context) error {
+	if r.Scrubber.Owed() > 0 {
+		r.setProblem(fmt.Sprintf("stale: %v, so it is copying them from its peers", errContentsOwed))
+	}
+	for r.Scrubber.Owed() > 0 {
+		began := r.Runtime.Elapsed()
+		if err := r.Scrubber.MendOwed(ctx); host.Damaged(err) { // Only a new store gets past a bad sector in a table.
+			return fmt.Errorf("%w: %w", store.ErrCorrupt, err)
+		} else if err != nil {
+			return err
+		} else if r.Scrubber.Owed() == 0 {
+			break
+		}
+		problem := fmt.Sprintf("stale: %v, as after a restore, and it finds no peer that has them", errContentsOwed)
+		if r.setProblem(problem) {
+			r.Logger.Warn("cannot repair yet", "problem", problem)
+		}
+		if !host.Sleep(ctx, r.Runtime, host.Jitter(repairPause)+r.Runtime.Elapsed()-began) {
+			return ctx.Err()
+		}
+	}
+	r.Scrubber.SetLogIsOlder(false)
+	return nil
 }
 
 // ServeKeptContents answers a scrubber from a kept store, which is nil if there is none with that number.

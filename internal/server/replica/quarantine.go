@@ -126,16 +126,26 @@ func (r *Replica) openAs(c store.Config) error {
 	}
 	r.store.Store(s)
 	r.Log.WAL.Stored(r.shard, s.Stored().Index)
-	r.Scrubber.Opened(s)
+	if err := r.Scrubber.Opened(s); err != nil {
+		r.Close()
+		return fmt.Errorf("cannot check the contents of %s: %w", r.Store.Dir, err)
+	}
 	return r.noteInitialized()
 }
 
 // orReplace deals with the error of opening the store, if that is damage.
 func (r *Replica) orReplace(err error) error {
-	if errors.Is(err, store.ErrCorrupt) {
-		return r.quarantine(err, false)
+	if !errors.Is(err, store.ErrCorrupt) {
+		return err
 	}
-	return err
+	r.Close()
+	if damaged, failure := store.OpenReadOnly(r.Store); failure == nil { // It can still be copied, so it must not pass a rollback on as damage.
+		_, _, failure = r.Scrubber.FindOwed(damaged)
+		if _ = damaged.Close(); failure != nil {
+			return failure
+		}
+	}
+	return r.quarantine(err, false)
 }
 
 func (r *Replica) quarantine(cause error, opens bool) error {

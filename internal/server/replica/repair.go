@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/scrub"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -31,7 +32,7 @@ type repairer struct {
 	*env
 	replica    repairTarget
 	quarantine quarantineView
-	scrubber   interface{ Imported(store.Chunk) }
+	scrubber   *scrub.Scrubber
 
 	promise *pb.Promise                // The current repair must keep this promise.
 	unkept  atomic.Pointer[pb.Promise] // This is set while the repair finds no log that keeps it.

@@ -153,10 +153,7 @@ func (d *diskSearch) readRequests(segment wal.SegmentID) error {
 	d.logged, d.loggedIn = map[uint64][]*pb.Transfer_Row{}, segment
 	return d.Log.WAL.Search(d.shard, segment, func(record *wal.Record) {
 		for _, e := range record.Entries {
-			requests, _ := RequestsIn(toTransfer(e)) // An entry that does not decode has committed none.
-			for _, request := range requests {
-				d.logged[e.GetIndex()] = append(d.logged[e.GetIndex()], &pb.Transfer_Row{Value: request.Data})
-			}
+			d.logged[e.GetIndex()] = append(d.logged[e.GetIndex()], requestRows(e)...)
 		}
 	})
 }

@@ -87,7 +87,9 @@ func (r *repairer) rebuildFrom(ctx context.Context, c store.Config) error {
 			}
 		default:
 			frame.Rows, err = r.nextPositioned(ctx, own.CutAt(named.lastKept), named.complete)
-			frame.Progress = own.Progress()
+			if frame.Progress = own.Progress(); r.scrubber.OwesAny(frame.Rows) {
+				return errContentsOwed
+			}
 		}
 		return err
 	})

@@ -86,6 +86,9 @@ func (r *Replica) serveCut(ctx context.Context, conn *transport.Conn, request *p
 				rows, failure = snapshot.Narrow(r.patchForSalvage(ctx, snapshot.Snapshot, failure))
 				frame.Rows, frame.Progress = append(frame.Rows, rows...), snapshot.Progress()
 			}
+			if conn.Peer().Role == pki.Node && r.Scrubber.OwesAny(frame.Rows) {
+				return sendLast(conn, &pb.Transfer{Damaged: true})
+			}
 			store.Disinherit(frame.Rows, r.shard)
 			if frame.Damaged = failure != nil; frame.Damaged {
 				return errors.Join(failure, sendLast(conn, frame))

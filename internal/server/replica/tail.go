@@ -111,6 +111,20 @@ func (t *tail) after(p store.Point) (hardState, []*raftpb.Entry, bool) {
 	return t.state, slices.Clip(t.entries[p.Index-t.base.Index:]), true
 }
 
+// entryAt returns the entry at an index, or nil.
+func (t *tail) entryAt(index uint64) *raftpb.Entry {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return entryAt(t.entries, index)
+}
+
+func entryAt(run []*raftpb.Entry, index uint64) *raftpb.Entry {
+	if len(run) == 0 || index < run[0].GetIndex() || index-run[0].GetIndex() >= uint64(len(run)) {
+		return nil
+	}
+	return run[index-run[0].GetIndex()]
+}
+
 func termAt(base store.Point, entries []*raftpb.Entry, index uint64) (uint64, error) {
 	switch {
 	case index < base.Index:

@@ -102,7 +102,9 @@ func (sc *Scrubber) noteUnmended(s *store.Store) error {
 	var chunks []store.Chunk
 	sc.mu.Lock()
 	for _, u := range sc.unmended {
-		chunks = append(chunks, u.chunk)
+		if !among(sc.owed, u.chunk) {
+			chunks = append(chunks, u.chunk)
+		}
 	}
 	sc.mu.Unlock()
 	return s.NoteDamage(chunks)

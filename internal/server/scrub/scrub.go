@@ -75,10 +75,13 @@ type Scrubber struct {
 	Config
 	// searchedAt is when MendFromOtherStores last had work. It belongs to the goroutine that mends.
 	searchedAt time.Duration
+	// logIsOlder belongs to the replica's goroutine, and only that one changes owed.
+	logIsOlder bool
 
 	mu            sync.Mutex
 	noting        sync.Mutex // Whoever saves the list of unmended chunks holds this. It is taken before mu.
 	unmended      []unmended
+	owed          []store.Chunk     // These keep the replica out of its group (owed.go). They are in order.
 	logSearch     *logSearch        // This is nil unless the node's log is held for a search.
 	found         error             // This is damage that only a new store can repair.
 	foundIn       *store.Store      // This is the store in which that damage was found.
@@ -144,21 +147,19 @@ func (sc *Scrubber) toMend(u unmended) {
 }
 
 // Opened looks, in a store that has just been opened, for the damage that should not wait for a scrub.
-func (sc *Scrubber) Opened(s *store.Store) {
-	damaged, err := s.Suspect()
-	sc.Note(s, err, false)
-	noted, unread := s.NotedDamage()
-	sc.Note(s, unread, false)
-	damaged = append(noted, damaged...)
-	slices.Sort(damaged)
-	damaged = slices.Compact(damaged)
+func (sc *Scrubber) Opened(s *store.Store) error {
+	damaged, unsure, err := sc.FindOwed(s)
+	if err != nil {
+		return err
+	}
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	sc.unmended = nil
 	for _, chunk := range damaged[:min(len(damaged), maxUnmended)] {
 		sc.unmended = append(sc.unmended, unmended{chunk: chunk})
 	}
-	sc.beginLogSearch(s, err != nil || unread != nil)
+	sc.beginLogSearch(s, unsure)
+	return nil
 }
 
 // Note takes the outcome of a read that was for a scrub or a peer.

@@ -95,10 +95,14 @@ func (ps *pointers) read(log logReader, want func(position) bool, visit func(pos
 	}
 	for _, p := range wanted {
 		request := data[p.offset-start:][:p.size:p.size]
-		if !p.leadsTo(request) {
+		switch {
+		case p.leadsTo(request):
+			visit(p.position, request)
+		case unwritten(data):
+			return damagedIn(ps.segment, p.position, wal.ErrMissing)
+		default:
 			return damagedIn(ps.segment, p.position, errChecksum)
 		}
-		visit(p.position, request)
 	}
 	return nil
 }

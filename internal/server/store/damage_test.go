@@ -56,7 +56,7 @@ func TestDamagedContentsNeverKeepAStoreFromOpening(t *testing.T) {
 			r.crash()
 			damage(r, must.Get(r.logDir.List()))
 			must.Do(r.open())
-			r.mendFrom(peer, must.Get(r.Suspect()))
+			r.mendFrom(peer, must.Get(r.Suspect()).Damaged)
 			r.holds(11)
 		})
 	}

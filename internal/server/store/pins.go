@@ -93,13 +93,23 @@ func (s *pinSet) unpinReleased() {
 
 // loadPins pins the segments that the store points into. One that is missing or damaged costs only its contents, which can be mended.
 func (s *pinSet) loadPins(p *pebble.DB) error {
-	return scan(p, []byte{pinRow}, []byte{pinRow + 1}, func(key, row []byte) error {
+	pins, err := readPins(p)
+	for _, pin := range pins {
+		s.log.Pin(pin.segment)
+	}
+	s.pins = pins
+	return err
+}
+
+// readPins returns a store's pins, the oldest first. With an error come those that it could read.
+func readPins(p *pebble.DB) (pins []pin, err error) {
+	err = scan(p, []byte{pinRow}, []byte{pinRow + 1}, func(key, row []byte) error {
 		if len(key) != len(pin{}.key()) || len(row) != 16 {
 			return corrupt("a pin is malformed")
 		}
 		segment := wal.SegmentID{Incarnation: binary.BigEndian.Uint64(key[1:]), Number: binary.BigEndian.Uint64(key[9:])}
-		s.pins = append(s.pins, pin{segment, positionIn(row[:8]), positionIn(row)})
-		s.log.Pin(segment)
+		pins = append(pins, pin{segment, positionIn(row[:8]), positionIn(row)})
 		return nil
 	})
+	return pins, err
 }

@@ -117,30 +117,6 @@ func (s *scrubber) saveScrub(b *pebble.Batch) {
 	}
 }
 
-// Suspect returns the damaged chunks that should not wait for a scrub to reach them: those in segments that are missing,
-// and those in the newest one, which a copy of a running directory may have caught half written. No checkpoint may be under way.
-func (s *pinSet) Suspect() (damaged []Chunk, err error) {
-	err = s.db.use(func(p *pebble.DB) error {
-		for i, pin := range s.pins {
-			if i < len(s.pins)-1 && s.log.Pin(pin.segment) {
-				continue
-			}
-			err := scan(p, pin.first.chunk().key(pointersRow), (pin.last + 1).key(pointersRow), func(key, row []byte) error {
-				err := readPointed(s.log, key, row, everything, func(position, []byte) {})
-				if damage, ok := errors.AsType[*ContentsError](err); ok {
-					damaged, err = append(damaged, damage.Chunk), nil
-				}
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return damaged, err
-}
-
 // notedFile lists the chunks that were last known to have damaged contents, as positions. It is only a hint where to look,
 // so it has no checksum. A store without such damage has no such file.
 const notedFile = "UNMENDED"

@@ -51,6 +51,9 @@ func (p *Pins) Pin(id SegmentID) bool {
 	})
 }
 
+// Has reports whether a segment exists.
+func (p *Pins) Has(id SegmentID) bool { return p.with(id, func(*segment) {}) }
+
 func (p *Pins) pin(s *segment) {
 	if !slices.Contains(s.pinnedBy, p.shard) {
 		s.pinnedBy = append(s.pinnedBy, p.shard)

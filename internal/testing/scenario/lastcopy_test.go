@@ -23,9 +23,7 @@ func TestLastCopyOfAShardOutlivesAMissingSegment(t *testing.T) {
 	c.c.restore(c.empty())
 	c.a.restart()
 	c.RunFor(30 * time.Second) // for repairs and a checkpoint
-	if unread := c.unreadable(12); unread == 0 || unread > 3 {
-		t.Errorf("%d versions can't be read, and the segment holds 1 to 3", unread)
-	}
+	c.refuses()
 
 	c.a.kill()
 	saved.CopyFile(segment, c.a.disk)

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+)
+
+// A store and a log that are from different times don't fit together: the store points into segments that are gone, or past what
+// had been written to them. Such a pointer dangles. A segment is written from its start, so its last pointer shows whether any does.
+
+// Suspects are the chunks with unreadable contents that should not wait for a scrub to reach them, in order.
+type Suspects struct {
+	Damaged  []Chunk
+	Dangling []Chunk // These are among the damaged ones.
+}
+
+// Suspect reads all contents in each segment whose last pointer dangles. It does so in the newest segment too,
+// which a copy of a running directory may have caught half written. With an error of damage comes what it could find.
+func (s *scrubber) Suspect() (found Suspects, err error) {
+	err = s.db.use(func(p *pebble.DB) error {
+		pins, damage := readPins(p)
+		newest := len(pins) - 1
+		for newest > 0 && !s.log.Has(pins[newest].segment) {
+			newest--
+		}
+		for i, pin := range pins {
+			if i < newest && s.reachesEnd(p, pin) {
+				continue
+			}
+			if err := s.readPinned(p, pin, &found); IsDamage(err) {
+				damage = err
+			} else if err != nil {
+				return err
+			}
+		}
+		return damage
+	})
+	return found, err
+}
+
+func (p pin) pointerKeys() (from, to []byte) {
+	return p.first.chunk().key(pointersRow), (p.last + 1).key(pointersRow)
+}
+
+func (s *scrubber) readPinned(p *pebble.DB, pin pin, found *Suspects) error {
+	from, to := pin.pointerKeys()
+	return scan(p, from, to, func(key, row []byte) error {
+		err := readPointed(s.log, key, row, everything, func(position, []byte) {})
+		damage, ok := errors.AsType[*ContentsError](err)
+		if !ok {
+			return err
+		}
+		found.Damaged = append(found.Damaged, damage.Chunk)
+		if errors.Is(damage.cause, wal.ErrMissing) {
+			found.Dangling = append(found.Dangling, damage.Chunk)
+		}
+		return nil
+	})
+}
+
+// reachesEnd reports whether a segment is known to have been written as far as the last pointer into it. It reads only a few bytes.
+func (s *scrubber) reachesEnd(p *pebble.DB, pin pin) bool {
+	from, to := pin.pointerKeys()
+	rows, err := p.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return false
+	}
+	defer rows.Close()
+	for rows.Last(); rows.Valid(); rows.Prev() {
+		row, err := rows.ValueAndErr()
+		ps, malformed := parsePointers(positionIn(rows.Key()), row)
+		if err != nil || malformed != nil {
+			return false
+		}
+		if n := len(ps.list); n > 0 { // Mending may have emptied the row.
+			last := ps.list[n-1]
+			end, err := s.log.Read(wal.Place{Segment: ps.segment, Offset: int64(last.offset + last.size - len(blank))}, len(blank))
+			return err == nil && !unwritten(end)
+		}
+	}
+	return rows.Error() == nil
+}
+
+var blank [8]byte
+
+// unwritten reports whether what should be a request ends in the zeros of a new segment.
+func unwritten(request []byte) bool { return bytes.HasSuffix(request, blank[:]) }
