@@ -69,4 +69,4 @@ At first none did. No simulated call had ever had a deadline, since each ended b
 ## A seed whose faults took both copies
 
 Of 10,000 seeds at `d9198625`, 342294898 failed: one version's contents were damaged on every replica. One node was down for the whole storm, and the other two had parts of their disks put back 0.3 s apart.
-The simulator returns such disks only if it has struck every member's. In a trial without that condition, the audit passed once a disk of node-3 was returned, so the fault had taken the last copy. The check is unchanged, and the seed still fails.
+We took that for the simulator's own fault. It was the product's: [a replica had rejoined without contents that a restore had taken](bugs/older-logs-lose-contents.md).
