@@ -42,7 +42,7 @@ if the follower fell behind the history retention, and otherwise each week, or o
 	config := archive.Config{Runtime: host.Real}
 	cmd.Flags().Var(&keep, "keep", "delete a base once a later one has been ready for this long")
 	cmd.Flags().Var(&every, "base-every", "make a new base this often, such as 30d")
-	cmd.Flags().BoolVar(&config.NewBase, "new-base", false, "make a new base now, as after \"backup verify\" has found damage")
+	cmd.Flags().BoolVar(&config.NewBase, "new-base", false, "make a new base now, even in a directory that no longer has the archive")
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics on this `address`, such as 127.0.0.1:7411")
 	cmd.Flag("timeout").Hidden, cmd.Flag("json").Usage = true, "log as JSON"
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -57,9 +57,6 @@ if the follower fell behind the history retention, and otherwise each week, or o
 		if who.Role != pki.Archiver && who.Role != pki.Admin {
 			return fmt.Errorf("%w: %s may not archive the cluster. See \"ledgerlock backup follow --help\"", ledgerlock.ErrDenied, who)
 		}
-		if config.Store, err = place.Open(args[0]); err != nil {
-			return err
-		}
 		// The library's client keeps the list of nodes, and takes up a renewed certificate.
 		client, err := ledgerlock.New(profile, ledgerlock.WithStateDir(f.State), func(s *setup.Client) {
 			s.OnPool = func(pool *link.Pool, verifier *proof.Verifier) { config.Pool, config.Verifier = pool, verifier }
@@ -68,6 +65,9 @@ if the follower fell behind the history retention, and otherwise each week, or o
 			return err
 		}
 		defer client.Close()
+		if config.Store, err = place.OpenArchive(args[0], (&cli.Invocation{Client: client, ClientFlags: f}).StateDir, config.NewBase); err != nil {
+			return err
+		}
 		if stderr, options := cli.QueueOutput(cmd), cli.LogOptions(slog.LevelInfo); f.JSON {
 			cli.LogThrough(stderr, slog.NewJSONHandler(stderr, options))
 		} else {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -10,10 +11,10 @@ import (
 // annexesByWriter has, for the ID of each stint, the number of the segment that each of its annexes was made for. Those are in rising order.
 type annexesByWriter map[uint64][]uint64
 
-// listUnbroken lists a base. It returns how many segments come before the first that is missing, and the annexes up to there.
-func (s source) listUnbroken(ctx context.Context, base baseID) (segments uint64, annexes annexesByWriter, _ error) {
-	annexes = annexesByWriter{}
-	for object, err := range s.store.List(ctx, base.prefix(), "") {
+// listUnbroken lists a base after a number of its segments. It returns how many come before the first that is missing, and the annexes up to there.
+func (s source) listUnbroken(ctx context.Context, base baseID, after uint64) (segments uint64, annexes annexesByWriter, _ error) {
+	segments, annexes = after, annexesByWriter{}
+	for object, err := range s.store.List(ctx, base.prefix(), base.afterAnnexes(after)) {
 		_, number, ok := parseName(object.Name)
 		if err != nil || ok && number != segments+1 {
 			return segments, annexes, err
@@ -26,15 +27,23 @@ func (s source) listUnbroken(ctx context.Context, base baseID) (segments uint64,
 	return segments, annexes, nil
 }
 
-// audit checks that a base has all its segments and annexes. It goes by their names, and by a few headers for each stint.
-func (s source) audit(ctx context.Context, t *tip) error {
-	segments, annexes, err := s.listUnbroken(ctx, t.base())
+// audit checks that a base has two tips, and all segments and annexes between them. It goes by their names, and by a few headers for each stint.
+func (s source) audit(ctx context.Context, from, t *tip) error {
+	if err := s.checkHeader(ctx, t); err != nil || from.Number == t.Number {
+		return err
+	}
+	if from.Number > 0 {
+		if err := s.checkHeader(ctx, from); err != nil || from.Number+1 == t.Number && len(t.Annexes) == 0 {
+			return err
+		}
+	}
+	segments, annexes, err := s.listUnbroken(ctx, t.base(), from.Number)
 	if err != nil {
 		return err
 	} else if segments < t.Number {
 		return &DamagedError{Segment: t.base().segment(segments + 1), cause: errMissing}
 	}
-	var found uint64
+	found := from.BaseAnnexes
 	for _, writer := range slices.Sorted(maps.Keys(annexes)) {
 		used, err := s.countUsed(ctx, t, writer, annexes[writer])
 		if err != nil {
@@ -46,6 +55,15 @@ func (s source) audit(ctx context.Context, t *tip) error {
 		return t.damaged(fmt.Errorf("the base lacks %d of the annexes that come before it", t.BaseAnnexes-found))
 	}
 	return nil
+}
+
+// checkHeader makes sure that the store still has the segment that a tip was made of.
+func (s source) checkHeader(ctx context.Context, t *tip) error {
+	stored, err := s.read(ctx, t.base(), t.Number, headerOnly)
+	if err == nil && !bytes.Equal(stored.hash, t.hash) {
+		return t.damaged(errReplaced)
+	}
+	return err
 }
 
 // countUsed returns how many of a stint's annexes belong to the segments up to a tip.

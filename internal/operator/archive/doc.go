@@ -15,7 +15,7 @@
 //
 //	Format     names, segment, annex, state, tip
 //	Reading    open, read, pipeline
-//	Writing    follower, writer, rounds, ahead, calls, handover, retention, audit, last_copy, status, metrics
+//	Writing    follower, writer, rounds, ahead, calls, handover, retention, audit, read_back, last_copy, status, metrics
 //
 // All of it runs on a host.Runtime, and so in the simulator.
 package archive

@@ -43,8 +43,8 @@ type Follower struct {
 	Config
 	source
 	progress
-	// changed is notified whenever a writer has a new tip.
-	changed host.Signal
+	// changed wakes Run, and claimed wakes readBack, whenever a writer reports its tip.
+	changed, claimed host.Signal
 	// damaged has the bases that can't be restored to their end. It belongs to Run.
 	damaged []baseID
 	// spared has the old bases that stay for what the base sparedFor lacks. Both belong to tend.
@@ -55,9 +55,7 @@ type Follower struct {
 // NewFollower does no I/O.
 func NewFollower(c Config) *Follower {
 	c.PageBytes = cmp.Or(c.PageBytes, pageBytes)
-	f := &Follower{Config: c, source: source{store: c.Store, verifier: c.Verifier}, changed: c.Runtime.NewSignal()}
-	f.currentAt = c.Runtime.Elapsed()
-	return f
+	return &Follower{Config: c, source: source{store: c.Store, verifier: c.Verifier}, changed: c.Runtime.NewSignal(), claimed: c.Runtime.NewSignal()}
 }
 
 // fatalError is one that no later try would get past.
@@ -72,7 +70,7 @@ func isFatal(err error) bool {
 
 // refusal makes the store's refusal of the credentials fatal, unless they have worked before.
 func (f *Follower) refusal(err error) error {
-	if errors.Is(err, fs.ErrPermission) && f.Status().Segments == 0 {
+	if errors.Is(err, fs.ErrPermission) && !f.admitted.Load() {
 		return fatalError{err}
 	}
 	return err
@@ -130,6 +128,7 @@ func (f *Follower) follow(ctx context.Context) error {
 		start(current.run)
 	}
 	start(f.tend)
+	start(f.readBack)
 	for ; ctx.Err() == nil; f.changed.Wait(ctx, host.Forever) {
 		if building != nil && building.tip.Load().ready() {
 			t := building.tip.Load()
@@ -210,9 +209,9 @@ func (f *Follower) survey(ctx context.Context) (ready, next *tip, _ error) {
 }
 
 // askEpoch needs no control group. If the node is behind, the first page from one that is not makes the follower ask again.
-func (f *Follower) askEpoch(ctx context.Context) (epoch uint32, confirmed bool, _ error) {
+func (f *Follower) askEpoch(ctx context.Context) (epoch uint32, confirmed *pb.ControlPage_Confirmation, _ error) {
 	p, err := f.askControl(ctx, &pb.ReadControl{MapVersion: new(uint64(math.MaxUint64)), AccessAfter: math.MaxUint64, Confirm: true})
-	return p.control.GetEpoch(), err == nil && p.control.Confirmation != nil, err
+	return p.control.GetEpoch(), p.control.GetConfirmation(), err
 }
 
 // checkNoBackup refuses a place that holds a backup, since no command reads one that is beside an archive.
@@ -230,7 +229,7 @@ func (f *Follower) checkNoBackup(ctx context.Context) error {
 // errReplaced is fatal if the control group confirms that the archive has a later epoch than the cluster. A restore would take that one.
 func (f *Follower) errReplaced(ctx context.Context, later baseID) error {
 	err := fmt.Errorf("%s has %s, which is from a later epoch than this cluster's. If this is the cluster to keep, follow into another place", f.Store, later)
-	if epoch, confirmed, _ := f.askEpoch(ctx); confirmed && epoch < later.epoch {
+	if epoch, confirmed, unheard := f.askEpoch(ctx); unheard == nil && confirmed != nil && epoch < later.epoch {
 		return fatalError{err}
 	}
 	return err

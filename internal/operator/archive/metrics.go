@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"math"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,8 +24,13 @@ func (f *Follower) Metrics(name string) http.Handler {
 	flag := map[bool]float64{true: 1}
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		gauge("lag_seconds", "How long ago a restore would last have lost nothing.", func(s Status) float64 { return s.Lag.Seconds() }),
-		gauge("whole_until_timestamp_seconds", "Nodes have signed that the archive has all from before this time. 0 while no base is ready.",
+		gauge("lag_seconds", "How long ago a restore would last have lost nothing. +Inf while that is unknown.", func(s Status) float64 {
+			if s.Lag == UnknownLag {
+				return math.Inf(1)
+			}
+			return s.Lag.Seconds()
+		}),
+		gauge("whole_until_timestamp_seconds", "Nodes have signed that the archive has all from before this time. 0 while that is unknown.",
 			func(s Status) float64 { return float64(max(s.WholeUntil.UnixMilli(), 0)) / 1000 }),
 		gauge("building", "1 while a new base is being made.", func(s Status) float64 { return flag[s.Building != nil] }),
 		gauge("standing_by", "1 while another follower writes.", func(s Status) float64 { return flag[s.StandingBy] }),

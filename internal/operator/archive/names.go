@@ -31,6 +31,9 @@ func (b baseID) segment(number uint64) string {
 	return fmt.Sprintf("%s/%06d/%03d", b, number/perDirectory, number%perDirectory)
 }
 
+// afterAnnexes sorts between those of a segment and the next segment.
+func (b baseID) afterAnnexes(number uint64) string { return b.segment(number) + "a" }
+
 // annexName starts with the name of its segment. Two followers may write annexes for the same one, so each uses a number of its own.
 func annexName(segment string, writer, number uint64) string {
 	return fmt.Sprintf("%s.%016x.%09d", segment, writer, number)

@@ -121,7 +121,7 @@ func (s source) soundBefore(ctx context.Context, name string) string {
 		if id.prefix() > name {
 			continue
 		}
-		last, _, _ := s.listUnbroken(ctx, id)
+		last, _, _ := s.listUnbroken(ctx, id, 0)
 		if damaged, number, _ := parseName(name); damaged == id {
 			last = min(last, number-1)
 		}

@@ -44,7 +44,7 @@ func (b *Base) Read(ctx context.Context, sink Sink) error {
 	}
 	err := r.takeAll(ctx)
 	if err == nil && !bytes.Equal(r.at.hash, b.tip.hash) {
-		err = b.tip.damaged(errors.New("it has been replaced meanwhile"))
+		err = b.tip.damaged(errReplaced)
 	}
 	if isDamage(err) {
 		return b.explain(ctx, err)

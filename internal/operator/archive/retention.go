@@ -21,26 +21,32 @@ const (
 var errLaterBase = errors.New("another follower has made a later base")
 
 // tend looks after the archive beside the writers. It ends with the context, or if the follower's base is of no use to a restore:
-// it lacks a segment, or a restore would find a later one.
+// it is damaged, or a restore would find a later one.
 func (f *Follower) tend(ctx context.Context) error {
-	var audited baseID
+	var base baseID
+	var scrubbed uint64
 	var nextAudit time.Duration
 	for host.Sleep(ctx, f.Runtime, glanceEvery) {
-		t := f.newestReady()
+		t, _ := f.newestReady()
 		if t == nil {
 			continue
+		} else if t.base() != base {
+			base, scrubbed, nextAudit = t.base(), 0, 0
 		}
-		_, err := f.read(ctx, t.base(), 1, headerOnly)
+		_, err := f.read(ctx, base, 1, headerOnly)
 		if err == nil {
 			err = f.checkNewest(ctx, t.base())
 		}
-		if now := f.Runtime.Elapsed(); err == nil && (audited != t.base() || now >= nextAudit) {
-			if err = f.audit(ctx, t); err == nil {
-				audited, nextAudit = t.base(), now+min(auditEvery, max(f.Keep/4, refreshEvery))
+		if now := f.Runtime.Elapsed(); err == nil && now >= nextAudit {
+			if err = f.audit(ctx, emptyTip(base), t); err == nil {
+				nextAudit = now + min(auditEvery, max(f.Keep/4, refreshEvery))
 				f.complain(ctx, f.dropOld(ctx, t))
 			}
 		}
-		if (isDamage(err) || errors.Is(err, errLaterBase)) && f.newestReady().base() == t.base() {
+		if err == nil {
+			scrubbed, err = f.scrub(ctx, t, scrubbed)
+		}
+		if (isDamage(err) || errors.Is(err, errLaterBase)) && f.isNewest(t) {
 			return err
 		}
 		f.complain(ctx, err)
@@ -68,13 +74,18 @@ func (f *Follower) checkNewest(ctx context.Context, base baseID) error {
 }
 
 // dropOld deletes the bases before the newest that has been ready for the retention. Only times that nodes have signed count.
+// The time in the archive would not do, since it stands still while the store is full.
 func (f *Follower) dropOld(ctx context.Context, current *tip) error {
+	_, now, err := f.askEpoch(ctx)
+	if err != nil {
+		return err
+	}
 	bases, err := listBases(ctx, f.Store)
 	for i := slices.Index(bases, current.base()); i > 0 && err == nil; i-- {
 		var kept *tip
 		if kept, err = f.lastTip(ctx, bases[i]); isDamage(err) {
 			err = nil
-		} else if err == nil && kept.ready() && wholeUntil(current.state)-kept.ReadyMs >= f.Keep.Milliseconds() {
+		} else if err == nil && kept.ready() && now.GetAskedMs()-kept.ReadyMs >= f.Keep.Milliseconds() {
 			return f.dropBefore(ctx, kept, bases[:i])
 		}
 	}

@@ -46,10 +46,11 @@ func isDamage(err error) bool { return errors.As(err, new(*DamagedError)) }
 
 // These are causes of a DamagedError.
 var (
-	errMissing = errors.New("it is missing")
-	errAltered = errors.New("it has been altered or cut short")
-	errForeign = errors.New("it is from another cluster")
-	errFormat  = errors.New("it has been altered, or is from a later release")
+	errMissing  = errors.New("it is missing")
+	errAltered  = errors.New("it has been altered or cut short")
+	errReplaced = errors.New("it has been replaced meanwhile")
+	errForeign  = errors.New("it is from another cluster")
+	errFormat   = errors.New("it has been altered, or is from a later release")
 	// ErrFormerCA is what a node's pages get if the node was removed before the CA was replaced.
 	ErrFormerCA = errors.New("its signer is from the CA that has been replaced, and was not listed at the rotation")
 )

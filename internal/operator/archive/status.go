@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,9 +13,9 @@ import (
 // Status is how a follower stands. The counts are those of this process.
 type Status struct {
 	// Lag is how long ago a restore would last have lost nothing, as far as the shards' leaders have said.
-	// While no base is ready, it grows.
+	// It is UnknownLag until a sound base has been found in the store.
 	Lag time.Duration
-	// WholeUntil is the time that a restore would print, which nodes have signed. It is zero while no base is ready.
+	// WholeUntil is the time that a restore would print, which nodes have signed. It is zero while the lag is unknown.
 	WholeUntil time.Time
 	// StandingBy says that another follower is writing.
 	StandingBy bool
@@ -28,6 +29,9 @@ type Status struct {
 	Failures int64
 }
 
+// UnknownLag is above every limit.
+const UnknownLag time.Duration = math.MaxInt64
+
 // Building is how far a new base has come.
 type Building struct {
 	Bytes             int64
@@ -40,13 +44,16 @@ const complainEvery = 10 * time.Second
 // progress is what all of a follower's goroutines report to.
 type progress struct {
 	standingBy atomic.Int64
+	// admitted is set once the store has taken the credentials for a write, even if another follower had got in first.
+	admitted atomic.Bool
 
 	mu     sync.Mutex
 	status Status
-	// ready is the newest base that is. It had all that was decided at currentAt, by the monotonic clock.
-	ready         *tip
-	currentAt     time.Duration
-	nextComplaint time.Duration
+	// ready is the newest base that is, as its writer claims. It had all that was decided at currentAt, by the monotonic clock.
+	// Stored and storedAt are the last such claim that the store has borne out.
+	ready, stored       *tip
+	currentAt, storedAt time.Duration
+	nextComplaint       time.Duration
 }
 
 // Status may be called by any goroutine.
@@ -54,16 +61,28 @@ func (f *Follower) Status() Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := f.status
-	s.Lag, s.StandingBy = f.Runtime.Elapsed()-f.currentAt, f.standingBy.Load() > 0
-	if f.ready != nil {
-		s.WholeUntil = dateOf(wholeUntil(f.ready.state))
+	s.Lag, s.StandingBy = UnknownLag, f.standingBy.Load() > 0
+	if f.stored != nil {
+		s.Lag, s.WholeUntil = f.Runtime.Elapsed()-f.storedAt, dateOf(wholeUntil(f.stored.state))
 	}
 	return s
 }
 
+func (f *Follower) publish(t *tip, current time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.stored, f.storedAt = t, current
+}
+
 // report takes a writer's tip, which had all that was decided at some moment.
-func (f *Follower) report(t *tip, current time.Duration) {
-	defer f.changed.Notify()
+func (w *writer) report(t *tip, current time.Duration) {
+	w.currentTo = current
+	w.claim(t, current)
+	w.changed.Notify()
+	w.claimed.Notify()
+}
+
+func (f *Follower) claim(t *tip, current time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
@@ -76,10 +95,16 @@ func (f *Follower) report(t *tip, current time.Duration) {
 	}
 }
 
-func (f *Follower) newestReady() *tip {
+func (f *Follower) newestReady() (_ *tip, current time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.ready
+	return f.ready, f.currentAt
+}
+
+// isNewest reports whether no later base than a tip's has become ready. Otherwise that tip may have been dropped.
+func (f *Follower) isNewest(t *tip) bool {
+	newest, _ := f.newestReady()
+	return newest.base() == t.base()
 }
 
 // forget takes back what has been reported of a base that is damaged.
@@ -87,7 +112,7 @@ func (f *Follower) forget(base baseID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.status.Failures++; f.ready != nil && f.ready.base() == base {
-		f.ready = nil
+		f.ready, f.stored = nil, nil
 	}
 }
 

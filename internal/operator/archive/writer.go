@@ -41,6 +41,7 @@ type writer struct {
 	handover  *handover
 	uploading atomic.Int64 // This counts the bytes of the objects that are being created.
 	// These belong to the writer's goroutine.
+	currentTo  time.Duration // The tip had all that was decided at this moment.
 	refreshed  time.Duration // This is when all ranges were last read.
 	sinceState int           // These many bytes have been written since a header had the state.
 }
@@ -127,7 +128,7 @@ func (w *writer) work(ctx context.Context) error {
 	defer s.calls.Wait()
 	defer cancel()
 	w.refreshed = w.Runtime.Elapsed()
-	s.trackRanges(s.state.Ranges, w.Runtime.Elapsed()-w.Status().Lag)
+	s.trackRanges(s.state.Ranges, w.currentTo)
 	for hurry := false; ; {
 		var err error
 		next := w.Runtime.Elapsed() + interval
@@ -217,7 +218,11 @@ func (w *writer) persist(ctx context.Context, name string, size int, try func(co
 		if err == nil {
 			w.countSegment(size)
 		}
-		if err == nil || ctx.Err() != nil || errors.Is(err, errOvertaken) || isDamage(err) || isFatal(err) {
+		if err == nil || errors.Is(err, errOvertaken) {
+			w.admitted.Store(true)
+			return err
+		}
+		if ctx.Err() != nil || isDamage(err) || isFatal(err) {
 			return err
 		}
 		if w.Runtime.Elapsed()-began >= limit {
@@ -248,12 +253,12 @@ func (w *writer) tryToCreate(ctx context.Context, t *tip, head, body []byte) err
 }
 
 // within bounds a call to the store, whose connection may have died silently.
-func (w *writer) within(ctx context.Context, limit time.Duration, call func(context.Context) error) error {
+func (f *Follower) within(ctx context.Context, limit time.Duration, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	w.Runtime.Go(func() {
-		if host.Sleep(ctx, w.Runtime, limit) {
-			cancel(fmt.Errorf("%s has not answered in %s", w.Store, limit.Round(time.Second)))
+	f.Runtime.Go(func() {
+		if host.Sleep(ctx, f.Runtime, limit) {
+			cancel(fmt.Errorf("%s has not answered in %s", f.Store, limit.Round(time.Second)))
 		}
 	})
 	if err := call(ctx); err == nil || ctx.Err() == nil {

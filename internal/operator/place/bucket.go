@@ -40,7 +40,7 @@ func (b *bucket) explain(name string, err error) error {
 	switch errors.As(err, &response); {
 	case response.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
-	case response.StatusCode == http.StatusForbidden:
+	case response.StatusCode == http.StatusForbidden && response.Code != "RequestTimeTooSkewed":
 		err = fmt.Errorf("%w: %w", fs.ErrPermission, err)
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF): // Callers would take these for the end of a damaged file.
 		err = errors.New("the connection broke: " + err.Error())
@@ -105,16 +105,22 @@ func (d *download) resume() error {
 
 func (d *download) Close() error { return d.body.Close() }
 
+var errUnsorted = errors.New("the server does not list names in order. Use a server that does, or a directory")
+
 func (b *bucket) List(ctx context.Context, prefix, after string) iter.Seq2[backup.Object, error] {
 	return func(yield func(backup.Object, error) bool) {
+		previous := ""
 		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, StartAfter: b.prefix + after, Recursive: true}) {
-			if object.Err != nil {
+			if object.Err == nil && object.Key <= previous {
+				object.Err = errUnsorted
+			}
+			if previous = object.Key; object.Err != nil {
 				yield(backup.Object{}, b.explain(prefix, object.Err))
 				return
 			}
-			// A console makes an empty object whose name ends with a slash, and shows it as a folder.
+			// A console makes an empty object whose name ends with a slash, and shows it as a folder. A server may ignore StartAfter.
 			name := strings.TrimPrefix(object.Key, b.prefix)
-			if !isHidden(name) && !strings.HasSuffix(object.Key, "/") && !yield(backup.Object{Name: name, Size: object.Size}, nil) {
+			if name > after && !isHidden(name) && !strings.HasSuffix(object.Key, "/") && !yield(backup.Object{Name: name, Size: object.Size}, nil) {
 				return
 			}
 		}

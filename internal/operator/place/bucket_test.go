@@ -21,6 +21,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 )
@@ -157,4 +158,58 @@ func TestATimeoutBoundsEachWaitAndOutlastsOneSilentConnection(t *testing.T) {
 		last = err
 	}
 	must.Fail(t, last, "has not answered in 500ms")
+}
+
+func TestAListStartsWhereItShouldThoughTheServerIgnoresThat(t *testing.T) {
+	t.Parallel()
+	server := objects.S3For(t)
+	s := must.Get(server.Open("p"))
+	for _, name := range []string{"a", "b", "c"} {
+		must.Do(backup.Put(t.Context(), s, name, nil))
+	}
+	server.Inject(func(*http.Request) objects.Fault { return objects.NoStartAfter })
+	must.Equal(t, listed(t, s, "", "b"), "c")
+}
+
+func TestAWrongClockIsNoRefusalOfTheCredentials(t *testing.T) {
+	t.Parallel()
+	server := objects.S3For(t)
+	s := must.Get(server.Open("p"))
+	server.Inject(func(*http.Request) objects.Fault { return objects.Skewed })
+	err := backup.Put(t.Context(), s, "x", nil)
+	must.Equal(t, err != nil && !errors.Is(err, fs.ErrPermission), true)
+}
+
+func TestAWriteThatMeetsAConflictIsRepeated(t *testing.T) {
+	t.Parallel()
+	server := objects.S3For(t)
+	s, conflict := must.Get(server.Open("p")), once(objects.Conflict)
+	server.Inject(func(r *http.Request) objects.Fault {
+		if r.Header.Get("If-None-Match") == "" {
+			return objects.None
+		}
+		return conflict(r)
+	})
+	for name, size := range map[string]int{"small": 100, "large": severalParts} {
+		data := random(size)
+		must.Do(backup.Put(t.Context(), s, name, data))
+		must.Equal(t, bytes.Equal(read(t, s, name), data), true)
+	}
+}
+
+// After such an answer, S3 completes only a new upload.
+func TestAnUploadInPartsThatAConflictHasEndedIsBegunAgain(t *testing.T) {
+	t.Parallel()
+	server := objects.S3For(t)
+	s := must.Get(server.Open("p"))
+	var firstUploads sync.Map
+	server.Inject(func(r *http.Request) objects.Fault {
+		if id := r.URL.Query().Get("uploadId"); id != "" && r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, "/large") {
+			if first, _ := firstUploads.LoadOrStore(r.URL.Path, id); first == id {
+				return objects.Conflict
+			}
+		}
+		return objects.None
+	})
+	known.Issue(t, "conflict-ends-backup", backup.Put(t.Context(), s, "large", random(severalParts)))
 }

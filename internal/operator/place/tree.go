@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
@@ -98,7 +100,7 @@ func (t tree) removeIfEmpty(name string) bool {
 			_ = os.Remove(t.path(name + "/" + entry.Name()))
 		}
 	}
-	return os.Remove(t.path(name)) == nil
+	return syscall.Rmdir(t.path(name)) == nil // A link to a directory stays.
 }
 
 func (t tree) List(ctx context.Context, prefix, after string) iter.Seq2[backup.Object, error] {
@@ -113,17 +115,21 @@ func (t tree) List(ctx context.Context, prefix, after string) iter.Seq2[backup.O
 func (t tree) walk(ctx context.Context, dir, prefix, after string, yield func(backup.Object, error) bool) error {
 	entries, err := os.ReadDir(t.path(dir))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return checkNoLink(t.path(dir))
 	} else if err = errors.Join(err, context.Cause(ctx)); err != nil {
 		return err
 	}
 	var names []string // A directory's name has its slash, by which it sorts as its objects do.
 	for _, entry := range entries {
-		name := dir + entry.Name()
-		if entry.IsDir() {
+		name, isDir := dir+entry.Name(), entry.IsDir()
+		if entry.Type()&fs.ModeSymlink != 0 {
+			target, err := os.Stat(t.path(name))
+			isDir = err != nil || target.IsDir() // If it is wanted, walk then fails on it.
+		}
+		if isDir {
 			name += "/"
 		}
-		leadsTo := func(other string) bool { return entry.IsDir() && strings.HasPrefix(other, name) }
+		leadsTo := func(other string) bool { return isDir && strings.HasPrefix(other, name) }
 		if !strings.HasPrefix(entry.Name(), ".") && name != "lost+found/" && (strings.HasPrefix(name, prefix) || leadsTo(prefix)) && (name > after || leadsTo(after)) {
 			names = append(names, name)
 		}
@@ -139,6 +145,14 @@ func (t tree) walk(ctx context.Context, dir, prefix, after string, yield func(ba
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkNoLink keeps a link to a disk that is not mounted from passing for an empty directory.
+func checkNoLink(path string) error {
+	if target, err := os.Readlink(path); err == nil {
+		return fmt.Errorf("%s is a link that leads nowhere: %s is missing", path, target)
 	}
 	return nil
 }

@@ -11,9 +11,12 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // Every request that would give an object its name carries "If-None-Match: *".
@@ -29,6 +32,8 @@ const (
 	// conditionTestName is a hidden object that each writer tries to replace before it relies on the server.
 	conditionTestName = ".ledgerlock"
 	partsInFlight     = 8
+	// A server answers 409 while another request for the object is under way. The pause between the tries doubles.
+	conflictTries, conflictPause = 6, 50 * time.Millisecond
 )
 
 // partSize grows with the number of parts that an object has so far, since it may have only 10,000. That makes 820 GiB.
@@ -161,6 +166,10 @@ func (u *upload) sendPart() (err error) {
 // finish gives the object its name, or fails with fs.ErrExist if another call has done so.
 func (u *upload) finish() error {
 	err := u.complete()
+	for tries := 1; minio.ToErrorResponse(err).StatusCode == http.StatusConflict && tries < conflictTries; tries++ {
+		host.Sleep(u.ctx, host.Real, host.Jitter(conflictPause<<tries))
+		err = u.complete()
+	}
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusPreconditionFailed, http.StatusConflict, http.StatusNotFound: // A completed upload is not found again.
 		info, unknown := u.client.StatObject(u.ctx, u.name, u.key(), minio.StatObjectOptions{})

@@ -32,6 +32,12 @@ const (
 	StalledReply
 	// NoReply leaves a request without a body waiting.
 	NoReply
+	// NoStartAfter acts as a server that ignores where a list is to start.
+	NoStartAfter
+	// Skewed answers as S3 does if the caller's clock is wrong.
+	Skewed
+	// Conflict answers as S3 does if another request for the object is under way.
+	Conflict
 )
 
 // Inject lets a function choose the fault of each request from now on. Nil ends the faults.
@@ -67,9 +73,19 @@ func (s *S3) handler(transport http.RoundTripper) http.HandlerFunc {
 		}}
 		switch fault {
 		case Busy:
-			_, _ = io.Copy(io.Discard, r.Body)
-			http.Error(w, "<Error><Code>SlowDown</Code><Message>Please reduce your request rate.</Message></Error>", http.StatusServiceUnavailable)
+			refuse(w, r, http.StatusServiceUnavailable, "SlowDown")
 			return
+		case Skewed:
+			refuse(w, r, http.StatusForbidden, "RequestTimeTooSkewed")
+			return
+		case Conflict:
+			refuse(w, r, http.StatusConflict, "ConditionalRequestConflict")
+			return
+		case NoStartAfter:
+			query := r.URL.Query()
+			query.Del("start-after")
+			r.URL.RawQuery = query.Encode()
+			r = signAgain(r)
 		case LostRequest:
 			panic(http.ErrAbortHandler)
 		case LostReply:
@@ -96,15 +112,19 @@ func (s *S3) handler(transport http.RoundTripper) http.HandlerFunc {
 			<-r.Context().Done()
 			return
 		case Unconditional:
-			r = withoutCondition(r)
+			r.Header.Del("If-None-Match")
+			r = signAgain(r)
 		case None:
 		}
 		proxy.ServeHTTP(w, r)
 	}
 }
 
-// withoutCondition signs a request again, since the signature covers the header that it removes.
-func withoutCondition(r *http.Request) *http.Request {
-	r.Header.Del("If-None-Match")
+func refuse(w http.ResponseWriter, r *http.Request, status int, code string) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	http.Error(w, "<Error><Code>"+code+"</Code><Message>"+code+"</Message></Error>", status)
+}
+
+func signAgain(r *http.Request) *http.Request {
 	return signer.SignV4(*r, accessKey, secretKey, "", region)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"iter"
 	"testing/iotest"
 	"time"
@@ -21,6 +22,8 @@ type Conditions struct {
 	Failures uint64
 	// Away makes every call fail, and Silent makes it wait for its context.
 	Away, Silent bool
+	// Full makes every Create fail, and Refuses refuses its credentials.
+	Full, Refuses bool
 }
 
 // Unreliable returns a store as one simulated process reaches it.
@@ -57,6 +60,10 @@ func (u unreliable) Create(ctx context.Context, name string, fill func(io.Writer
 	lostReply, err := u.send(ctx)
 	if err = errors.Join(err, fill(&data)); err != nil {
 		return err
+	} else if u.Full {
+		return errInjected
+	} else if u.Refuses {
+		return fs.ErrPermission
 	} else if !lostReply {
 		return backup.Put(ctx, u.Store, name, data.Bytes())
 	}

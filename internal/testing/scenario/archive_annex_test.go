@@ -194,6 +194,8 @@ func TestTheAnnexesOfAKilledFollowerDoNotStandInForMissingOnes(t *testing.T) {
 	twins := slices.DeleteFunc(v.annexes(""), func(name string) bool { return path.Ext(name) != ".000000005" })
 	must.Equal(t, len(twins), 2)
 	v.replace(twins[1], nil)
+	followFor(sound, shortLag) // It must notice by the listing, before it has read the base again.
+	must.Equal(t, v.bases(), "0/1 0/2")
 	followFor(sound, time.Minute)
 	must.Equal(t, v.bases(), "0/1 0/2")
 	must.Get(v.readAt(""))

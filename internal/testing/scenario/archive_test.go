@@ -177,20 +177,30 @@ func TestAfterAChangeOfRootKeyNothingInTheArchiveNeedsTheOldOne(t *testing.T) {
 	c.lacksExactly(nil)
 }
 
+// The damaged base has no successor, since the store is full, or one that has not been ready for long enough.
 func TestNoBaseIsDroppedForOneThatIsDamaged(t *testing.T) {
-	c := newCluster(t)
-	c.commitSealed(16, 1000<<10)
-	v := c.newVault()
-	v.follow(keepAll).Kill()
-	a := v.follow(archive.Config{Keep: 2 * time.Minute, NewBase: true})
-	c.RunFor(patience)
-	name := v.annexes("base-000002")[1]
-	data := v.object(name)
-	data[len(data)-1]++
-	v.replace(name, data)
-	c.RunFor(5 * time.Minute)
-	must.Equal(t, strings.HasPrefix(v.bases(), "0/1 0/2"), true)
-	must.Equal(t, strings.Contains(a.log.String(), name), true)
+	for _, full := range []bool{true, false} {
+		c := newCluster(t)
+		c.commitSealed(16, 1000<<10)
+		v, config := c.newVault(), archive.Config{Keep: 2 * time.Minute, NewBase: true}
+		v.follow(keepAll).Kill()
+		a := v.follow(config)
+		c.RunFor(patience)
+		name := v.annexes("base-000002")[1]
+		data := v.object(name)
+		data[len(data)-1]++
+		v.replace(name, data)
+		if v.Full = full; full {
+			c.RunFor(5 * time.Minute)
+		} else {
+			a.Kill()
+			c.RunFor(4 * time.Minute)
+			a = v.follow(config)
+			c.RunFor(time.Minute)
+		}
+		must.Equal(t, strings.HasPrefix(v.bases(), "0/1 0/2"), true)
+		must.Equal(t, strings.Contains(a.log.String(), name), true)
+	}
 }
 
 func TestAFollowerReplacesABaseThatHasLostASegment(t *testing.T) {
