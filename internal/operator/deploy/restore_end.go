@@ -18,8 +18,11 @@ import (
 
 // Invariant: two clusters of one CA serve only if an admin has stated something false.
 //
-// A restore retires most of each set of the old anchors. If it can't reach that many, or they know of machines that it does not,
+// A restore retires most of each set of the old anchors. If it can't reach that many warm ones, or they know of machines that it does not,
 // the admin must state that the old cluster is off. Its anchors are then cold once their memory has ended, and the lineage makes resume refuse them.
+//
+// Restores may overlap. Just before its folders appear, each adds itself to the anchors' successors and then to the lineage,
+// and reads either in the same step. It fails if it finds another there that it did not know of when it began.
 
 // replacedBy is the reason for a retirement, up to the restore's tag.
 const replacedBy = "it was replaced by the restore "
@@ -33,6 +36,8 @@ type ending struct {
 	clusters, addresses []*pb.ClusterMap
 	// old is what answered when the restore last looked.
 	old *rescue.OldMachines
+	// earlier has the successors that the anchors named when the restore first looked.
+	earlier []string
 	// OldClusterIsOff is the admin's word for the anchors that can't be retired.
 	OldClusterIsOff bool
 }
@@ -47,7 +52,9 @@ func (r *Restore) FindOld(ctx context.Context, rescuer *rescue.Admin, planned *p
 	for _, c := range r.known.Clusters {
 		r.clusters = append(r.clusters, c.Machines())
 	}
-	return r.look(ctx)
+	err = r.look(ctx)
+	r.earlier = r.successors()
+	return err
 }
 
 func (e *ending) look(ctx context.Context) error {
@@ -63,20 +70,36 @@ func (e *ending) look(ctx context.Context) error {
 
 // unreached returns the anchors whose silence keeps the restore from proving that the old clusters have ended.
 // An anchor that has moved is there once for each address.
-func (e *ending) unreached() (anchors []*pb.AnchorInfo) {
+func (e *ending) unreached() []*pb.AnchorInfo { return e.unended(e.old.Unreached) }
+
+// unended returns the anchors that a function picks from each cluster, without those that an earlier restore has ended.
+func (e *ending) unended(pick func(*pb.ClusterMap) []*pb.AnchorInfo) (anchors []*pb.AnchorInfo) {
 	for _, m := range e.clusters {
-		anchors = append(anchors, e.old.Unreached(m)...)
+		anchors = append(anchors, pick(m)...)
 	}
 	return slices.DeleteFunc(anchors, func(a *pb.AnchorInfo) bool { return slices.Contains(e.known.EndedAnchors, a.Name) })
 }
 
+// successors returns the restores that the old anchors name as theirs, and whose clusters this restore does not know.
+func (e *ending) successors() (tags []string) {
+	for _, a := range e.old.Anchors {
+		if !slices.Contains(e.known.EndedAnchors, a.Name) {
+			tags = append(tags, a.Report.Retirement.GetSuccessors()...)
+		}
+	}
+	return slices.DeleteFunc(tags, e.knowsCluster)
+}
+
 // Unknown describes machines that the old anchors know of, and that the restore has no address for. It is empty if there are none.
 func (e *ending) Unknown() string {
+	if tags := e.successors(); len(tags) > 0 {
+		return "the cluster that the restore " + tags[0] + " has made"
+	}
 	for _, a := range e.old.Anchors {
 		tag, replaced := strings.CutPrefix(a.Report.Retirement.GetReason(), replacedBy)
 		switch {
 		case slices.Contains(e.known.EndedAnchors, a.Name):
-		case replaced && !e.knowsRestore(tag):
+		case replaced && !slices.Contains(e.known.Begun, tag) && !e.knowsCluster(tag): // Release 0.4 recorded no successors.
 			return "the cluster that the restore " + tag + " has made"
 		case a.KnowsOtherSets(e.clusters):
 			return "a later set of anchors"
@@ -85,13 +108,16 @@ func (e *ending) Unknown() string {
 	return ""
 }
 
-func (e *ending) knowsRestore(tag string) bool {
+func (e *ending) knowsCluster(tag string) bool {
 	made := func(m *pb.ClusterMap) bool { return m.GetSettings() != nil && m.RestoreTag() == tag }
-	return slices.Contains(e.known.Begun, tag) || e.known.Find(tag) != nil || slices.ContainsFunc(e.clusters, made)
+	return e.known.Find(tag) != nil || slices.ContainsFunc(e.clusters, made)
 }
 
 // Unreached names the anchors for which the restore needs OldClusterIsOff.
 func (e *ending) Unreached() []string { return namesOf(e.unreached()) }
+
+// Forgetful names the anchors that can't show that the old cluster has no other machines. They need OldClusterIsOff too.
+func (e *ending) Forgetful() []string { return namesOf(e.unended(e.old.Forgetful)) }
 
 // Retiring names the anchors that the restore will retire.
 func (e *ending) Retiring() []string {
@@ -119,6 +145,10 @@ func (e *ending) CheckEnding() error {
 		return fmt.Errorf("the old anchors know of %s, which this backup and this ca.register don't, and which could serve on: "+
 			"use a newer copy of either. If all of its machines are off for good, add --old-cluster-is-off", unknown)
 	}
+	if names := e.Forgetful(); len(names) > 0 && !e.OldClusterIsOff {
+		return fmt.Errorf("%s lost their memory, and so may have forgotten machines that could serve on. "+
+			"If every machine of the old cluster is off for good once they are retired, add --old-cluster-is-off", strings.Join(names, ", "))
+	}
 	return nil
 }
 
@@ -127,7 +157,7 @@ const MemoryWait = 2 * anchor.MemoryExpiry
 
 // Waits reports whether the restore will take MemoryWait. On loopback, memory never expires, and the restore ends it itself.
 func (e *ending) Waits() bool {
-	anchors := e.unreached()
+	anchors := append(e.unreached(), e.unended(e.old.Forgetful)...)
 	if e.Unknown() != "" { // Those machines are taken to be where the known ones are.
 		anchors = append(anchors, e.old.Anchors[0].AnchorInfo)
 	}
@@ -177,14 +207,33 @@ func (r *Restore) endOld(ctx context.Context) error {
 
 // recordSuccessor records that a new cluster replaces the old ones.
 func (r *Restore) recordSuccessor(ctx context.Context, successor *lineage.Cluster) (*lineage.Lineage, error) {
+	if err := r.rescuer.Retire(ctx, r.old, replacedBy+r.tag, r.tag); err != nil {
+		return nil, err
+	}
+	for _, tag := range r.successors() {
+		if tag != r.tag && !slices.Contains(r.earlier, tag) {
+			return nil, errOvertaken(tag)
+		}
+	}
 	var tags, anchors []string
 	for _, m := range r.clusters {
 		if anchors = append(anchors, namesOf(m.GetAnchors())...); m.GetSettings() != nil {
 			tags = append(tags, m.RestoreTag())
 		}
 	}
+	recorded := false // The other clusters' directories are told of it whatever they know.
 	return r.record.Change(ctx, func(l *lineage.Lineage) error {
+		for _, c := range l.Clusters {
+			if !recorded && r.known.Find(c.Restore) == nil {
+				return errOvertaken(c.Restore)
+			}
+		}
+		recorded = true
 		l.Replace(successor, tags, anchors, time.Now())
 		return nil
 	})
+}
+
+func errOvertaken(tag string) error {
+	return fmt.Errorf("the restore %s has made another cluster meanwhile, so this one makes none. To replace that cluster, restore again", tag)
 }

@@ -111,12 +111,12 @@ func (a *Admin) anchors() anchoradmin.Caller {
 	return anchoradmin.Caller{Runtime: a.Runtime, Network: a.dialer.Plain(), Timeout: probeTimeout}
 }
 
-// Retire retires every anchor that was found. Each then has the report that came with its retirement.
-func (a *Admin) Retire(ctx context.Context, old *OldMachines, reason string) error {
+// Retire retires every anchor that was found, and adds to its successors. Each then has the report that came with its retirement.
+func (a *Admin) Retire(ctx context.Context, old *OldMachines, reason string, successors ...string) error {
 	failures, calls := make([]error, len(old.Anchors)), host.NewGroup(a.Runtime)
 	for i := range old.Anchors {
 		calls.Go(func() {
-			old.Anchors[i].Report, failures[i] = a.anchors().Retire(ctx, old.Anchors[i].AnchorInfo, reason)
+			old.Anchors[i].Report, failures[i] = a.anchors().Retire(ctx, old.Anchors[i].AnchorInfo, reason, successors...)
 		})
 	}
 	calls.Wait()
@@ -156,6 +156,23 @@ func (o *OldMachines) Unreached(m *pb.ClusterMap) (anchors []*pb.AnchorInfo) {
 	return anchors
 }
 
+// Forgetful returns the anchors that answer but are not warm, in those sets of a map's nodes where that leaves no warm majority.
+// Their disks may have been put back to before another set was added, or before another restore.
+func (o *OldMachines) Forgetful(m *pb.ClusterMap) (anchors []*pb.AnchorInfo) {
+	for _, node := range m.GetNodes() {
+		reports := o.reportsOf(node.Anchors)
+		cold := slices.DeleteFunc(slices.Clone(m.AnchorsOf(node)), func(a *pb.AnchorInfo) bool { return reports[a.Name] == nil || isWarm(reports[a.Name]) })
+		if len(reports)-len(cold) <= len(node.Anchors)/2 {
+			anchors = append(anchors, cold...)
+		}
+	}
+	return anchors
+}
+
+func isWarm(r *pb.AnchorReport) bool {
+	return r.GetLevel() >= pb.LivesLevel && r.Life.GetState() == pb.AnchorLifeState_LIFE_WARM
+}
+
 // KnowsOtherSets reports whether the anchor's newest record is of a map whose sets of anchors are in none of these maps of its cluster.
 // Nodes on such a set could serve on, whatever is retired.
 func (a OldAnchor) KnowsOtherSets(maps []*pb.ClusterMap) bool {
@@ -180,7 +197,7 @@ func (o *OldMachines) Anchored(m *pb.ClusterMap, reason string) map[string]Ancho
 		warm, reports := 0, o.reportsOf(node.Anchors)
 		for _, name := range node.Anchors {
 			report := reports[name]
-			if report.GetLevel() >= pb.LivesLevel && report.Life.GetState() == pb.AnchorLifeState_LIFE_WARM && report.Retirement.GetReason() == reason {
+			if isWarm(report) && report.Retirement.GetReason() == reason {
 				warm++
 			}
 			for _, held := range report.GetNodes() {

@@ -63,7 +63,7 @@ func (s *server) carryOut(caller pki.Identity, call *pb.AnchorCall) error {
 		if caller.Role != pki.Admin {
 			return errors.New("only the first admin may retire a cluster")
 		}
-		s.retire(&pb.Retirement{Admin: caller.Name, TimeMs: s.Runtime.Now().UnixMilli(), Reason: action.Retire.GetReason()})
+		s.retire(&pb.Retirement{Admin: caller.Name, TimeMs: s.Runtime.Now().UnixMilli(), Reason: action.Retire.GetReason(), Successors: action.Retire.GetSuccessors()})
 	}
 	return nil
 }

@@ -249,11 +249,16 @@ func (s *server) useLevel2() {
 	s.wakePeers()
 }
 
-// retire ends the anchor's service for good, unless the retirement is nil.
+// retire ends the anchor's service for good, unless the retirement is nil. Of a later one it takes only the successors.
 func (s *server) retire(r *pb.Retirement) {
-	if r != nil && s.state.Retirement == nil {
+	if r == nil {
+		return
+	}
+	merged := cmp.Or(s.state.Retirement, r).CloneVT()
+	merged.Successors = slices.Compact(slices.Sorted(slices.Values(append(merged.Successors, r.Successors...))))
+	if !merged.EqualVT(s.state.Retirement) {
 		s.useLevel2()
-		s.state.Retirement, s.unsaved = r, true
+		s.state.Retirement, s.unsaved = merged, true
 		s.wakePeers()
 	}
 }

@@ -43,8 +43,8 @@ func (c Caller) Attest(ctx context.Context, a *pb.AnchorInfo, word *pb.AnchorCal
 }
 
 // Retire makes an anchor refuse its nodes for good. It tells its peers. Only the first admin may call it.
-func (c Caller) Retire(ctx context.Context, a *pb.AnchorInfo, reason string) (*pb.AnchorReport, error) {
-	return c.call(ctx, a, &pb.AnchorCall{Action: &pb.AnchorCall_Retire{Retire: &pb.Retirement{Reason: reason}}})
+func (c Caller) Retire(ctx context.Context, a *pb.AnchorInfo, reason string, successors ...string) (*pb.AnchorReport, error) {
+	return c.call(ctx, a, &pb.AnchorCall{Action: &pb.AnchorCall_Retire{Retire: &pb.Retirement{Reason: reason, Successors: successors}}})
 }
 
 // Start tells an anchor its set, and has it use level 2. One that had level 1 is then cold, unless it was prepared.

@@ -952,6 +952,7 @@ type Retirement struct {
 	Admin         string                 `protobuf:"bytes,1,opt,name=admin,proto3" json:"admin,omitempty"` // the anchor takes this from the caller's certificate
 	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Successors    []string               `protobuf:"bytes,4,rep,name=successors,proto3" json:"successors,omitempty"` // the tags of the restores that may have made a cluster, in order. It only grows.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1006,13 @@ func (x *Retirement) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Retirement) GetSuccessors() []string {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
 }
 
 // AnchorGreeting is what an anchor sends to a peer, and what the peer answers.
@@ -1220,7 +1228,7 @@ type AnchorReport struct {
 	Peers         []*AnchorReport_Peer   `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
 	Remembers     bool                   `protobuf:"varint,9,opt,name=remembers,proto3" json:"remembers,omitempty"`                      // the life outlasts its process
 	AutoResume    bool                   `protobuf:"varint,10,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its configuration gives the word in advance
-	Callers       []string               `protobuf:"bytes,11,rep,name=callers,proto3" json:"callers,omitempty"`                          // the nodes that are connected to it
+	Callers       []string               `protobuf:"bytes,11,rep,name=callers,proto3" json:"callers,omitempty"`                          // the nodes that it has heard from in the last seconds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1846,12 +1854,15 @@ const file_anchor_proto_rawDesc = "" +
 	"\x04disk\x18\x06 \x01(\x0e2\x18.ledgerlock.DiskEvidenceR\x04disk\x12(\n" +
 	"\x10folder_lacks_set\x18\a \x01(\bR\x0efolderLacksSet\x12 \n" +
 	"\vauto_resume\x18\x88\x04 \x01(\bR\n" +
-	"autoResume\"S\n" +
+	"autoResume\"s\n" +
 	"\n" +
 	"Retirement\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\tR\x05admin\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x88\x02\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1e\n" +
+	"\n" +
+	"successors\x18\x04 \x03(\tR\n" +
+	"successors\"\x88\x02\n" +
 	"\x0eAnchorGreeting\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12'\n" +
 	"\x03set\x18\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12*\n" +

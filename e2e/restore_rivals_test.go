@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
+	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+)
+
+// copyAfterKilledRestore copies the admin's directory as a restore leaves it that is killed once it has retired the anchors.
+func (c cluster) copyAfterKilledRestore() string {
+	admin := c.AdminProfile()
+	must(lineage.File{Dir: filepath.Dir(admin.Path), CA: admin.Credentials.CA}.Change(patient(c.t), func(l *lineage.Lineage) error {
+		l.Begun = append(l.Begun, "killed")
+		return nil
+	}))
+	rescuer := must(deploy.Rescuer(admin, func(string) {}))
+	defer rescuer.Close()
+	check(c.t, rescuer.Retire(patient(c.t), rescuer.FindOld(patient(c.t), must(folder.Read(c.Path("node-1"))).Map), "it was replaced by the restore killed"))
+	return c.safeCopy()
+}
+
+func TestOfTwoRestoresThatOverlapOneFails(t *testing.T) {
+	t.Parallel()
+	for _, scene := range []string{"one directory", "no anchors", "two directories"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Options{})
+			restore, rival, dir := c.restoreArgs(), c.admin(), t.TempDir()
+			c.each(c.Nodes(), c.Kill)
+			confirmed := append(restore, "--confirm", rival.token(restore...))
+			switch scene {
+			case "no anchors":
+				c.each(c.Anchors(), c.PowerOff)
+				confirmed = append(confirmed, oldClusterIsOff)
+			case "two directories":
+				rival = newShell(t, c.copyAfterKilledRestore())
+			default:
+				c.copyAfterKilledRestore()
+			}
+			rescuer, ports := must(deploy.Rescuer(c.AdminProfile(), func(string) {})), must(topology.ReservePorts(6))
+			defer rescuer.Close()
+			defer ports.Release()
+			source := rescue.BackupIn(backup.InDir(folder.ReadOnly(restore[2])))
+			r := must(deploy.PrepareRestore(patient(t), c.AdminProfile(), source, deploy.RestoreOptions{Dir: dir, RootKeysPath: c.Path("node-1/root-keys")}))
+			defer r.Close()
+			r.OldClusterIsOff = true // The word covers no cluster that is made after it.
+			check(t, r.FindOld(patient(t), rescuer, nil))
+
+			rival.run(ok, confirmed...)
+			if err := r.Write(patient(t), topology.Loopback(ports.Addresses, 3)); err == nil || !strings.Contains(err.Error(), "has made another cluster meanwhile") {
+				t.Fatalf("the slower restore gives %v", err)
+			}
+			if _, err := os.Stat(filepath.Join(dir, profile.AdminFile)); err == nil {
+				t.Error("it has left a cluster")
+			}
+		})
+	}
+}
+
+func TestARestoreNoticesAnotherFromACopyThatKnowsTheSameKilledOne(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	restore := c.restoreArgs()
+	c.each(c.Nodes(), c.Kill)
+	safe, confirmed := newShell(t, c.copyAfterKilledRestore()), append(restore, "--confirm", c.admin().token(restore...))
+	c.admin().run(ok, confirmed...)
+	c.each(c.Anchors(), c.Kill)
+	c.each(c.Anchors(), c.restart)
+	confirmed = append(confirmed, "--dir", t.TempDir())
+	eventually(t, "the anchors answer", func() bool { return safe.run(failed, confirmed...).said("the cluster that the restore") })
+}
+
+func TestAnchorsThatWerePutBackDoNotProveThatThereIsNoOtherSet(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Production: true})
+	restore := c.restoreArgs()
+	swap := c.snapshot(c.Anchors()...)
+	c.each(c.Machines(), c.PowerOff)
+	swap()
+	c.each(c.Anchors(), c.restart)
+	confirmed := append(restore, "--confirm", c.admin().token(restore...))
+	eventually(t, "the anchors answer", func() bool { return c.admin().run(failed, confirmed...).said("may have forgotten") })
+	c.admin().run(ok, append(confirmed, oldClusterIsOff)...)
+}
+
+func TestARestoreNoticesAnotherThoughTheOldAnchorsAreGone(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	restore, safe := c.restoreArgs(), newShell(t, c.safeCopy())
+	c.each(c.Machines(), c.PowerOff)
+	confirmed := append(restore, "--confirm", c.admin().token(restore...), oldClusterIsOff)
+	c.admin().run(ok, confirmed...)
+	second := t.TempDir()
+	safe.run(ok, append(confirmed, "--dir", second)...)
+	one, other := launch(t, restore[len(restore)-1]).admin().put("new", "one"), launch(t, second).admin().put("new", "other")
+	known.Issue(t, "restore-overlooks-another", fmt.Errorf("both %s and %s have committed version 1", one.ID, other.ID))
+}
