@@ -40,20 +40,19 @@ func TestOfTwoRestoresThatOverlapOneFails(t *testing.T) {
 			restore, rival, dir := c.restoreArgs(), c.admin(), t.TempDir()
 			c.each(c.Nodes(), c.Kill)
 			confirmed := append(restore, "--confirm", rival.token(restore...))
+			slower := c.AdminProfile()
 			switch scene {
 			case "no anchors":
 				c.each(c.Anchors(), c.PowerOff)
 				confirmed = append(confirmed, oldClusterIsOff)
 			case "two directories":
-				rival = newShell(t, c.copyAfterKilledRestore())
-			default:
-				c.copyAfterKilledRestore()
+				slower = must(profile.Load(c.safeCopy()))
 			}
-			rescuer, ports := must(deploy.Rescuer(c.AdminProfile(), func(string) {})), must(topology.ReservePorts(6))
+			rescuer, ports := must(deploy.Rescuer(slower, func(string) {})), must(topology.ReservePorts(6))
 			defer rescuer.Close()
 			defer ports.Release()
 			source := rescue.BackupIn(backup.InDir(folder.ReadOnly(restore[2])))
-			r := must(deploy.PrepareRestore(patient(t), c.AdminProfile(), source, deploy.RestoreOptions{Dir: dir, RootKeysPath: c.Path("node-1/root-keys")}))
+			r := must(deploy.PrepareRestore(patient(t), slower, source, deploy.RestoreOptions{Dir: dir, RootKeysPath: c.Path("node-1/root-keys")}))
 			defer r.Close()
 			r.OldClusterIsOff = true // The word covers no cluster that is made after it.
 			check(t, r.FindOld(patient(t), rescuer, nil))
