@@ -18,11 +18,12 @@ A loss was accepted from Monday's backup. When the successor was lost too, Tuesd
 
 A part must be a prefix of the shard's own history (`internal/operator/rescue/lineage.go`). One that reaches past the cut of an earlier loss is refused, unless that loss's epoch never served. Among the rest, a later entry does mean more.
 
-The check knows the losses that the map still has. A shard's successor forgets those from before the split that made the shard. If no other shard remembers them either, which takes a split and at least three losses of one range, a dead epoch's backup can still pass.
+At first the check knew only the losses that the map still had. A shard that went on from an ancestor's backup took its own loss out of the map, so after a split and three losses of one range a dead epoch's backup passed again. A review of the journal raised that.
+A loss now records the shard that it replaces, so none ever leaves the map. One that release 0.4 has dropped still shows by its release. The loss that dropped it cut the log no later, and stands in for it, which may refuse a backup that was in fact a prefix.
 
 ## Test
 
-`scenario.TestABackupOfAnEpochThatWasGivenUpIsRefused`.
+`scenario.TestABackupOfAnEpochThatWasGivenUpIsRefused` and `rescue.TestAnEpochThatWasGivenUpIsKnownAfterASplitAndFurtherLosses`.
 
 ## Cost
 

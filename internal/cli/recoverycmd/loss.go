@@ -52,7 +52,7 @@ If the command is interrupted, run it again.`,
 			if err != nil {
 				return err
 			}
-			if *confirm != plan.Token() {
+			if !plan.ConfirmedBy(*confirm) {
 				flags := append(cli.GivenFlags(cmd, "from", "up-to", "trust-former-ca"), "--confirm", plan.Token())
 				return errors.Join(f.Print(cmd, planJSON(plan), describePlan(plan)), cli.Unconfirmed(*confirm, cli.Suggest(cmd, "accept-loss", args, flags...)))
 			}
@@ -72,7 +72,7 @@ func planJSON(p *rescue.Plan) any {
 	return map[string]any{
 		"shard": p.Shard, "problem": p.Problem, "replicas": p.Replicas, "backup_taken": time.UnixMilli(p.Backup.TakenMs).UTC(),
 		"backup_shard": p.Part.LogOf().Id, "backup_index": p.Part.Log.LastIndex, "promised_index": p.Promised,
-		"begun": p.Begun, "confirm": p.Token(),
+		"parts": []partReport{reportPart(p.Part, p.Census)}, "lost_child": p.Child, "unborn": p.Unborn, "begun": p.Begun, "confirm": p.Token(),
 	}
 }
 
@@ -119,7 +119,7 @@ func describePlan(p *rescue.Plan) string {
 	if p.Child != 0 {
 		fmt.Fprintf(&b, "MISSING TOO: all that shard %d has decided, which is being split from it, and does not serve.\n", p.Child)
 	}
-	if ofParent := p.Unborn && p.Part.LogOf().Id != p.Shard; best.Committed > kept || ofParent && best.Committed > 0 {
+	if ofParent := (p.Unborn || p.Parent != 0) && !ownLog; best.Committed > kept || ofParent && best.Committed > 0 {
 		fmt.Fprintf(&b, "%s STILL HAS entries up to %d. To keep them, go on from: ledgerlock backup create DIR --shard %d --salvage\n", best.Node, best.Committed, p.Shard)
 	}
 	return cli.Harmless(b.String()) + "\n" + shardLossConsequences

@@ -1,11 +1,13 @@
 package recoverycmd
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -34,5 +36,18 @@ func TestAPlanDoesNotMeasureAChildByItsParentsLog(t *testing.T) {
 		must.Equal(t, strings.Contains(describeSalvage(restore), "entry 43 of shard 3"), own)
 		must.Equal(t, strings.Contains(describePlan(plan), "entries 44 to 50"), own)
 		must.Equal(t, planJSON(plan).(map[string]any)["backup_shard"], any(from))
+	}
+}
+
+func TestAPlanInJSONNamesAllThatItsSourceLacks(t *testing.T) {
+	plan := &rescue.Plan{Shard: 2, Child: 3, Backup: new(pb.Backup), Part: &pb.Part{
+		Shard: &pb.ShardInfo{Id: 2}, Log: &pb.Offer{LastIndex: 43}, Holes: []*pb.Hole{{From: 7 * store.MaxRecords, To: 9 * store.MaxRecords}}, Unread: []string{"node-3"},
+	}}
+	plan.Census.Lost, plan.Census.Missing = 4, []store.MissingVersions{{Object: "config", First: 1, Last: 2}}
+	shown := string(must.Get(json.Marshal(planJSON(plan))))
+	for _, want := range []string{`"lost_child":3`, `"lost_contents":4`, `"unread":["node-3"]`, `"first_entry":7,"last_entry":8`, `"object":"config"`} {
+		if !strings.Contains(shown, want) {
+			t.Errorf("the plan lacks %s: %s", want, shown)
+		}
 	}
 }

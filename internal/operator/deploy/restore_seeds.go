@@ -45,8 +45,11 @@ func (r *Restore) Close() {
 	}
 }
 
-// placeSeeds puts each seed into the folders, in a directory, of the nodes that a new map gives its range to.
+// placeSeeds puts each seed into the folders, in a directory, of the nodes that a new map gives its range to. It records their digests in that map.
 func (r *Restore) placeSeeds(ctx context.Context, m *pb.ClusterMap, dir string) error {
+	for i, shard := range m.Shards[1:] {
+		shard.Loss.Seed = r.Censuses[i].Seed
+	}
 	for _, node := range m.Nodes {
 		path := filepath.Join(dir, node.Name, folder.DataDir, folder.LogDir)
 		log, err := host.OpenDir(path)

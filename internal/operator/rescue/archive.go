@@ -59,7 +59,7 @@ func (a *Archive) Verify(ctx context.Context, p Pass) ([]Census, error) {
 	wanted, byPlace := make([]archivedPart, len(p.Parts)), make([]*archivedPart, len(a.Backup.Parts))
 	for i, part := range p.Parts {
 		header := &pb.Part{Cluster: part.Cluster, FirstEpoch: part.FirstEpoch, Shard: part.LogOf(), Log: part.Log, Current: part.Current}
-		wanted[i] = archivedPart{header: header, counter: store.NewCounter(), visit: p.visitor(i)}
+		wanted[i] = archivedPart{header: header, counter: store.NewCounter(), seedReader: seedReader{next: p.visitor(i)}}
 		byPlace[slices.Index(a.Backup.Parts, part)] = &wanted[i]
 	}
 	var changes [][]byte
@@ -96,16 +96,16 @@ func (a *Archive) Verify(ctx context.Context, p Pass) ([]Census, error) {
 		if err := part.visit(part.header, &pb.Transfer{End: true}); err != nil {
 			return nil, err
 		}
-		p.Parts[i].Bytes, censuses = part.bytes, append(censuses, Census{Census: part.counter.Census, onlyOwnRange: true})
+		p.Parts[i].Bytes, censuses = part.bytes, append(censuses, Census{Census: part.counter.Census, Seed: part.sum, onlyOwnRange: true})
 	}
 	return censuses, nil
 }
 
 // archivedPart is one that is being read.
 type archivedPart struct {
+	seedReader
 	header  *pb.Part
 	counter *store.Counter
-	visit   Visitor
 	bytes   int64
 }
 

@@ -79,7 +79,7 @@ func combinePart(dir backup.Place, shard *pb.ShardInfo, chosen *pb.Part, from, n
 	if _, err := copyChosen(); err != nil || len(part.Holes) == 0 || other == nil {
 		return part, err
 	}
-	filled, err := fillHoles(dir, part, lender, other)
+	filled, err := fillHoles(dir, newer.Map, part, lender, other)
 	if filled == nil {
 		return part, err
 	} else if _, err := Verify(dir, filled); err != nil { // The other's records are of another history.

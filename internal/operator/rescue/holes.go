@@ -104,11 +104,18 @@ func endLog(part *pb.Part, kept []*pb.Transfer_Entry) {
 	}
 }
 
-// fillHoles gives a part that has been copied to a directory what another backup's part of the same log has of its holes.
-// It returns nil if that has nothing, and leaves the file alone.
-func fillHoles(dir backup.Place, part *pb.Part, lender loaded, other *pb.Part) (*pb.Part, error) {
-	refill, name := store.NewRefill(part.Holes, part.Log.StoreIndex, other.Holes, other.Log.StoreIndex), backup.PartName(part.Shard.Id)
-	if refill == nil || other.LogOf().Id != part.LogOf().Id || other.FirstEpoch != part.FirstEpoch {
+// fillHoles gives a part that has been copied to a directory what another backup's part has of its holes. That may be of an earlier shard of a map,
+// and then lends only what came before the two logs parted. It returns nil if it has nothing, and leaves the file alone.
+func fillHoles(dir backup.Place, m *pb.ClusterMap, part *pb.Part, lender loaded, other *pb.Part) (*pb.Part, error) {
+	kept := other.Log.LastIndex
+	if cut := cutOf(m, part.Shard, other.LogOf().Id, kept); cut != nil {
+		kept = cut.Index
+	}
+	describe := func(p *pb.Part) store.Copy {
+		return store.Copy{Shard: p.LogOf(), Index: p.Log.StoreIndex, Holes: p.Holes}
+	}
+	refill, name := store.NewRefill(describe(part), describe(other), kept), backup.PartName(part.Shard.Id)
+	if refill == nil {
 		return nil, nil
 	}
 	if _, err := Verify(lender.dir, other); err != nil { // Only the manifest says how far the file reaches, and which holes it has.
@@ -121,7 +128,11 @@ func fillHoles(dir backup.Place, part *pb.Part, lender loaded, other *pb.Part) (
 		return nil, err
 	}
 	part = part.CloneVT()
-	part.Holes = refill.Finish()
+	left, err := refill.Finish()
+	if err != nil {
+		return nil, err
+	}
+	part.Holes = left
 	filled, err := rewrite(dir, name, part, refill.Edit)
 	if err != nil || len(part.Holes) == 0 {
 		return filled, err

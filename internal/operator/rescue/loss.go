@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
-	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -44,11 +42,10 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 		switch {
 		case !v.shard(control.Group).GetServing():
 			waitingFor = "the control group"
-		case shard == nil || shard.Loss.Shard != p.Part.LogOf().Id || shard.Loss.Index != p.Part.Log.LastIndex:
+		case shard == nil || p.checkSource(v, shard) != nil:
 			return nil, errors.New("another admin has replaced the shard meanwhile")
 		case v.shard(shard.Id).GetServing():
-			_, err := a.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: shard.Loss.Epoch}) // The plan has told this admin.
-			return shard, err
+			return shard, a.acknowledge(ctx, v.Map, shard.Loss)
 		default:
 			waitingFor = fmt.Sprintf("shard %d to serve (%q)", shard.Id, v.shard(shard.Id).GetProblem())
 			if err = errors.Join(a.seed(ctx, v, shard, p), a.release(ctx, v, shard, tries)); err != nil {
@@ -59,6 +56,16 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 			return nil, err
 		}
 	}
+}
+
+// acknowledge spares the admin's name the notice of the loss that its plan has shown. An acknowledgement covers every earlier loss too,
+// so a name that has yet to acknowledge one of those is left to be told, like any other.
+func (a *Admin) acknowledge(ctx context.Context, m *pb.ClusterMap, loss *pb.Loss) error {
+	known, err := a.pool.Acknowledge(ctx, new(pb.Acknowledge))
+	if err == nil && max(known.Own, m.AcknowledgedByAll()) >= control.LossBefore(m, loss.Epoch) {
+		_, err = a.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: loss.Epoch})
+	}
+	return err
 }
 
 // begin takes the first step, and returns the plan by which it was taken. A plan holds for one layout of the map,
@@ -90,6 +97,9 @@ func (a *Admin) begin(ctx context.Context, p *Plan) (*Plan, error) {
 		}
 		if again.Part != p.Part || again.Child != 0 && again.Child != p.Child {
 			return nil, fmt.Errorf("shard %d has been split or has changed its range since the plan was made, so nothing has been changed", p.Shard)
+		}
+		if again.givesUpMoreThan(p) {
+			return nil, fmt.Errorf("the copies of shard %d have more than the plan has shown, so its loss has not been accepted", p.Shard)
 		}
 		p = again
 	}
@@ -140,7 +150,6 @@ func (a *Admin) upload(ctx context.Context, node *pb.NodeInfo, shard uint32, pla
 			begun = true
 			p.Send(header)
 		}
-		store.Disinherit(frame.Rows, math.MaxUint32)
 		p.alive()
 		p.Send(frame)
 		size += frame.SizeVT()

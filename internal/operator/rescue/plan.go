@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,6 +17,7 @@ type Plan struct {
 	Shard    uint32
 	Problem  string // This says why the shard does not serve.
 	Child    uint32 // This shard is being split from it, and is lost with it. It is 0 if there is none.
+	Parent   uint32 // It was split from this shard, whose log has gone on with other entries. It is 0 if there is none.
 	Replicas []Replica
 	Backup   *pb.Backup
 	Part     *pb.Part // The new epoch starts from this part.
@@ -26,6 +28,9 @@ type Plan struct {
 	Unborn bool
 	// Begun is set if the loss has been accepted, and only the rest remains to be done.
 	Begun bool
+
+	// refusing is set if the shard's replicas may still agree on entries, in which they refuse every request.
+	refusing bool
 
 	source  Source
 	planned *pb.ClusterMap // The changes are made for this map.
@@ -40,11 +45,6 @@ type Replica struct {
 	Node      string `json:"node"`
 	Problem   string `json:"problem,omitempty"`
 	Committed uint64 `json:"committed"` // The replica's own log is known to be committed this far.
-}
-
-// Token names the plan. An admin repeats it to confirm what was shown.
-func (p *Plan) Token() string {
-	return fmt.Sprintf("shard-%d-after-%d", p.Shard, p.Part.Log.LastIndex)
 }
 
 // successor returns the shard that has replaced one, or nil.
@@ -80,16 +80,13 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 			return nil, err
 		}
 	}
-	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Backup: b, Begun: lost == nil, source: earlier.source, planned: v.Map, copied: map[uint32]uint64{}}
+	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Parent: lost.GetParent(), Backup: b, Begun: lost == nil, source: earlier.source, planned: v.Map, copied: map[uint32]uint64{}}
 	target := cmp.Or(lost, newShard)
 	p.Part = partFor(b, target)
 	if err = checkDescent(b, cmp.Or(p.Part, b.Parts[0]), a.CA.Cluster[:], a.CA.Rehearsal() != "", v.Map, target); p.Part == nil && !errors.Is(err, errForeign) {
 		return nil, errUncovered(target)
 	} else if err != nil {
 		return nil, err
-	}
-	if p.Begun && (p.Part.LogOf().Id != newShard.Loss.Shard || p.Part.Log.LastIndex != newShard.Loss.Index) {
-		return nil, fmt.Errorf("shard %d has replaced shard %d, from another backup, which ends at entry %d", newShard.Id, shard, newShard.Loss.Index)
 	}
 	if p.Part == earlier.Part {
 		p.Census = earlier.Census
@@ -101,8 +98,10 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	if !p.Census.holds(p.Part, target) {
 		return nil, p.source.errUncovered(ctx, target)
 	}
-	if p.Begun && v.shard(newShard.Id).GetServing() {
-		return p, nil
+	if p.Begun {
+		if err := p.checkSource(v, newShard); err != nil || v.shard(newShard.Id).GetServing() {
+			return p, err
+		}
 	}
 	if err = v.checkRootKeys(&p.Census); err != nil || p.Begun {
 		return p, err
@@ -121,7 +120,7 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		p.Unborn = true
 		p.endSplit = &pb.MapChange{IfVersion: &v.Map.Version, Settle: &pb.MapChange_Settle{Shard: shard, Version: lost.Version}}
 	}
-	p.describeReplicas(v, lost, a.withAsides(ctx, v, lost, offers))
+	p.describeReplicas(v, lost, a.withPredecessors(ctx, v, lost, a.withAsides(ctx, v, lost, offers)))
 	if p.Part.NeedsLevel2() {
 		if err := v.Map.RequireLevel(2); err != nil {
 			return nil, fmt.Errorf("the backup lacks some records, and %w. Or restore the whole cluster", err)
@@ -129,6 +128,22 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	}
 	p.change, err = replacement(v, lost, p, v.halted(lost))
 	return p, err
+}
+
+// checkSource fails unless the shard that has replaced the plan's starts from the plan's source.
+func (p *Plan) checkSource(v view, next *pb.ShardInfo) error {
+	loss, advice := next.Loss, ""
+	serves := v.shard(next.Id).GetServing()
+	if !serves {
+		advice = fmt.Sprintf(". To go on from this backup, accept the loss of shard %d", next.Id)
+	}
+	switch {
+	case p.Part.LogOf().Id != loss.Shard || p.Part.Log.LastIndex != loss.Index || len(loss.Seed) > 0 && !bytes.Equal(loss.Seed, p.Census.Seed):
+		return fmt.Errorf("shard %d has replaced shard %d, from another backup, which ends at entry %d of shard %d%s", next.Id, p.Shard, loss.Index, loss.Shard, advice)
+	case len(loss.Seed) == 0 && !serves:
+		return fmt.Errorf("shard %d has replaced shard %d, and the earlier release that did so has not recorded from which backup%s", next.Id, p.Shard, advice)
+	}
+	return nil
 }
 
 // checkLost fails if the status shows that the loss of a shard can't be accepted now.
@@ -149,23 +164,25 @@ func (v view) checkLost(shard uint32) error {
 	return nil
 }
 
-// describeReplicas notes how far the offers of a lost shard's replicas reach.
+// describeReplicas notes how far the copies of a lost shard reach, on its members and on any other node that has one.
 func (p *Plan) describeReplicas(v view, lost *pb.ShardInfo, offers []offer) {
-	if len(offers) > 0 {
-		p.Promised = offers[0].Commit // It may be a former replica's.
-	}
-	for _, m := range lost.Members {
-		status := v.replica(m.Node, p.Shard)
-		r := Replica{Node: v.Map.Node(m.Node).GetName(), Problem: cmp.Or(status.GetProblem(), pb.ByID(v.Nodes, m.Node).GetProblem())}
+	p.refusing = v.halted(lost) || control.Held(v.Map, lost) || slices.ContainsFunc(offers, func(o offer) bool { return o.Leading })
+	for _, node := range v.Map.Nodes {
+		r, member := Replica{Node: node.Name, Problem: "a former replica"}, lost.MemberOn(node.Id) != nil
+		if member {
+			r.Problem = cmp.Or(v.replica(node.Id, p.Shard).GetProblem(), pb.ByID(v.Nodes, node.Id).GetProblem())
+		}
 		for _, o := range offers {
-			if o.node.Id == m.Node {
+			if o.node.Id == node.Id {
 				r.Committed, p.Promised = max(r.Committed, o.Commit), max(p.Promised, o.LastIndex, o.Unkept.GetLastIndex())
 			}
 		}
 		if last := p.Part.Log.LastIndex; p.Part.Halted && p.Part.LogOf().Id == p.Shard {
 			r.Committed, p.Promised = min(r.Committed, last), min(p.Promised, last)
 		}
-		p.Replicas = append(p.Replicas, r)
+		if member || r.Committed > 0 {
+			p.Replicas = append(p.Replicas, r)
+		}
 	}
 }
 
@@ -176,15 +193,10 @@ func errUncovered(shard *pb.ShardInfo) error {
 // lossOf describes an epoch that starts from a part.
 func lossOf(part *pb.Part, epoch, lost uint32) *pb.Loss {
 	from := part.LogOf()
-	loss := &pb.Loss{
+	return &pb.Loss{
 		Epoch: epoch, Lost: lost, Shard: from.Id, Index: part.Log.LastIndex, Term: part.Log.LastTerm,
-		FirstEpoch: part.FirstEpoch, First: from.First, Last: from.AsMade().Last,
+		FirstEpoch: part.FirstEpoch, First: from.First, Last: from.AsMade().Last, Earlier: asPast(from.Loss),
 	}
-	if earlier := from.Loss; earlier != nil {
-		loss.Earlier = earlier.CloneVT()
-		loss.Earlier.OldNodes, loss.Earlier.MovingNodes = nil, nil
-	}
-	return loss
 }
 
 func replacement(v view, lost *pb.ShardInfo, p *Plan, halted bool) (*pb.MapChange, error) {
@@ -192,7 +204,8 @@ func replacement(v view, lost *pb.ShardInfo, p *Plan, halted bool) (*pb.MapChang
 	epoch, _ := control.LatestLoss(m)
 	backedUp, _ := control.LatestLoss(p.Backup.Map)
 	loss := lossOf(p.Part, max(epoch, backedUp, v.haltingEpoch(p.Part.Cluster, lost))+1, lost.Id)
-	loss.RolledBack = halted || p.Backup.KeyGeneration > v.KeyGeneration
+	loss.Seed, loss.RolledBack = p.Census.Seed, halted || p.Backup.KeyGeneration > v.KeyGeneration
+	recordReplaced(loss, lost)
 	if lost.Loss != nil && control.ReleaseOf(m, lost.Id) == nil { // This epoch has never served, but the one before it still might.
 		loss.OldNodes, loss.MovingNodes, loss.DeletedAt = lost.Loss.OldNodes, lost.Loss.MovingNodes, lost.Loss.DeletedAt
 		loss.RolledBack = loss.RolledBack || lost.Loss.RolledBack

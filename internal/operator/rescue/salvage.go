@@ -133,14 +133,9 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 	s.Progress(fmt.Sprintf("shard %d: comparing its copies", shard.Id))
 	copies := s.withAsides(ctx, now, shard, offers)
 	if len(copies) > 0 {
-		settle := s.failures >= silentLooks
-		saved, err = s.mergeOrPick(ctx, now, copies, settle)
-		if last := saved.GetLog().GetLastIndex(); settle && last < copies[0].Commit && (err == nil || errors.As(err, new(sourceError))) {
-			if further := s.lastResorts(ctx, now, copies, last); further != nil {
-				return further, nil
-			} else if s.replaced {
-				saved, err = s.mergeOrPick(ctx, now, copies, settle)
-			}
+		saved, err = s.bestOf(ctx, now, copies, s.failures >= silentLooks)
+		if err == nil && saved.Log.LastIndex == 0 && shard.Loss != nil {
+			return s.salvageUnseeded(ctx, now, saved)
 		}
 		if s.failures++; !errors.As(err, new(sourceError)) || s.failures < 2*silentLooks {
 			return saved, err
@@ -154,7 +149,24 @@ func (s *search) salvage(ctx context.Context, now view, offers []offer) (saved *
 	if saved, err := s.salvageLogs(ctx, now, copies); saved != nil || err != nil {
 		return saved, err
 	}
-	return s.salvageAncestor(ctx, now, unreadableError{err})
+	saved, unusable, failure := s.salvageAncestor(ctx, now, err)
+	if saved != nil || failure != nil {
+		return saved, failure
+	}
+	return nil, unreadableError{fmt.Errorf("%w%s", err, strings.Join(append([]string{""}, unusable...), "; "))}
+}
+
+// bestOf saves as much as it can of some copies. It does without one whole copy only once it is time to settle for less.
+func (s *search) bestOf(ctx context.Context, now view, copies []offer, settle bool) (*pb.Part, error) {
+	saved, err := s.mergeOrPick(ctx, now, copies, settle)
+	if last := saved.GetLog().GetLastIndex(); settle && last < copies[0].Commit && last+1 != s.before && (err == nil || errors.As(err, new(sourceError))) {
+		if further := s.lastResorts(ctx, now, copies, last); further != nil {
+			return further, nil
+		} else if s.replaced {
+			return s.mergeOrPick(ctx, now, copies, settle)
+		}
+	}
+	return saved, err
 }
 
 // lastResorts tries for a part that reaches beyond an entry, with remade heads (remake.go), with holes (holes.go), or with both.
@@ -202,38 +214,6 @@ func (s *search) mergeOrPick(ctx context.Context, now view, copies []offer, sett
 		}
 	}
 	return s.salvageBest(ctx, now, copies, settle)
-}
-
-// salvageAncestor takes a shard's range from the stores of a shard that it was split from, if one is from before the end of that split.
-func (s *search) salvageAncestor(ctx context.Context, now view, cause unreadableError) (*pb.Part, error) {
-	shard := s.part.Shard
-	for child := shard; child.Parent != 0 && now.Map.Shard(child.Parent) != nil; {
-		from := now.Map.Shard(child.Parent)
-		c := s.newCopier(s.dir, s.start, shard.Id, from)
-		for copies := s.withAsides(ctx, now, from, s.offers(ctx, now.Map, from)); len(copies) > 0; {
-			saved, err := c.salvageBest(ctx, now, copies, false)
-			if errors.As(err, new(sourceError)) {
-				copies = copies[1:]
-				continue
-			} else if err != nil {
-				return nil, err
-			}
-			saved.Shard, saved.Source, saved.Halted, saved.Reached = shard, from, false, 0
-			saved.Unread = []string{fmt.Sprintf("%v. It is taken from shard %d, which has nothing that followed the split", cause, from.Id)}
-			census, err := verify(s.dir, saved, func() { s.Progress(fmt.Sprintf("shard %d: looking for it in shard %d", shard.Id, from.Id)) })
-			if err == nil && saved.Log.LastIndex > 0 && census.holds(saved, shard) {
-				s.lacks = c.lacks
-				return saved, nil
-			}
-			if end := census.endedAt[child.Id]; c.before == 0 && end != 0 { // The store still has the rows that its log goes on to give up.
-				c.before = end
-			} else {
-				copies = copies[1:]
-			}
-		}
-		child = from
-	}
-	return nil, cmp.Or(context.Cause(ctx), error(cause))
 }
 
 // salvageBest saves the best of some copies. Only if it may settle for less does it go on to those that end earlier.

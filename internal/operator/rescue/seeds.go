@@ -27,6 +27,24 @@ func (p Pass) WriteSeeds(ctx context.Context, from Source, to host.Dir) (_ []Cen
 	return censuses, err
 }
 
+// seedReader turns a part's frames into those of a new epoch's seed, and passes them on.
+type seedReader struct {
+	next   Visitor
+	digest *backup.SeedDigest
+	sum    []byte // This is set by the last frame.
+}
+
+func (s *seedReader) visit(header *pb.Part, frame *pb.Transfer) error {
+	if s.digest == nil {
+		s.digest = backup.NewSeedDigest(header)
+	}
+	store.Disinherit(frame.Rows, math.MaxUint32)
+	if s.digest.Add(frame); frame.End {
+		s.sum = s.digest.Sum()
+	}
+	return s.next(header, frame)
+}
+
 type seedWriter struct {
 	dir    host.Dir
 	name   string
@@ -45,7 +63,6 @@ func (s *seedWriter) write(header *pb.Part, frame *pb.Transfer) error {
 			return err
 		}
 	}
-	store.Disinherit(frame.Rows, math.MaxUint32)
 	if err := s.frames.Write(frame); err != nil || !frame.End {
 		return err
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -18,7 +20,7 @@ type Source interface {
 	Verify(ctx context.Context, p Pass) ([]Census, error)
 	// VerifyAccess checks the access log, which Verify may leave out.
 	VerifyAccess(b *pb.Backup) error
-	// frames visits one part's frames. It checks no more than it must, so it may get past damage that Verify refuses.
+	// frames visits one part's frames, as a seed has them. It checks no more than it must, so it may get past damage that Verify refuses.
 	frames(ctx context.Context, part *pb.Part, visit Visitor) error
 	// access returns as much of the access log as is sound. Verify must have been called.
 	access(b *pb.Backup) ([][]byte, error)
@@ -82,6 +84,7 @@ func (s backupSource) frames(_ context.Context, part *pb.Part, visit Visitor) er
 		if err := r.Read(frame); err != nil {
 			return fmt.Errorf("%s in %s: %w", name, s.place, err)
 		}
+		store.Disinherit(frame.Rows, math.MaxUint32)
 		if err := visit(header, frame); err != nil {
 			return err
 		}
@@ -93,7 +96,9 @@ func (s backupSource) frames(_ context.Context, part *pb.Part, visit Visitor) er
 func (s backupSource) Verify(ctx context.Context, p Pass) ([]Census, error) {
 	censuses, errs := make([]Census, len(p.Parts)), make([]error, len(p.Parts))
 	err := p.run(ctx, s.place, "verifying", 2, func(from backup.Place, i int) error {
-		censuses[i], errs[i] = verifyFrames(p.Runtime, from, p.Parts[i], p.visitor(i))
+		seed := seedReader{next: p.visitor(i)}
+		censuses[i], errs[i] = verifyFrames(p.Runtime, from, p.Parts[i], seed.visit)
+		censuses[i].Seed = seed.sum
 		return context.Cause(ctx)
 	})
 	if err != nil {

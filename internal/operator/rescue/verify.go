@@ -47,6 +47,8 @@ type Census struct {
 	store.Census
 	// LoggedCommits is the most versions that those entries can make, and LoggedObjects the objects that only they name.
 	LoggedCommits, LoggedObjects int
+	// Seed is the part's digest as the seed of a new epoch. Only a Source sets it.
+	Seed []byte
 
 	loggedKeyrings []*pb.Keyring // Those entries install these.
 	// Those entries split off these children, each from the hash given, and end the splits of these.
@@ -85,6 +87,14 @@ func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 		}
 	}
 	return err
+}
+
+// lastSplitEnd returns the last of the logged entries that end a split, or 0.
+func (c *Census) lastSplitEnd() (last uint64) {
+	for _, index := range c.endedAt {
+		last = max(last, index)
+	}
+	return last
 }
 
 // countCommits counts a version once, however many retries and rivals the log has for it, and not at all if it is stored.

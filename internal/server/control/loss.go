@@ -1,7 +1,9 @@
 package control
 
 import (
+	"errors"
 	"fmt"
+	"math"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -25,15 +27,40 @@ func ReleaseOf(m *pb.ClusterMap, shard uint32) *pb.Release {
 
 // LatestLoss returns the highest epoch that the map knows of, and the highest floor that a loss has left.
 func LatestLoss(m *pb.ClusterMap) (epoch uint32, floorMillis int64) {
+	return latestLossUpTo(m, math.MaxUint32)
+}
+
+// LossBefore returns the highest epoch that the map knows of below one, or 0.
+func LossBefore(m *pb.ClusterMap, epoch uint32) uint32 {
+	earlier, _ := latestLossUpTo(m, epoch-1)
+	return earlier
+}
+
+func latestLossUpTo(m *pb.ClusterMap, limit uint32) (epoch uint32, floorMillis int64) {
 	for _, v := range m.ValuesUnder(releasePrefix) {
-		if r := new(pb.Release); r.UnmarshalVT(v.Data) == nil {
+		if r := new(pb.Release); r.UnmarshalVT(v.Data) == nil && r.Epoch <= limit {
 			epoch, floorMillis = max(epoch, r.Epoch), max(floorMillis, r.FloorMs)
 		}
 	}
 	for _, s := range m.Shards {
-		epoch = max(epoch, s.Loss.GetEpoch())
+		if s.Loss.GetEpoch() <= limit {
+			epoch = max(epoch, s.Loss.GetEpoch())
+		}
 	}
 	return epoch, floorMillis
+}
+
+// seedLevel is the feature level from which every new loss must name its seed.
+const seedLevel = 3
+
+// checkSeeds refuses the loss that an earlier release's command would accept. Its replicas could start from different backups.
+func checkSeeds(old *pb.ClusterMap, c *pb.MapChange) error {
+	for _, s := range c.Shards {
+		if old.LevelInUse() >= seedLevel && old.Shard(s.Id) == nil && s.Loss != nil && len(s.Loss.Seed) == 0 {
+			return errors.New("this cluster accepts no loss from an earlier release: upgrade the ledgerlock command")
+		}
+	}
+	return nil
 }
 
 // Redate gives a restored cluster a later first epoch, and keeps what its shards must take as the control group's release.

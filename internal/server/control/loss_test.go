@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -43,5 +44,21 @@ func TestOnlyAProvisionalDateRises(t *testing.T) {
 	} {
 		m = must.Get(control.Changed(m, step.change))
 		must.Equal(t, [...]uint32{m.Settings.FirstEpoch, control.ReleaseOf(m, control.Group).Epoch}, [...]uint32{step.want, step.want})
+	}
+}
+
+func TestALossMustNameItsSeedOnceEveryNodeChecksThat(t *testing.T) {
+	for level, refused := range map[uint32]bool{2: false, 3: true} {
+		members := []*pb.Member{{Node: 1}}
+		m := &pb.ClusterMap{
+			Settings: &pb.Settings{RotateEveryMs: 1, ElectionTimeoutMs: 1}, Values: pb.LevelValues(level), Nodes: []*pb.NodeInfo{{Id: 1}},
+			Shards: []*pb.ShardInfo{{Members: members}, {Id: 1, Last: math.MaxUint64, Members: members}},
+		}
+		next := &pb.ShardInfo{Id: 2, Last: math.MaxUint64, Members: members, Loss: &pb.Loss{Epoch: 1, Lost: 1, Shard: 1}}
+		change := &pb.MapChange{DropShards: []uint32{1}, Shards: []*pb.ShardInfo{next}}
+		_, err := control.Changed(m, change)
+		must.Equal(t, err != nil, refused)
+		next.Loss.Seed = []byte{1}
+		must.Get(control.Changed(m, change))
 	}
 }

@@ -269,19 +269,24 @@ func (h *Host) openHosted(rep *hosted) error {
 }
 
 func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config {
+	return g.Configure(h.diskConfig(promise))
+}
+
+// diskConfig is the part of a replica's configuration that needs no shard of the map.
+func (h *Host) diskConfig(promise *pb.Promise) replica.Config {
 	stores := h.Stores
-	stores.Dir, stores.Logger, stores.Log = h.StoreFS.PathJoin(h.StoreDir, storeName(promise)), h.Logger.With("shard", g.Id), h.WAL.Pins(g.Id)
+	stores.Dir, stores.Logger, stores.Log = h.StoreFS.PathJoin(h.StoreDir, storeName(promise)), h.Logger.With("shard", promise.Shard), h.WAL.Pins(promise.Shard)
 	stores.Authentic = func(name string, data []byte) [][]byte { return ledger.AuthenticKeys(h.RootKeys.Current(), name, data) }
 	if h.Runtime == host.Real { // Compactions and flushes run in Pebble's own goroutines, which a simulated runtime can't suspend.
 		compactions := h.background.NewJob()
 		stores.Rest = func(busy time.Duration) { compactions.Rest(h.Ctx, background.Routine, busy) }
 		stores.FS = pebblefs.WaitingForRoom(stores.FS, h.Sleep)
 	}
-	return g.Configure(replica.Config{
+	return replica.Config{
 		Runtime: h.Clock, Logger: stores.Logger, Log: h.Log, ElectionTimeout: h.Election, Timeout: h.Timeout, Health: h.Health, Store: stores,
 		Background: h.background, Share: h.share, Dial: h.dialTransfer, Seeds: h.LogDir, Planting: h.planting, Ours: h.ours, LacksDate: h.lacksDate,
 		KnowsMap: h.knowsMap, StatusOf: h.statusOf, Map: h.Map,
-	})
+	}
 }
 
 func (h *Host) start(rep *hosted, opening error) {

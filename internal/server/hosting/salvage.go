@@ -1,6 +1,7 @@
 package hosting
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -118,30 +119,32 @@ func (h *Host) salvaged(shard uint32) *replica.Replica {
 }
 
 // serveKept sends an admin one of a shard's stores that are not those of the node's own replica, which may be nil.
+// The shard may have left the map, since its loss was accepted.
 func (h *Host) serveKept(conn *transport.Conn, request *pb.TransferRequest, own *replica.Replica) error {
-	g := h.Shards.Get(request.Source())
+	info := cmp.Or(h.Map().Shard(request.Source()), &pb.ShardInfo{Id: request.Source()})
 	names, err := h.StoreFS.List(h.StoreDir)
-	if g == nil || err != nil {
+	if err != nil {
 		return err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
 		if stem, kept := store.UnreadableStem(name); kept { // No replica offers these, not even its own.
 			shard, isStore := shardOfStore(stem)
-			return !isStore || shard != g.Id
+			return !isStore || shard != info.Id
 		}
 		stem := store.Stem(name)
 		shard, isStore := shardOfStore(stem)
-		return !isStore || shard != g.Id || h.mayUse(stem, own)
+		return !isStore || shard != info.Id || h.mayUse(stem, own)
 	})
 	i := int(request.Aside - pb.FirstKept)
 	if slices.Sort(names); i >= len(names) {
 		return nil
 	}
-	c := h.replicaConfig(g, &pb.Promise{Shard: g.Id})
+	c := h.diskConfig(&pb.Promise{Shard: info.Id})
+	c.Shard = func() *pb.ShardInfo { return info }
 	c.Store.Dir = h.StoreFS.PathJoin(h.StoreDir, names[i])
 	former := new(replica.Former)
 	if stem, _, _ := strings.Cut(names[i], "."); request.Chunk == 0 && !h.mayUse(stem, own) {
-		former = h.formerLog(g.Id, names[i])
+		former = h.formerLog(info.Id, names[i])
 	}
 	return replica.ServeKept(h.Ctx, c, former, conn, request)
 }

@@ -102,13 +102,18 @@ func (n *Names) remember(name string, epoch uint32) {
 }
 
 // Passes reports whether the node knows, without asking, that a request may be served in an epoch. A node's own always may.
-// The first admin has been told of a restore, since only it can make one.
 func (n *Names) Passes(request *pb.Request, epoch uint32) bool {
-	if epoch <= request.Told || request.Caller == "" || epoch <= n.Excused() {
-		return true
+	return epoch <= request.Told || request.Caller == "" || epoch <= n.Excused() || epoch <= n.knownBy(request)
+}
+
+// knownBy returns the last epoch that the node knows the caller's name to have been told of.
+// The first admin has been told of a restore, since only it can make one.
+func (n *Names) knownBy(request *pb.Request) uint32 {
+	epoch := n.epochOf(request.Caller)
+	if request.Caller == pki.FirstAdminName && request.Checked == 0 {
+		epoch = max(epoch, n.Map().Settings.FirstEpoch)
 	}
-	firstAdmin := request.Caller == pki.FirstAdminName && request.Checked == 0
-	return firstAdmin && epoch <= n.Map().Settings.FirstEpoch || epoch <= n.epochOf(request.Caller)
+	return epoch
 }
 
 // Check takes a call over that has not passed, and asks the control group. Unless that fails, which answers the call,
@@ -158,7 +163,8 @@ func (n *Names) Acknowledge(c *frontend.Call) {
 		case answer.Pending != "" && (call.Epoch > max(answer.Latest, n.Excused()) || n.Map().Settings.Provisional):
 			c.Unavailable("%s", answer.Pending)
 		default:
-			n.report(c, &pb.Acknowledged{Latest: answer.Latest, Unknown: n.unregistered(call.Names)})
+			own := max(c.Request.Told, n.Excused(), n.knownBy(c.Request))
+			n.report(c, &pb.Acknowledged{Latest: answer.Latest, Own: own, Unknown: n.unregistered(call.Names)})
 		}
 	}})
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -17,8 +19,13 @@ import (
 // A seed is a shard's file from a backup, put beside the node's log. It is a committed prefix, so a stale replica
 // may always take its rows, and then copies only the rest from a peer. But it is adopted only on the same terms
 // as any log: if it keeps the promise. So restoring a backup rolls nothing back.
+//
+// The seed of a new epoch may lack records, so all its replicas must start from the same one. The map has its digest.
 
-var errForeignSeed = errors.New("it is from another cluster or shard")
+var (
+	errForeignSeed = errors.New("it is from another cluster or shard")
+	errOtherSeed   = errors.New("it is not the backup from which the loss was accepted")
+)
 
 // repairFromSeed reports whether the replica has adopted a seed. One that it can't adopt is used once.
 func (r *repairer) repairFromSeed(ctx context.Context) (bool, error) {
@@ -64,8 +71,15 @@ func (r *repairer) importSeed(ctx context.Context, file *backup.Reader, part *pb
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	read := func(frame *pb.Transfer) error { return file.Read(frame) }
+	if inherited && len(loss.Seed) > 0 {
+		if err := r.checkSeed(ctx, loss.Seed); err != nil {
+			return cmp.Or(ctx.Err(), error(sourceError{err}))
+		}
+		read = readChecked(file, part, loss.Seed) // An upload may have replaced the file between the two openings.
+	}
 	entries, err := r.receive(ctx, r.replica.currentStore().Import(), log, "a backup", func(frame transport.Incoming) error {
-		err := file.Read(frame)
+		err := read(frame.(*pb.Transfer))
 		if part.NeedsNewEpoch() {
 			store.MarkSalvaged(frame.(*pb.Transfer), store.Point{Index: log.StoreIndex}, loss.Epoch, part.Holes)
 		}
@@ -85,6 +99,35 @@ func (r *repairer) importSeed(ctx context.Context, file *backup.Reader, part *pb
 	}
 	r.replica.adopt(log, entries)
 	return nil
+}
+
+// checkSeed reads the seed before any of it is imported, since an import that fails leaves rows behind.
+func (r *repairer) checkSeed(ctx context.Context, want []byte) error {
+	file, part, err := backup.OpenPart(backup.InDir(r.Seeds), backup.SeedName(r.shard))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	read := readChecked(file, part, want)
+	for frame := new(pb.Transfer); !frame.End && err == nil; {
+		frame.Reset()
+		err = cmp.Or(ctx.Err(), read(frame))
+	}
+	return err
+}
+
+// readChecked returns a function that reads a seed's frames, and fails at the last unless they have a digest.
+func readChecked(file *backup.Reader, header *pb.Part, want []byte) func(*pb.Transfer) error {
+	digest := backup.NewSeedDigest(header)
+	return func(frame *pb.Transfer) error {
+		if err := file.Read(frame); err != nil {
+			return err
+		}
+		if digest.Add(frame); frame.End && !bytes.Equal(digest.Sum(), want) {
+			return errOtherSeed
+		}
+		return nil
+	}
 }
 
 func (e *env) dropSeed() error {

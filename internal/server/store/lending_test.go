@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -81,11 +82,12 @@ func TestARefillLosesNoRecordAndClosesAHoleOnlyWhereItsLenderIsWhole(t *testing.
 			own.Rows = slices.Delete(own.Rows, 2, 3)
 			test.since(r)
 
-			refill := store.NewRefill(store.Holes{{From: store.MaxRecords, To: 4 * store.MaxRecords}}, at.Index, nil, r.applied)
+			shard, holes := &pb.ShardInfo{Id: 1, Last: math.MaxUint64}, store.Holes{{From: store.MaxRecords, To: 4 * store.MaxRecords}}
+			refill := store.NewRefill(store.Copy{Shard: shard, Index: at.Index, Holes: holes}, store.Copy{Shard: shard, Index: r.applied}, r.applied)
 			must.Do(refill.Note(own))
 			must.Do(refill.Borrow(r.copied()))
 			var left [][2]uint64
-			for _, hole := range refill.Finish() {
+			for _, hole := range must.Get(refill.Finish()) {
 				first, last := store.EntriesOf(hole)
 				left = append(left, [2]uint64{first, last})
 			}

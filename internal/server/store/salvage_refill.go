@@ -5,58 +5,75 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// Refill fills the holes of a copy that a Bridge has closed, with the rows of another copy of the same shard.
+// Refill fills the holes of a copy that a Bridge has closed, with the rows of another copy of the same shard, or of one that had its range before.
+// Rows keep their positions through splits and losses.
 // It takes all the copy's frames (Note), then the other's (Borrow, Finish), and then the first again (Edit).
 type Refill struct {
-	holes, left Holes
-	own, other  copySummary
-	end         position          // Nothing is borrowed from here on.
-	contents    map[position]bool // The copy has contents at these positions in the holes.
-	swept       position
-	found       []*pb.Transfer_Row
+	left       Holes
+	own, other copySummary
+	end        position          // Nothing is borrowed from here on.
+	contents   map[position]bool // The copy has contents at these positions in the holes.
+	swept      position
+	found      []*pb.Transfer_Row
 }
 
-// copySummary is what a copy's values say about the records that it may have dropped.
+// Copy describes one side of a Refill.
+type Copy struct {
+	Shard *pb.ShardInfo
+	Index uint64 // Its store ends at this entry.
+	Holes Holes
+}
+
+// copySummary adds what a copy's values say about the records that it may have dropped.
 type copySummary struct {
+	Copy
 	summary
-	index    uint64
 	complete bool
+	splits   []*pb.Bequest // These are under way.
 }
 
 func (c *copySummary) note(rows []*pb.Transfer_Row) {
 	for _, row := range rows {
-		if len(row.Key) > 0 && row.Key[0] == valueRow {
-			c.summary = c.with(row.Key, row.Value)
-			c.complete = c.complete || string(row.Key[1:]) == restatedName && isComplete(namedValue(row.Value))
+		if len(row.Key) == 0 || row.Key[0] != valueRow {
+			continue
+		}
+		name, split := string(row.Key[1:]), new(pb.Bequest)
+		c.summary = c.with(row.Key, row.Value)
+		c.complete = c.complete || name == restatedName && isComplete(namedValue(row.Value))
+		number, isSplit := strings.CutPrefix(name, splitSnapshotPrefix)
+		child, _ := strconv.ParseUint(number, 10, 32) // A loss has ended the split of a child that is older than the shard.
+		if isSplit && child > uint64(c.Shard.Id) && parseSplitSnapshot(namedValue(row.Value), split) == nil && !split.Spent {
+			c.splits = append(c.splits, split)
 		}
 	}
 }
 
-// NewRefill takes the holes of two copies, and the indexes at which their stores end. It returns nil if the other has nothing of the first one's holes.
-func NewRefill(holes Holes, index uint64, others Holes, othersIndex uint64) *Refill {
-	end := uint64(firstOf(othersIndex + 1))
-	for _, other := range others {
-		if slices.ContainsFunc(holes, func(own *pb.Hole) bool { return own.From < other.To && other.From < own.To }) {
-			end = min(end, other.From)
-		}
-	}
-	if end <= holes[0].From {
+// NewRefill takes two copies, and the last entry of the other's that no loss has given up. It returns nil if the other ends before the holes.
+func NewRefill(own, other Copy, kept uint64) *Refill {
+	end := firstOf(min(other.Index, kept) + 1)
+	if uint64(end) <= own.Holes[0].From {
 		return nil
 	}
 	return &Refill{
-		holes: holes, end: position(end), contents: map[position]bool{},
-		own: copySummary{summary: emptySummary, index: index}, other: copySummary{summary: emptySummary, index: othersIndex},
+		end: end, contents: map[position]bool{},
+		own: copySummary{Copy: own, summary: emptySummary}, other: copySummary{Copy: other, summary: emptySummary},
 	}
 }
 
 func (r *Refill) fills(row *pb.Transfer_Row, kind byte) bool {
-	return isPositioned(row, kind) && r.holes.have(positionIn(row.Key)) && positionIn(row.Key) < r.end
+	return isPositioned(row, kind) && r.own.Holes.have(positionIn(row.Key)) && positionIn(row.Key) < r.end
 }
+
+// last is the last hash of which the copy has rows.
+func (r *Refill) last() uint64 { return min(r.own.lastKept, r.own.Shard.AsMade().Last) }
 
 // Note takes a frame of the copy.
 func (r *Refill) Note(frame *pb.Transfer) error {
@@ -73,21 +90,77 @@ func (r *Refill) Note(frame *pb.Transfer) error {
 // Borrow takes a frame of the other copy. Contents that a retention has passed stay dropped.
 func (r *Refill) Borrow(frame *pb.Transfer) error {
 	r.other.note(frame.Rows)
-	rows := slices.DeleteFunc(frame.Rows, func(row *pb.Transfer_Row) bool {
-		return !r.fills(row, recordsRow) && (!r.fills(row, contentsRow) || r.contents[positionIn(row.Key)] || positionIn(row.Key) < r.swept)
-	})
-	for _, row := range NarrowBorrowed(rows, r.own.lastKept) {
+	cut := Cut{first: r.own.Shard.First, last: r.last()}
+	for _, row := range frame.Rows {
+		if !r.fills(row, recordsRow) && (!r.fills(row, contentsRow) || r.contents[positionIn(row.Key)] || positionIn(row.Key) < r.swept) {
+			continue
+		}
+		if _, lost := Lost(row); !lost { // Only its receipt can tell whose a placeholder is.
+			if keep, err := cut.narrow(row); err != nil {
+				return err
+			} else if !keep {
+				continue
+			}
+		}
 		r.found = append(r.found, row.CloneVT()) // It would otherwise keep its whole frame in memory.
 	}
 	return nil
 }
 
 // Finish returns what is left of the holes, which is all that the other copy is not sure to have whole. That needs a new Bridge.
-func (r *Refill) Finish() Holes {
-	borrower := Borrower{r.own.index, r.own.kept(), r.own.complete}
-	from, to := borrower.wholeRecords(&pb.Offer{StoreIndex: r.other.index, Kept: r.other.kept()}, r.found)
-	r.left = r.holes.without(from, min(to, r.end))
-	return r.left
+func (r *Refill) Finish() (Holes, error) {
+	r.left = r.own.Holes
+	for _, filled := range r.whole() {
+		r.left = r.left.without(position(filled.From), position(filled.To))
+	}
+	return r.left, r.dropForeign()
+}
+
+// whole returns the ranges of positions in which the other copy has every record that this one needs.
+func (r *Refill) whole() Holes {
+	own, other, end := r.own, r.other, r.end
+	if other.Shard.First > own.Shard.First || other.Shard.AsMade().Last < r.last() {
+		return nil
+	}
+	for _, split := range other.splits {
+		if split.First <= r.last() && other.Shard.Id != own.Shard.Id { // The parent has used the later positions for entries of its own.
+			end = min(end, firstOf(split.Index+1))
+		}
+	}
+	// The other copy may have dropped records by entries that this one never had.
+	borrower := Borrower{min(own.Index, end.index()-1), &pb.Kept{Horizon: own.horizon, Last: r.last()}, own.complete}
+	from, to := borrower.wholeRecords(&pb.Offer{StoreIndex: other.Index, Kept: other.kept()}, r.found)
+	whole := Holes{{From: uint64(from), To: uint64(min(to, end))}}
+	for _, hole := range other.Holes {
+		whole = whole.without(position(hole.From), position(hole.To))
+	}
+	return whole
+}
+
+// dropForeign takes out of the rows that were found those that are not the copy's: other ranges' placeholders,
+// and the records with which the other copy has bridged a hole that is left.
+func (r *Refill) dropForeign() error {
+	wanted := map[string]bool{}
+	for _, row := range r.found {
+		if !r.fills(row, recordsRow) {
+			continue
+		}
+		left, err := keepRecords(row, func(f *Found) bool {
+			if f.Kind == proof.Receipt {
+				wanted[string(f.position.key(contentsRow))] = true
+			}
+			return f.Kind != Missing || !r.left.have(f.position)
+		})
+		if err != nil {
+			return err
+		}
+		wanted[string(row.Key)] = left || supersededAfter(row, positionIn(row.Key).index())
+	}
+	r.found = slices.DeleteFunc(r.found, func(row *pb.Transfer_Row) bool {
+		intact := r.fills(row, contentsRow) && !isPlaceholder(row.Value)
+		return !intact && !wanted[string(row.Key)]
+	})
+	return nil
 }
 
 // Edit puts the rows that were found in a frame of the copy, and takes the records of missing versions out of the holes.

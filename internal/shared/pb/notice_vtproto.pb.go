@@ -74,6 +74,7 @@ func (m *Acknowledged) CloneVT() *Acknowledged {
 	}
 	r := new(Acknowledged)
 	r.Latest = m.Latest
+	r.Own = m.Own
 	r.Pending = m.Pending
 	if rhs := m.Unknown; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -186,6 +187,9 @@ func (this *Acknowledged) EqualVT(that *Acknowledged) bool {
 		}
 	}
 	if this.Pending != that.Pending {
+		return false
+	}
+	if this.Own != that.Own {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -337,6 +341,11 @@ func (m *Acknowledged) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Own != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Own))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Pending) > 0 {
 		i -= len(m.Pending)
 		copy(dAtA[i:], m.Pending)
@@ -448,6 +457,9 @@ func (m *Acknowledged) SizeVT() (n int) {
 	l = len(m.Pending)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Own != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Own))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -902,6 +914,25 @@ func (m *Acknowledged) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Pending = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Own", wireType)
+			}
+			m.Own = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Own |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1389,6 +1420,25 @@ func (m *Acknowledged) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Pending = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Own", wireType)
+			}
+			m.Own = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Own |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -333,11 +333,13 @@ type Loss struct {
 	Last    uint64 `protobuf:"fixed64,7,opt,name=last,proto3" json:"last,omitempty"`
 	Earlier *Loss  `protobuf:"bytes,8,opt,name=earlier,proto3" json:"earlier,omitempty"` // that shard's own
 	// The nodes of the lost shard's replicas, and those among them that may or may not have had a vote.
-	OldNodes      []uint32 `protobuf:"varint,9,rep,packed,name=old_nodes,json=oldNodes,proto3" json:"old_nodes,omitempty"`
-	MovingNodes   []uint32 `protobuf:"varint,10,rep,packed,name=moving_nodes,json=movingNodes,proto3" json:"moving_nodes,omitempty"`
-	DeletedAt     uint64   `protobuf:"varint,11,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`    // the version of the map that deleted those replicas
-	RolledBack    bool     `protobuf:"varint,12,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"` // the control group may have been too
-	FirstEpoch    uint32   `protobuf:"varint,13,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"` // of the cluster that the log is from
+	OldNodes      []uint32       `protobuf:"varint,9,rep,packed,name=old_nodes,json=oldNodes,proto3" json:"old_nodes,omitempty"`
+	MovingNodes   []uint32       `protobuf:"varint,10,rep,packed,name=moving_nodes,json=movingNodes,proto3" json:"moving_nodes,omitempty"`
+	DeletedAt     uint64         `protobuf:"varint,11,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`    // the version of the map that deleted those replicas
+	RolledBack    bool           `protobuf:"varint,12,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"` // the control group may have been too
+	FirstEpoch    uint32         `protobuf:"varint,13,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"` // of the cluster that the log is from
+	Seed          []byte         `protobuf:"bytes,14,opt,name=seed,proto3" json:"seed,omitempty"`                                // the digest of the only seed that its replicas may start from; empty in a loss that release 0.4 or an earlier one accepted
+	Replaced      *Loss_Replaced `protobuf:"bytes,15,opt,name=replaced,proto3" json:"replaced,omitempty"`                        // only if the log is an ancestor's; those releases left it out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +463,20 @@ func (x *Loss) GetFirstEpoch() uint32 {
 		return x.FirstEpoch
 	}
 	return 0
+}
+
+func (x *Loss) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *Loss) GetReplaced() *Loss_Replaced {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
 }
 
 // Release lets a new epoch serve. It is made once the old one never can again.
@@ -876,6 +892,67 @@ func (x *Retention_Mark) GetWallMs() int64 {
 	return 0
 }
 
+// Replaced is what first, last and earlier would be for the lost shard.
+type Loss_Replaced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	Loss          *Loss                  `protobuf:"bytes,3,opt,name=loss,proto3" json:"loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss_Replaced) Reset() {
+	*x = Loss_Replaced{}
+	mi := &file_storage_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss_Replaced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss_Replaced) ProtoMessage() {}
+
+func (x *Loss_Replaced) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss_Replaced.ProtoReflect.Descriptor instead.
+func (*Loss_Replaced) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *Loss_Replaced) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Loss_Replaced) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Loss_Replaced) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
 var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
@@ -914,7 +991,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12!\n" +
 	"\fhead_version\x18\x04 \x01(\x04R\vheadVersion\x12\x19\n" +
-	"\bown_hash\x18\x05 \x01(\fR\aownHash\"\xe7\x02\n" +
+	"\bown_hash\x18\x05 \x01(\fR\aownHash\"\x8e\x04\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\rR\x04lost\x12\x14\n" +
@@ -932,7 +1009,13 @@ const file_storage_proto_rawDesc = "" +
 	"\vrolled_back\x18\f \x01(\bR\n" +
 	"rolledBack\x12\x1f\n" +
 	"\vfirst_epoch\x18\r \x01(\rR\n" +
-	"firstEpoch\"a\n" +
+	"firstEpoch\x12\x12\n" +
+	"\x04seed\x18\x0e \x01(\fR\x04seed\x125\n" +
+	"\breplaced\x18\x0f \x01(\v2\x19.ledgerlock.Loss.ReplacedR\breplaced\x1aZ\n" +
+	"\bReplaced\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\x12$\n" +
+	"\x04loss\x18\x03 \x01(\v2\x10.ledgerlock.LossR\x04loss\"a\n" +
 	"\aRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12%\n" +
@@ -968,7 +1051,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_storage_proto_goTypes = []any{
 	(*Retention)(nil),      // 0: ledgerlock.Retention
 	(*StoreStatus)(nil),    // 1: ledgerlock.StoreStatus
@@ -981,18 +1064,21 @@ var file_storage_proto_goTypes = []any{
 	(*Kept)(nil),           // 8: ledgerlock.Kept
 	(*Restate)(nil),        // 9: ledgerlock.Restate
 	(*Retention_Mark)(nil), // 10: ledgerlock.Retention.Mark
+	(*Loss_Replaced)(nil),  // 11: ledgerlock.Loss.Replaced
 }
 var file_storage_proto_depIdxs = []int32{
 	10, // 0: ledgerlock.Retention.marks:type_name -> ledgerlock.Retention.Mark
 	0,  // 1: ledgerlock.StoreStatus.retention:type_name -> ledgerlock.Retention
 	2,  // 2: ledgerlock.StoreStatus.halt:type_name -> ledgerlock.Halt
 	3,  // 3: ledgerlock.Loss.earlier:type_name -> ledgerlock.Loss
-	7,  // 4: ledgerlock.Progress.patch:type_name -> ledgerlock.Patch
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 4: ledgerlock.Loss.replaced:type_name -> ledgerlock.Loss.Replaced
+	7,  // 5: ledgerlock.Progress.patch:type_name -> ledgerlock.Patch
+	3,  // 6: ledgerlock.Loss.Replaced.loss:type_name -> ledgerlock.Loss
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1006,7 +1092,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

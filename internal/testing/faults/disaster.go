@@ -189,10 +189,15 @@ func (o *operator) acceptLoss(shard *pb.ShardInfo, backup string, safe int64) {
 		return errors.Join(errors.New("accept-loss does not show what is missing"), err)
 	})
 	loss := check.AcceptedLoss{TellsNames: true, Start: now(), Safe: safe, First: shard.First, Last: shard.Last, Index: shown.Index}
-	args = append(args, "--confirm", shown.Confirm)
-	o.interrupt(4*time.Second, args...)
+	o.interrupt(4*time.Second, append(args, "--confirm", shown.Confirm)...)
 	var next struct{ Shard, Epoch uint32 }
-	o.must(json.Unmarshal(o.insist(args...), &next))
+	o.until(func() error {
+		out, err := o.command(o.ctx, append(args, "--confirm", shown.Confirm, "--timeout", o.limit().String())...)
+		if err != nil {
+			return errors.Join(err, json.Unmarshal(out, &shown)) // A fault may have changed the plan, which is then shown again.
+		}
+		return json.Unmarshal(out, &next)
+	})
 	loss.End, loss.Epoch = now(), next.Epoch
 	o.recordLoss(loss, next.Shard)
 }

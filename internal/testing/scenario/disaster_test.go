@@ -25,13 +25,16 @@ type desk struct {
 	*machine.Machine
 	cluster *cluster
 	disk    *machine.Disk
+	admin   pki.Identity
 }
 
-func (c *cluster) newDesk() *desk { return &desk{c.NewMachine("desk"), c, c.NewDisk("backup")} }
+func (c *cluster) newDesk() *desk {
+	return &desk{c.NewMachine("desk"), c, c.NewDisk("backup"), adminID}
+}
 
 func (d *desk) run(command func(context.Context, *machine.Process, *rescue.Admin) error) (err error) {
 	err = errors.New("the command never ended")
-	d.Do(adminID, 6*patience, func(p *machine.Process) {
+	d.Do(d.admin, 6*patience, func(p *machine.Process) {
 		ctx, cancel := p.WithTimeout(5 * patience)
 		defer cancel()
 		err = command(ctx, p, rescue.New(rescue.Config{
