@@ -100,9 +100,9 @@ func (f fleetClient) Read(ctx context.Context, object string, version Version) (
 	return value.Contents, err
 }
 
-func (f fleetClient) ReadHead(ctx context.Context, object string) ([]byte, Version, error) {
+func (f fleetClient) ReadHead(ctx context.Context, object string) ([]byte, Head, error) {
 	value, err := f.client.Get(ctx, object)
-	return value.Contents, value.Head().Version, err
+	return value.Contents, value.Head(), err
 }
 
 func (f fleetClient) ReadPair(ctx context.Context, object string, first Version) fleet.Pair {
@@ -207,16 +207,8 @@ func (f fleetClient) CreateOnce(ctx context.Context, object string, id ID, conte
 
 // PutAt makes attempts, as Put does, so that a session which opens meanwhile, or a rotation, does not close the ID.
 func (f fleetClient) PutAt(ctx context.Context, object string, id ID, expected Version, contents []byte, done func(fleet.Answer, error)) {
-	f.writeAt(ctx, object, id, expected, contents, nil, done)
-}
-
-func (f fleetClient) DeleteAt(ctx context.Context, object string, id ID, expected Version, done func(fleet.Answer, error)) {
-	f.writeAt(ctx, object, id, expected, nil, deleting(nil), done)
-}
-
-func (f fleetClient) writeAt(ctx context.Context, object string, id ID, expected Version, contents []byte, opts []WriteOption, done func(fleet.Answer, error)) {
 	e := newEntry(func(v Verdict, err error) { done(answerOf(v, err)) })
-	e.write.begin(ctx, f.client, object, contents, append(opts, WithID(id)))
+	e.write.begin(ctx, f.client, object, contents, []WriteOption{WithID(id)})
 	e.write.kind, e.write.expected = kindPutAt, Head{Version: expected}
 	if err := f.pipelines[proof.Locate(object)%uint64(len(f.pipelines))].loop.start(ctx, e); err != nil {
 		e.done(Verdict{Object: object, ID: id, Cause: err}, err)

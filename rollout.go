@@ -100,14 +100,16 @@ type RolloutCounts struct {
 	Unsent int `json:"unsent"`
 	// Moved is those of Closed that had changed since the plan was made. A dry run adds those that it would close for that.
 	Moved int `json:"moved"`
+	// Reverted is those of Earlier that a revert has undone since. They can take the change again only under a new ID.
+	Reverted int `json:"reverted"`
 	// TooOld is those of Unknown on which the ID can't commit, since it is older than the history that is kept.
 	TooOld int `json:"too_old"`
-	// Unchanged is the objects that held their contents already when the plan was made. They are not among Objects.
+	// Unchanged is the objects that held their contents already when the plan was made, and still do. They are not among Objects.
 	Unchanged int `json:"unchanged"`
 	// ContentsChanged means that the ID belongs to another plan, so this run committed nowhere. Difference says how that differs.
 	ContentsChanged bool   `json:"contents_changed"`
 	Difference      string `json:"difference,omitzero"`
-	// Aborted means that the whole rollout had been aborted when this run began.
+	// Aborted means that the whole rollout has been aborted, before this run or during it.
 	Aborted bool `json:"aborted"`
 	// Planned is the objects that have been planned, or compared with the plan. It is set only while Objects is still 0.
 	Planned int `json:"-"`
@@ -146,13 +148,14 @@ type RolloutCounts struct {
 }
 
 // Outcome sums the counts up, by what needs attention first: Reused, Unknown, Closed. Committed means every object.
+// A rollout that has been aborted, or reverted anywhere, is Closed at best.
 func (c RolloutCounts) Outcome() Outcome {
 	switch {
 	case c.Reused > 0 || c.ContentsChanged:
 		return Reused
 	case c.Unknown > 0:
 		return Unknown
-	case c.Closed > 0:
+	case c.Closed > 0 || c.Reverted > 0 || c.Aborted:
 		return Closed
 	}
 	return Committed
@@ -220,7 +223,7 @@ type (
 	RolloutReport = fleet.Report
 	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.
 	// ShowRollout adds the Report of a committed object's agent, with its ReportObject, any Error, whether it has RolledBack,
-	// and any kind of Silence: "unconfirmed", "after_applying" or "maybe_off".
+	// and any kind of Silence: "unconfirmed", "after_applying", "after_hold", "maybe_off", "cloned" or "unreadable".
 	RolloutStatus = fleet.Status
 	// RolloutState is what has become of a rollout, or of its revert, on one object.
 	RolloutState = fleet.State
@@ -244,7 +247,7 @@ const (
 	RolloutUnknown = fleet.Unknown
 	// RolloutReverted means that a revert has put the earlier contents back.
 	RolloutReverted = fleet.Reverted
-	// RolloutCreated means that a revert left the object alone, since the rollout made its first version.
+	// RolloutCreated means that a revert left the object alone, since the rollout made it, or made it again after a deletion.
 	RolloutCreated = fleet.Created
 	// RolloutDropped means that a revert left the object alone, since a retention has dropped the earlier contents.
 	RolloutDropped = fleet.Dropped
@@ -263,9 +266,9 @@ const (
 	RolloutFailed = fleet.Failed
 	// RolloutSilent means that no report that the profile may read speaks of the version.
 	RolloutSilent = fleet.Silent
-	// RolloutOff means that the agent was off before its wave, and that no run has seen it return.
+	// RolloutOff means that the agent was off before its wave, and that every node vouches that it has not returned.
 	RolloutOff = fleet.Off
-	// RolloutHeld means that a technician holds the file.
+	// RolloutHeld means that a technician holds the file, and that the agent is online.
 	RolloutHeld = fleet.Held
 )
 
@@ -277,8 +280,8 @@ var (
 	ErrNoObject = fleet.ErrNoObject
 	// ErrIDInUse means that the ID that was given for a revert belongs to another rollout.
 	ErrIDInUse = fleet.ErrIDInUse
-	// ErrPartial comes with the report of an abort or a revert of a rollout whose plan may have been lost. The call has
-	// covered the objects that exist. A run that is under way may still create others.
+	// ErrPartial comes with the report of an abort or a revert that has covered only the objects that it could find. Either the plan
+	// may have been lost, so that commits under way may create others, or the cluster is below feature level 2, where a run needs no plan.
 	ErrPartial = fleet.ErrPartial
 )
 

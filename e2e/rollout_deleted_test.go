@@ -26,13 +26,11 @@ func TestRolloutsAndDeletedObjects(t *testing.T) {
 	sh.run(ok, "rollouts", "revert", id, "--id", sh.newID(), "--json").reports(map[string]any{"reverted": 1, "moved": 1})
 	c.holds(map[string]string{"s/4": "old"})
 
-	// A revert puts a deletion back too, and can itself be reverted.
-	id, back := sh.newID(), sh.newID()
+	// A revert keeps an object that the rollout has made again, and names it.
+	id = sh.newID()
 	rollout(ok, id, "--objects", names(t, "s/1"), "--create")
 	c.holds(map[string]string{"s/1": "new", "s/4": "old"})
-	sh.run(ok, "rollouts", "revert", id, "--prefix", "s/", "--id", back).says("1 reverted")
-	c.holds(map[string]string{"s/4": "old"})
-	sh.run(ok, "rollouts", "revert", back, "--prefix", "s/", "--id", sh.newID()).says("1 reverted")
+	sh.run(closed, "rollouts", "revert", id, "--prefix", "s/", "--id", sh.newID()).says("0 reverted", `created: "s/1"`)
 	c.holds(map[string]string{"s/1": "new", "s/4": "old"})
 }
 

@@ -71,7 +71,7 @@ func TestRolloutFromADirectoryIsASafeApply(t *testing.T) {
 	sh.isAt("s/1", 1)
 
 	c.commitAll(map[string]string{"s/1": "hotfix"})
-	c.admin().run(ok, apply...).reports(map[string]any{"earlier": 2, "unchanged": 1})
+	c.admin().run(closed, apply...).reports(map[string]any{"earlier": 2, "unchanged": 0, "moved_objects": []string{"s/1"}})
 	want := map[string]string{"s/1": "hotfix", "s/2": "new", "s/new/config": "first", "s/no-file": "old"}
 	c.holds(want)
 	for name, text := range map[string]string{"s/1": "edited", "s/no-file": "added", "s/later": "added"} {

@@ -5,9 +5,10 @@ const (
 	RolloutFormat = `
 
 With --json the result has id, prefix, dry_run, aborted and these:
-  outcome           stopped, or else reused, unknown or closed if any object is, or else committed
+  outcome           stopped, or else reused, unknown or closed if any object is, or else committed;
+                    it is closed too if the rollout has been aborted or reverted
   objects           the sum of committed, closed, reused and unknown
-  earlier           those of committed that another run had committed
+  earlier           those of committed that another run had committed, and reverted those that a revert has undone
   unsent            those of unknown for which this run sent no commit; in a dry run, those that would change
   too_old           those of unknown on which a retention or a loss keeps the ID from committing
   moved             those of closed that had changed since the plan, whose names are in moved_objects
@@ -22,7 +23,8 @@ A line of --diff has object, any creates, and either diff or same_as, which name
 An object may also be reused (the ID belongs to other contents), too_old (to tell) or unknown (no answer: exit code 4).
 
 With --json, a line of --list has object, state, report, and any version, report_object, error, rolled_back and silence.
-A silence is unconfirmed, after_applying, or maybe_off if the nodes could not tell before its wave.
+A silence is unconfirmed, after_applying or after_hold (it then lost contact), maybe_off (the nodes can't vouch that it
+has been off since before its wave), cloned (two copies keep its report) or unreadable.
 The last line has id, prefix, aborted, no_plan, objects, a count for each state, and the plan's author, message, match,
 waves, max_failed and watch_seconds. rollouts abort and rollouts revert print the states and counts in the same form.`
 
@@ -52,7 +54,7 @@ versions, opened (those whose contents were checked), dropped (those that a rete
 	ReportFormat = `
 
 A report, whose name may have up to 480 bytes, has format, object, version, id, hash, epoch and these:
-  status                applied, failed, held, or confirming, which --confirm-within reports before it installs
+  status                applied, failed, held, or confirming, which comes before an install with --confirm-within or after a hold
   step, error           what failed (check, write, hook or confirm), and why
   rolled_back, back_to  the version is rejected, and the file holds that earlier one
   earlier               the same for up to seven earlier versions

@@ -18,7 +18,7 @@ An appliance was off before its wave, came back, took the change and lost its li
 ## Fix
 
 The wave's record has a stamp of the last contact, and any other stamp is a return. An agent names its marker in every watch, so it is seen before it gets a version.
-The second cause remains for the agents of `a6a137e1`. Taking any watch on the configuration for theirs would excuse nobody where several agents share an object.
+The agents of `a6a137e1` don't, and so are [never excused](unknown-contact-counts-as-off.md). Taking any watch on the configuration for theirs would excuse nobody where several agents share an object.
 
 ## Test
 

@@ -56,7 +56,8 @@ carries a stopped rollout on, from any machine. A run without --waves or --watch
 
 Exit codes: 0 every object committed. Otherwise the first that applies: 6 a wave did not pass,
 5 the ID belongs to another plan or other contents, 4 some object has no proof yet, 3 the ID is closed on
-some object. 1 means that this run sent no commit. A dry run exits 0, or 5.` + cli.RolloutFormat,
+some object, or the rollout has been aborted or reverted. 1 means that this run sent no commit.
+A dry run exits 0, or 5.` + cli.RolloutFormat,
 	}
 	r, flags := addRolloutFlags(cmd), cmd.Flags()
 	addRateFlag(cmd, &r.rate)
@@ -311,6 +312,12 @@ func (r *rolloutFlags) advise(c *cli.Invocation, n rolloutResult) error {
 	if n.TooOld > 0 {
 		cli.Note(c.Cmd, "the ID is too old to commit on %s, and no run can change that: those that lack the change need a new ID", cli.Plural(n.TooOld, "object"))
 	}
+	if n.Reverted > 0 {
+		cli.Note(c.Cmd, "the rollout has been reverted on %s, which can take the change again only under a new ID", cli.Plural(n.Reverted, "object"))
+	}
+	if n.Reused > 0 && len(n.named[ledgerlock.Reused]) == 0 {
+		cli.Note(c.Cmd, "the ID has committed outside the plan on %s, which rollouts show --list calls reused", cli.Plural(n.Reused, "object"))
+	}
 	switch {
 	case n.Outcome == outcomeStopped:
 		r.adviseStopped(c, n, again)
@@ -330,6 +337,8 @@ func (r *rolloutFlags) advise(c *cli.Invocation, n rolloutResult) error {
 	case n.Stopped != "":
 		cli.Note(c.Cmd, "it ended before the last reports were in. To wait for them:\n  %s", again)
 		return cli.ExitUnknown
+	case n.Aborted:
+		cli.Note(c.Cmd, "the rollout has been aborted, so no run will commit: the change needs a new ID")
 	case n.Closed+n.Reused > 0:
 		cli.Note(c.Cmd, "the closed and reused objects can only take this change under a new ID: name them with --objects")
 	}

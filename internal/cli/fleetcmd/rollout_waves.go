@@ -157,7 +157,13 @@ func remark(o ledgerlock.RolloutStatus) string {
 	case o.Silence == fleet.AfterApplying:
 		return " (it applied the change, and then lost contact)"
 	case o.Silence == fleet.MaybeOff:
-		return " (it is not known whether it was off before its wave)"
+		return " (it is not known whether it has been off ever since before its wave)"
+	case o.Silence == fleet.AfterHold:
+		return " (it was held, and then lost contact)"
+	case o.Silence == fleet.SharedReport:
+		return " (it is cloned, and its report speaks for only one copy)"
+	case o.Silence == fleet.Unreadable:
+		return " (its report can't be read)"
 	}
 	return ""
 }

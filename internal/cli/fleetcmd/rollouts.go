@@ -30,7 +30,7 @@ var (
 // leftByRevert says why a revert has not put an object's earlier contents back.
 var leftByRevert = map[ledgerlock.RolloutState]string{
 	ledgerlock.RolloutMoved:   "has changed since the rollout, and is left alone",
-	ledgerlock.RolloutCreated: "keeps the rollout's contents, since it has no earlier version",
+	ledgerlock.RolloutCreated: "keeps the rollout's contents, since the rollout created it",
 	ledgerlock.RolloutDropped: "keeps the rollout's contents, since the retention has dropped the earlier ones",
 	ledgerlock.RolloutDamaged: "keeps the rollout's contents, since the earlier ones are damaged on every replica",
 	ledgerlock.RolloutLost:    "may have had the rollout's contents before a loss, and its appliance then keeps them: commit a new version",
@@ -98,7 +98,7 @@ func abortRolloutCommand() *cobra.Command {
 An ID that has no plan yet can't get one afterwards.
 
 Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again, 3 the plan is lost, so
-a run that is under way may still create objects.`,
+the commits that a run has sent already may still create objects, or the cluster is below feature level 2.`,
 	}
 	r := addReportFlags(cmd, rolloutStates)
 	var openPrefix bool

@@ -105,6 +105,7 @@ type agent struct {
 	steps      retry // This paces the steps that follow its write.
 
 	held      bool // A technician held the file when the agent last looked.
+	released  bool // The reporter has been told since the start, and since the last hold, that the file is not held.
 	rewritten bool // The file has been written since the hook last began.
 	rerun     bool // The hook's last run succeeded, but the file was put back during it.
 	hookEdits bool // The hook's last run left the file changed, so putting that right is no reason to hurry the next.
@@ -208,6 +209,7 @@ func (a *agent) advance(ctx context.Context) {
 	a.isHeld()
 	for _, step := range []func(){
 		func() { a.attempt(&a.requests, a.takeRetry) },
+		func() { a.announceRelease(ctx) },
 		func() { a.attempt(&a.admissions, func() error { return a.admit(ctx) }) },
 		func() { a.attempt(&a.recalls, func() error { return a.recallKept(ctx) }) },
 		func() { a.giveUpOnHook(ctx) },

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -135,6 +136,18 @@ func (a *agent) tell(o fleet.Outcome) {
 		o.LastApplied = r.Version.Version
 	}
 	a.reporter.tell(o)
+}
+
+// announceRelease withdraws a report of a hold before the agent takes the head, which may cut the appliance off.
+// An earlier process may have made that report.
+func (a *agent) announceRelease(ctx context.Context) {
+	r := &a.record
+	if a.released || a.head == nil || r.rejects(a.head.Version) || a.head.Head == r.Head && r.Done {
+		return
+	}
+	a.released = true
+	a.tell(outcome(a.head.Version, fleet.Released))
+	_ = a.await(ctx, contactTimeout, a.reporter.flush) // A report that fails holds up no version.
 }
 
 // announce reports what the record says, so that a restart loses no outcome.

@@ -118,7 +118,7 @@ func (a *agent) isHeld() bool {
 		a.Note("%s is no longer held", a.File)
 		a.admissions, a.writes, a.steps = retry{}, retry{}, retry{}
 	}
-	a.held = held
+	a.held, a.released = held, a.released && !held
 	return held
 }
 

@@ -63,7 +63,7 @@ func failure(v Version, step, why string) fleet.Outcome {
 func (r *reporter) tell(o fleet.Outcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.Report == "" || o.Version == 0 || slices.Contains(r.told, o) {
+	if r.Report == "" || o.Version == 0 || slices.Contains(r.told, o) || slices.ContainsFunc(r.told, o.YieldsTo) {
 		return
 	}
 	add := func(all []fleet.Outcome) []fleet.Outcome {

@@ -4,20 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 )
 
-// ErrPartial means that an abort or a revert has covered only the objects that exist.
-var ErrPartial = errors.New("the rollout's plan is lost, so this has covered only the objects that exist. No new run can begin, " +
-	"but one that is under way may still create others: stop any such run, and then repeat this")
+// ErrPartial means that an abort or a revert has covered only the objects that it could find.
+var ErrPartial = errors.New("the ID may still commit on objects that this has not covered")
 
-// checkWhole returns ErrPartial if the ID may yet commit on objects that the plan no longer names.
-func (p *part) checkWhole() error {
-	if p.lost {
-		return ErrPartial
-	}
-	return nil
-}
+// These are the reasons for ErrPartial.
+var (
+	errPlanLost = fmt.Errorf("%w, since the rollout's plan is lost. No new run can begin, and one that is under way stops, "+
+		"but the commits that it has sent may still create objects: repeat this once it has ended", ErrPartial)
+	errUpgradeUnfinished = fmt.Errorf(`%w, since an earlier release can run it without a plan: run "ledgerlock finish-upgrade", and then repeat this`, ErrPartial)
+)
 
 // Abort closes the ID on every target where it has not committed. An ID that has no plan yet can't get one afterwards.
 func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
@@ -30,15 +29,24 @@ func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 	if err := f.markAborted(ctx, p); err != nil {
 		return Report{}, err
 	}
-	report := Report{Prefix: p.under, Aborted: !p.lost, NoPlan: p.old != nil}
+	report := Report{Prefix: p.under, Aborted: p.partial == nil, NoPlan: p.old != nil}
 	err = f.newJudge(p.plan).askAll(ctx, p.entries, f.Client.Resolve, q.ticker("closing", p.count), q.collect(&report))
-	return report, cmp.Or(err, p.checkWhole())
+	return report, cmp.Or(err, p.partial)
 }
 
-// markAborted lets later runs know, so that they help to close the ID. It is the closures that make an abort final.
+// markAborted lets the runs know, so that they stop, and help to close the ID.
 func (f Fleet) markAborted(ctx context.Context, p *part) error {
 	if err := f.checkWrite(p.under); err != nil {
 		return err
+	}
+	name, prefix := p.name, p.prefix
+	if p.broken != nil {
+		name, prefix = p.broken.name, p.broken.prefix
+	}
+	if name != "" && strings.HasPrefix(prefix, p.under) {
+		if _, err := f.askAbortMark(ctx, f.Client.Resolve, name, p.id); err != nil {
+			return err
+		}
 	}
 	var marks []string
 	if p.old != nil {
@@ -47,8 +55,6 @@ func (f Fleet) markAborted(ctx context.Context, p *part) error {
 				marks = append(marks, r.name+stopMark)
 			}
 		}
-	} else if p.under == p.prefix {
-		marks = append(marks, p.name+abortMark)
 	}
 	return f.sweep(maxCalls, nil).run(ctx, len(marks), func(ctx context.Context, i int) error { return f.setMark(ctx, marks[i], p.id) })
 }

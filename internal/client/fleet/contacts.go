@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -34,8 +35,10 @@ type Contact struct {
 	Clones []Place `json:"clones,omitzero"`
 
 	heard time.Duration       // The last contact was no earlier than this time of the runtime.
-	stamp uint32              // This differs for each contact. It is 0 if the last is not known.
+	stamp uint32              // This changes with each contact, and whenever a node may have forgotten one. It is 0 if that can't be told.
 	found pb.Contact_Presence // This tells the kinds of Unknown apart.
+	// sharesReport means that the clones keep one report, so each may replace what the other says.
+	sharesReport bool
 }
 
 // Place is where one of a name's connections comes from.
@@ -91,7 +94,8 @@ func (q *inquiry) fill(ctx context.Context, call *pb.ContactsCall, contacts []Co
 }
 
 func contactOf(m *pb.Contact, asked time.Duration, now time.Time) Contact {
-	c := Contact{Presence: Unknown, Detail: m.Detail, Name: m.Last.GetName(), Address: m.Last.GetAddress(), stamp: m.Last.GetStamp(), found: m.Presence}
+	c := Contact{Presence: Unknown, Detail: m.Detail, Name: m.Last.GetName(), Address: m.Last.GetAddress(), found: m.Presence}
+	c.stamp, c.sharesReport = cmp.Or(m.Last.GetStamp(), m.RecordsStamp), m.SharesReport
 	switch m.Presence {
 	case pb.Contact_ONLINE:
 		c.Presence = Online

@@ -39,8 +39,8 @@ type Client interface {
 	List(ctx context.Context, prefix string) iter.Seq2[Head, error]
 	// Read returns the contents of a version, or ErrNotFound, ErrDeleted or ErrDropped.
 	Read(ctx context.Context, object string, version proof.Version) ([]byte, error)
-	// ReadHead returns the contents of the newest version, and its number. It fails if that has none.
-	ReadHead(ctx context.Context, object string) ([]byte, proof.Version, error)
+	// ReadHead returns the contents of the newest version, and its head. It fails if that has none.
+	ReadHead(ctx context.Context, object string) ([]byte, proof.Head, error)
 	// ReadPair reads a version and the next in one call. It returns the zero Pair unless that brings the contents of both.
 	ReadPair(ctx context.Context, object string, first proof.Version) Pair
 	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped. Version 0 means the head. That of a plan's root has its Author.
@@ -61,8 +61,6 @@ type Client interface {
 	// PutAt commits contents on one version of the object, whoever has its fence. It closes the ID if the head has moved on.
 	// It waits only for room in a pipeline, and calls done exactly once. That must not wait.
 	PutAt(ctx context.Context, object string, id proof.ID, expected proof.Version, contents []byte, done func(Answer, error))
-	// DeleteAt is PutAt for a deletion.
-	DeleteAt(ctx context.Context, object string, id proof.ID, expected proof.Version, done func(Answer, error))
 	// Resolve returns the ID's verdict, and closes the ID if it has none.
 	Resolve(ctx context.Context, object string, id proof.ID) (Answer, error)
 	// Settle drops the intent of an ID that is known to have a verdict.

@@ -44,6 +44,8 @@ type judge struct {
 	Fleet
 	plan   *plan
 	undone *judge // This judges the rollout that a revert undoes.
+	// isKnown, if set, reports whether a version has been found to be the rollout's before.
+	isKnown func(object string, hash proof.Hash) bool
 	// shared is contents that many objects got, once one of them has been read.
 	shared atomic.Pointer[sharedContents]
 }
@@ -133,11 +135,13 @@ func (j *judge) status(ctx context.Context, e entry, how idCall, s *sweep) Statu
 // isOwn reports whether a commit with the ID is the planned one, since any writer of an object may use the ID there.
 func (j *judge) isOwn(ctx context.Context, e entry, a Answer, s *sweep) (bool, error) {
 	switch p := j.plan; {
+	case j.isKnown != nil && j.isKnown(e.Object, a.Hash):
+		return true, nil
 	case p.old != nil:
 		return j.isRecorded(ctx, e.Object, a, s)
 	case p.Change.Reverts != proof.ID{}:
 		return j.isRevertOf(ctx, p.Change.Reverts, e.Object, a, s)
-	case a.Version != e.Start+1:
+	case !e.owns(a.Version):
 		return false, nil
 	default:
 		return j.hasDigest(ctx, e.Object, a, cmp.Or(e.Digest, p.Change.Digest), s)

@@ -70,7 +70,18 @@ const (
 	skipNoContents skip = "no_contents"
 	// skipLater is never stored. A run has named an object that was made after the plan.
 	skipLater skip = "later"
+	// skipChanged is never stored either. The plan skips the object as unchanged, and it has changed since.
+	skipChanged skip = "changed"
 )
+
+// onlyCloses reports whether a run takes the object only to close the ID there, and to list it as moved.
+func (e entry) onlyCloses() bool { return e.Skip == skipLater || e.Skip == skipChanged }
+
+// owns reports whether a version that has the rollout's ID and contents is the rollout's. It follows the planned head,
+// or is that head, if the change was tried on the object before the plan was made. Runs, reverts and reports all go by this.
+func (e entry) owns(version proof.Version) bool {
+	return e.Skip == "" && (version == e.Start+1 || version == e.Start)
+}
 
 // plan is a rollout as every run, and every call about it, sees it.
 type plan struct {
@@ -89,8 +100,10 @@ type plan struct {
 	undoes *plan
 	// old is set for a rollout without a stored plan, whose pages were made from a listing.
 	old *oldRollout
-	// lost means that such a rollout may have had a plan, whose objects to create no listing shows.
-	lost bool
+	// partial is why the ID may commit on objects that the listing has not shown. It is nil, or matches ErrPartial.
+	partial error
+	// broken is what is left of a stored plan that can't be read.
+	broken *brokenPlan
 }
 
 // targets yields the entries on which the ID may commit, in the order of their names.

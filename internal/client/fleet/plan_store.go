@@ -19,9 +19,6 @@ import (
 //
 // A mark is the ID's closure on an object beside the pages. Setting one needs neither quota nor disk space.
 
-// abortMark follows a plan's name in that of the mark of its abort. The other mark is proof.WavesMark.
-const abortMark = "aborted"
-
 const (
 	// planLevel is the feature level at which nodes know a plan's root.
 	planLevel = 2
@@ -38,8 +35,8 @@ var (
 
 // brokenPlan is the error for a plan whose root is there, but not all of its pages.
 type brokenPlan struct {
-	prefix string
-	cause  error
+	prefix, name string // These are empty if the root can't be read.
+	cause        error
 }
 
 func (b *brokenPlan) Error() string {
@@ -89,7 +86,7 @@ func (f Fleet) planAt(ctx context.Context, id proof.ID, a Answer, err error) (*p
 	p.pages = &pages{rt: f.Runtime, prefix: p.prefix, packed: make([][]byte, p.Pages)}
 	err = f.sweep(widthFor(proof.MaxContents), nil).run(ctx, p.Pages+1, func(ctx context.Context, i int) (err error) {
 		if i == p.Pages {
-			p.aborted, err = f.hasMark(ctx, p.name+abortMark, id)
+			p.aborted, err = f.askAbortMark(ctx, f.Client.Lookup, p.name, id)
 		} else {
 			p.pages.packed[i], _, err = readPage[[]entry](ctx, f.Client, p, i+1)
 		}
@@ -121,7 +118,7 @@ func (f Fleet) readHeader(ctx context.Context, id proof.ID) (*plan, error) {
 		return nil, err
 	}
 	if p.Pages < 0 || p.Pages > maxPages || checkWaves(p.Waves, p.MaxFailed) != nil || checkWatch(p.Waves, p.Watch) != nil {
-		return nil, &brokenPlan{prefix, errors.New("its header is malformed")}
+		return nil, &brokenPlan{prefix, name, errors.New("its header is malformed")}
 	}
 	return p, nil
 }
@@ -134,7 +131,7 @@ func readPage[T any](ctx context.Context, client Client, p *plan, number int) (p
 		return nil, body, fmt.Errorf("reading the rollout's plan: %w", err)
 	}
 	if err != nil {
-		return nil, body, &brokenPlan{p.prefix, fmt.Errorf("page %d: %w", number, err)}
+		return nil, body, &brokenPlan{p.prefix, p.name, fmt.Errorf("page %d: %w", number, err)}
 	}
 	return packed, body, nil
 }

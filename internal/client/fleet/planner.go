@@ -195,7 +195,7 @@ func (p planner) addDigest(ctx context.Context, e *entry, s *sweep) error {
 		return nil
 	}
 	receipt, err := p.Client.Receipt(ctx, e.Object, e.Start)
-	if err == nil && receipt.Matches(contents) && !receipt.BeforeLoss {
+	if err == nil && receipt.Matches(contents) && !receipt.BeforeLoss && receipt.ID != p.ID {
 		e.Skip = skipUnchanged
 	} else if errors.Is(err, ErrDropped) { // The object has moved since the listing, as the run will find.
 		return nil

@@ -63,7 +63,7 @@ func (a *readAhead) stop() {
 func (a *readAhead) keep() {
 	for i, read := range a.readings {
 		if read != (unique.Handle[reading]{}) {
-			a.sources[i].listed.read = read
+			a.sources[i].note(read)
 		}
 	}
 }
@@ -86,23 +86,21 @@ func (a *readAhead) readOnceReported() {
 	sweep := a.contentsSweep(nil)
 	sweep.width = maxCalls / 2
 	_ = sweep.run(a.ctx, len(a.sources), func(ctx context.Context, i int) error {
-		if read, err := a.tally.readHead(ctx, a.sources[i], sweep); err == nil {
+		if read, err := a.tally.readHead(ctx, &a.sources[i], sweep); err == nil {
 			a.readings[i] = unique.Make(read)
 		}
 		return nil
 	})
 }
 
-// readHead is read for the report's newest version, which may be later than the listed one.
-func (t *tally) readHead(ctx context.Context, s source, sweep *sweep) (reading, error) {
-	contents, version, err := t.Client.ReadHead(ctx, s.report)
+// readHead is read for the report's newest version, which may be later than the listed one. It sets the source's edition to that.
+func (t *tally) readHead(ctx context.Context, s *source, sweep *sweep) (reading, error) {
+	contents, head, err := t.Client.ReadHead(ctx, s.report)
 	if sweep.holds(contents); err != nil {
 		return reading{}, err
 	}
-	s.version = version
-	read, err := t.interpret(ctx, s, ParseReport(contents, s.object), sweep)
-	read.of = s.edition
-	return read, err
+	s.version, s.hash = head.Version, shortHash(head.Hash[:])
+	return t.interpret(ctx, *s, ParseReport(contents, s.object), sweep)
 }
 
 // unchanged returns those of the reports that are not found to have a later version than the listed one. A patience of 0 has no limit.
@@ -110,9 +108,9 @@ func (f Fleet) unchanged(ctx context.Context, reports []source, patience time.Du
 	changed, sweep := make([]bool, len(reports)), f.contentsSweep(nil)
 	sweep.idleTimeout = patience
 	_ = sweep.run(ctx, len(reports), func(ctx context.Context, i int) error {
-		contents, version, err := f.Client.ReadHead(ctx, reports[i].report)
+		contents, head, err := f.Client.ReadHead(ctx, reports[i].report)
 		sweep.holds(contents)
-		changed[i] = err == nil && version > reports[i].version
+		changed[i] = err == nil && head.Version > reports[i].version
 		return nil
 	})
 	for i, s := range reports {
@@ -147,7 +145,7 @@ func (w *waves) pauseForReports(ctx context.Context, counted bool) error {
 func (w *waves) lastOwing() (owing []source) {
 	for i := len(w.committed); i > 0 && len(owing) < sampleSize; i-- {
 		for s := range w.tally.sourcesOf(w.listed, w.committed[i-1:i]) {
-			if weight, _, _ := weigh(s.said(), s.absence); s.absence == inTouch && (weight == noAgent || weight == agentAwaited) {
+			if weight, _, _ := weigh(s.said(), s.absence, s.contact); s.absence == inTouch && (weight == noAgent || weight == agentAwaited) {
 				owing = append(owing, s)
 			}
 		}

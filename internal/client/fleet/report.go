@@ -31,11 +31,14 @@ const (
 	Applied State = "applied"
 	Failed  State = "failed"
 	Silent  State = "silent"
-	// Confirming is committed before the version is installed, by an agent that will go back unless it then reaches the cluster.
-	// Applied or Failed replaces it.
+	// Confirming is committed before the version is installed, by an agent that will go back unless it then reaches the cluster,
+	// or whose hold has ended. Applied or Failed replaces it.
 	Confirming State = "confirming"
 	// Held means that a technician holds the file. It is reported for the newest version that the agent knows.
+	// It replaces no failure, so that holding a failed appliance does not let its rollout go on.
 	Held State = "held"
+	// Released is never stored. It is news only to a report that says Held, where it becomes Confirming.
+	Released State = "released"
 )
 
 // Outcome is what an agent has made of one version.
@@ -63,6 +66,11 @@ type Outcome struct {
 
 func (o Outcome) repeats(earlier Outcome) bool {
 	return o.Hash == earlier.Hash && o.Status == earlier.Status && o.Step == earlier.Step && o.RolledBack == earlier.RolledBack
+}
+
+// YieldsTo reports whether an earlier outcome stands in spite of this one.
+func (o Outcome) YieldsTo(earlier Outcome) bool {
+	return o.Hash == earlier.Hash && earlier.Status == Failed && (o.Status == Held || o.Status == Released)
 }
 
 // AgentReport is the contents of a report object. Its own Outcome is that of the newest version.
@@ -111,8 +119,14 @@ func ReportedObject(contents []byte) string {
 // AddToReport returns a report's next contents, or nil if the outcome is no news. The same failure in other words is none.
 func AddToReport(contents []byte, object string, news Outcome) []byte {
 	all := ParseReport(contents, object)
-	if slices.ContainsFunc(all, news.repeats) {
+	if slices.ContainsFunc(all, news.repeats) || slices.ContainsFunc(all, news.YieldsTo) {
 		return nil
+	}
+	if news.Status == Released {
+		if len(all) == 0 || all[0].Status != Held {
+			return nil
+		}
+		news.Status = Confirming
 	}
 	applied, namesWatches := cmp.Or(news.LastApplied, LastApplied(all)), news.NamesWatches
 	if news.LastApplied, news.NamesWatches = 0, false; len(all) > 0 {

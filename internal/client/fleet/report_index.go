@@ -54,10 +54,16 @@ func (index reportIndex) search(about uint64, name string) (place int, found boo
 type listedReport struct {
 	about uint64 // This is the reportKey of the object, as a number.
 	name  string
-	// These are the heads of the report and of its marker. The first is 0 if the agent has yet to report.
-	version, marker proof.Version
+	reportHeads
 	// read is what a tally has last read there. Most readings are alike, so a million take little room.
-	read unique.Handle[reading]
+	read   unique.Handle[reading]
+	readOf edition
+}
+
+// reportHeads are the heads of a report and of its marker.
+type reportHeads struct {
+	version, marker proof.Version // The first is 0 if the agent has yet to report.
+	hash            shortHash     // This is the report's. After a loss, a version's number is used again.
 }
 
 func aboutOf(object string) uint64 {
@@ -77,11 +83,11 @@ func (r listedReport) key() nameKey {
 func (f Fleet) listReports(ctx context.Context, index reportIndex, other func(Head)) (reportIndex, error) {
 	var added []listedReport
 	known, seen := index.reports, make([]bool, len(index.reports))
-	note := func(about uint64, name string, version, marker proof.Version) {
+	note := func(about uint64, name string, heads reportHeads) {
 		if i, found := index.search(about, name); found {
-			known[i].version, known[i].marker, seen[i] = version, marker, true
+			known[i].reportHeads, seen[i] = heads, true
 		} else {
-			added = append(added, listedReport{about: about, name: name, version: version, marker: marker})
+			added = append(added, listedReport{about: about, name: name, reportHeads: heads})
 		}
 	}
 	var last Head // This is the last ordinary object. A marker comes right after its report.
@@ -101,12 +107,12 @@ func (f Fleet) listReports(ctx context.Context, index reportIndex, other func(He
 		switch about, err := strconv.ParseUint(key, 16, 64); {
 		case err != nil:
 		case report != last.Object:
-			note(about, strings.Clone(report), 0, head.Version)
+			note(about, strings.Clone(report), reportHeads{marker: head.Version})
 		case last.Deleted:
 			isReport = true
 		default:
 			isReport = true
-			note(about, last.Object, last.Version, head.Version)
+			note(about, last.Object, reportHeads{last.Version, head.Version, shortHash(last.Hash[:])})
 		}
 	})
 	if passLast(); err != nil {

@@ -72,7 +72,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	if err := r.adopt(stored, unplanned); err != nil {
 		return Report{}, err
 	}
-	report := Report{Prefix: r.undone.under, Aborted: !r.undone.lost, NoPlan: r.undone.old != nil}
+	report := Report{Prefix: r.undone.under, Aborted: r.undone.partial == nil, NoPlan: r.undone.old != nil}
 	if report.Others, err = r.abort(ctx); err != nil {
 		return Report{}, err
 	}
@@ -87,7 +87,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	}
 	err = r.store(ctx) // There may be room for the plan by now.
 	report.Unstored = r.plan.name == "" && !r.plan.aborted
-	return report, cmp.Or(err, r.undone.checkWhole())
+	return report, cmp.Or(err, r.undone.partial)
 }
 
 // adopt takes the result of loading or storing the revert's plan.
@@ -233,6 +233,8 @@ func (r *revert) revert(ctx context.Context, object string, at step, s *sweep, d
 			obstacle, err = Dropped, nil
 		} else if errors.Is(err, link.ErrDamaged) {
 			obstacle, err = Damaged, nil
+		} else if errors.Is(err, ErrDeleted) { // An agent would keep its file after a deletion, and later rollouts would skip the object.
+			obstacle, err = Created, nil
 		}
 	}
 	s.holds(earlier)
@@ -240,8 +242,6 @@ func (r *revert) revert(ctx context.Context, object string, at step, s *sweep, d
 	switch {
 	case obstacle != "":
 		answered(r.Client.Resolve(ctx, object, r.plan.id))
-	case errors.Is(err, ErrDeleted):
-		r.Client.DeleteAt(ctx, object, r.plan.id, at.version, answered)
 	case err != nil:
 		answered(Answer{}, err)
 	default:

@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // errWouldClose is the cause of a dry run's answer for an object on which a real run would close the ID.
@@ -22,15 +23,18 @@ type run struct {
 	Fleet
 	Rollout
 	plan    *plan
+	aborts  *abortWatch
 	targets iter.Seq[entry]
-	due     time.Duration // This is the earliest start of the next commit, by the rate.
+	changed map[string]bool // These are the run's objects that count as skipChanged.
+	due     time.Duration   // This is the earliest start of the next commit, by the rate.
 
 	mu        sync.Mutex
 	counts    Counts
-	reported  []bool   // There is one for each target.
-	left      int      // This counts the targets that have not been reported.
-	committed []commit // Only a run in waves keeps these.
-	sent      bool     // Some commit may have been sent.
+	reported  []bool            // There is one for each target.
+	left      int               // This counts the targets that have not been reported.
+	committed []commit          // Only a run in waves keeps these.
+	reverts   map[proof.ID]bool // This says of each ID that has followed the rollout's whether it is a revert's.
+	sent      bool              // Some commit may have been sent.
 }
 
 // target is an entry, and its place among the run's targets.
@@ -43,7 +47,7 @@ type target struct {
 // It returns an error only if it sent no commit to any of them.
 func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	spec.Objects = distinct(spec.Objects)
-	r := &run{Fleet: f, Rollout: spec}
+	r := &run{Fleet: f, Rollout: spec, changed: map[string]bool{}, reverts: map[proof.ID]bool{}}
 	if err := spec.check(); err != nil || !spec.All && len(spec.Objects) == 0 {
 		return r.unsent(), err
 	}
@@ -55,7 +59,7 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	}
 	if r.begin(); r.plan.isNew {
 		r.counts.Asked = r.counts.Objects
-	} else if err := r.askAll(ctx); err != nil {
+	} else if err := r.askAll(ctx, r.rest()); err != nil {
 		return r.counts, err
 	}
 	if err := r.checkWavesKept(ctx); err != nil {
@@ -73,6 +77,10 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	default:
 		stopped = r.commitNext(ctx, r.left)
 	}
+	if stopped == nil && r.sent && r.counts.Closed > r.counts.Moved {
+		_ = r.aborts.look(ctx) // This only explains the closures, so an error changes nothing.
+	}
+	r.counts.Aborted = r.aborts.aborted.Load()
 	if stopped != nil && !r.sent && !errors.Is(stopped, errStopped) {
 		return r.counts, stopped
 	}
@@ -108,6 +116,9 @@ func (r *run) obtainPlan(ctx context.Context) error {
 	if err := r.compareHeader(); err != nil {
 		return err
 	}
+	if err := r.findChanged(ctx); err != nil {
+		return err
+	}
 	if err := r.chooseTargets(ctx); err != nil {
 		return err
 	}
@@ -139,6 +150,7 @@ func (r *run) begin() {
 	c.Unknown, c.Unsent, c.Waves, c.MaxFailed = c.Objects, c.Objects, len(r.Waves), r.MaxFailed
 	r.Watch = cmp.Or(r.Watch, r.plan.Watch)
 	c.Aborted, c.Watch = r.plan.aborted, r.Watch
+	r.aborts = r.newAbortWatch(r.plan)
 	r.reported, r.left = make([]bool, c.Objects), c.Objects
 }
 
@@ -158,9 +170,9 @@ func (r *run) rest() iter.Seq[target] {
 	}
 }
 
-// askAll looks the ID up on every target, since earlier runs may have brought verdicts about.
-func (r *run) askAll(ctx context.Context) error {
-	for _, batch := range batches(r.rest(), batchSize) {
+// askAll looks the ID up on some targets, since other runs may have brought verdicts about. It closes the ID where it can't commit.
+func (r *run) askAll(ctx context.Context, targets iter.Seq[target]) error {
+	for _, batch := range batches(targets, batchSize) {
 		s := r.sweep(maxCalls, r.progress)
 		s.holdsContents = r.plan.Change.PerObject
 		if err := s.run(ctx, len(batch), func(ctx context.Context, i int) error { return r.askTarget(ctx, batch[i], s) }); err != nil {
@@ -178,22 +190,58 @@ func (r *run) askTarget(ctx context.Context, t target, s *sweep) error {
 	s.holds(contents)
 	rehearses := r.DryRun || r.PlanOnly
 	a, err := r.Client.Check(ctx, t.Object, r.ID, contents, !rehearses)
+	mustClose := err == nil && a.State == Unknown && (r.closes(t) || a.Head > t.Start)
+	if mustClose && !rehearses {
+		if r.closes(t) {
+			a, err = r.close(ctx, t)
+		} else {
+			a, err = r.closeAsMoved(ctx, t, contents)
+		}
+		err = cmp.Or(err, a.Cause)
+	}
+	if err == nil && a.State == Committed && a.Head > a.Version && t.owns(a.Version) {
+		err = r.countIfReverted(ctx, t.Object, a.Version)
+	}
 	switch {
 	case fatal(err) != nil:
 		return err
 	case a.State != Unknown || err != nil:
 		r.report(t, a, false)
-	case rehearses && (r.closes(t) || a.Head > t.Start):
+	case mustClose:
 		r.report(t, Answer{State: Unknown, Version: a.Head, Cause: errWouldClose}, false)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.counts.Asked++
+	r.counts.Asked = min(r.counts.Asked+1, r.counts.Objects)
 	return nil
 }
 
 // closes reports whether the ID is to be closed on a target, whatever its head is.
-func (r *run) closes(t target) bool { return r.plan.aborted || t.Skip == skipLater }
+func (r *run) closes(t target) bool { return r.aborts.aborted.Load() || t.onlyCloses() }
+
+// close closes the ID on a target, unless it has a verdict there.
+func (r *run) close(ctx context.Context, t target) (Answer, error) {
+	a, err := r.Client.Resolve(ctx, t.Object, r.ID)
+	if a.State != Committed {
+		return a, err
+	}
+	contents, err := r.plannedContents(t.entry)
+	if err != nil {
+		return Answer{}, err
+	}
+	return r.Client.Check(ctx, t.Object, r.ID, contents, true)
+}
+
+// closeAsMoved sends the planned commit to a target whose head is past the plan's, so that the closure gives that reason.
+func (r *run) closeAsMoved(ctx context.Context, t target, contents []byte) (answer Answer, err error) {
+	answered := r.Runtime.NewSignal()
+	r.Client.PutAt(ctx, t.Object, r.ID, t.Start, contents, func(a Answer, unsent error) {
+		answer, err = a, unsent
+		answered.Notify()
+	})
+	answered.Wait(context.WithoutCancel(ctx), host.Forever)
+	return answer, err
+}
 
 // plannedContents returns an object's contents, or an error if they are no longer those of the plan.
 func (r *run) plannedContents(e entry) ([]byte, error) {
@@ -229,15 +277,39 @@ func (r *run) next(n, size int) iter.Seq[[]target] {
 	}
 }
 
+// commitBatch takes the ID to its verdict on some targets. If it learns of an abort, it closes the ID on those that are left.
 func (r *run) commitBatch(ctx context.Context, batch []target) error {
-	s := r.sweep(maxCalls, r.progress)
-	s.rate, s.due = r.Rate, r.due
-	defer func() { r.due = s.due }()
-	if !slices.ContainsFunc(batch, r.closes) {
-		s.starters = sealers // Only closing an ID needs a goroutine that waits for the answer.
+	for {
+		var closing, committing []target
+		for _, t := range batch {
+			switch {
+			case r.reported[t.place]:
+			case r.closes(t):
+				closing = append(closing, t)
+			default:
+				committing = append(committing, t)
+			}
+		}
+		err := r.decideAll(ctx, r.sweep(maxCalls, r.progress), closing, func(ctx context.Context, t target, done func(Answer, error)) { done(r.close(ctx, t)) })
+		if err != nil {
+			return err
+		}
+		s := r.sweep(maxCalls, r.progress)
+		s.rate, s.due, s.starters = r.Rate, r.due, sealers
+		err = r.decideAll(ctx, s, committing, r.commit)
+		if r.due = s.due; !errors.Is(err, errAborted) {
+			return err
+		}
+	}
+}
+
+// decideAll makes a call for each target that brings its verdict about, and reports the answers.
+func (r *run) decideAll(ctx context.Context, s *sweep, batch []target, decide func(context.Context, target, func(Answer, error))) error {
+	if len(batch) == 0 {
+		return nil
 	}
 	return s.runPipelined(ctx, len(batch), func(ctx context.Context, i int, done func(error)) {
-		r.commit(ctx, batch[i], func(a Answer, err error) {
+		decide(ctx, batch[i], func(a Answer, err error) {
 			if fatal(err) == nil {
 				r.report(batch[i], a, err == nil)
 			}
@@ -247,11 +319,10 @@ func (r *run) commitBatch(ctx context.Context, batch []target) error {
 }
 
 func (r *run) commit(ctx context.Context, t target, done func(Answer, error)) {
-	if r.closes(t) {
-		done(r.Client.Resolve(ctx, t.Object, r.ID))
-		return
-	}
 	contents, err := r.plannedContents(t.entry)
+	if err == nil {
+		err = r.aborts.admit(ctx)
+	}
 	if err != nil {
 		done(Answer{}, err)
 		return
@@ -261,6 +332,9 @@ func (r *run) commit(ctx context.Context, t target, done func(Answer, error)) {
 
 // report counts a target's last answer in this run.
 func (r *run) report(t target, a Answer, sent bool) {
+	if a.State == Committed && r.plan.name != "" && !t.owns(a.Version) {
+		a.State = Reused
+	}
 	wouldClose := errors.Is(a.Cause, errWouldClose)
 	moved := (a.State == Closed || wouldClose) && a.Version > t.Start
 	r.mu.Lock()

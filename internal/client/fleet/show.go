@@ -102,6 +102,10 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 	var broken *brokenPlan
 	switch {
 	case errors.Is(err, errNoPlan):
+		belowLevel := f.checkLevel(ctx) // This comes first, since only a later listing is sure to show every old record.
+		if belowLevel != nil && !errors.Is(belowLevel, errNoLevel) {
+			return nil, belowLevel
+		}
 		p, unplanned := f.openOld(ctx, id, prefix)
 		if errors.Is(unplanned, ErrNoRollout) && errors.Is(err, errAbortedFirst) {
 			if certain, err := f.needsPlan(ctx, id); err != nil {
@@ -110,13 +114,17 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 				return nil, fmt.Errorf("%w has begun with the ID %s, and %w", ErrNoRollout, id, errAbortedFirst)
 			}
 		}
-		if unplanned == nil {
-			p.lost = errors.Is(err, link.ErrTooOld) && !p.old.isRecorded()
+		switch {
+		case unplanned != nil:
+		case belowLevel != nil:
+			p.partial = errUpgradeUnfinished
+		case errors.Is(err, link.ErrTooOld) && !p.old.isRecorded():
+			p.partial = errPlanLost
 		}
 		return p, unplanned
 	case errors.As(err, &broken):
 		if p, err = f.openOld(ctx, id, cmp.Or(prefix, broken.prefix)); err == nil {
-			p.lost = true
+			p.partial, p.broken = errPlanLost, broken
 		}
 		return p, err
 	case err != nil || p.Change.Reverts == proof.ID{}:
@@ -183,6 +191,9 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 		t := f.newTally(log)
 		if unread == nil {
 			unread = t.readChanged(ctx, listed, commits, q.ticker("reading reports", len(commits)))
+		}
+		if unread == nil {
+			_, unread = t.checkContacts(ctx, listed, commits, true)
 		}
 		for i := 0; i < len(held) && unread == nil; i++ {
 			if held[i].State == Committed {

@@ -40,7 +40,7 @@ type Rollout struct {
 // Counts are a rollout's objects by outcome. The library's RolloutCounts describes them.
 type Counts struct {
 	Objects, Committed, Closed, Reused, Unknown, Earlier, Unsent, Moved int
-	TooOld, Unchanged                                                   int
+	Reverted, TooOld, Unchanged                                         int
 	ContentsChanged                                                     bool
 	Difference                                                          string
 	Aborted                                                             bool

@@ -16,17 +16,38 @@ type Silence string
 const (
 	// Unconfirmed means that its agent was about to install the version, and has not been able to confirm it.
 	Unconfirmed Silence = "unconfirmed"
-	// AfterApplying means that its agent had applied the version, and lost contact while its wave was watched.
+	// AfterApplying means that its agent had applied the version, and was not heard from when a wave had been watched.
 	AfterApplying Silence = "after_applying"
-	// MaybeOff means that it is not known whether its agent was off before its wave.
+	// MaybeOff means that it is not known whether its agent has been off ever since before its wave.
 	MaybeOff Silence = "maybe_off"
+	// AfterHold means that its agent was held, and is out of touch now. It may have been released, and have taken the change.
+	AfterHold Silence = "after_hold"
+	// SharedReport means that clones keep its report, so that one's success may hide another's failure.
+	SharedReport Silence = "cloned"
+	// Unreadable means that its report can't be read.
+	Unreadable Silence = "unreadable"
+)
+
+// contactState is what the nodes have last said of an agent.
+type contactState uint8
+
+const (
+	// contactInDoubt excuses nobody. The agent is out of touch, or the nodes can't say, or they have not been asked.
+	contactInDoubt contactState = iota
+	contactOnline
+	// contactShared means that the agent is online in two places, which keep one report.
+	contactShared
+	// An agent that was recorded as absent has been back and left again, or is known not to have been.
+	contactReturned
+	contactStillOff
 )
 
 // tally finds out what appliances have reported about the versions of one rollout.
 // It can be counted again and again, and then reads only the reports that have changed.
 type tally struct {
 	Fleet
-	log *waveLog
+	log      *waveLog
+	contacts map[nameKey]contactState // These are keyed by the marker.
 }
 
 // commit is a version that the rollout has made.
@@ -46,7 +67,6 @@ func (r reportOn) key() nameKey       { return keyOfName(r.markerName()) }
 
 // reading is what one version of a report says about the rollout's version.
 type reading struct {
-	of edition
 	// status is the agent's on that version. It is empty if the report does not mention it.
 	status     State
 	failure    string
@@ -57,11 +77,13 @@ type reading struct {
 	lagging bool
 	// namesWatches is as in an Outcome.
 	namesWatches bool
+	// unreadable is set if the report, or what would prove it, could not be read. Each count tries again.
+	unreadable bool
 }
 
 // edition is all that a reading depends on.
 type edition struct {
-	version, marker proof.Version // These are as in a listedReport.
+	reportHeads
 	// needsProof is set if it matters whether a lagging agent is real: beside another agent, or if it was absent before its wave.
 	// The object is otherwise silent anyway.
 	needsProof bool
@@ -73,6 +95,7 @@ type source struct {
 	edition
 	listed  *listedReport
 	absence absence
+	contact contactState
 	about   *commit
 }
 
@@ -89,7 +112,7 @@ const (
 	agentFailed
 )
 
-func (f Fleet) newTally(log *waveLog) *tally { return &tally{f, log} }
+func (f Fleet) newTally(log *waveLog) *tally { return &tally{Fleet: f, log: log} }
 
 // said returns the last reading of a source, or the zero one.
 func (s source) said() reading {
@@ -99,14 +122,24 @@ func (s source) said() reading {
 	return reading{}
 }
 
+// note keeps a reading of the source's edition.
+func (s source) note(read unique.Handle[reading]) {
+	if s.listed.read, s.listed.readOf = read, s.edition; read.Value().unreadable {
+		s.listed.readOf = edition{}
+	}
+}
+
 // readChanged reads the reports on some commits, unless they are as they were last time.
 func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []commit, tick func(done int)) error {
-	changed := filter(t.sourcesOf(listed, commits), func(s source) bool { return s.said().of != s.edition })
+	changed := filter(t.sourcesOf(listed, commits), func(s source) bool { return s.listed.readOf != s.edition })
 	for _, batch := range batches(changed, batchSize) {
 		readings, sweep := make([]reading, len(batch)), t.contentsSweep(tick)
 		err := sweep.run(ctx, len(batch), func(ctx context.Context, i int) (err error) {
 			if readings[i], err = t.read(ctx, batch[i], sweep); err == nil {
-				readings[i].of = batch[i].edition
+				return nil
+			}
+			if readings[i] = (reading{unreadable: true}); errors.Is(err, ErrNotFound) || errors.Is(err, ErrDropped) {
+				return nil // A loss or a retention has taken the version since it was listed.
 			}
 			return fatal(err)
 		})
@@ -114,7 +147,7 @@ func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []c
 			return err
 		}
 		for i, s := range batch {
-			s.listed.read = unique.Make(readings[i])
+			s.note(unique.Make(readings[i]))
 		}
 	}
 	return nil
@@ -125,7 +158,7 @@ func (t *tally) statusOf(listed reportIndex, c commit) Status {
 	status := Status{Object: c.object, State: Committed, Version: c.version, Report: Silent}
 	for s := range t.sourcesOf(listed, []commit{c}) {
 		said := s.said()
-		if weight, report, silence := weigh(said, s.absence); weight > status.weight {
+		if weight, report, silence := weigh(said, s.absence, s.contact); weight > status.weight {
 			status.weight, status.Report, status.Silence = weight, report, silence
 			status.ReportObject, status.Error, status.RolledBack = s.report, said.failure, said.rolledBack
 		}
@@ -134,12 +167,18 @@ func (t *tally) statusOf(listed reportIndex, c commit) Status {
 }
 
 // weigh tells what one agent has made of the version. Its own report stands over the record that it was off.
-func weigh(said reading, absent absence) (weight, State, Silence) {
+func weigh(said reading, absent absence, contact contactState) (weight, State, Silence) {
 	switch {
 	case said.status == Failed:
 		return agentFailed, Failed, ""
-	case said.status == Held:
+	case said.unreadable:
+		return agentAwaited, Silent, Unreadable
+	case contact == contactShared && (said.status == Held || said.status == Applied):
+		return agentAwaited, Silent, SharedReport
+	case said.status == Held && contact == contactOnline:
 		return agentHeld, Held, ""
+	case said.status == Held:
+		return agentAwaited, Silent, AfterHold
 	case said.status == Confirming:
 		return agentAwaited, Silent, Unconfirmed
 	case said.status == Applied && absent == lostInWatch:
@@ -150,9 +189,9 @@ func weigh(said reading, absent absence) (weight, State, Silence) {
 		return agentPassed, Silent, ""
 	case !said.lagging:
 		return noAgent, Silent, ""
-	case absent == offBefore, absent == disconnectedBefore && said.namesWatches:
+	case contact == contactStillOff && said.namesWatches: // Any other agent can get a version unseen.
 		return agentOff, Off, ""
-	case absent == unknownBefore, absent == disconnectedBefore:
+	case absent != inTouch && (contact == contactInDoubt || contact == contactStillOff):
 		return agentAwaited, Silent, MaybeOff
 	}
 	return agentAwaited, Silent, ""
@@ -164,8 +203,9 @@ func (t *tally) sourcesOf(listed reportIndex, commits []commit) iter.Seq[source]
 		for i, c := range commits {
 			reports := listed.on(c.object)
 			for j, r := range reports {
-				agent, absent := reportOn{r.name, c.object}, t.log.absences[r.key()].Absence
-				if !yield(source{agent, edition{r.version, r.marker, len(reports) > 1 || absent != inTouch}, &reports[j], absent, &commits[i]}) {
+				agent, key := reportOn{r.name, c.object}, r.key()
+				absent := t.log.absences[key].Absence
+				if !yield(source{agent, edition{r.reportHeads, len(reports) > 1 || absent != inTouch}, &reports[j], absent, t.contacts[key], &commits[i]}) {
 					return
 				}
 			}
@@ -174,17 +214,22 @@ func (t *tally) sourcesOf(listed reportIndex, commits []commit) iter.Seq[source]
 }
 
 func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, error) {
-	outcomes, err := t.readOutcomes(ctx, s.reportOn, s.version, sweep)
-	if err != nil {
+	if s.version == 0 {
+		return t.interpret(ctx, s, nil, sweep)
+	}
+	contents, err := t.Client.Read(ctx, s.report, s.version)
+	if sweep.holds(contents); err != nil {
 		return reading{}, err
 	}
-	return t.interpret(ctx, s, outcomes, sweep)
+	return t.interpret(ctx, s, ParseReport(contents, s.object), sweep)
 }
 
 // interpret takes whatever is not a report on the very version for silence, so no appliance can stop the count.
 func (t *tally) interpret(ctx context.Context, s source, outcomes []Outcome, sweep *sweep) (reading, error) {
 	for i, o := range outcomes {
-		if shortHash(o.Hash[:]) == s.about.hash && (o.Status != Confirming || i == 0) { // A later version may have overtaken one that was never confirmed.
+		// A later version may have overtaken one that was never confirmed, or whose hold has ended.
+		overtaken := i > 0 && o.Status == Confirming || o.Status == Held && outcomes[0].Status != Held
+		if shortHash(o.Hash[:]) == s.about.hash && !overtaken {
 			return reading{status: State(Clip(string(o.Status))), failure: Clip(o.Error), rolledBack: o.RolledBack && o.Status == Failed}, nil
 		}
 	}
@@ -199,7 +244,7 @@ func (t *tally) interpret(ctx context.Context, s source, outcomes []Outcome, swe
 		if genuine, err := t.isGenuine(ctx, s.object, o, s.about.version); err != nil {
 			return reading{}, err
 		} else if genuine {
-			return reading{passed: o.Version > s.about.version, lagging: o.Version <= s.about.version, namesWatches: o.NamesWatches}, nil
+			return reading{passed: o.Version > s.about.version, lagging: o.Version <= s.about.version, namesWatches: outcomes[0].NamesWatches}, nil
 		}
 	}
 	if !s.needsProof {

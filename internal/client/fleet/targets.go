@@ -35,9 +35,61 @@ func (r *run) compareHeader() error {
 		return differs("it has only the objects that match %q", p.Match)
 	case p.Change != r.change():
 		return differs("it has other contents")
+	case r.PlanOnly && len(r.Waves) > 0 && (!slices.Equal(p.Waves, r.Waves) || p.MaxFailed != r.MaxFailed || r.Watch > 0 && p.Watch != r.Watch):
+		if len(p.Waves) == 0 { // A run may bring waves of its own, but nothing would keep these.
+			return differs("it has no waves, and a plan never changes")
+		}
+		return differs("it has the waves %v, allows %d failures and watches for %s, and a plan never changes", p.Waves, p.MaxFailed, p.Watch)
+	case r.PlanOnly && r.Message != "" && p.Message != r.Message:
+		return differs("it has the message %q, and a plan never changes", p.Message)
 	}
 	return nil
 }
+
+// findChanged finds those of the run's objects that held their contents when the plan was made, and may no longer.
+func (r *run) findChanged(ctx context.Context) error {
+	if !r.plan.Change.PerObject {
+		return nil
+	}
+	named := slices.Sorted(slices.Values(r.Objects))
+	skipped := filter(r.plan.pages.all(), func(e entry) bool { return e.Skip == skipUnchanged && (r.All || contains(named, e.Object)) })
+	for _, batch := range batches(skipped, batchSize) {
+		s := r.contentsSweep(nil)
+		err := s.run(ctx, len(batch), func(ctx context.Context, i int) error {
+			contents, differing := r.plannedContents(batch[i]) // It is for compareContents to refuse such a run.
+			s.holds(contents)
+			head, err := r.Client.Receipt(ctx, batch[i].Object, 0)
+			if err != nil || head.Head.Version != batch[i].Start || differing == nil && !head.Matches(contents) {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				r.changed[batch[i].Object] = true
+			}
+			if errors.Is(err, ErrNotFound) {
+				return nil
+			}
+			return fatal(err)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// entries yields those of the plan, with what findChanged has found.
+func (r *run) entries(yield func(entry) bool) {
+	for e := range r.plan.pages.all() {
+		if r.changed[e.Object] {
+			e.Skip = skipChanged
+		}
+		if !yield(e) {
+			return
+		}
+	}
+}
+
+// getsVerdict reports whether a run that has the entry takes the ID to a verdict there.
+func (e entry) getsVerdict() bool { return e.Skip == "" || e.onlyCloses() }
 
 // compareContents returns a difference unless each object's own contents are the planned ones.
 // A run of some objects need not have contents for the others.
@@ -76,7 +128,7 @@ func (r *run) chooseTargets(ctx context.Context) error {
 		return err
 	}
 	if r.All {
-		r.targets = r.plan.targets()
+		r.targets = filter(r.entries, entry.getsVerdict)
 		err = r.checkWrite(r.Prefix)
 	} else {
 		r.targets, err = r.chooseNamed(ctx, named)
@@ -97,7 +149,7 @@ func (r *run) findNamed() ([]entry, error) {
 	}
 	slices.SortFunc(places, func(a, b int) int { return cmp.Compare(r.Objects[a], r.Objects[b]) })
 	included := slices.Compact(slices.Sorted(slices.Values(r.Include)))
-	for e := range r.plan.pages.all() {
+	for e := range r.entries {
 		if r.All {
 			r.countEntry(e)
 		}
@@ -130,7 +182,7 @@ func (r *run) countEntry(e entry) {
 		c.Reports++
 	case skipNoContents:
 		c.NoContents++
-	case "", skipLater:
+	case "", skipLater, skipChanged:
 		c.Objects++
 	}
 }
@@ -160,5 +212,5 @@ func (r *run) chooseNamed(ctx context.Context, named []entry) (iter.Seq[entry], 
 		}
 		return lacks(later[i])
 	})
-	return slices.Values(slices.DeleteFunc(named, func(e entry) bool { return e.Skip != "" && e.Skip != skipLater })), err
+	return slices.Values(slices.DeleteFunc(named, func(e entry) bool { return !e.getsVerdict() })), err
 }

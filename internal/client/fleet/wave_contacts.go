@@ -19,8 +19,8 @@ const (
 )
 
 // eachContact asks the nodes about agents, a batch at a time, and passes on the answers in order.
-func (w *waves) eachContact(ctx context.Context, agents iter.Seq[reportOn], each func(reportOn, Contact)) error {
-	nodes := &inquiry{Fleet: w.Fleet}
+func (f Fleet) eachContact(ctx context.Context, agents iter.Seq[reportOn], each func(reportOn, Contact)) error {
+	nodes := &inquiry{Fleet: f}
 	for _, batch := range batches(agents, batchSize) {
 		markers := make([]string, len(batch))
 		for i, agent := range batch {
@@ -50,8 +50,8 @@ func (c Contact) before() absentee {
 		return absentee{}
 	case pb.Contact_OFF:
 		return absentee{offBefore, c.stamp}
-	case pb.Contact_DISCONNECTED:
-		return absentee{Absence: disconnectedBefore}
+	case pb.Contact_DISCONNECTED, pb.Contact_LEAVING:
+		return absentee{disconnectedBefore, c.stamp}
 	default:
 		return absentee{Absence: unknownBefore}
 	}
@@ -59,10 +59,17 @@ func (c Contact) before() absentee {
 
 // showsReturn reports whether an agent has been in touch since its absence was recorded, even if the change has then cut it off.
 func (c Contact) showsReturn(a absentee) bool {
-	return c.Presence == Online || a.Absence.mayExcuse() && c.stamp != 0 && c.stamp != a.Stamp
+	return c.Presence == Online || a.Absence.mayExcuse() && !c.LastContact.IsZero() && c.stamp != a.Stamp
 }
 
-// enter records that some objects join the wave, and which of their agents are off. It comes just before their commits.
+// showsAbsence reports whether every node vouches that an agent is off, and has not been in touch since its absence was recorded.
+// A node that does not answer, or that has restarted since, may have given it the change.
+func (c Contact) showsAbsence(a absentee) bool {
+	off := c.Presence == Off || c.found == pb.Contact_LEAVING && a.Absence == offBefore // Its dead connection may only now have ended.
+	return off && a.Absence.mayExcuse() && a.Stamp != 0 && c.stamp == a.Stamp
+}
+
+// enter records that some objects join the open wave, and which of their agents are off. It comes just before their commits.
 // It stores a record even if all are online, so that no slower run can add an older finding afterwards.
 func (w *waves) enter(ctx context.Context, batch []target) error {
 	var objects []nameKey
@@ -79,16 +86,18 @@ func (w *waves) enter(ctx context.Context, batch []target) error {
 	return w.log.add(ctx, func() (waveRecord, error) {
 		contacts, err := w.contactsOf(ctx, agents)
 		// In a large fleet somebody is always leaving, so only the start of a wave waits to see where they have gone.
-		if err == nil && w.entered != w.wave && slices.ContainsFunc(contacts, func(c Contact) bool { return c.found == pb.Contact_LEAVING }) {
+		if err == nil && w.entered != w.log.open && slices.ContainsFunc(contacts, func(c Contact) bool { return c.found == pb.Contact_LEAVING }) {
 			if err = w.pause(ctx, moveTime); err == nil {
 				contacts, err = w.contactsOf(ctx, agents)
 			}
 		}
-		if w.entered = w.wave; err != nil {
+		if w.entered = w.log.open; err != nil {
 			return waveRecord{}, err
 		}
 		news, err := w.absencesBefore(ctx, agents, contacts)
-		return waveRecord{Wave: w.wave, Objects: objects, Agents: news}, err
+		// An object of a wave that has passed has committed, and must not vouch for a later wave.
+		joining := slices.DeleteFunc(slices.Clone(objects), func(key nameKey) bool { return w.log.has(key) && int(w.log.waveOf[key]) < w.log.open })
+		return waveRecord{Wave: w.log.open, Objects: joining, Agents: news}, err
 	})
 }
 
@@ -118,21 +127,48 @@ func (w *waves) absencesBefore(ctx context.Context, agents []reportOn, contacts 
 }
 
 // noteReturns records which absent agents have been back. From then on they owe a report, like any other.
-func (w *waves) noteReturns(ctx context.Context) error {
+func (w *waves) noteReturns(ctx context.Context, everyAgent bool) error {
 	return w.log.add(ctx, func() (waveRecord, error) {
-		back := map[nameKey]absentee{}
-		err := w.eachContact(ctx, w.agentsWith(func(s source) bool { return s.absence != inTouch }), func(agent reportOn, c Contact) {
-			if key := agent.key(); c.showsReturn(w.log.absences[key]) {
-				back[key] = absentee{}
-			}
-		})
+		back, err := w.tally.checkContacts(ctx, w.listed, w.committed, everyAgent)
 		return waveRecord{Agents: back}, err
 	})
 }
 
-func (w *waves) agentsWith(condition func(source) bool) iter.Seq[reportOn] {
+// checkContacts asks the nodes about the agents whose state depends on their contact, and returns the absent ones that have been back.
+// With everyAgent it also asks about all that have applied the version, to find clones among them.
+func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits []commit, everyAgent bool) (back map[nameKey]absentee, _ error) {
+	back, contacts := map[nameKey]absentee{}, map[nameKey]contactState{}
+	agents := t.agentsWith(listed, commits, func(s source) bool {
+		status := s.said().status
+		return s.absence != inTouch || status == Held || status == Applied && (everyAgent || s.contact == contactShared)
+	})
+	err := t.eachContact(ctx, agents, func(agent reportOn, c Contact) {
+		key := agent.key()
+		absent := t.log.absences[key]
+		returned := absent.Absence != inTouch && c.showsReturn(absent)
+		if returned {
+			back[key] = absentee{}
+		}
+		switch {
+		case c.sharesReport:
+			contacts[key] = contactShared
+		case c.Presence == Online:
+			contacts[key] = contactOnline
+		case returned:
+			contacts[key] = contactReturned
+		case c.showsAbsence(absent):
+			contacts[key] = contactStillOff
+		}
+	})
+	if err == nil {
+		t.contacts = contacts
+	}
+	return back, err
+}
+
+func (t *tally) agentsWith(listed reportIndex, commits []commit, condition func(source) bool) iter.Seq[reportOn] {
 	return func(yield func(reportOn) bool) {
-		for s := range w.tally.sourcesOf(w.listed, w.committed) {
+		for s := range t.sourcesOf(listed, commits) {
 			if condition(s) && !yield(s.reportOn) {
 				return
 			}
@@ -141,10 +177,10 @@ func (w *waves) agentsWith(condition func(source) bool) iter.Seq[reportOn] {
 }
 
 // watch goes on counting for the wave's time, so that a late failure stops the rollout.
-// It then records which of the wave's agents have applied the version, and are not heard from again.
+// It then records which agents, of any wave, have applied the version or are held, and are not heard from again.
 func (w *waves) watch(ctx context.Context) error {
 	c, end := &w.counts, w.Runtime.Elapsed()+w.Watch
-	c.Watching = true
+	c.Watching, w.watched = true, w.standing.last
 	defer func() { c.Watching, c.Watched = false, 0 }()
 	for left := w.Watch; left > 0; left = end - w.Runtime.Elapsed() {
 		c.Watched = w.Watch - left
@@ -153,7 +189,7 @@ func (w *waves) watch(ctx context.Context) error {
 		}
 	}
 	c.Watched = w.Watch
-	unheard := slices.Collect(w.agentsWith(func(s source) bool { return w.inWave(s.object) && s.said().status == Applied }))
+	unheard := slices.Collect(w.tally.agentsWith(w.listed, w.committed, func(s source) bool { return s.said().status == Applied || s.said().status == Held }))
 	return w.log.add(ctx, func() (r waveRecord, err error) {
 		unheard, err = w.awaitHeartbeats(ctx, unheard, end)
 		r.Agents = map[nameKey]absentee{}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -37,8 +38,8 @@ const (
 	unknownBefore
 	// The agent had applied the version, and was not heard from once its wave had been watched.
 	lostInWatch
-	// No node had a connection of the agent just before its commit, but one had restarted too recently to say that it was off.
-	// The change can't harm it until it returns, so it counts as off if that return is sure to be seen.
+	// No node had a connection of the agent just before its commit, but it was too soon to say that it was off.
+	// It counts as off once the nodes do say so, if they also vouch that it has not been in touch meanwhile.
 	disconnectedBefore
 )
 
@@ -47,7 +48,7 @@ func (a absence) mayExcuse() bool { return a == offBefore || a == disconnectedBe
 // absentee is what is recorded of one agent.
 type absentee struct {
 	Absence absence `json:"is,omitzero"`
-	// Stamp is that of the last contact of an agent that may be excused, or 0 if that was not known. Any other shows that it has been back.
+	// Stamp is that of the contact of an agent that may be excused. It is excused only while the nodes give the same, which must not be 0.
 	Stamp uint32 `json:"stamp,omitzero"`
 }
 
@@ -58,6 +59,8 @@ func keyOfName(name string) nameKey {
 	sum := sha256.Sum256([]byte(name))
 	return nameKey(sum[:])
 }
+
+func compareKeys(a, b nameKey) int { return bytes.Compare(a[:], b[:]) }
 
 func (k nameKey) MarshalText() ([]byte, error) {
 	return base64.StdEncoding.AppendEncode(nil, k[:]), nil
@@ -74,6 +77,7 @@ type waveRecord struct {
 	// Nonce lets a run tell its own record from another's that says the same.
 	Nonce uint64 `json:"nonce"`
 	// Wave counts the waves of all runs, from 1. Objects are about to be committed to in that wave.
+	// The first record of a wave also says that those before it have passed.
 	Wave    int       `json:"wave,omitzero"`
 	Objects []nameKey `json:"objects,omitzero"`
 	// Watched means that the wave has been watched for its time, and has passed.
@@ -90,6 +94,8 @@ type waveLog struct {
 	// unwritable means that this run can add no record, for want of rights or because the ID is too old. It then excuses nobody.
 	unwritable bool
 
+	// open is the first wave that has not passed. All runs add their objects to it.
+	open     int
 	waveOf   map[nameKey]int32
 	watched  map[int]bool
 	absences map[nameKey]absentee
@@ -97,14 +103,50 @@ type waveLog struct {
 
 func (f Fleet) newWaveLog(p *plan) *waveLog {
 	return &waveLog{
-		Fleet: f, plan: p, unwritable: p.name == "" || !f.Identity.CanWrite(p.name),
+		Fleet: f, plan: p, open: 1, unwritable: p.name == "" || !f.Identity.CanWrite(p.name),
 		waveOf: map[nameKey]int32{}, watched: map[int]bool{}, absences: map[nameKey]absentee{},
 	}
 }
 
 func (l *waveLog) nextName() string { return l.plan.name + waveRecordMark + strconv.Itoa(l.next) }
 
+func (l *waveLog) has(object nameKey) bool { return l.waveOf[object] != 0 }
+
+// waveOfCommit returns the wave of an object that has committed. If no record has it, as after a run without waves, no gate has passed it.
+func (l *waveLog) waveOfCommit(object string) int {
+	return cmp.Or(int(l.waveOf[keyOfName(object)]), l.open)
+}
+
+// pass ends the open wave, which then has only commits that the gate has judged. Its other objects move to the next,
+// since a run may yet commit to them. It reports false if another run has ended the wave first.
+func (l *waveLog) pass(ctx context.Context, judged []commit) (passed bool, err error) {
+	wave, members := l.open, make([]nameKey, len(judged))
+	for i, c := range judged {
+		members[i] = keyOfName(c.object)
+	}
+	slices.SortFunc(members, compareKeys)
+	addIfOpen := func(number int, objects func() []nameKey) error {
+		return l.add(ctx, func() (waveRecord, error) {
+			if passed = l.open == wave; !passed {
+				return waveRecord{}, nil
+			}
+			return waveRecord{Wave: number, Objects: objects()}, nil
+		})
+	}
+	if err = addIfOpen(wave, func() []nameKey { return slices.DeleteFunc(slices.Clone(members), l.has) }); err != nil {
+		return false, err
+	}
+	err = addIfOpen(wave+1, func() []nameKey {
+		return slices.SortedFunc(filter(maps.Keys(l.waveOf), func(object nameKey) bool {
+			_, isMember := slices.BinarySearchFunc(members, object, compareKeys)
+			return !isMember
+		}), compareKeys)
+	})
+	return passed, err
+}
+
 func (l *waveLog) apply(r waveRecord) {
+	l.open = max(l.open, r.Wave)
 	for _, object := range r.Objects {
 		l.waveOf[object] = int32(r.Wave)
 	}
@@ -186,8 +228,8 @@ func (l *waveLog) add(ctx context.Context, observe func() (waveRecord, error)) e
 
 // store creates as many records as one takes. It reports false if another run has taken one of their numbers.
 func (l *waveLog) store(ctx context.Context, r waveRecord) (bool, error) {
-	agents := slices.SortedFunc(maps.Keys(r.Agents), func(a, b nameKey) int { return bytes.Compare(a[:], b[:]) })
-	for len(r.Objects)+len(agents) > 0 || r.Watched {
+	agents := slices.SortedFunc(maps.Keys(r.Agents), compareKeys)
+	for len(r.Objects)+len(agents) > 0 || r.Watched || r.Wave > l.open {
 		part := waveRecord{host.Random(), r.Wave, r.Objects[:min(len(r.Objects), maxKeys)], r.Watched, map[nameKey]absentee{}}
 		for _, agent := range agents[:min(len(agents), maxKeys)] {
 			part.Agents[agent] = r.Agents[agent]

@@ -23,11 +23,11 @@ import (
 // largeFleet is a cluster in memory, with enough objects for three stages. Each has an agent that is online, and applies a commit at once.
 type largeFleet struct {
 	Client
-	mu        sync.Mutex
-	versions  map[string][][]byte
-	entered   map[nameKey]bool
-	reads     map[string]int // This counts the reads of each report by a count.
-	committed int
+	mu       sync.Mutex
+	versions map[string][][]byte
+	entered  map[nameKey]bool
+	reads    map[string]int // This counts the reads of each report by a count.
+	receipts map[string]Answer
 	// These are called without the lock.
 	beforeCommit func(object string)
 	onReadHead   func(report string)
@@ -42,7 +42,7 @@ func siteName(i int) string { return fmt.Sprintf("site/%06d", i) }
 
 func newLargeFleet() *largeFleet {
 	f := &largeFleet{
-		versions: map[string][][]byte{}, entered: map[nameKey]bool{}, reads: map[string]int{},
+		versions: map[string][][]byte{}, entered: map[nameKey]bool{}, reads: map[string]int{}, receipts: map[string]Answer{},
 		beforeCommit: func(string) {}, onReadHead: func(string) {}, onContacts: func([]string) error { return nil },
 	}
 	for i := range largeFleetSize {
@@ -59,12 +59,16 @@ func (f *largeFleet) report(object string, status State) {
 	f.versions[object+".status"] = append(f.versions[object+".status"], contents)
 }
 
+func headOf(versions [][]byte) proof.Head {
+	return proof.Head{Version: proof.Version(len(versions)), Hash: sha256.Sum256(versions[len(versions)-1])}
+}
+
 func (f *largeFleet) List(context.Context, string) iter.Seq2[Head, error] {
 	return func(yield func(Head, error) bool) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		for _, name := range slices.Sorted(maps.Keys(f.versions)) {
-			if !yield(Head{Object: name, Version: proof.Version(len(f.versions[name]))}, nil) {
+			if head := headOf(f.versions[name]); !yield(Head{Object: name, Version: head.Version, Hash: head.Hash}, nil) {
 				return
 			}
 		}
@@ -74,24 +78,28 @@ func (f *largeFleet) List(context.Context, string) iter.Seq2[Head, error] {
 func (f *largeFleet) Read(_ context.Context, object string, version proof.Version) ([]byte, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.reads[object]++
+	if f.reads[object]++; int(version) > len(f.versions[object]) {
+		return nil, ErrNotFound
+	}
 	return f.versions[object][version-1], nil
 }
 
-func (f *largeFleet) ReadHead(_ context.Context, object string) ([]byte, proof.Version, error) {
+func (f *largeFleet) ReadHead(_ context.Context, object string) ([]byte, proof.Head, error) {
 	defer f.onReadHead(object)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if all := f.versions[object]; len(all) > 0 {
-		return all[len(all)-1], proof.Version(len(all)), nil
+		return all[len(all)-1], headOf(all), nil
 	}
-	return nil, 0, ErrNotFound
+	return nil, proof.Head{}, ErrNotFound
 }
 
 func (f *largeFleet) Lookup(_ context.Context, object string, _ proof.ID) (Answer, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if all := f.versions[object]; len(all) > 0 {
+	if receipt, committed := f.receipts[object]; committed {
+		return receipt, nil
+	} else if all := f.versions[object]; len(all) > 0 && proof.IsRolloutRecord(object) {
 		return Answer{State: Committed, Head: 1, Verdict: storedRecord(all[0])}, nil
 	}
 	return Answer{State: Unknown}, nil
@@ -108,20 +116,25 @@ func (f *largeFleet) CreateOnce(ctx context.Context, object string, id proof.ID,
 	return f.Lookup(ctx, object, id)
 }
 
-func (f *largeFleet) PutAt(_ context.Context, object string, _ proof.ID, expected proof.Version, _ []byte, done func(Answer, error)) {
+func (f *largeFleet) PutAt(_ context.Context, object string, _ proof.ID, expected proof.Version, contents []byte, done func(Answer, error)) {
+	receipt := Answer{State: Committed, Version: expected + 1, Hash: sha256.Sum256([]byte(object))}
 	if !proof.IsRolloutRecord(object) {
 		f.beforeCommit(object)
 		f.mu.Lock()
 		entered := f.entered[keyOfName(object)]
-		f.committed++
+		f.receipts[object] = receipt
 		f.mu.Unlock()
 		if !entered {
 			done(Answer{}, errors.New("it was committed to before its record was stored"))
 			return
 		}
 		f.report(object, Applied)
+	} else {
+		f.mu.Lock()
+		f.versions[object] = [][]byte{contents}
+		f.mu.Unlock()
 	}
-	done(Answer{State: Committed, Version: expected + 1, Hash: sha256.Sum256([]byte(object))}, nil)
+	done(receipt, nil)
 }
 
 func (f *largeFleet) Contacts(_ context.Context, call *pb.ContactsCall) (*pb.Contacts, error) {
@@ -137,7 +150,7 @@ func (f *largeFleet) rollOut(t *testing.T) string {
 		ID: largeFleetID, Prefix: "site/", All: true, Contents: []byte("new"), Waves: []Wave{{Percent: 100}},
 		Reported: func(Status) {}, Progress: func(Counts) {}, Each: func(string, Answer, bool) {},
 	}))
-	must.Equal(t, f.committed, n.Committed)
+	must.Equal(t, len(f.receipts), n.Committed)
 	return fmt.Sprint(n.Committed, n.Applied, n.Failed, " ", n.Stopped)
 }
 

@@ -1,13 +1,12 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -15,7 +14,8 @@ import (
 )
 
 // Where a run stands follows from how many objects have committed. Whether it may go on follows from their reports, and from
-// the record of who was off (wave_log.go). So a run on any machine takes up the same wave, and stops for the same reasons.
+// the record of the waves (wave_log.go), by one rule (gate.go).
+// So a run on any machine takes up the same wave, and stops for the same reasons.
 
 const (
 	// minPoll is the least pause between two counts of the reports. See pauseForReports for the longest.
@@ -58,24 +58,36 @@ type waves struct {
 	*run
 	log   *waveLog
 	tally *tally
-	// wave is the number that the log has for the wave under way, and entered is that of the last to which this run has added objects.
-	wave, entered int
-	// unjudged counts the objects whose shards could not tell whether an earlier run has committed there, as after a loss.
-	unjudged int
+	named []string // This is Objects, sorted.
+	sizes []int    // These are as in the gate.
+	// entered is the last wave to which this run has added objects.
+	entered int
+	// watched is the last wave as it was when this run began to watch it. A wave that has grown since must be watched again.
+	watched waveStanding
+	// unjudged has the objects whose shards can't tell whether the ID has committed there, as after a loss.
+	unjudged map[nameKey]bool
 
 	// These are as of the last count.
 	listed    reportIndex
 	deleted   map[string]bool
-	awaited   int // This counts the committed objects whose reports are still to come.
+	standing  standing
 	countTook time.Duration
 	pollTook  time.Duration // This is the part of countTook that a count takes even if no report has changed.
 }
 
 func (r *run) commitInWaves(ctx context.Context) error {
 	log := r.newWaveLog(r.plan)
-	w := &waves{run: r, log: log, tally: r.newTally(log), unjudged: r.counts.TooOld + r.counts.Halted}
+	w := &waves{run: r, log: log, tally: r.newTally(log), named: slices.Sorted(slices.Values(r.Objects)), unjudged: map[nameKey]bool{}}
+	for _, wave := range r.Waves {
+		w.sizes = append(w.sizes, wave.Size(r.counts.Objects-len(r.changed)))
+	}
 	r.committed = slices.Grow(r.committed, r.left)
 	err := w.commitAll(ctx)
+	if errors.Is(err, errAborted) {
+		if err = r.commitNext(ctx, r.left); err == nil {
+			err = w.count(ctx, true)
+		}
+	}
 	if err != nil && r.counts.Stopped == "" {
 		r.counts.Stopped = StopUnfinished
 	}
@@ -86,7 +98,11 @@ func (r *run) commitInWaves(ctx context.Context) error {
 }
 
 func (w *waves) commitAll(ctx context.Context) error {
-	if len(w.plan.Waves) == 0 && !w.plan.aborted {
+	if w.plan.aborted {
+		w.counts.Wave = w.waveOf(w.reached()) + 1
+		return errAborted
+	}
+	if len(w.plan.Waves) == 0 {
 		if err := w.setMark(ctx, w.plan.name+proof.WavesMark, w.ID); err != nil {
 			return err
 		}
@@ -94,169 +110,146 @@ func (w *waves) commitAll(ctx context.Context) error {
 	if err := w.takeUp(ctx); err != nil {
 		return fmt.Errorf("finding the earlier waves: %w", err)
 	}
-	for {
-		if err := w.await(ctx); err != nil || w.left == 0 {
+	for first := true; ; first = false {
+		if err := w.await(ctx, first); err != nil || w.left == 0 {
 			return err
 		}
-		if w.counts.Failed+w.awaited+w.unjudged > w.MaxFailed {
-			return fmt.Errorf("the change may have failed on %d of the objects, whose shard is halted or has the ID as too old, so the waves can't go on: "+
-				"check those appliances, and then use a new ID, or allow that many more failures", w.unjudged)
-		}
-		if err := w.commitUpTo(ctx, w.Waves[w.waveOf(w.reached()+1)].Size(w.counts.Objects)); err != nil {
+		if err := w.commitUpTo(ctx, w.sizes[w.waveOf(w.reached()+1)]); err != nil {
 			return err
 		}
 	}
 }
 
-// takeUp finds what earlier runs have done. If this one can store no record, neither could the earlier runs of its profile,
-// so it takes the objects that no record has for the last wave.
+// takeUp reads the record of the waves. If this run can store none, neither could the earlier runs of its profile.
+// If those have ended with a wave, it then tells the earlier waves by the order of its objects, so that they can't vouch for the last.
 func (w *waves) takeUp(ctx context.Context) error {
-	if err := w.addOtherRuns(ctx); err != nil {
+	err := w.log.readOn(ctx)
+	last := slices.Index(w.sizes, w.reached())
+	if err != nil || !w.log.unwritable || last < 1 {
 		return err
 	}
-	return w.log.add(ctx, func() (waveRecord, error) {
-		r := waveRecord{Wave: w.lastWave() + 1}
-		for i := 0; i < len(w.committed) && w.log.unwritable; i++ {
-			if key := keyOfName(w.committed[i].object); w.log.waveOf[key] == 0 {
-				r.Objects = append(r.Objects, key)
-			}
-		}
-		return r, nil
-	})
-}
-
-// addOtherRuns finds the objects of the plan that have committed, and that this run does not name. Their reports count too.
-func (w *waves) addOtherRuns(ctx context.Context) error {
-	if w.All || w.plan.isNew {
-		return nil
-	}
-	named := slices.Sorted(slices.Values(w.Objects))
-	others := filter(w.plan.targets(), func(e entry) bool { return !contains(named, e.Object) })
-	var unknown error
-	err := w.newJudge(w.plan).askAll(ctx, others, w.Client.Lookup, nil, func(s Status) {
-		if unknown = cmp.Or(unknown, s.Cause); s.State == Committed {
-			w.committed = append(w.committed, s.commit())
-		} else if s.State == TooOld {
-			w.unjudged++
-		}
-	})
-	return cmp.Or(err, unknown)
-}
-
-// reached counts the objects that have the change, or may have it. One that has moved is no canary, and does not count.
-func (w *waves) reached() int { return w.counts.Committed + w.counts.Unknown - w.counts.Unsent }
-
-// waveOf returns the index of the first wave that has so many objects.
-func (w *waves) waveOf(objects int) int {
-	return slices.IndexFunc(w.Waves, func(wave Wave) bool { return wave.Size(w.counts.Objects) >= objects })
-}
-
-// lastWave returns the log's number of the last wave in which an object has committed. Those of runs without waves have 0.
-func (w *waves) lastWave() (last int) {
-	for _, c := range w.committed {
-		last = max(last, int(w.log.waveOf[keyOfName(c.object)]))
-	}
-	return last
-}
-
-func (w *waves) inWave(object string) bool { return int(w.log.waveOf[keyOfName(object)]) == w.wave }
-
-// isWhole reports whether the wave under way has all of its objects. It may not if a run was killed, or has brought wider waves.
-func (w *waves) isWhole() bool {
-	reached := w.reached()
-	return w.left == 0 || reached == 0 || reached == w.Waves[w.waveOf(reached)].Size(w.counts.Objects)
-}
-
-func (w *waves) commitUpTo(ctx context.Context, size int) error {
-	if w.counts.Wave = w.waveOf(size) + 1; w.isWhole() || w.wave == 0 {
-		w.wave++
-	}
-	batch := size
-	if w.Rate > 0 {
-		batch = int(min(math.Ceil(w.Rate*checkEvery.Seconds()), float64(size)))
-	}
-	for {
-		if err := w.commitInStages(ctx, min(size-w.reached(), batch)); err != nil {
-			return err
-		}
-		if w.left == 0 || w.reached() >= size {
-			return nil
-		}
-		if err := w.count(ctx); err != nil {
-			return err
+	earlier := waveRecord{Wave: w.log.open}
+	w.sortCommits()
+	for e := range w.targets {
+		if _, committed := w.searchCommits(e.Object); committed && len(earlier.Objects) < w.sizes[last-1] {
+			earlier.Objects = append(earlier.Objects, keyOfName(e.Object))
 		}
 	}
-}
-
-// await returns nil once the rollout may go on.
-func (w *waves) await(ctx context.Context) error {
-	c := &w.counts
-	c.Wave, c.Waiting = w.waveOf(w.reached())+1, w.reached()+len(w.committed) > 0
-	defer func() { c.Waiting = false }()
-	if err := w.awaitReports(ctx); err != nil || !c.Waiting {
-		return err
-	}
-	if w.reached() == c.Committed { // Otherwise this run's last wave may have only objects without a verdict.
-		w.wave = w.lastWave()
-	}
-	if !w.isWhole() {
-		return nil
-	}
-	if err := w.checkProven(); err != nil || w.Watch == 0 || w.log.watched[w.wave] {
-		return err
-	}
-	if err := w.watch(ctx); err != nil {
-		return err
-	}
-	if err := w.awaitReports(ctx); err != nil {
-		return err
-	}
-	return w.log.add(ctx, func() (waveRecord, error) { return waveRecord{Wave: w.wave, Watched: true}, w.checkProven() })
-}
-
-// awaitReports returns once no more reports are to come, or none has come for the idle time-out.
-// The silent then count as failed, since the change may have cut them off.
-func (w *waves) awaitReports(ctx context.Context) error {
-	c := &w.counts
-	most := math.MinInt
-	for heard, counted := w.Runtime.Elapsed(), false; ; counted = true {
-		if err := w.pauseForReports(ctx, counted); err != nil {
-			return err
-		}
-		if err := w.count(ctx); err != nil {
-			return err
-		}
-		now := w.Runtime.Elapsed()
-		if news := len(w.committed) - w.awaited - 2*c.Off; news > most { // A return is news, and so is the report that follows it.
-			heard, most = now, news
-		}
-		if w.awaited == 0 || w.IdleTimeout > 0 && now-w.countTook-heard > w.IdleTimeout {
-			break
-		}
-	}
-	if c.Failed+w.awaited > w.MaxFailed {
-		return w.stop(StopSilent)
+	if !slices.ContainsFunc(earlier.Objects, w.log.has) {
+		w.log.apply(earlier)
+		w.log.apply(waveRecord{Wave: earlier.Wave + 1})
 	}
 	return nil
 }
 
-// checkProven stops the rollout unless an appliance of the wave under way has applied the change.
-func (w *waves) checkProven() error {
-	reason := StopUnproven
-	for s := range w.statuses {
-		switch {
-		case !w.inWave(s.Object):
-		case s.Report == Applied:
-			return nil
-		case s.isAwaited():
-			reason = StopSilent
-		}
-	}
-	return w.stop(reason)
+// waveOf returns the index of the first wave that has so many objects.
+func (w *waves) waveOf(objects int) int {
+	return slices.IndexFunc(w.sizes, func(size int) bool { return size >= objects })
 }
 
-func (w *waves) stop(reason Stop) error {
-	w.counts.Stopped = reason
+func (w *waves) commitUpTo(ctx context.Context, size int) error {
+	w.counts.Wave = w.waveOf(size) + 1
+	batch := size
+	if w.Rate > 0 {
+		batch = int(min(math.Ceil(w.Rate*checkEvery.Seconds()), float64(size)))
+	}
+	for reached := w.reached(); w.left > 0 && reached < size; reached = w.reached() {
+		aim := min(size, reached+batch)
+		if err := w.commitInStages(ctx, aim-reached); err != nil {
+			return err
+		}
+		among := w.enteredByOthers()
+		if reached = w.reached(); w.left == 0 || reached >= size {
+			break
+		} else if reached < aim { // What has kept these objects from committing may hold for many more.
+			among = w.plan.targets()
+		}
+		if err := w.recount(ctx, among, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// await returns nil once the gate lets the run go on. Only a full count can do that: one that has just asked about every object and agent.
+// The cheaper counts before it tell when one is worth making.
+func (w *waves) await(ctx context.Context, full bool) error {
+	c := &w.counts
+	defer func() { c.Waiting = false }()
+	var heard time.Duration
+	for most, commits, counted := math.MinInt, 0, false; ; counted = true {
+		c.Wave, c.Waiting = w.waveOf(w.reached())+1, len(w.committed) > 0
+		if err := w.countForGate(ctx, full, counted); err != nil {
+			return err
+		}
+		// A return is news, and so are the report that follows it and another run's commit.
+		now := w.Runtime.Elapsed()
+		if news := len(w.committed) - w.standing.awaited - 2*c.Off; news > most || len(w.committed) > commits {
+			heard, most, commits = now, news, len(w.committed)
+		}
+		switch d := w.gate(w.IdleTimeout == 0 || now-w.countTook-heard <= w.IdleTimeout).decide(w.standing); {
+		case d == awaitReports:
+			full = false
+		case !full:
+			full = true
+		case d == fillWave:
+			return nil
+		case d == watchWave:
+			if err := w.watch(ctx); err != nil {
+				return err
+			}
+			most = math.MinInt
+		case d == passWave:
+			if passed, err := w.pass(ctx); passed || err != nil {
+				return err
+			}
+		default:
+			return w.stop(d)
+		}
+	}
+}
+
+func (w *waves) countForGate(ctx context.Context, full, counted bool) error {
+	if full {
+		return w.recount(ctx, w.plan.targets(), true)
+	}
+	if err := w.pauseForReports(ctx, counted); err != nil {
+		return err
+	}
+	return w.recount(ctx, nil, false)
+}
+
+func (w *waves) gate(patient bool) gate {
+	return gate{
+		sizes: w.sizes, maxFailed: w.MaxFailed, open: w.log.open, exhausted: w.left == 0, patient: patient,
+		unwatched: w.Watch > 0 && !w.log.watched[w.standing.last.number] && !w.hasWatched(),
+	}
+}
+
+func (w *waves) hasWatched() bool {
+	last := w.standing.last
+	return w.watched.number == last.number && w.watched.commits >= last.commits
+}
+
+// pass records that the last wave has passed. It reports false if another run has done so first, and may have gone on.
+func (w *waves) pass(ctx context.Context) (bool, error) {
+	wave := w.standing.last.number
+	if wave == w.log.open {
+		if passed, err := w.log.pass(ctx, w.committed); err != nil || !passed {
+			return false, err
+		}
+	}
+	return true, w.log.add(ctx, func() (waveRecord, error) {
+		return waveRecord{Wave: wave, Watched: w.hasWatched() && !w.log.watched[wave]}, nil
+	})
+}
+
+func (w *waves) stop(d decision) error {
+	if d == stopUnjudged && w.left > 0 {
+		return fmt.Errorf("the change may have failed on %d of the objects, whose shard is halted or has the ID as too old, so the waves can't go on: "+
+			"check those appliances, and then use a new ID, or allow that many more failures", len(w.unjudged))
+	}
+	w.counts.Stopped = map[decision]Stop{stopFailed: StopFailed, stopSilent: StopSilent, stopUnproven: StopUnproven, stopUnjudged: StopUnfinished}[d]
 	return errStopped
 }
 
@@ -271,43 +264,57 @@ func (w *waves) countAfter(ctx context.Context, pause time.Duration) error {
 	if err := w.pause(ctx, pause); err != nil {
 		return err
 	}
-	return w.count(ctx)
+	return w.recount(ctx, nil, false)
 }
 
-// count reads the reports, and stops the rollout if too many have failed.
-func (w *waves) count(ctx context.Context) error {
+// recount looks for an abort, and for commits among some targets unless those are nil, and counts.
+// It stops the rollout if no report that is still to come could save it.
+func (w *waves) recount(ctx context.Context, among iter.Seq[entry], everyAgent bool) error {
+	err := w.aborts.look(ctx)
+	if err == nil && among != nil {
+		if err = w.log.readOn(ctx); err == nil {
+			err = w.findCommits(ctx, among)
+		}
+	}
+	if err == nil {
+		err = w.count(ctx, everyAgent)
+	}
+	if d := w.gate(true).decide(w.standing); err == nil && (d == stopFailed || d == stopUnjudged) {
+		return w.stop(d)
+	}
+	return err
+}
+
+// count reads the reports, and asks the nodes about the agents. The flag is that of tally.checkContacts.
+func (w *waves) count(ctx context.Context, everyAgent bool) error {
 	began, deleted := w.Runtime.Elapsed(), map[string]bool{}
-	slices.SortFunc(w.committed, func(a, b commit) int { return strings.Compare(a.object, b.object) })
+	w.sortCommits()
 	listed, err := w.listReports(ctx, w.listed, func(head Head) {
 		if head.Deleted {
 			deleted[head.Object] = true
 		}
 	})
-	if err == nil {
-		w.listed, w.deleted = listed, deleted
-		err = w.noteReturns(ctx)
-	}
 	if w.pollTook = w.Runtime.Elapsed() - began; err == nil {
+		w.listed, w.deleted = listed, deleted
 		err = w.tally.readChanged(ctx, w.listed, w.committed, nil)
+	}
+	if err == nil {
+		err = w.noteReturns(ctx, everyAgent)
 	}
 	if err != nil {
 		return fmt.Errorf("reading the reports: %w", err)
 	}
 	c, byReport := &w.counts, map[State]int{}
-	w.awaited, c.RolledBack = 0, 0
+	w.standing, c.RolledBack = standing{unjudged: len(w.unjudged)}, 0
 	for s := range w.statuses {
-		if s.isAwaited() {
-			w.awaited++
-		}
+		w.standing.add(s, w.log.waveOfCommit(s.Object), w.isNamed(s.Object))
 		if byReport[s.Report]++; s.RolledBack {
 			c.RolledBack++
 		}
 	}
 	c.Applied, c.Failed, c.Silent, c.Off, c.Held = byReport[Applied], byReport[Failed], byReport[Silent], byReport[Off], byReport[Held]
 	w.countTook = w.Runtime.Elapsed() - began
-	if w.progress(0); c.Failed > w.MaxFailed {
-		return w.stop(StopFailed)
-	}
+	w.progress(0)
 	return nil
 }
 
@@ -319,10 +326,4 @@ func (w *waves) statuses(yield func(Status) bool) {
 			return
 		}
 	}
-}
-
-// isAwaited reports whether a report on the object is still to come. None is for a deleted object, or from an agent that has
-// reported on a later version. A later version alone excuses nobody, since the appliance may be cut off and never fetch it.
-func (s *Status) isAwaited() bool {
-	return !s.deleted && (s.weight == noAgent || s.weight == agentAwaited)
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -51,6 +52,7 @@ type Book struct {
 	*nodeenv.Env
 	named         func(name string) []*access.Client
 	maxDepartures int
+	life          uint64 // This tells the record from those of the node's other processes.
 
 	mu     sync.Mutex
 	conns  map[*access.Client]agentConn
@@ -80,7 +82,7 @@ type visit struct {
 // NewBook returns an empty record. Named is access.Clients.Named.
 func NewBook(env *nodeenv.Env, named func(name string) []*access.Client) *Book {
 	return &Book{
-		Env: env, named: named, maxDepartures: maxDepartures,
+		Env: env, named: named, maxDepartures: maxDepartures, life: host.Random(),
 		conns: map[*access.Client]agentConn{}, agents: map[agentKey][]*access.Client{}, departed: map[agentKey]*visit{},
 	}
 }
@@ -193,6 +195,7 @@ func (b *Book) Sightings(call *pb.SightingsCall) *pb.Sightings {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	answer.CompleteForMs = millis(b.Runtime.Elapsed() - b.completeSince)
+	answer.RecordStamp = uint32((b.life+uint64(b.completeSince))%math.MaxUint32) + 1
 	return answer
 }
 

@@ -110,7 +110,8 @@ func (q *inquiry) contacts(markers []string) *pb.Contacts {
 	found := new(pb.SightingsCall)
 	for i, c := range contacts {
 		var overlaps []*pb.Overlap
-		if c.Clones, overlaps = findClones(ofAgent[i], (*pb.Place).GetProcess, spread); c.Clones == nil && c.Last != nil {
+		c.Clones, overlaps = findClones(ofAgent[i], (*pb.Place).GetProcess, spread)
+		if c.SharesReport = c.Clones != nil; !c.SharesReport && c.Last != nil {
 			c.Clones, overlaps = findClones(ofName[places[c.Last.Name]], (*pb.Place).GetMachine, spread)
 		}
 		if c.Clones == nil && len(c.Last.GetOverlaps()) > 0 && len(q.unanswered) > 0 {
@@ -142,6 +143,7 @@ func (q *inquiry) gather(call *pb.SightingsCall, subjects int) ([][]*pb.Sighting
 		} else if answer.CompleteForMs < all.completeForMs {
 			all.completeForMs, all.shortest = answer.CompleteForMs, node.Name
 		}
+		all.stamp, all.unstamped = all.stamp+answer.GetRecordStamp(), all.unstamped || answer.GetRecordStamp() == 0
 		for _, s := range answer.GetSightings() {
 			if int(s.Index) < subjects {
 				sightings[s.Index] = append(sightings[s.Index], s)

@@ -239,11 +239,14 @@ func (x *Contacts) GetUnanswered() []uint32 {
 
 // Contact is what all nodes together know of one agent.
 type Contact struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Presence      Contact_Presence       `protobuf:"varint,1,opt,name=presence,proto3,enum=ledgerlock.Contact_Presence" json:"presence,omitempty"`
-	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"` // why the presence or the last contact is not known
-	Last          *Sighting              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`     // absent if the last contact is not known
-	Clones        []*Sighting            `protobuf:"bytes,4,rep,name=clones,proto3" json:"clones,omitempty"` // two places in which the agent, or its name, runs at once
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Presence Contact_Presence       `protobuf:"varint,1,opt,name=presence,proto3,enum=ledgerlock.Contact_Presence" json:"presence,omitempty"`
+	Detail   string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"` // why the presence or the last contact is not known
+	Last     *Sighting              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`     // absent if the last contact is not known
+	Clones   []*Sighting            `protobuf:"bytes,4,rep,name=clones,proto3" json:"clones,omitempty"` // two places in which the agent, or its name, runs at once
+	// With no last contact, this stays the same for as long as no node hears from the agent, and none forgets anything. It is 0 if a node can't say.
+	RecordsStamp  uint32 `protobuf:"fixed32,5,opt,name=records_stamp,json=recordsStamp,proto3" json:"records_stamp,omitempty"`
+	SharesReport  bool   `protobuf:"varint,6,opt,name=shares_report,json=sharesReport,proto3" json:"shares_report,omitempty"` // the clones are of the agent, and not only of its name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +307,20 @@ func (x *Contact) GetClones() []*Sighting {
 		return x.Clones
 	}
 	return nil
+}
+
+func (x *Contact) GetRecordsStamp() uint32 {
+	if x != nil {
+		return x.RecordsStamp
+	}
+	return 0
+}
+
+func (x *Contact) GetSharesReport() bool {
+	if x != nil {
+		return x.SharesReport
+	}
+	return false
 }
 
 // Sighting is what one node knows of one connection. Its times count back from that node's answer.
@@ -558,6 +575,7 @@ type Sightings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sightings     []*Sighting            `protobuf:"bytes,1,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	CompleteForMs uint64                 `protobuf:"varint,2,opt,name=complete_for_ms,json=completeForMs,proto3" json:"complete_for_ms,omitempty"` // for so long the node has forgotten no agent, and the cluster has had the same nodes
+	RecordStamp   uint32                 `protobuf:"fixed32,3,opt,name=record_stamp,json=recordStamp,proto3" json:"record_stamp,omitempty"`        // differs whenever that time starts again, and is never 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +624,13 @@ func (x *Sightings) GetCompleteForMs() uint64 {
 	return 0
 }
 
+func (x *Sightings) GetRecordStamp() uint32 {
+	if x != nil {
+		return x.RecordStamp
+	}
+	return 0
+}
+
 var File_contacts_proto protoreflect.FileDescriptor
 
 const file_contacts_proto_rawDesc = "" +
@@ -622,12 +647,14 @@ const file_contacts_proto_rawDesc = "" +
 	"\x06agents\x18\x01 \x03(\v2\x13.ledgerlock.ContactR\x06agents\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x02 \x03(\rR\n" +
-	"unanswered\"\x80\x02\n" +
+	"unanswered\"\xca\x02\n" +
 	"\aContact\x128\n" +
 	"\bpresence\x18\x01 \x01(\x0e2\x1c.ledgerlock.Contact.PresenceR\bpresence\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12(\n" +
 	"\x04last\x18\x03 \x01(\v2\x14.ledgerlock.SightingR\x04last\x12,\n" +
-	"\x06clones\x18\x04 \x03(\v2\x14.ledgerlock.SightingR\x06clones\"K\n" +
+	"\x06clones\x18\x04 \x03(\v2\x14.ledgerlock.SightingR\x06clones\x12#\n" +
+	"\rrecords_stamp\x18\x05 \x01(\aR\frecordsStamp\x12#\n" +
+	"\rshares_report\x18\x06 \x01(\bR\fsharesReport\"K\n" +
 	"\bPresence\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\n" +
 	"\n" +
@@ -656,10 +683,11 @@ const file_contacts_proto_rawDesc = "" +
 	"\aOverlap\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\x06R\x05place\x12\x14\n" +
-	"\x05other\x18\x03 \x01(\x06R\x05other\"g\n" +
+	"\x05other\x18\x03 \x01(\x06R\x05other\"\x8a\x01\n" +
 	"\tSightings\x122\n" +
 	"\tsightings\x18\x01 \x03(\v2\x14.ledgerlock.SightingR\tsightings\x12&\n" +
-	"\x0fcomplete_for_ms\x18\x02 \x01(\x04R\rcompleteForMsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x0fcomplete_for_ms\x18\x02 \x01(\x04R\rcompleteForMs\x12!\n" +
+	"\frecord_stamp\x18\x03 \x01(\aR\vrecordStampB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_contacts_proto_rawDescOnce sync.Once

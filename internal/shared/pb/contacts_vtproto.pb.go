@@ -101,6 +101,8 @@ func (m *Contact) CloneVT() *Contact {
 	r.Presence = m.Presence
 	r.Detail = m.Detail
 	r.Last = m.Last.CloneVT()
+	r.RecordsStamp = m.RecordsStamp
+	r.SharesReport = m.SharesReport
 	if rhs := m.Clones; rhs != nil {
 		tmpContainer := make([]*Sighting, len(rhs))
 		for k, v := range rhs {
@@ -208,6 +210,7 @@ func (m *Sightings) CloneVT() *Sightings {
 	}
 	r := new(Sightings)
 	r.CompleteForMs = m.CompleteForMs
+	r.RecordStamp = m.RecordStamp
 	if rhs := m.Sightings; rhs != nil {
 		tmpContainer := make([]*Sighting, len(rhs))
 		for k, v := range rhs {
@@ -349,6 +352,12 @@ func (this *Contact) EqualVT(that *Contact) bool {
 				return false
 			}
 		}
+	}
+	if this.RecordsStamp != that.RecordsStamp {
+		return false
+	}
+	if this.SharesReport != that.SharesReport {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -509,6 +518,9 @@ func (this *Sightings) EqualVT(that *Sightings) bool {
 		}
 	}
 	if this.CompleteForMs != that.CompleteForMs {
+		return false
+	}
+	if this.RecordStamp != that.RecordStamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -720,6 +732,22 @@ func (m *Contact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharesReport {
+		i--
+		if m.SharesReport {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.RecordsStamp != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RecordsStamp))
+		i--
+		dAtA[i] = 0x2d
 	}
 	if len(m.Clones) > 0 {
 		for iNdEx := len(m.Clones) - 1; iNdEx >= 0; iNdEx-- {
@@ -1008,6 +1036,12 @@ func (m *Sightings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordStamp != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RecordStamp))
+		i--
+		dAtA[i] = 0x1d
+	}
 	if m.CompleteForMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteForMs))
 		i--
@@ -1110,6 +1144,12 @@ func (m *Contact) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RecordsStamp != 0 {
+		n += 5
+	}
+	if m.SharesReport {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1221,6 +1261,9 @@ func (m *Sightings) SizeVT() (n int) {
 	}
 	if m.CompleteForMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompleteForMs))
+	}
+	if m.RecordStamp != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1769,6 +1812,36 @@ func (m *Contact) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsStamp", wireType)
+			}
+			m.RecordsStamp = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordsStamp = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesReport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2455,6 +2528,16 @@ func (m *Sightings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordStamp", wireType)
+			}
+			m.RecordStamp = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordStamp = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3021,6 +3104,36 @@ func (m *Contact) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsStamp", wireType)
+			}
+			m.RecordsStamp = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordsStamp = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesReport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3720,6 +3833,16 @@ func (m *Sightings) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordStamp", wireType)
+			}
+			m.RecordStamp = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordStamp = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,9 +18,10 @@ func TestOnlyFailedAndSilentAppliancesCount(t *testing.T) {
 	f.runs(ledgerlock.StoppedSilent, "applied off held failed:rolled_back silent pending")
 	f.RunFor(overdue) // The nodes now say the same of the second and the fifth.
 	f.runs(ledgerlock.StoppedSilent, "applied off held failed:rolled_back silent pending")
-	each(f.nodes, (*server).restart)
 	f.plan.MaxFailed = 2
 	f.runs("", "applied off held failed:rolled_back silent applied")
+	each(f.nodes, (*server).restart) // Nobody knows any more whether the second has been back.
+	f.runs(ledgerlock.StoppedSilent, "applied silent:maybe_off held failed:rolled_back silent applied")
 }
 
 func TestAWaveThatNobodyHasAppliedDoesNotPass(t *testing.T) {
@@ -44,9 +45,11 @@ func TestAWaveExcusesNobodyOfWhomTheNodesCannotSay(t *testing.T) {
 	f.runs(ledgerlock.StoppedSilent, "applied silent:maybe_off pending")
 }
 
-func TestARestartOfTheNodesMakesNoAbsentApplianceSilent(t *testing.T) {
+func TestAfterARestartAWaveExcusesAnApplianceOnceTheNodesSayThatItIsOff(t *testing.T) {
 	f := newFleetRig(t, rollouts.Applies, rollouts.IsOff, rollouts.Applies)
 	each(f.nodes, (*server).restart)
+	f.runs(ledgerlock.StoppedSilent, "applied silent:maybe_off pending")
+	f.RunFor(11 * time.Minute) // The nodes can now say that it is off, and that it has been since before its commit.
 	f.runs("", "applied off applied")
 }
 
@@ -64,7 +67,7 @@ func TestAnApplianceThatNoticesARestartLateIsNotExcusedOnceItIsCutOff(t *testing
 	f := newFleetRig(t, rollouts.IsOff, rollouts.IsCutOff, rollouts.Applies)
 	resume := f.agents[1].Pause()
 	each(f.nodes, (*server).restart)
-	f.runs(ledgerlock.StoppedUnproven, "off off pending")
+	f.runs(ledgerlock.StoppedSilent, "silent:maybe_off silent:maybe_off pending")
 	resume()
 	f.startAgent(0, rollouts.Applies)
 	f.RunFor(2 * overdue)

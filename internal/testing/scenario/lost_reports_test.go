@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,36 +53,44 @@ func TestAWaveWaitsForAnAgentThatLastReportedALostVersion(t *testing.T) {
 	}
 }
 
+// newRigWithLoneCanary also returns a function that loses what the first object's shard has committed since.
+func newRigWithLoneCanary(t *testing.T) (_ *waveRig, loseCanary func()) {
+	// The first shard holds the canary, and so little else that the plan is on the second.
+	const border = math.MaxUint64 >> 12
+	c := newCluster(t, controlOnA, func(m *pb.ClusterMap) {
+		m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: border, Last: m.Shards[1].Last, Members: m.Shards[1].Members[:1]})
+		m.Shards[1].Last = border - 1
+	})
+	w := &waveRig{c, c.rolloutPlan(3), c.newClient()}
+	for i := 0; proof.Locate(w.plan.Objects[0]) >= border; i++ {
+		w.plan.Objects[0] = fmt.Sprint(object, "-canary-", i)
+	}
+	for _, name := range w.plan.Objects {
+		w.agents.putTo(name, "old")
+	}
+	d := c.newDesk()
+	d.backUp(false)
+	w.plan.ID, w.plan.Prefix, w.plan.Patience = c.newID(), object, 2*time.Second
+	w.plan.Waves = []ledgerlock.RolloutWave{{Objects: 1}, {Percent: 100}}
+	return w, func() {
+		each([]*server{c.a, c.b, c.c}, (*server).kill)
+		c.a.start()
+		must.Equal(t, c.a.joins(), true)
+		must.Do(d.acceptLoss())
+	}
+}
+
 func TestAStoppedRolloutDoesNotGoOnBecauseALossHasTakenItsFailedCanary(t *testing.T) {
 	for _, repeat := range []string{"names the canary", "names only the others"} {
 		t.Run(repeat, func(t *testing.T) {
-			// The first shard holds the canary, and so little else that the plan is on the second.
-			const border = math.MaxUint64 >> 12
-			c := newCluster(t, controlOnA, func(m *pb.ClusterMap) {
-				m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: border, Last: m.Shards[1].Last, Members: m.Shards[1].Members[:1]})
-				m.Shards[1].Last = border - 1
-			})
-			w := &waveRig{c, c.rolloutPlan(3), c.newClient()}
-			for i := 0; proof.Locate(w.plan.Objects[0]) >= border; i++ {
-				w.plan.Objects[0] = fmt.Sprint(object, "-canary-", i)
-			}
-			for _, name := range w.plan.Objects {
-				w.agents.putTo(name, "old")
-			}
-			d := c.newDesk()
-			d.backUp(false)
-			w.plan.ID, w.plan.Prefix, w.plan.Patience = c.newID(), object, 2*time.Second
-			w.plan.Waves = []ledgerlock.RolloutWave{{Objects: 1}, {Percent: 100}}
+			w, loseCanary := newRigWithLoneCanary(t)
 			running := w.newClient().rollout(w.plan)
 			w.report(0, fleet.Failed)
 			w.ends(running, "1 committed, 0 applied, 1 failed, 0 silent, stopped: failed")
 
-			each([]*server{c.a, c.b, c.c}, (*server).kill)
-			c.a.start()
-			must.Equal(t, c.a.joins(), true)
-			must.Do(d.acceptLoss())
+			loseCanary()
 			again := w.plan
-			w.plan.Objects, w.agents = w.plan.Objects[1:], c.newClient()
+			w.plan.Objects, w.agents = w.plan.Objects[1:], w.newClient()
 			if repeat == "names only the others" {
 				again = w.plan
 			}
@@ -96,4 +105,24 @@ func TestAStoppedRolloutDoesNotGoOnBecauseALossHasTakenItsFailedCanary(t *testin
 			w.ends(running, "2 committed, 2 applied, 0 failed, 0 silent, stopped: ")
 		})
 	}
+}
+
+// The run has no proof of a lost version, and its name has acknowledged the loss, so no call of it fails.
+func TestARunningRolloutStopsAtALossAsARerunDoes(t *testing.T) {
+	w, loseCanary := newRigWithLoneCanary(t)
+	slices.Reverse(w.plan.Objects)
+	w.plan.Patience = 0
+	k := w.newClientOn(adminID, w.NewDisk("state"))
+	running := begin(k, func(context.Context) (ledgerlock.RolloutCounts, error) { return k.Rollout(k.process.Context(), w.plan) })
+	w.RunFor(time.Second)
+	resume := k.process.Pause()
+	loseCanary()
+	admin := w.newClientOn(adminID, w.NewDisk("state"))
+	get(admin, admin.AcknowledgeLosses)
+	w.agents = admin
+	w.report(0, fleet.Applied)
+	resume()
+	w.RunFor(10 * time.Second)
+	must.Equal(t, w.receipt(1) == nil, true)
+	must.Equal(t, must.Get(running.wait()).Stopped, ledgerlock.StoppedUnfinished)
 }

@@ -72,6 +72,12 @@ func TestAnUpgradedClusterTakesNoOldRecord(t *testing.T) {
 	must.Fail(t, v.Cause, "needs a newer release")
 }
 
+// isFinal requires whether an abort or a revert says that no run can commit. Until the upgrade is finished, one under a wider prefix could.
+func isFinal(t *testing.T, report ledgerlock.RolloutReport, err error, want bool) {
+	t.Helper()
+	must.Equal(t, fmt.Sprint(report.Aborted, err == nil, !errors.Is(err, ledgerlock.ErrPartial)), fmt.Sprint(want, want, want))
+}
+
 func TestAnOldRolloutIsShownAbortedAndRevertedByItsID(t *testing.T) {
 	for _, finished := range []bool{false, true} {
 		r := newRegions(t, beingUpgraded)
@@ -84,11 +90,14 @@ func TestAnOldRolloutIsShownAbortedAndRevertedByItsID(t *testing.T) {
 		}
 		must.Equal(t, states(r.show(r.admin)), "committed pending committed reused")
 		must.Equal(t, states(r.show(r.eu)), "committed pending")
-		must.Equal(t, states(must.Get(r.abort(r.eu, ""))), "committed closed")
+		report, err := r.abort(r.eu, "")
+		must.Equal(t, states(report), "committed closed")
+		isFinal(t, report, err, finished)
 		must.Equal(t, fmt.Sprint(r.show(r.eu).Aborted, r.show(r.admin).Aborted), "true false")
 
 		back := get(r.admin, r.admin.NewID)
-		report := must.Get(r.admin.revertUnder("", r.id, back).wait())
+		report, err = r.admin.revertUnder("", r.id, back).wait()
+		isFinal(t, report, err, finished)
 		must.Equal(t, fmt.Sprint(states(report), report.Others), "reverted reverted[site/us/2]")
 		must.Equal(t, r.contentsOf("site/eu/1")+r.contentsOf("site/us/1"), "oldold")
 		if r.id = back; finished {
@@ -106,7 +115,8 @@ func TestARevertWithoutARecordUndoesNoDeletion(t *testing.T) {
 	r.borrowID(r.id, "site/eu/2", "of the first release")
 	_, err := r.revert(r.eu, "site/eu/")
 	must.Fail(t, err, "may read every object")
-	report := must.Get(r.revert(r.admin, "site/eu/"))
+	report, err := r.revert(r.admin, "site/eu/")
+	isFinal(t, report, err, false)
 	must.Equal(t, fmt.Sprint(states(report), report.Others), "reverted[site/eu/1]")
 }
 

@@ -1,0 +1,76 @@
+package fleet
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// abortableFleet is a largeFleet that can close an ID, and lose objects.
+type abortableFleet struct {
+	*largeFleet
+	lostSuffix atomic.Pointer[string] // A loss has taken the shard of each object whose name ends with this.
+}
+
+func (f *abortableFleet) isLost(object string) bool {
+	suffix := f.lostSuffix.Load()
+	return suffix != nil && strings.HasSuffix(object, *suffix)
+}
+
+func (f *abortableFleet) Read(ctx context.Context, object string, version proof.Version) ([]byte, error) {
+	if f.isLost(object) {
+		return nil, ErrNotFound
+	}
+	return f.largeFleet.Read(ctx, object, version)
+}
+
+func (f *abortableFleet) Lookup(ctx context.Context, object string, id proof.ID) (Answer, error) {
+	if f.isLost(object) {
+		return Answer{State: Unknown}, link.ErrTooOld
+	}
+	return f.largeFleet.Lookup(ctx, object, id)
+}
+
+func (f *abortableFleet) Resolve(ctx context.Context, object string, id proof.ID) (Answer, error) {
+	f.mu.Lock()
+	if _, decided := f.receipts[object]; !decided {
+		f.receipts[object] = Answer{State: Closed}
+	}
+	f.mu.Unlock()
+	return f.Lookup(ctx, object, id)
+}
+
+func TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]string{
+		"nothing is lost": "nothing", "the mark's shard is lost": abortMark, "a page is lost": "/1", "the root is lost": proof.PlanRoot(largeFleetID),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, before := &abortableFleet{largeFleet: newLargeFleet()}, 0
+			for i := range largeFleetSize { // This run has no waves.
+				c.entered[keyOfName(siteName(i))] = true
+			}
+			f := Fleet{Client: c, Runtime: host.Real, Identity: pki.Identity{Role: pki.Admin}}
+			c.beforeCommit = func(object string) {
+				if object == siteName(100) {
+					c.lostSuffix.Store(&lost)
+					must.Do(f.markAborted(t.Context(), must.Get(f.open(t.Context(), Query{ID: largeFleetID, Prefix: "site/"}, c.Lookup))))
+					c.mu.Lock()
+					defer c.mu.Unlock()
+					before = len(c.receipts)
+				}
+			}
+			n := must.Get(f.Run(t.Context(), Rollout{ID: largeFleetID, Prefix: "site/", All: true, Progress: func(Counts) {}, Each: func(string, Answer, bool) {}}))
+			if n.Committed > before+commitsPerLook+2*sealers {
+				t.Errorf("%d objects have committed, though the abort came after %d", n.Committed, before)
+			}
+		})
+	}
+}

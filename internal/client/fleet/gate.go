@@ -1,0 +1,114 @@
+package fleet
+
+import "slices"
+
+// The gate is the one rule by which a run in waves goes on or stops. It does no I/O. Its input covers the whole plan:
+// the commits of every run, the reports on them, and the objects of which the cluster can't say whether they have committed.
+// Whatever is not known counts against the limit, so no doubt lets a wave pass.
+
+// decision is what the gate tells a run to do. The zero value lets no run go on.
+type decision uint8
+
+const (
+	// stopUnjudged means that too many objects may have failed, counting those whose verdicts can't be had.
+	stopUnjudged decision = iota
+	stopFailed
+	stopSilent
+	stopUnproven
+	awaitReports
+	watchWave
+	// fillWave lets the run add objects to the open wave, which lacks some.
+	fillWave
+	// passWave lets the run begin the next wave.
+	passWave
+)
+
+// gate is what a run asks of the rollout, and what the record of the waves says.
+type gate struct {
+	// sizes are the numbers of the run's own objects at which its waves end.
+	sizes     []int
+	maxFailed int
+	// open is the first wave that has not passed.
+	open int
+	// exhausted means that the run has no object left to add.
+	exhausted bool
+	// patient means that the run still waits for reports.
+	patient bool
+	// unwatched means that the last wave has yet to be watched.
+	unwatched bool
+}
+
+// standing sums up a plan's objects.
+type standing struct {
+	// The objects that count against the limit have failed, owe a report, or have no verdict that can be had.
+	failed, awaited, unjudged int
+	// own counts the commits on the run's own objects.
+	own int
+	// last is the last wave that has a commit.
+	last waveStanding
+}
+
+// waveStanding counts the commits of one wave.
+type waveStanding struct{ number, commits, own, applied, awaited int }
+
+// add counts a committed object, which is in some wave, and may be one of the run's own.
+func (s *standing) add(status Status, wave int, own bool) {
+	if wave > s.last.number {
+		s.last = waveStanding{number: wave}
+	}
+	in := &s.last
+	if wave < s.last.number {
+		in = new(waveStanding)
+	}
+	if in.commits++; own {
+		s.own, in.own = s.own+1, in.own+1
+	}
+	switch {
+	case status.Report == Failed:
+		s.failed++
+	case status.Report == Applied:
+		in.applied++
+	case status.isAwaited():
+		s.awaited, in.awaited = s.awaited+1, in.awaited+1
+	}
+}
+
+// isAwaited reports whether a report on the object is still to come. None is for a deleted object, or from an agent that has
+// reported on a later version. A later version alone excuses nobody, since the appliance may be cut off and never fetch it.
+func (s *Status) isAwaited() bool {
+	return !s.deleted && (s.weight == noAgent || s.weight == agentAwaited)
+}
+
+func (g gate) decide(s standing) decision {
+	switch unproven := s.last.number == g.open && s.last.applied == 0; {
+	case s.failed > g.maxFailed:
+		return stopFailed
+	case s.failed+s.unjudged > g.maxFailed:
+		return stopUnjudged
+	case s.awaited > 0 && g.patient:
+		return awaitReports
+	case s.failed+s.awaited > g.maxFailed: // The change may have cut the silent off.
+		return stopSilent
+	case s.failed+s.awaited+s.unjudged > g.maxFailed:
+		return stopUnjudged
+	case !g.isDue(s):
+		return fillWave
+	case unproven && s.last.awaited > 0:
+		return stopSilent
+	case unproven:
+		return stopUnproven
+	case g.unwatched:
+		return watchWave
+	}
+	return passWave
+}
+
+// isDue reports whether the last wave must pass before the run commits again. It need not only if the run is in the middle of it:
+// the wave has some of the run's own objects, and those have not brought the run to the end of any of its waves.
+func (g gate) isDue(s standing) bool {
+	if s.last.commits == 0 {
+		return false
+	}
+	return g.exhausted || s.last.number < g.open || s.last.own == 0 ||
+		slices.ContainsFunc(g.sizes, func(size int) bool { return s.own-s.last.own < size && size <= s.own })
+}
