@@ -159,7 +159,11 @@ export class Calls {
     for (let tries = 0; ; tries++) {
       const loss = heads.losses.get(object);
       if (loss) throw loss;
-      const seen = heads.get(object);
+      const [seen, unjudged] = [heads.get(object), heads.unjudged(object)];
+      if (unjudged) {
+        await this.#sendEvidence(unjudged);
+        continue;
+      }
       const seenEpoch = seen && vouched && sameHead(vouched.head, seen.statement.head) ? vouched.epoch : seen?.statement.epoch;
       const request = { object, call: next(), seen: seen?.statement.head, seenEpoch, keyGeneration: this.#keys?.active, wouldReseal };
       const reply = await nodes.ask(request, deadline);
@@ -189,24 +193,27 @@ export class Calls {
     const { epoch } = this.proven(reply, 0, ["possible loss"]).statement;
     if (epoch <= notices.acknowledged) return notices.tellCluster(this.deadline);
     notices.told.set(this.object, epoch);
-    throw new LossError(this.object, 0n, undefined, true);
+    throw new LossError(this.object, 0n, undefined, true, epoch);
   }
 
   /** Returns the shard's epoch, if it has the head after all. */
-  async #sendEvidence({ statement: seen, proof }: Proven): Promise<number | undefined> {
+  async #sendEvidence(evidence: Proven): Promise<number | undefined> {
+    const { statement: seen, proof } = evidence;
     const { object, deadline } = this;
     const { nodes, heads } = this.cluster;
     const reply = await nodes.ask({ object, call: { case: "evidence", value: proof } }, deadline);
     if (reply.status !== Status.OK) throw statusError(reply);
-    if (reply.proofs.length === 0) return reply.fence?.epoch;
+    if (reply.proofs.length === 0) {
+      heads.vouch(evidence);
+      return reply.fence?.epoch;
+    }
     const loss = this.proven(reply, 0, ["loss", "bare loss", "possible loss"]).statement;
     check(equal(loss.digest, seen.head.hash) && loss.epoch > seen.epoch, "the loss is not of the head that this client has seen");
     // The application may have acknowledged it while this call was under way.
-    const current = heads.get(object)?.statement.head;
-    if (current && sameHead(current, seen.head)) {
+    if (heads.has(evidence)) {
       const surviving = loss.kind === "loss" ? loss.head.version : undefined;
       if (reply.wantsAcknowledgement) this.cluster.notices.told.set(object, loss.epoch);
-      heads.losses.set(object, new LossError(object, seen.head.version, surviving, loss.kind === "possible loss"));
+      heads.losses.set(object, new LossError(object, seen.head.version, surviving, loss.kind === "possible loss", loss.epoch));
     }
     return undefined;
   }

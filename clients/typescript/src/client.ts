@@ -43,6 +43,8 @@ export interface ResolveOptions extends CallOptions {
 export class Client {
   readonly #cluster: Cluster;
   readonly #intents: Intents;
+  /** A loss of each of these objects has been acknowledged. */
+  readonly #acknowledged = new Set<string>();
 
   private constructor(cluster: Cluster, intents: Intents) {
     this.#cluster = cluster;
@@ -55,8 +57,9 @@ export class Client {
     const { trust } = profile;
     const directory = resolvePath(stateDirectory, hex(trust.cluster), trust.rehearsal ? `rehearsal-${trust.rehearsal}` : "");
     const intents = await Intents.open(resolvePath(directory, "intents"));
-    const nodes = new Nodes(profile);
-    return new Client({ nodes, trust, heads: new Heads(resolvePath(directory, "heads"), trust), notices: new Notices(nodes) }, intents);
+    const heads = new Heads(resolvePath(directory, "heads"), trust);
+    const nodes = new Nodes(profile, () => heads.latestProofs());
+    return new Client({ nodes, trust, heads, notices: new Notices(nodes) }, intents);
   }
 
   /** Mints an ID for a change to this object, dated by the authority's clock. */
@@ -115,11 +118,13 @@ export class Client {
   /**
    * After a `LossError`, forgets any lost head, so that calls on the object work again. It also tells the cluster that this client's name
    * knows of the loss, which covers all its objects. If that fails, or is not awaited, the next call tells the cluster.
+   * Each call that got the error may acknowledge it.
    */
   acknowledgeLoss(object: string, { timeoutMs = 30_000 }: CallOptions = {}): Promise<void> {
     const { heads, notices } = this.#cluster;
     const forName = notices.acknowledge(object);
-    if (!forName || heads.losses.has(object)) heads.acknowledgeLoss(object);
+    if (heads.acknowledgeLoss(object) || forName) this.#acknowledged.add(object);
+    else if (!this.#acknowledged.has(object)) throw new Error(`no call has reported a loss of ${JSON.stringify(object)}`);
     const told = forName ? notices.tellCluster(new Deadline(timeoutMs)) : Promise.resolve();
     told.catch(() => undefined); // A caller that does not wait must not be ended by a rejection.
     return told;

@@ -111,6 +111,12 @@ export class Connection {
     }
   }
 
+  /** Sends a request whose reply nobody needs. It follows the node's Hello. */
+  tell(init: RequestInit): void {
+    const tag = ++this.#lastTag;
+    void this.#send(tag, init).then(() => this.#awaited.delete(tag));
+  }
+
   close(cause: unknown): void {
     this.failure ??= new ConnectionError(this.address, cause);
     this.#closed.abort();

@@ -27,6 +27,8 @@ export class LossError extends Error {
     readonly survivingVersion: bigint | undefined,
     /** So much has been dropped that the shard can't tell whether the seen version came through. */
     readonly uncertain: boolean,
+    /** The shard's new epoch. Proofs from before it are given up with the acknowledgement. */
+    readonly epoch = Infinity,
   ) {
     const versions = survivingVersion === undefined ? `version ${seenVersion} and perhaps earlier ones` : `versions ${survivingVersion + 1n} to ${seenVersion}`;
     const what = seenVersion === 0n ? "versions of any object" : `${versions} of ${JSON.stringify(object)}`;

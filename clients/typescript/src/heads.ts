@@ -1,127 +1,138 @@
-// The highest proven head of each object, which is the evidence of a rollback.
-import { randomUUID } from "node:crypto";
-import { mkdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
-import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { equal, hex, sha256 } from "./bytes.js";
+// The evidence of a rollback: the highest proven head of each object, and the latest closure of each shard.
+import { type Bytes, equal, hex, sha256 } from "./bytes.js";
 import type { LossError } from "./errors.js";
-import { ProofSchema } from "./gen/client_pb.js";
+import type { Proof } from "./gen/client_pb.js";
+import { ProofFiles, detach } from "./proof-files.js";
 import { sameHead } from "./statement.js";
 import type { Proven, Trust } from "./trust.js";
 
-const retryAfterMs = 1000;
-
-/** Its files are small and never synced. Access is synchronous, so that concurrent calls can't lower a head. */
 export class Heads {
-  /** Not yet acknowledged. After a restart, the saved head brings each one up again. */
+  /** These are not yet acknowledged. After a restart, the saved head brings each one up again. */
   readonly losses = new Map<string, LossError>();
-  readonly #directory: string;
-  readonly #trust: Trust;
+  readonly #files: ProofFiles;
   readonly #known = new Map<string, Proven>();
-  /** The saved heads whose loss has been acknowledged, but whose files could not be removed. */
-  readonly #givenUp = new Map<string, Proven>();
-  /** The objects whose known head the disk has refused. */
-  readonly #unsaved = new Set<string>();
-  #retry: NodeJS.Timeout | undefined;
+  /** This is what each object's file held when this process last read or wrote it. */
+  readonly #onDisk = new Map<string, Proven>();
+  /** These came from the disk, so a request that is under way may not have named them. */
+  readonly #foreign = new WeakSet<Proven>();
+  readonly #unjudged = new Map<string, Proven[]>();
+  readonly #closures = new Map<number, Proven>();
 
   constructor(directory: string, trust: Trust) {
-    this.#directory = directory;
-    this.#trust = trust;
+    this.#files = new ProofFiles(directory, trust);
   }
 
-  /** Looks on disk each time, because another process may have seen more. */
+  /**
+   * Looks on disk each time, because another process may have seen more. A loss or a rollback may lie between that one's head
+   * and this one's, so the lower of the two is kept until the shard has judged it.
+   */
   get(object: string): Proven | undefined {
-    const known = this.#known.get(object);
-    const saved = this.#load(object);
-    const givenUp = this.#givenUp.get(object);
-    if (!saved || !isNewer(saved, known) || (givenUp && equal(saved.proof.statement, givenUp.proof.statement))) return known;
-    this.#known.set(object, saved);
-    return saved;
+    const [known, saved, before] = [this.#known.get(object), this.#files.load(fileOf(object)), this.#onDisk.get(object)];
+    if (saved?.statement.object !== object || (known && before && equal(saved.proof.statement, before.proof.statement))) return known;
+    this.#onDisk.set(object, saved);
+    this.#foreign.add(saved);
+    const [higher, lower] = known && !isNewer(saved, known) ? [known, saved] : [saved, known];
+    this.#displace(lower, higher);
+    this.#known.set(object, higher);
+    return higher;
   }
 
   /** A head of a later epoch could hide a loss, so it replaces only the one that its request named as `seen`. */
   note(proven: Proven, seen: Proven | undefined): void {
     const { kind, object, epoch } = proven.statement;
+    if (kind === "closure") this.#noteClosure(proven);
     const known = this.get(object);
     if ((kind !== "receipt" && kind !== "state") || !isNewer(proven, known)) return;
-    if (known && epoch > known.statement.epoch && !(seen && sameHead(seen.statement.head, known.statement.head))) return;
-    // A copy, because the proof's fields are views of its whole reply.
-    const copy = { statement: proven.statement, proof: fromBinary(ProofSchema, toBinary(ProofSchema, proven.proof)) };
+    if (known && !(seen && sameHead(seen.statement.head, known.statement.head))) {
+      if (epoch > known.statement.epoch) return;
+      if (this.#foreign.has(known)) this.#displace(known, proven);
+    }
+    const copy = detach(proven);
     this.#known.set(object, copy);
-    this.#save(object, copy);
+    if (this.#files.save(fileOf(object), copy, () => this.get(object))) this.#onDisk.set(object, copy);
   }
 
-  /** Saves the heads that the disk has refused so far, until it refuses one again. */
+  /** Returns a proof that is not the highest, and that the shard has yet to judge. */
+  unjudged(object: string): Proven | undefined {
+    return this.#unjudged.get(object)?.[0];
+  }
+
+  /** Notes that the shard has found such a proof's head in its chain. */
+  vouch(proven: Proven): void {
+    this.#dropUnjudged(proven.statement.object, (other) => other === proven);
+  }
+
+  /** Says whether a proof of this head is still kept. */
+  has({ statement: { object, head } }: Proven): boolean {
+    return [this.get(object), ...(this.#unjudged.get(object) ?? [])].some((kept) => kept && sameHead(kept.statement.head, head));
+  }
+
+  /** Says whether the ID made the highest proven head of any object. It reads every file. */
+  knows(id: Bytes): boolean {
+    return [...this.#known.values(), ...this.#files.loadAll(id)].some(({ statement }) => statement.kind === "receipt" && equal(statement.id, id));
+  }
+
+  /** Returns the latest proof of each shard, for a node that waits for an admin's word. It reads every file. */
+  latestProofs(): Proof[] {
+    const latest = new Map<number, Proven>();
+    for (const proven of [...this.#known.values(), ...[...this.#unjudged.values()].flat(), ...this.#closures.values(), ...this.#files.loadAll()]) {
+      if (isLater(proven, latest.get(proven.statement.shard))) latest.set(proven.statement.shard, proven);
+    }
+    return [...latest.values()].map(({ proof }) => proof);
+  }
+
+  /** Saves the proofs that the disk has refused so far. */
   flush(): void {
-    clearTimeout(this.#retry);
-    this.#retry = undefined;
-    for (const object of [...this.#unsaved]) {
-      const proven = this.get(object);
-      this.#unsaved.delete(object); // One that fails again goes to the back, so that it can't hold up the others.
-      if (proven && !this.#save(object, proven)) return;
-    }
+    this.#files.flush();
   }
 
-  /** Tries a last time. */
   close(): void {
-    this.flush();
-    clearTimeout(this.#retry);
+    this.#files.close();
   }
 
-  acknowledgeLoss(object: string): void {
-    if (!this.losses.has(object)) throw new Error(`no call has reported a loss of ${JSON.stringify(object)}`);
-    const stays = remove(this.#path(object)) ? undefined : this.#load(object);
-    if (stays) this.#givenUp.set(object, stays);
-    this.#known.delete(object);
-    this.#unsaved.delete(object);
-    this.losses.delete(object);
+  /** Forgets the object's proofs from before its loss, and returns whether one was waiting for that. */
+  acknowledgeLoss(object: string): boolean {
+    const loss = this.losses.get(object);
+    if (!loss) return false;
+    const isVoid = (proven: Proven | undefined): boolean => !proven || proven.statement.epoch < loss.epoch;
+    if (isVoid(this.#files.load(fileOf(object)))) this.#files.remove(fileOf(object));
+    if (isVoid(this.#known.get(object))) this.#known.delete(object);
+    this.#dropUnjudged(object, isVoid);
+    return this.losses.delete(object);
   }
 
-  #save(object: string, { proof }: Proven): boolean {
-    const temporary = join(this.#directory, `${randomUUID()}.tmp`);
-    try {
-      mkdirSync(this.#directory, { recursive: true, mode: 0o700 });
-      writeFileSync(temporary, toBinary(ProofSchema, proof), { mode: 0o600 });
-      renameSync(temporary, this.#path(object));
-      this.#unsaved.delete(object);
-      return true;
-    } catch {
-      // The head is still in memory, and a full or read-only disk must not hide a proven verdict.
-      remove(temporary);
-      this.#unsaved.add(object);
-      this.#retry ??= setTimeout(() => {
-        this.flush();
-      }, retryAfterMs).unref();
-      return false;
-    }
+  /** Keeps a proof that gives way to another, unless that has its head or links to it. */
+  #displace(proven: Proven | undefined, { statement: by }: Proven): void {
+    if (!proven || sameHead(proven.statement.head, by.head) || (by.kind === "receipt" && equal(by.previous, proven.statement.head.hash))) return;
+    this.#unjudged.set(by.object, [...(this.#unjudged.get(by.object) ?? []), proven]);
   }
 
-  #load(object: string): Proven | undefined {
-    try {
-      const proven = this.#trust.verify(fromBinary(ProofSchema, readFileSync(this.#path(object))), { saved: true });
-      return proven.statement.object === object ? proven : undefined;
-    } catch {
-      return undefined; // A missing or torn file is a lost head, which makes no verdict wrong.
-    }
+  #dropUnjudged(object: string, drops: (proven: Proven) => boolean): void {
+    const rest = this.#unjudged.get(object)?.filter((proven) => !drops(proven)) ?? [];
+    if (rest.length > 0) this.#unjudged.set(object, rest);
+    else this.#unjudged.delete(object);
   }
 
-  #path(object: string): string {
-    return join(this.#directory, hex(sha256(object)));
+  #noteClosure(proven: Proven): void {
+    const { shard } = proven.statement;
+    const name = `closure-${shard}`;
+    if (!isLater(proven, this.#closures.get(shard)) || !isLater(proven, this.#files.load(name))) return;
+    this.#closures.set(shard, detach(proven));
+    this.#files.save(name, proven, () => this.#closures.get(shard));
   }
 }
 
-/** Returns whether the file is gone. */
-function remove(path: string): boolean {
-  try {
-    rmSync(path, { force: true });
-    return true;
-  } catch {
-    return false;
-  }
+function fileOf(object: string): string {
+  return hex(sha256(object));
 }
 
 /** Once a retention has dropped a version, only a later epoch's proof of it shows that it came through the loss. */
 function isNewer({ statement: { head, epoch } }: Proven, known: Proven | undefined): boolean {
   if (known && sameHead(head, known.statement.head)) return epoch > known.statement.epoch;
   return head.version > (known?.statement.head.version ?? 0n);
+}
+
+/** Compares the positions of two statements of one shard. */
+function isLater({ statement: { epoch, index } }: Proven, other: Proven | undefined): boolean {
+  return !other || epoch > other.statement.epoch || (epoch === other.statement.epoch && index > other.statement.index);
 }

@@ -56,6 +56,11 @@ export class Intents {
     return intent;
   }
 
+  async isDamaged(subject: Subject): Promise<boolean> {
+    const file = await readIfThere(this.#path(subject));
+    return file !== undefined && !isSound(file);
+  }
+
   async drop(subject: Subject): Promise<void> {
     await rm(this.#path(subject), { force: true });
   }
@@ -94,7 +99,7 @@ export class Intents {
 async function read(path: string): Promise<Intent | undefined> {
   const file = await readIfThere(path);
   if (!file) return undefined;
-  if (!isSound(file)) throw new Error(`the intent ${path} is damaged: remove it, and commit again with the same ID`);
+  if (!isSound(file)) throw new Error(`the intent ${path} is damaged: resolve its ID, or remove it and commit again with the same ID`);
   return { object: objectIn(file), transaction: fromBinary(TransactionSchema, file.subarray(34 + file.readUInt16BE(32))) };
 }
 

@@ -1,7 +1,7 @@
 // Sends a request to one node after another, until one has an answer.
 import { Connection, type ConnectionError, type RequestInit } from "./connection.js";
 import { StatusError } from "./errors.js";
-import { type Hello, type NodeList, type Reply, Reply_Status as Status } from "./gen/client_pb.js";
+import { type Hello, type NodeList, type Proof, type Reply, Reply_Status as Status } from "./gen/client_pb.js";
 import { FIRST_PATIENCE_MS, MOST_PATIENCE_MS, Patience } from "./patience.js";
 import { type Profile, parseAddress, reread } from "./profile.js";
 import { AuthorityClock, type Deadline } from "./time.js";
@@ -15,6 +15,7 @@ export function statusError({ status, detail }: Reply): StatusError {
 export class Nodes {
   readonly clock = new AuthorityClock();
   readonly #patience = new Patience();
+  readonly #latestProofs: () => Proof[];
   #profile: Profile;
   #addresses: readonly string[];
   #edition = 0n;
@@ -22,7 +23,9 @@ export class Nodes {
   #views = new Views();
   #closed = false;
 
-  constructor(profile: Profile) {
+  /** `latestProofs` is for a node that waits for an admin's word, since a proof from beyond its disks shows a rollback. */
+  constructor(profile: Profile, latestProofs: () => Proof[]) {
+    this.#latestProofs = latestProofs;
     this.#profile = profile;
     this.#addresses = profile.addresses;
   }
@@ -76,12 +79,13 @@ export class Nodes {
       this.#learn(hello.nodes, address);
     };
     const newest = reread(this.#profile).then((profile) => (this.#profile = profile));
-    this.#connection = new Connection(address, newest, this.#patience, onHello, (reply) => {
+    const connection = new Connection(address, newest, this.#patience, onHello, (reply) => {
+      if (reply.wantsProofs) for (const value of this.#latestProofs()) connection.tell({ call: { case: "showProof", value } });
       this.clock.observe(reply.keys?.timeMs, reply.earliestMs);
       this.#learn(reply.nodes, address);
       views.hear(reply, this.clock.isLossFloor(reply.earliestMs));
     });
-    return this.#connection;
+    return (this.#connection = connection);
   }
 
   #learn(nodes: NodeList | undefined, from: string): void {

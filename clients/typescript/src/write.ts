@@ -53,7 +53,7 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
     const answer = await send(calls, intents, transaction, resealable);
     // Not the transaction's digest: a stored intent may be for other contents than the caller's.
     const ours = { digest: digestOf(answer.proof.salt, contents), change: EMPTY };
-    if (answer.statement.kind !== "refusal" || !concerns(answer.statement, ours)) return settle(calls, intents, answer, ours);
+    if (answer.statement.kind !== "refusal" || !concerns(answer.statement, ours)) return settle(calls, intents, answer, ours, transaction);
     const { statement, reply } = answer;
     check(statement.attempt >= transaction.attempt, "the refusal is of an earlier attempt");
     // The ID was first used without an expected version, and another attempt could not honour this one.
@@ -85,10 +85,13 @@ async function send(calls: Calls, intents: Intents, transaction: Transaction, co
 }
 
 export async function resolve(calls: Calls, intents: Intents, id: Bytes, creation: boolean): Promise<ProvenVerdict> {
-  const intent = await intents.find({ object: calls.object, id });
+  const subject = { object: calls.object, id };
+  // A damaged intent counts as lost, so the verdict is that of whichever contents used the ID.
+  const damaged = await intents.isDamaged(subject);
+  const intent = damaged ? undefined : await intents.find(subject);
   // A closure on a misspelt object would pass for the verdict of a change that may have committed.
-  const unheardOf = !creation && !intent && !calls.cluster.heads.get(calls.object);
-  if (unheardOf && (await intents.knows(id)) && (await calls.read()).statement.head.version === 0n) {
+  const unheardOf = !creation && !intent && !damaged && !calls.cluster.heads.get(calls.object);
+  if (unheardOf && ((await intents.knows(id)) || calls.cluster.heads.knows(id)) && (await calls.read()).statement.head.version === 0n) {
     const decided = await calls.lookup(id); // Then there is nothing left to close.
     if (decided) return settle(calls, intents, decided, undefined);
     throw new Error(`${JSON.stringify(calls.object)} has no version, and this ID was used on another object: see pending(), or resolve it as a creation`);
@@ -96,10 +99,12 @@ export async function resolve(calls: Calls, intents: Intents, id: Bytes, creatio
   return settle(calls, intents, await calls.resolve(id), intent?.transaction);
 }
 
-async function settle(calls: Calls, intents: Intents, answer: Answer, ours: Digests | undefined): Promise<ProvenVerdict> {
+/** A refusal of the `stored` contents leaves their intent, since another attempt can still commit them. */
+async function settle(calls: Calls, intents: Intents, answer: Answer, ours: Digests | undefined, stored?: Digests): Promise<ProvenVerdict> {
   const verdict = judge(answer, ours);
   check(verdict, "a refusal is no verdict");
   await calls.renewProof(answer);
+  if (answer.statement.kind === "refusal" && stored && concerns(answer.statement, stored)) return verdict;
   // An intent that stays only asks for the same verdict again, so an error here must not hide this one.
   await intents.drop(answer.statement).catch(() => undefined);
   return verdict;

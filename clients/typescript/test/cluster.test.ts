@@ -304,6 +304,17 @@ test("a stored intent is judged against the caller's contents, and a resolve aga
   assert.deepEqual(await client.pending(), []);
 });
 
+test("an ID stays pending if a call with other contents has only had its stored request refused", async (t) => {
+  const [relay, state, object] = [await Relay.start(t, cluster), newPath(), "app/still-open"];
+  const id = await interrupt(await openClient(t, relay.profile, state), object, relay.holdCommits());
+  await cluster.run(["commit", object, newFile("another writer's")]);
+  const client = await openClient(t, cluster.profile, state);
+  await proven(client.commit(object, TWO, { id }), "reused");
+  assert.deepEqual(await client.pending(), [{ object, id }]);
+  await proven(client.commit(object, ONE, { id }), "committed", ONE);
+  assert.deepEqual(await client.pending(), []);
+});
+
 test("an ID with a refusal never commits past an expected version", async (t) => {
   const relay = await Relay.start(t, cluster);
   const object = "app/refused";
@@ -342,6 +353,8 @@ test("a damaged intent is named, and nothing is sent in its place", async (t) =>
   const client = await openClient(t, cluster.profile, state);
   assert.ok(expectOutcome(await client.commit("app/damaged", ONE, { id }), "unknown").cause.includes(`${file} is damaged`));
   assert.deepEqual(await client.get("app/damaged"), { status: "absent" });
+  await proven(client.resolve("app/damaged", id), "closed");
+  assert.deepEqual(await client.pending(), []);
 });
 
 test("a denied prefix", async (t) => {
@@ -496,8 +509,55 @@ test("an accepted loss fails each call until it is acknowledged", async (t) => {
   await assert.rejects((await openClient(t, relay.profile, state)).get(object), loss);
   assert.match(expectOutcome(await client.resolve(object, id), "unknown").cause, /accepted the loss/);
   await client.acknowledgeLoss(object);
+  await client.acknowledgeLoss(object); // Another call that got the error does the same.
   await expectHead(client, object, 1n, ONE);
 });
+
+test("a program is told of its lost version though another process has stored a later epoch's head", async (t) => {
+  const [relay, state, object, trust] = [await Relay.start(t, cluster), newPath(), "app/shared-loss", new Trust(cluster.table.ca)];
+  const client = await openClient(t, relay.profile, state);
+  const { receipt } = await proven(client.commit(object, ONE), "committed");
+  const others = (): Heads => new Heads(join(state, hex(trust.cluster), "heads"), trust);
+  rmSync(join(state, hex(trust.cluster), "heads"), { recursive: true }); // An acknowledgement removes the head's file.
+  others().note(trust.verify(signedState(cluster, object, 3, 1)), undefined);
+  relay.onRequest = (request) => (request.seen = undefined); // That head is made up, so the shard must not judge it.
+  relay.onReply = (reply, { call }) => {
+    if (call.case === "evidence") Object.assign(reply, signedLoss(cluster, object, receipt.hash, 1));
+    else Object.assign(reply, { status: Status.INVALID, detail: "served", proofs: [] });
+  };
+  for (let call = 0; call < 2; call++) await assert.rejects(client.get(object), { name: "LossError", seenVersion: 1n });
+  await client.acknowledgeLoss(object);
+  await assert.rejects(client.get(object), /served/);
+  assert.equal(others().get(object)?.statement.head.version, 3n);
+});
+
+for (const outcome of ["committed", "closed"] as const) {
+  test(`a restarted client's proof of a ${outcome} ID keeps a cluster that was rolled back from resuming`, async (t) => {
+    const rolled = new Cluster();
+    t.after(() => rolled.stop());
+    const [state, snapshot] = [newPath(), newPath()];
+    await rolled.start("--nodes", "1", "--anchors", "1");
+    await rolled.stop();
+    cpSync(rolled.directory, snapshot, { recursive: true });
+    await rolled.start();
+    const writer = await openClient(t, rolled.profile, state);
+    expectOutcome(await writer.commit("app/rolled", ONE, { expect: outcome === "closed" ? 7n : 0n }), outcome);
+    writer.close();
+    await rolled.stop();
+    rmSync(rolled.directory, { recursive: true });
+    cpSync(snapshot, rolled.directory, { recursive: true });
+    rolled.claimMove();
+    await rolled.launch();
+
+    const resumeSays = async (text: string): Promise<boolean> => (await rolled.run(["resume", "--moved", "--json"], 1)).includes(text);
+    while (!(await resumeSays('"confirm"')));
+    const client = await openClient(t, rolled.profile, state);
+    for (let tries = 0; !(await resumeSays("the client app has proof")); tries++) {
+      assert.ok(tries < 100, "resume has not seen the client's proof");
+      await assert.rejects(client.get("app/another", { timeoutMs: 200 }));
+    }
+  });
+}
 
 test("a receipt that a loss has overtaken is asked for again", async (t) => {
   const relay = await Relay.start(t, cluster);

@@ -66,7 +66,8 @@ export class Cluster {
     return newFile(stringify({ ...this.table, ...changes }));
   }
 
-  async start(...flags: string[]): Promise<void> {
+  /** Starts the processes, and does not wait for them to serve. */
+  async launch(...flags: string[]): Promise<void> {
     const up = spawn(command, ["up", "--dir", this.directory, ...flags], {
       stdio: ["ignore", "ignore", "inherit"],
       env: { ...process.env, LEDGERLOCK_MEMORY_DIR: this.#memory },
@@ -77,6 +78,10 @@ export class Cluster {
       assert.equal(up.exitCode, null, "ledgerlock up has ended");
       await sleep(20);
     }
+  }
+
+  async start(...flags: string[]): Promise<void> {
+    await this.launch(...flags);
     while (this.#moved) {
       const { confirm } = JSON.parse((await this.run(["resume", "--moved", "--json"], 1)).toString()) as { confirm?: string };
       if (!confirm) continue;
