@@ -173,6 +173,9 @@ func (k *call) judged(reply *pb.Reply, evidence *pb.Proof) error {
 // after all, or its loss has been acknowledged, perhaps by another process.
 func (k *call) submitEvidence(ctx context.Context) error {
 	evidence := k.known.heads.Evidence()
+	if k.unjudged != nil {
+		evidence = k.unjudged.Evidence()
+	}
 	var err error
 	switch proven, _ := k.known.heads.Get(); {
 	case evidence == nil && proven != k.seen:
@@ -186,6 +189,9 @@ func (k *call) submitEvidence(ctx context.Context) error {
 		if reply, err = k.askAbout(ctx, &pb.Request{Call: &pb.Request_Evidence{Evidence: evidence}}); err == nil {
 			err = k.judged(reply, evidence)
 		}
+	}
+	if err == nil && k.unjudged != nil {
+		k.unjudged.Drop()
 	}
 	if loss, ok := errors.AsType[*LossError](err); ok && !loss.AnyObject && k.isAcknowledged(ctx, loss) {
 		return nil
@@ -213,7 +219,7 @@ func (k *call) checkDisplaced(ctx context.Context) error {
 		}
 		if reply.Status == pb.Reply_DIVERGED {
 			k.known.heads.Reinstate(head)
-			k.seen = head
+			k.seen, k.unjudged = head, nil
 			return errDiverged
 		}
 		if err := k.refusal(reply); err != nil {
@@ -225,9 +231,11 @@ func (k *call) checkDisplaced(ctx context.Context) error {
 }
 
 // isAcknowledged looks whether another process has acknowledged a loss in the state directory.
-// A program is told of it once all the same, since it may have acted on the lost versions.
+// A program is told of it once all the same, since it may have acted on the lost versions. So is each call that it began before then.
 func (k *call) isAcknowledged(ctx context.Context, loss *LossError) bool {
-	if k.state.Reread(ctx) != nil || !k.state.IsCommand() && k.known.noteLoss(loss.Lost) {
+	err := k.state.Reread(ctx)
+	k.known.noteLoss(loss.Lost)
+	if k.known.heads.DropUnjudged(loss.Lost); err != nil || !k.state.IsCommand() && k.reported != loss.Lost {
 		return false
 	}
 	proven, _ := k.known.heads.Get()

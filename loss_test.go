@@ -212,3 +212,77 @@ func TestASessionWithNothingToReportStillNoticesALoss(t *testing.T) {
 		s.is(err, ErrFenced)
 	})
 }
+
+func TestAProgramIsToldOfItsLostVersionWhateverAnotherProcessHasStoredSince(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		for versions := range 4 {
+			play(t, func(s *stage) {
+				disk := s.provenWithoutCertificate()
+				program := s.clientOn(disk)
+				s.is(program.state.Ready(s.ctx), nil)
+				lost, _ := program.state.Heads(object).Get()
+				s.wipe()
+				for range versions {
+					s.put(s.client(), "another")
+				}
+				s.script = func(_ string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+					isEvidence := request.GetEvidence() != nil
+					if isEvidence {
+						request.Call = &pb.Request_Read{Read: &pb.Read{Nonce: newNonce()}}
+					}
+					reply := decide()
+					if len(reply.Proofs) == 0 {
+						return reply
+					}
+					return s.restate(reply, 0, func(state *proof.Statement) {
+						if state.Epoch = 1; isEvidence {
+							state.Kind, state.Digest, state.Head = proof.Loss, lost.Hash, Head{}
+						}
+					})
+				}
+				if wiped {
+					disk.Delete("intents.log")
+				}
+				command := s.commandOn(disk)
+				if _, err := command.Head(s.ctx, object); !wiped {
+					loss, _ := errors.AsType[*LossError](err)
+					s.is(command.AcknowledgeLoss(s.ctx, loss), nil)
+				}
+				must.Get(command.Head(s.ctx, object))
+				s.is(errors.Join(command.Close(), program.state.Reread(s.ctx)), nil)
+
+				_, err := program.Head(s.ctx, object)
+				if s.is(err, ErrLost); wiped {
+					loss, _ := errors.AsType[*LossError](err)
+					s.is(program.AcknowledgeLoss(s.ctx, loss), nil)
+				}
+				s.equal("the head", must.Get(program.Head(s.ctx, object)).Version, versions)
+				s.equal("the head for a program that starts now", must.Get(s.clientOn(disk).Head(s.ctx, object)).Version, versions)
+			})
+		}
+	}
+}
+
+func TestNoCallIsServedAHistoryThatAnotherProcessHasStoredAProofAgainst(t *testing.T) {
+	for name, call := range map[string]func(*stage, *Client) error{
+		"Head": func(s *stage, c *Client) error { _, err := c.Head(s.ctx, object); return err },
+		"Lookup": func(s *stage, c *Client) error {
+			_, err := c.Lookup(s.ctx, object, must.Get(c.NewID(s.ctx)))
+			return err
+		},
+		"Put": func(s *stage, c *Client) error { v, _ := c.Put(s.ctx, object, nil); return v.Cause },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				disk := s.NewDisk("state")
+				idle, command := s.clientOn(disk), s.commandOn(disk)
+				must.Get(idle.Head(s.ctx, object))
+				s.sleep(time.Second)
+				s.put(command, "confirmed")
+				s.is(command.Close(), nil)
+				s.wipe()
+				s.is(call(s, idle), ErrRolledBack)
+			})
+		})
+	}
+}

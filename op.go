@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/turn"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -28,6 +29,7 @@ const (
 //   - A request is durable in the intent store before it is sent, and stays there until the ID is settled.
 //   - Once one may have been sent, there is no error, only Unknown, until a proof says more.
 //   - The ID never changes. A new attempt is made only with proof that the last can never commit.
+//   - Once this client has opened the object, a write that began earlier sends nothing new (intent/opens.go).
 //
 // It is a state machine that does no I/O. Each step returns an action, which names the step that gets its result.
 // The driver (op_driver.go) carries the actions out, for a blocking call and a Pipeline alike.
@@ -74,6 +76,7 @@ type op struct {
 	mine    contents      // These are what that answer is compared with.
 	cause   error         // This is why the application has given the change up.
 
+	underWay    intent.Write
 	provisional provisional
 	reuse       reuse
 
@@ -112,6 +115,7 @@ type verb byte
 
 const (
 	doLoad    verb = iota + 1 // Load the ID's unsettled request.
+	doRefresh                 // Take in what other processes have stored.
 	doSave                    // Make the request that is being sent durable.
 	doSend                    // Send it, until a node answers.
 	doSettle                  // Drop the ID's request from the store.
@@ -130,12 +134,19 @@ type result struct {
 	err   error
 }
 
+// enter makes a write known to later Opens, before its first wait. One of a session needs none of that, since it never takes another fence.
+func (w *op) enter(ctx context.Context) {
+	if w.err == nil && w.session == nil && w.kind != kindRead && w.kind != kindSubmit {
+		w.underWay = w.known.heads.BeginWrite(ctx)
+	}
+}
+
 func (w *op) start() action {
 	switch {
 	case w.err != nil:
 		return w.fail(w.err)
 	case w.kind == kindRead:
-		return w.startRead()
+		return action{do: doRefresh, then: (*op).startRead}
 	case w.named && w.kind != kindPrepare:
 		return action{do: doLoad, then: (*op).resume}
 	}
@@ -204,6 +215,8 @@ func (w *op) admitted(r result) action {
 
 func (w *op) computed(r result) action {
 	switch {
+	case w.last != nil && w.last.IsVerdict():
+		return w.conclude()
 	case w.cause != nil && w.sent != nil:
 		return w.giveUp()
 	case r.err != nil:
@@ -293,6 +306,10 @@ func (w *op) chooseTurnForAttempt(size int) {
 }
 
 func (w *op) durable(r result) action {
+	if errors.Is(r.err, intent.ErrOvertaken) {
+		w.sent, w.cause = w.sending, fmt.Errorf("%w: %w", ErrFenced, intent.ErrOvertaken)
+		return w.giveUp()
+	}
 	if r.err != nil {
 		return w.fail(r.err)
 	}
@@ -360,7 +377,9 @@ func (w *op) giveUp() action {
 }
 
 func (w *op) closeID(ctx context.Context) (err error) {
-	w.last, err = w.resolve(ctx, w.id)
+	if w.last, err = w.resolve(ctx, w.id); err == nil {
+		w.mine = w.identify(w.last.secret)
+	}
 	return err
 }
 

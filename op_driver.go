@@ -24,13 +24,14 @@ type driver struct {
 	// shared is set if the owner looks after other writes too, so that whatever waits needs a goroutine.
 	shared bool
 
-	action  action
-	started bool // The action is under way, as one of these:
-	saving  *intent.Saving
-	link    *link.Call
-	held    *link.Holdback
-	until   time.Duration
-	task    *task
+	action     action
+	started    bool // The action is under way, as one of these:
+	saving     *intent.Saving
+	refreshing *intent.Reading
+	link       *link.Call
+	held       *link.Holdback
+	until      time.Duration
+	task       *task
 }
 
 // task is a function that has the write to itself until done is set.
@@ -46,6 +47,7 @@ func (w *op) run(ctx context.Context) (Verdict, error) {
 }
 
 func (w *op) finish(ctx context.Context) (Verdict, error) {
+	w.enter(ctx)
 	signal := w.rt.NewSignal()
 	d := &driver{op: w, ctx: ctx, wake: signal, action: w.start()}
 	for wait, ended := d.advance(); !ended; wait, ended = d.advance() {
@@ -91,6 +93,14 @@ func (d *driver) perform() (result, time.Duration) {
 	switch d.action.do {
 	case doLoad:
 		return d.load()
+	case doRefresh:
+		if !d.started {
+			d.refreshing = d.state.StartRefresh(d.wake)
+		}
+		if ended, err := d.refreshing.Poll(d.ctx); ended {
+			return result{err: err}, 0
+		}
+		return result{}, host.Forever
 	case doSave:
 		return d.save()
 	case doSettle:
@@ -167,15 +177,19 @@ func (d *driver) save() (result, time.Duration) {
 		}
 		return result{}, host.Forever
 	}
-	if err := d.ctx.Err(); err != nil {
-		return result{err: err}, 0
+	if d.ctx.Err() != nil {
+		return result{err: context.Cause(d.ctx)}, 0
 	}
 	d.fitTurn(d.ctx)
 	d.link = d.pool.NewCall(d.ctx, d.complete(&pb.Request{WouldReseal: d.wouldReseal()}), d.sending.transaction(), d.wake)
 	if !d.usesDirectory() {
 		return d.block(func() result {
 			err := d.intents.Save(d.ctx, d.object, d.id, slices.Clone(d.sending.saved))
-			if err != nil && d.ctx.Err() != nil {
+			maybeSaved := err == nil || d.ctx.Err() != nil
+			if err == nil {
+				err = d.underWay.Check(d.ctx)
+			}
+			if err != nil && maybeSaved {
 				err = fmt.Errorf("%w: %w", intent.ErrMayBeSaved, err)
 			}
 			return d.saveResult(err)
@@ -183,7 +197,7 @@ func (d *driver) save() (result, time.Duration) {
 	}
 	var err error
 	d.bufferHeld = true
-	if d.saving, err = d.state.StartSave(d.object, d.id, d.sending.saved, d.wake, d.link); err != nil {
+	if d.saving, err = d.state.StartSaveFor(d.underWay, d.object, d.id, d.sending.saved, d.wake, d.link); err != nil {
 		return d.saveResult(err), 0
 	}
 	return result{}, link.MaxOwnerSleep
@@ -262,6 +276,7 @@ func getOp() *op { return opPool.Get().(*op) }
 
 // release ends the use of a write, and of the requests that it has built.
 func (w *op) release() {
+	w.underWay.End()
 	buffer := w.buffer
 	if w.bufferHeld || cap(buffer) > maxKeptBuffer {
 		buffer = nil

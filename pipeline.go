@@ -67,7 +67,7 @@ func (p *Pipeline) Commit(ctx context.Context, object string, expected Head, con
 // SessionCommit starts a [Session.Commit]. The session may be any client's.
 func (p *Pipeline) SessionCommit(ctx context.Context, s *Session, expected Head, contents []byte, done func(Verdict, error), opts ...WriteOption) error {
 	e := newEntry(done)
-	e.write.expect(kindSession, expected).beginIn(s, contents, opts)
+	e.write.expect(kindSession, expected).beginIn(ctx, s, contents, opts)
 	return p.loop.start(ctx, e)
 }
 
@@ -162,7 +162,9 @@ func (l *loop) start(ctx context.Context, e *entry) error {
 		return e.write.err
 	}
 	e.loop, e.size = l, len(e.write.plain)
+	e.write.enter(ctx)
 	if err := l.reserve(ctx, e.size); err != nil {
+		e.write.underWay.End()
 		return err
 	}
 	e.driver = driver{op: e.write, ctx: ctx, wake: e, shared: true, action: e.write.start()}

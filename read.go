@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/listing"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -63,7 +64,7 @@ func (c *Client) GetSince(ctx context.Context, object string, head Head, content
 }
 
 // These are the steps of a Head or a Get. They run on the state machine of a write (op.go), under the same driver,
-// so a blocking call and a Pipeline share them. A read has no ID and saves nothing, and so it has one action:
+// so a blocking call and a Pipeline share them. A read has no ID and saves nothing. Once the state directory is read, it takes these:
 //
 //	startRead, readAnswered, concludeRead
 
@@ -91,7 +92,7 @@ var readings = sync.Pool{New: func() any { return new(reading) }}
 func (c *Client) newRead(ctx context.Context, object string) *op {
 	w, r := getOp(), readings.Get().(*reading)
 	w.kind, w.reading = kindRead, r
-	w.call, w.err = c.begin(ctx, object)
+	w.call, w.err = c.beginAfter(ctx, object, (*intent.Directory).Ready)
 	w.Client = c
 	return w
 }
@@ -104,7 +105,10 @@ func (c *Client) newGet(ctx context.Context, object string, version Version) *op
 	return w
 }
 
-func (w *op) startRead() action {
+func (w *op) startRead(refreshed result) action {
+	if refreshed.err != nil {
+		return w.endRead(refreshed)
+	}
 	r := w.reading
 	rand.Read(r.nonce[:])
 	r.read.Nonce, r.call.Read, r.request.Call = r.nonce[:], &r.read, &r.call

@@ -217,7 +217,6 @@ func (w *op) rewrap(t *pb.Transaction) action {
 		key, ok = seal.ObjectKey(w.oldKey), true
 	}
 	if !ok || w.view.keys.Rewrap(t, w.object, key) != nil {
-		w.mine = w.identify(w.view.keys.Secret)
 		return w.giveUp()
 	}
 	return w.replace(newRequest(nil, w.cluster, w.object, t))

@@ -31,22 +31,36 @@ type Session struct {
 }
 
 // Open fences every earlier writer of the object, so that its history is final up to the session's Head.
-// Then it resolves the intents that it finds. See Settled and MissedSince for what the application may not know.
+// A write that is still running, in any process with this state directory, closes its ID unless it has committed.
+// Open also resolves the intents that it finds. See Settled and MissedSince for what the application may not know.
 // After an error the fence may have moved all the same, and opening again is safe.
 func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	k, err := c.beginWrite(ctx, object)
 	if err != nil {
 		return nil, err
 	}
+	if err := k.known.heads.MarkOpened(ctx); err != nil {
+		return nil, err
+	}
 	state, err := k.takeFence(ctx)
+	if err == nil { // More writes may have begun while the fence was on its way.
+		err = k.known.heads.MarkOpened(ctx)
+	}
+	var settled []Verdict
+	if err == nil {
+		settled, err = k.settleAll(ctx)
+	}
+	// One of those may even have passed the fence before it was stopped.
+	if err == nil && slices.ContainsFunc(settled, func(v Verdict) bool { return v.Receipt.Head().Version > state.Head.Version }) {
+		state, err = k.takeFence(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{client: c, object: object, known: k.known, writer: state.Fence, head: state.Head}
-	if s.settled, err = k.settleAll(ctx); err != nil {
-		return nil, err
+	for _, v := range settled { // No intent is dropped until all can be reported.
+		k.intents.Settle(object, v.ID)
 	}
-	return s, nil
+	return &Session{client: c, object: object, known: k.known, writer: state.Fence, head: state.Head, settled: settled}, nil
 }
 
 // takeFence returns the state that names a new writer generation as the fence.
@@ -79,7 +93,7 @@ func (k *call) takeFence(ctx context.Context) (*fact, error) {
 // maxResolving is how many of an object's intents Open resolves at once.
 const maxResolving = 1024
 
-// settleAll resolves the object's intents, side by side. It drops none until it can report them all.
+// settleAll resolves the object's intents, side by side.
 func (k *call) settleAll(ctx context.Context) ([]Verdict, error) {
 	ids, err := k.intents.Unsettled(ctx, k.object)
 	if err != nil {
@@ -102,9 +116,6 @@ func (k *call) settleAll(ctx context.Context) ([]Verdict, error) {
 	}
 	if group.Wait(); failure.Load() != nil {
 		return nil, *failure.Load()
-	}
-	for _, v := range verdicts {
-		k.intents.Settle(k.object, v.ID)
 	}
 	return verdicts, nil
 }
@@ -140,7 +151,7 @@ func (s *Session) Settled() []Verdict { return slices.Clone(s.settled) }
 // Once the session has proof that it was fenced, it sends nothing new, and returns ErrFenced.
 func (s *Session) Commit(ctx context.Context, expected Head, contents []byte, opts ...WriteOption) (Verdict, error) {
 	w := getOp()
-	w.beginIn(s, contents, opts)
+	w.beginIn(ctx, s, contents, opts)
 	return w.expect(kindSession, expected).run(ctx)
 }
 
@@ -148,15 +159,17 @@ func (s *Session) Commit(ctx context.Context, expected Head, contents []byte, op
 // A request that waits through two rotations is closed, as key retired.
 func (s *Session) Prepare(ctx context.Context, expected Head, contents []byte, opts ...WriteOption) (*Request, error) {
 	w := new(op)
-	w.beginIn(s, contents, opts)
+	w.beginIn(ctx, s, contents, opts)
 	_, err := w.expect(kindPrepare, expected).finish(ctx)
 	return w.prepared, err
 }
 
 // beginIn is begin for a write of a session, which has checked its object and has it at hand.
-func (w *op) beginIn(s *Session, contents []byte, opts []WriteOption) {
+func (w *op) beginIn(ctx context.Context, s *Session, contents []byte, opts []WriteOption) {
 	w.call, w.session = s.client.callOn(s.object, s.known), s
-	w.err = w.configure(contents, opts)
+	if w.err = w.configure(contents, opts); w.err == nil {
+		w.err = w.state.Refresh(ctx)
+	}
 }
 
 // err is nil until the session has proof that it was fenced.

@@ -157,11 +157,18 @@ func (w *op) findContents(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if w.expected = p.head; p.head.Version == 0 || p.receipts[0].Deletes() {
-		if w.cause = fmt.Errorf("%w: %q has no contents at version %d", ErrNotFound, w.object, p.head.Version); w.sent == nil {
-			w.giveUpTurn(ctx)
+	if w.expected = p.head; p.head.Version > 0 && !p.receipts[0].Deletes() {
+		return nil
+	}
+	if w.sent == nil {
+		w.giveUpTurn(ctx)
+	}
+	if w.sent == nil && w.named { // Another call with this ID may have made the deletion since the first look-up.
+		if err := w.lookUpID(ctx); err != nil || w.last != nil {
+			return err
 		}
 	}
+	w.cause = fmt.Errorf("%w: %q has no contents at version %d", ErrNotFound, w.object, p.head.Version)
 	return w.cause
 }
 

@@ -398,3 +398,17 @@ func TestErrIsNilOnlyForACommit(t *testing.T) {
 		s.is(Verdict{}.Err(), ErrUnknown)
 	})
 }
+
+func TestADeletionThatAnotherRunOfItsIDHasJustMadeGetsThatReceipt(t *testing.T) {
+	play(t, func(s *stage) {
+		first, second := s.client("node-2"), s.client("node-1")
+		second.deletesOnce = true
+		s.put(first, "a")
+		id := WithID(must.Get(first.NewID(s.ctx)))
+		release := s.holdAt("node-1", func(r *pb.Request) bool { return r.GetRead() != nil })
+		repeat := s.background(func() (Verdict, error) { return second.Delete(s.ctx, object, id) })
+		receipt := s.expect(Committed)(first.Delete(s.ctx, object, id)).Receipt
+		release()
+		s.equal("the receipt", s.expect(Committed)(repeat()).Receipt, receipt)
+	})
+}

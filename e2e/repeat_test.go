@@ -210,7 +210,7 @@ func TestAnIDFileMakesACommandSafeToRepeatWithoutItsState(t *testing.T) {
 	d.state = t.TempDir()
 	d.cluster.each(d.cluster.Nodes(), d.cluster.Kill)
 	d.commit(unknown, "a", "--id-file", path, "--timeout", "300ms").says("ledgerlock commit a - --id-file " + path).verdict("unknown")
-	d.commit(failed, "a", "--id-file", path+".new", "--timeout", "300ms").says("nothing was sent")
+	d.commit(unknown, "a", "--id-file", path+".new", "--timeout", "300ms").says("nothing was sent")
 	d.cluster.each(d.cluster.Nodes(), d.cluster.restart)
 	d.put("a", "later")
 	d.commit(ok, "a", "--id-file", path).commits(id, 1).says("an earlier run's", "has moved since, to version 2")

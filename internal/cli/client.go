@@ -24,6 +24,7 @@ type ClientFlags struct {
 	JSON           bool
 	NoCompress     bool
 	DeletesOnce    bool                // The client never deletes what is not there.
+	ServesPrograms bool                // The client is told of a loss as a program is, even if another process has acknowledged it.
 	Piped          *ledgerlock.Profile // This is the profile, once it has been read from something other than a plain file.
 }
 
@@ -132,8 +133,9 @@ func (f *ClientFlags) newClient(profile *ledgerlock.Profile) (client *ledgerlock
 	client, err = ledgerlock.New(profile, ledgerlock.WithStateDir(f.State), func(s *setup.Client) {
 		s.DeletesOnce, s.Uncompressed = f.DeletesOnce, f.NoCompress
 		s.OnState = func(d *intent.Directory) {
-			directory = d
-			d.UseForCommand()
+			if directory = d; !f.ServesPrograms {
+				d.UseForCommand()
+			}
 		}
 	})
 	return client, directory, err

@@ -47,6 +47,7 @@ After 503, or no answer, send the same request again. That is always safe.`,
 			return err
 		}
 		cli.QueueOutput(cmd)
+		f.ServesPrograms = true
 		return f.WithClient(cmd, func(c *cli.Invocation) (err error) {
 			c.Timer.Stop()
 			if config.StateDir, err = c.StateDir(); err != nil {
@@ -62,7 +63,7 @@ After 503, or no answer, send the same request again. That is always safe.`,
 				text = fmt.Sprintf("listening on %s with the certificate in %s and the token in %s", l.URL, cli.Quote(l.CertFile), cli.Quote(l.TokenFile))
 			}
 			_ = f.Print(cmd, l, text) // A full log must not stop the gateway.
-			return l.Serve(c.Ctx, c.Client)
+			return l.Serve(c.Ctx, c.Client, c.Directory)
 		})
 	}
 	return cmd

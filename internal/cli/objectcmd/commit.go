@@ -83,8 +83,17 @@ func makeChange(c *cli.Invocation, ch change) error {
 	var cancel context.CancelFunc
 	c.Ctx, cancel = context.WithTimeoutCause(c.Ctx, c.Timeout, link.Timeoutf("timed out after %s", c.Timeout))
 	defer cancel()
+	// The change begins here, before it waits for an ID or for a look at the head.
+	if err := c.Directory.Refresh(c.Ctx); err != nil {
+		return concludeUnsent(c, ch, err)
+	}
+	begun := c.Directory.Heads(ch.object).BeginWrite(c.Ctx)
+	defer begun.End()
+	c.Ctx = begun.Within(c.Ctx)
 	id, err := c.LoadID(ch.IDFlags)
-	if err == nil && id == (ledgerlock.ID{}) {
+	if err != nil && isInDoubt(c, ch, err) {
+		return concludeUnsent(c, ch, err)
+	} else if err == nil && id == (ledgerlock.ID{}) {
 		err = refuseIfUnsettled(c, ch)
 	}
 	if err != nil {
@@ -92,12 +101,18 @@ func makeChange(c *cli.Invocation, ch change) error {
 	}
 	c.Directory.Hold()
 	v, err := send(c, ch)
-	if err != nil && !isInDoubt(c, ch, err) {
-		return fmt.Errorf("nothing was sent: %w", err)
-	} else if err != nil {
-		v = ledgerlock.Verdict{Object: ch.object, ID: id, Cause: err}
+	if err != nil {
+		return concludeUnsent(c, ch, err)
 	}
 	return concludeCommit(c, ch, v)
+}
+
+// concludeUnsent ends a run that has sent nothing.
+func concludeUnsent(c *cli.Invocation, ch change, err error) error {
+	if !isInDoubt(c, ch, err) {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	return concludeCommit(c, ch, ledgerlock.Verdict{Object: ch.object, ID: ch.ID, Cause: err})
 }
 
 // isInDoubt reports whether a run that has sent nothing ends as unknown all the same, since an earlier run may have used its ID.
@@ -131,6 +146,8 @@ func concludeCommit(c *cli.Invocation, ch change, v ledgerlock.Verdict) error {
 	}
 	exit := c.ConcludeWrite(v)
 	switch {
+	case v.ID == (ledgerlock.ID{}):
+		cli.Note(c.Cmd, "this run sent nothing. To keep trying%s:\n  %s", ch.sameContents(), suggestRepeat(c, ch, v.ID))
 	case v.Outcome == ledgerlock.Unknown:
 		advise(c.Cmd, v, "it may have committed, or may still. To keep trying%s:\n  %s\n"+
 			"To get its verdict, and close it if it has none:\n  %s", ch.sameContents(), suggestRepeat(c, ch, v.ID), suggestResolve(c.Cmd, v))

@@ -68,9 +68,12 @@ A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A soun
 			if err != nil {
 				return err
 			}
-			if !v.Matches(contents) {
-				return cli.CodeBadProof.Errorf("the verdict is sound, but it is not about these contents")
+			if err := checkContents(v, contents); err != nil {
+				return err
 			}
+		}
+		if v.Outcome == ledgerlock.Reused {
+			cli.Note(cmd, "%s", unsignedRejection)
 		}
 		if history.Object == "" {
 			return f.Conclude(cmd, v)
@@ -79,4 +82,20 @@ A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A soun
 			history.Object, cli.VersionsChecked(history.Versions, history.Opened, history.Dropped), history.Head.Version, history.Time.Format(time.RFC3339)))
 	}
 	return cmd
+}
+
+const unsignedRejection = "the proof shows which contents the ID belongs to, but no signature shows which were turned away"
+
+// checkContents returns nil if a signature shows that the verdict's outcome is that of these contents.
+// A digest that differs shows nothing, since no signature covers its salt.
+func checkContents(v ledgerlock.Verdict, contents []byte) error {
+	switch matches := v.Matches(contents); {
+	case v.Outcome == ledgerlock.Reused && matches:
+		return cli.CodeBadProof.Errorf("the verdict says reused, but its proof shows that the ID belongs to these very contents")
+	case v.Outcome == ledgerlock.Reused:
+		return cli.CodeBadProof.Errorf("%s", unsignedRejection)
+	case matches, v.Closure != nil && v.Closure.Reason == ledgerlock.Resolved: // Such a closure is about all contents.
+		return nil
+	}
+	return cli.CodeBadProof.Errorf("the verdict is sound, but it is not about these contents")
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -56,6 +57,7 @@ var routes = []route{
 
 type gateway struct {
 	client  *ledgerlock.Client
+	state   *intent.Directory // This is the client's.
 	ctx     context.Context
 	timeout time.Duration
 	held    *semaphore.Weighted
@@ -73,8 +75,8 @@ type request struct {
 }
 
 // newHandler gives each call so long to end, and ends them all with ctx.
-func newHandler(ctx context.Context, client *ledgerlock.Client, timeout time.Duration) http.Handler {
-	return &gateway{client, ctx, timeout, semaphore.NewWeighted(maxHeldBytes), semaphore.NewWeighted(maxGathering)}
+func newHandler(ctx context.Context, client *ledgerlock.Client, state *intent.Directory, timeout time.Duration) http.Handler {
+	return &gateway{client, state, ctx, timeout, semaphore.NewWeighted(maxHeldBytes), semaphore.NewWeighted(maxGathering)}
 }
 
 // ServeHTTP lets a call go on if its caller leaves. A write then still gets its verdict, and leaves no intent behind.

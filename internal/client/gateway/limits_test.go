@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -20,12 +22,16 @@ import (
 // startGateway returns a gateway's handler, and a rival client of the same cluster.
 func startGateway(t *testing.T) (*gateway, *ledgerlock.Client) {
 	cluster := local.StartTest(t, local.Options{Nodes: 1, Shards: 1})
-	client := func() *ledgerlock.Client {
-		c := must.Get(ledgerlock.New(cluster.AdminProfile(), ledgerlock.WithStateDir(t.TempDir())))
-		t.Cleanup(func() { _ = c.Close() })
-		return c
-	}
-	return newHandler(t.Context(), client(), time.Minute).(*gateway), client()
+	return newGateway(t.Context(), t, cluster.AdminProfile()), newGateway(t.Context(), t, cluster.AdminProfile()).client
+}
+
+func newGateway(ctx context.Context, t *testing.T, p *ledgerlock.Profile, opts ...ledgerlock.Option) *gateway {
+	var state *intent.Directory
+	c := must.Get(ledgerlock.New(p, append(opts, ledgerlock.WithStateDir(t.TempDir()), func(s *setup.Client) {
+		s.OnState = func(d *intent.Directory) { state = d }
+	})...))
+	t.Cleanup(func() { _ = c.Close() })
+	return newHandler(ctx, c, state, time.Minute).(*gateway)
 }
 
 func (g *gateway) newPut(url string, body []byte) *http.Request {
@@ -107,13 +113,11 @@ func TestAWriteOfUnknownLengthHoldsOnlyWhatItHasRead(t *testing.T) {
 	defer giveUp()
 	dialing := make(chan struct{})
 	dialed := sync.OnceFunc(func() { close(dialing) })
-	client := must.Get(ledgerlock.New(local.StartTest(t, local.Options{Nodes: 1, Shards: 1}).AdminProfile(), ledgerlock.WithStateDir(t.TempDir()),
+	g := newGateway(ctx, t, local.StartTest(t, local.Options{Nodes: 1, Shards: 1}).AdminProfile(),
 		ledgerlock.WithDialer(func(context.Context, string) (net.Conn, error) {
 			dialed()
 			return nil, errors.New("the cluster is down")
-		})))
-	defer client.Close()
-	g := newHandler(ctx, client, time.Minute).(*gateway)
+		}))
 
 	put := httptest.NewRequestWithContext(ctx, http.MethodPut, "/v1/objects/a", bytes.NewReader([]byte("hello")))
 	put.Header.Set("Idempotency-Key", "01a2ef85-8856-7004-886a-0aa6f5ca29d2")

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/web"
 )
@@ -97,7 +98,7 @@ func listenOnSocket(path string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return netutil.LimitListener(listener, maxConnections), nil
+	return netutil.LimitListener(callerListener{listener}, maxConnections), nil
 }
 
 // listenOnLoopback takes the port first, so that a second gateway there fails before it replaces the token of the first.
@@ -115,7 +116,7 @@ func (l *Listener) listenOnLoopback(c Config) error {
 		return errors.Join(err, port.Close())
 	}
 	l.URL = "https://" + port.Addr().String()
-	l.listener = tls.NewListener(netutil.LimitListener(port, maxConnections), &tls.Config{Certificates: []tls.Certificate{certificate}})
+	l.listener = tls.NewListener(netutil.LimitListener(callerListener{port}, maxConnections), &tls.Config{Certificates: []tls.Certificate{certificate}})
 	return nil
 }
 
@@ -151,9 +152,9 @@ func (l *Listener) prepareCredentials(c Config, bound *net.TCPAddr) (certificate
 }
 
 // Serve answers until ctx ends. The writes that are under way are then answered as unknown.
-func (l *Listener) Serve(ctx context.Context, client *ledgerlock.Client) error {
+func (l *Listener) Serve(ctx context.Context, client *ledgerlock.Client, state *intent.Directory) error {
 	server := &http.Server{
-		Handler: guard(l.token, newHandler(ctx, client, l.timeout)), MaxHeaderBytes: 32 << 10,
+		Handler: guard(l.token, newHandler(ctx, client, state, l.timeout)), MaxHeaderBytes: 32 << 10,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn), DisableGeneralOptionsHandler: true,
 		ReadHeaderTimeout: 5 * time.Second, ReadTimeout: transferTimeout, WriteTimeout: l.timeout + 2*transferTimeout, IdleTimeout: time.Minute,
 	}

@@ -10,9 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/errcode"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -88,11 +86,10 @@ func conforms(t *testing.T, where string, value any, schema node) {
 }
 
 func TestAnswersAreAsOpenAPISays(t *testing.T) {
-	client := must.Get(ledgerlock.New(local.StartTest(t, local.Options{Nodes: 1}).AdminProfile(), ledgerlock.WithStateDir(t.TempDir())))
-	defer client.Close()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	handler, seen := newHandler(ctx, client, time.Minute), map[int]bool{}
+	handler := newGateway(ctx, t, local.StartTest(t, local.Options{Nodes: 1}).AdminProfile())
+	client, seen := handler.client, map[int]bool{}
 	send := func(method, path, query, body string, headers ...string) {
 		r, w := httptest.NewRequest(method, strings.Replace(path, objectSuffix, "a", 1)+query, strings.NewReader(body)), httptest.NewRecorder()
 		for i := 0; i < len(headers); i += 2 {

@@ -14,6 +14,8 @@ import (
 
 var errTooLarge = refusal{http.StatusRequestEntityTooLarge, "too_large", fmt.Sprintf("contents have at most %d bytes", ledgerlock.MaxContents)}
 
+var errCallerLeft = errors.New("the caller closed its connection before the request was read, so the request may be older than the object's last reconcile")
+
 func (g *gateway) newID(r *request) error {
 	id, err := g.client.NewID(r.ctx)
 	if err == nil {
@@ -23,7 +25,7 @@ func (g *gateway) newID(r *request) error {
 }
 
 // write answers with the verdict of a call. The expected head is nil if any will do.
-func (r *request) write(call func(id ledgerlock.WriteOption, expected *ledgerlock.Head) (ledgerlock.Verdict, error)) error {
+func (g *gateway) write(r *request, call func(id ledgerlock.WriteOption, expected *ledgerlock.Head) (ledgerlock.Verdict, error)) error {
 	id, err := idempotencyKey(r.Header)
 	if err != nil {
 		return err
@@ -31,7 +33,14 @@ func (r *request) write(call func(id ledgerlock.WriteOption, expected *ledgerloc
 	var v ledgerlock.Verdict
 	expected, err := expectedHead(r.Header)
 	if err == nil {
-		v, err = call(ledgerlock.WithID(id), expected)
+		err = g.state.Refresh(r.ctx)
+	}
+	if err == nil { // The write begins here, before it waits for room or for its body.
+		begun := g.state.Heads(r.object).BeginWrite(r.ctx)
+		defer begun.End()
+		if r.ctx, err = begun.Within(r.ctx), errCallerLeft; !begun.FollowsOpen() || !r.callerHasLeft() {
+			v, err = call(ledgerlock.WithID(id), expected)
+		}
 	}
 	v.Object, v.ID = r.object, id
 	writeVerdict(r.w, v, expected, err)
@@ -39,7 +48,7 @@ func (r *request) write(call func(id ledgerlock.WriteOption, expected *ledgerloc
 }
 
 func (g *gateway) put(r *request) error {
-	return r.write(func(id ledgerlock.WriteOption, expected *ledgerlock.Head) (none ledgerlock.Verdict, _ error) {
+	return g.write(r, func(id ledgerlock.WriteOption, expected *ledgerlock.Head) (none ledgerlock.Verdict, _ error) {
 		size := r.ContentLength
 		if size > ledgerlock.MaxContents {
 			return none, errTooLarge
@@ -85,7 +94,7 @@ func (r *request) contents() ([]byte, error) {
 }
 
 func (g *gateway) delete(r *request) error {
-	return r.write(func(id ledgerlock.WriteOption, expected *ledgerlock.Head) (ledgerlock.Verdict, error) {
+	return g.write(r, func(id ledgerlock.WriteOption, expected *ledgerlock.Head) (ledgerlock.Verdict, error) {
 		if expected == nil {
 			return g.client.Delete(r.ctx, r.object, id)
 		}

@@ -8,6 +8,9 @@ type change struct {
 	saved
 	// record stands in for both if the change is the acknowledgement of a loss.
 	record []byte
+	// opened and mark stand in for them if it is the mark of an Open.
+	opened *Heads
+	mark   uint64
 }
 
 // senderSize is that of a sender's field: two bytes that are not read, and the number.
@@ -17,13 +20,17 @@ const senderSize = 2 + 8
 func (c change) withdrawn() bool { return c.by != nil && c.by.withdrawn }
 
 // owed reports whether the change must be written though nobody waits for it: it is a drop, or an acknowledgement.
-func (c change) owed() bool { return c.request == nil }
+func (c change) owed() bool { return c.request == nil && c.needsSync() }
+
+func (c change) needsSync() bool { return c.opened == nil }
 
 // appendTo appends the change's records. The sender comes first, so that no reader finds the intent without it.
 func (c change) appendTo(b []byte) []byte {
 	switch {
 	case c.record != nil:
 		return append(b, c.record...)
+	case c.opened != nil:
+		return appendMark(b, c.opened.object, c.mark)
 	case c.request == nil:
 		return appendRecord(b, kindSettled, c.object, c.id[:])
 	case c.sender != 0:
@@ -38,6 +45,9 @@ func (c change) appendTo(b []byte) []byte {
 func (s *state) make(c change) (found bool) {
 	switch {
 	case c.record != nil:
+		return true
+	case c.opened != nil:
+		s.mark(c.opened, c.mark)
 		return true
 	case c.request == nil:
 		return s.settle(c.key)

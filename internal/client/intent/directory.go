@@ -55,11 +55,13 @@ type Directory struct {
 	names  names
 
 	// These are read without the lock:
-	certificates sync.Map    // These are keyed by SignerID.
-	loaded       atomic.Bool // The log has been read.
+	certificates sync.Map      // These are keyed by SignerID.
+	loaded       atomic.Bool   // The log has been read.
+	logs         atomic.Uint32 // This counts how often another log has taken the place of the one that was read.
 
 	mu       sync.Mutex
 	state    state
+	writes   writes
 	queue    []change  // The state has these changes, and the log lacks them.
 	savers   []*waiter // These wait for the queue to be durable.
 	readers  []*waiter // These wait for the state to have all of the log.
@@ -81,11 +83,13 @@ type Directory struct {
 }
 
 type waiter struct {
-	wake   host.Notifier
-	err    error
-	done   atomic.Bool // Once this is set, err may be read.
-	next   Starter
-	sleeps atomic.Bool // The waiter is asleep, so the writer may start next in place of waking it.
+	wake    host.Notifier
+	err     error
+	done    atomic.Bool // Once this is set, err may be read.
+	next    Starter
+	write   Write       // A saver's request belongs to this write.
+	refusal error       // The writer has found that the request must not be sent.
+	sleeps  atomic.Bool // The waiter is asleep, so the writer may start next in place of waking it.
 
 	// The directory's mutex guards these. They spare a search of the lists for each call that gives up.
 	gone      bool // It no longer waits.
@@ -145,6 +149,44 @@ func (d *Directory) Ready(ctx context.Context) error {
 	return d.refresh(ctx)
 }
 
+// Refresh is Ready, and also takes in what other processes have written since. It comes before each call.
+func (d *Directory) Refresh(ctx context.Context) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.open == nil || d.closed && d.loaded.Load() { // The call itself then finds the client closed.
+		return nil
+	}
+	return d.refresh(ctx)
+}
+
+// Reading is a Refresh that is under way.
+type Reading struct {
+	directory *Directory
+	waiter    waiter
+}
+
+// StartRefresh is a Refresh that never waits. It returns nil if there is nothing to wait for.
+func (d *Directory) StartRefresh(wake host.Notifier) *Reading {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.open == nil || d.closed || d.current {
+		return nil
+	}
+	r := &Reading{directory: d, waiter: waiter{wake: wake}}
+	d.join(&d.readers, &r.waiter)
+	return r
+}
+
+// Poll reports whether the read has ended, as it does with ctx. If not, the caller will be notified when it has.
+func (r *Reading) Poll(ctx context.Context) (ended bool, _ error) {
+	if r == nil || !r.waiter.done.Load() && ctx.Err() == nil {
+		return r == nil, nil
+	}
+	r.directory.mu.Lock()
+	defer r.directory.mu.Unlock()
+	return true, r.directory.leave(ctx, &r.waiter)
+}
+
 // Reread takes in all that other processes have written by now. It never waits for the lock.
 func (d *Directory) Reread(ctx context.Context) error {
 	d.mu.Lock()
@@ -188,14 +230,21 @@ type Saving struct {
 // StartSave is a Save that never waits. Once the request is durable the writer starts next, unless that is nil
 // or the saver has polled meanwhile. If it starts nothing, as after any error, it notifies the saver.
 func (d *Directory) StartSave(object string, id proof.ID, request []byte, wake host.Notifier, next Starter) (*Saving, error) {
+	return d.StartSaveFor(Write{}, object, id, request, wake, next)
+}
+
+// StartSaveFor is StartSave for a request of that write. If it ends with ErrOvertaken, the request has been saved.
+func (d *Directory) StartSaveFor(w Write, object string, id proof.ID, request []byte, wake host.Notifier, next Starter) (*Saving, error) {
 	k := key{object, id}
-	s := &Saving{directory: d, key: k, waiter: waiter{wake: wake, next: next}}
+	s := &Saving{directory: d, key: k, waiter: waiter{wake: wake, next: next, write: w}}
 	s.waiter.sleeps.Store(next != nil)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
 	case d.closed:
 		return nil, d.refusal
+	case w.err != nil:
+		return nil, w.err
 	case d.state.intentBytes+len(request) > maxIntentBytes && d.state.intents[k].request == nil: // A retry is how room is made.
 		return nil, fmt.Errorf("the requests without a verdict are at their limit of %d bytes: open or reconcile their objects", maxIntentBytes)
 	}

@@ -23,6 +23,7 @@ type Heads struct {
 	directory *Directory
 	object    string
 	size      int         // This was the size of the record when it was last read or written. The directory's lock guards it.
+	opened    uint64      // This is the mark of the latest Open (opens.go). The directory's lock guards it.
 	stored    atomic.Bool // This is set if size is not 0.
 	used      atomic.Bool // The heads have been used since trim last looked at them.
 
@@ -35,6 +36,9 @@ type Heads struct {
 	inLog     uint64        // This is the short hash of the last head that was read from the log, or written to it.
 	foreign   bool          // The proven head is from the log, and no reply has borne it out since.
 	displaced []displaced
+	unjudged  []*Unjudged
+	learnedIn uint32 // If the first head came from the log, this read brought it.
+	keptIn    uint32 // The log with this number in Directory.logs has the proven head, or is about to.
 	cursor    proof.Head
 	dirty     bool   // The heads differ from the log.
 	losses    uint32 // This counts how often the heads have been set back.
@@ -91,7 +95,7 @@ func (h *Heads) Prove(s *proof.Statement, seen proof.Head, seenEpoch uint32, p *
 			h.displace(h.proven, h.proof, s)
 		}
 		size := p.SizeVT()
-		h.foreign = false
+		h.foreign, h.keptIn = false, h.directory.logs.Load()
 		h.proven, h.epoch, h.proof = s.Head, s.Epoch, slices.Grow(h.proof[:0], size)[:size]
 		_, _ = p.MarshalToSizedBufferVT(h.proof) // The buffer has room, so this can't fail.
 		return true
@@ -160,11 +164,15 @@ func (h *Heads) change(f func() (moved bool)) {
 func (h *Heads) Evidence() *pb.Proof {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	return h.directory.export(h.proof)
+}
+
+func (d *Directory) export(stored []byte) *pb.Proof {
 	p := new(pb.Proof)
-	if len(h.proof) == 0 || p.UnmarshalVT(h.proof) != nil {
+	if len(stored) == 0 || p.UnmarshalVT(stored) != nil {
 		return nil
 	}
-	if certificate, ok := h.directory.certificates.Load(p.Signer); ok {
+	if certificate, ok := d.certificates.Load(p.Signer); ok {
 		p.Certificate = certificate.([]byte)
 	}
 	p.Format = proof.Format
@@ -202,12 +210,22 @@ func (h *Heads) apply(fields []byte) {
 	if losses := binary.BigEndian.Uint32(fields[2*headSize:]); losses < h.losses {
 		return
 	} else if losses > h.losses {
+		h.keepUnjudged()
 		h.proven, h.carried, h.proof, h.cursor, h.displaced, h.losses = proof.Head{}, 0, nil, proof.Head{}, nil, losses
 	}
 	h.cursor = later(h.cursor, parseHead(fields))
 	logged, itsProof := parseHead(fields[headSize:]), fields[headsSize:]
+	log := h.directory.logs.Load()
 	if h.meet(logged, itsProof); h.yieldsTo(logged, itsProof) {
+		if h.proven.Version == 0 {
+			h.learnedIn = h.directory.log.reads
+		} else if h.keptIn != log && logged != h.proven && (!h.foreign || h.epochOf(itsProof) != h.epochOf(h.proof)) {
+			h.keepUnjudged()
+		}
 		h.proven, h.epoch, h.proof, h.foreign = logged, 0, append(h.proof[:0], itsProof...), true
+	}
+	if logged == h.proven {
+		h.keptIn = log
 	}
 }
 

@@ -27,6 +27,12 @@ func (d *Directory) lock() error {
 	if d.log.lock != nil && d.log.rewrite == nil && d.rt.Elapsed() > d.log.turnEnds {
 		d.giveWay()
 	}
+	if l := &d.log; d.current && l.file != nil && l.rewrite == nil && !l.failed && !l.torn {
+		var replaced bool
+		if _ = d.unlocked(func() error { replaced = l.isReplaced(d.cluster); return nil }); replaced {
+			_ = d.remake() // Taking the lock meets any error.
+		}
+	}
 	if d.log.lock == nil {
 		if err := d.awaitLock(); err != nil {
 			return err

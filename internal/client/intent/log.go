@@ -40,6 +40,7 @@ const (
 	kindSender                      // ID, 2 bytes that are not read, the sender's number (8); it comes just before its intent
 	_                               // Release a6a137e1 wrote this kind, which is not read.
 	kindDisplaced                   // a head, losses (4 bytes), its proof unless the shard has found it; it follows the object's heads
+	kindOpened                      // the mark of the object's latest Open (8 bytes)
 )
 
 // kindDecision is a pb.Proof of the latest closure or fence of a shard; no object.
@@ -80,10 +81,10 @@ func appendRecord(b []byte, k kind, object string, fields ...[]byte) []byte {
 	return b
 }
 
-// recovering passes on only this cluster's intents, and what has become of them. It is for a log whose header is damaged.
+// recovering passes on only this cluster's intents, what has become of them, and the marks of Opens. It is for a log whose header is damaged.
 // Its heads may be another cluster's, but each request names its own.
 func (d *Directory) recovering(k kind, object string, fields []byte) {
-	if k == kindSender || k == kindSettled || k == kindIntent && bytes.Contains(fields[min(idSize, len(fields)):], d.cluster[:]) {
+	if k == kindOpened || k == kindSender || k == kindSettled || k == kindIntent && bytes.Contains(fields[min(idSize, len(fields)):], d.cluster[:]) {
 		d.apply(k, object, fields)
 	}
 }

@@ -3,9 +3,11 @@ package intent
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // read brings the state up to the log. Without the lock, a record that is being written looks torn, and waits for the next read.
@@ -17,13 +19,17 @@ func (d *Directory) read() error {
 	var tail []byte
 	var replaced bool
 	var side sideFiles
+	var unmade error
 	err := d.unlocked(func() (err error) {
-		if err = d.openDir(); host.IsReadOnly(err) || host.NoRoom(err) {
+		if err = d.openDir(); isUnwritable(err) {
+			unmade = err
 			return nil // A directory that can't be made has nothing to read.
 		} else if err == nil && !d.loaded.Load() {
 			side, err = readSideFiles(l.dir)
 		}
-		if err == nil {
+		// Another process may cut the log short between the look at its size and the read, as it does on a full disk.
+		for again := err == nil; again; again = errors.Is(err, io.EOF) && l.lock == nil {
+			l.closeFile()
 			tail, replaced, err = d.readTail()
 		}
 		if l.lock == nil || err != nil {
@@ -31,13 +37,16 @@ func (d *Directory) read() error {
 		}
 		return err
 	})
-	if err != nil {
+	if l.unmade = unmade; err != nil {
 		return err
 	}
 	if replaced {
 		d.state.forgetLog()
 	} else if replaced = hadLog && l.edition == 0; replaced {
 		d.forgetOthers()
+	}
+	if l.reads++; replaced {
+		d.logs.Add(1)
 	}
 	apply := d.apply
 	if l.edition == 0 {
@@ -98,12 +107,15 @@ func (d *Directory) readTail() (tail []byte, replaced bool, err error) {
 	}
 	from := l.end
 	if replaced = edition != 0 && (edition != l.edition || size < l.end || !l.endsAsRead()); replaced || edition == 0 {
-		from, l.last = int64(headerSize), nil
+		from = int64(headerSize)
 	}
 	if tail = make([]byte, size-from); len(tail) > 0 {
 		if _, err := f.ReadAt(tail, from); err != nil {
 			return nil, false, err
 		}
+	}
+	if replaced || edition == 0 {
+		l.last = nil
 	}
 	l.edition, l.end, l.named = edition, from, l.named && !replaced
 	return tail, replaced, nil
@@ -122,4 +134,19 @@ func (l *logFile) endsAsRead() bool {
 	found := make([]byte, max(len(l.last), 1))
 	_, err := l.file.ReadAt(found, l.end-int64(len(found)))
 	return err == nil && bytes.HasPrefix(found, l.last)
+}
+
+// isReplaced reports whether the log's name leads to another file than the open one, as after a restore of the directory.
+// The lock is then that of a directory which no other process sees.
+func (l *logFile) isReplaced(cluster pki.ClusterID) bool {
+	f, err := host.OpenReadOnly(l.dir, fileName)
+	if err != nil {
+		return true
+	}
+	defer f.Close()
+	var header [headerSize]byte
+	_, _ = f.ReadAt(header[:], 0) // A header that can't be read has no edition.
+	edition, _ := parseHeader(&header, cluster)
+	size, _ := f.Size()
+	return edition != l.edition || size != l.end || !(&logFile{file: f, end: l.end, last: l.last}).endsAsRead()
 }

@@ -128,6 +128,8 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		d.Heads(object).applyCursor(fields)
 	case k == kindDisplaced && len(fields) >= headSize+4:
 		d.Heads(object).applyDisplaced(fields)
+	case k == kindOpened && len(fields) == 8:
+		s.mark(d.Heads(object), binary.BigEndian.Uint64(fields))
 	case k == kindCertificate:
 		d.noteCertificate(proof.SignerID(fields), bytes.Clone(fields), true)
 	case k == kindDecision:
@@ -171,7 +173,7 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 }
 
 func (s *state) appendHeads(b []byte, h *Heads) []byte {
-	longer := h.appendTo(b)
+	longer := appendMark(h.appendTo(b), h.object, h.opened)
 	s.count(h, len(longer)-len(b))
 	return longer
 }

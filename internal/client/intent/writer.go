@@ -32,6 +32,8 @@ const (
 // logFile is what the writer knows of the log.
 type logFile struct {
 	dir       host.Dir
+	unmade    error         // This says why there is no directory, if the disk is full or read-only.
+	reads     uint32        // This counts the reads of the log.
 	lock      io.Closer     // This is nil unless the lock is held.
 	file      host.File     // This is open while the lock is held, if the log exists.
 	edition   uint64        // This is 0 if the log is missing or its header is damaged.
@@ -83,9 +85,9 @@ func (d *Directory) pause(timeout time.Duration) (woken bool) {
 
 func answer(waiters []*waiter, err error) {
 	for _, w := range waiters {
-		w.err = err
+		w.err = cmp.Or(err, w.refusal)
 		w.done.Store(true)
-		if err != nil || !w.sleeps.Swap(false) || !w.next.Start() {
+		if w.err != nil || !w.sleeps.Swap(false) || !w.next.Start() {
 			w.wake.Notify()
 		}
 	}
@@ -190,6 +192,9 @@ func (d *Directory) flush(withHeads bool) error {
 	clear(batch)
 	if err = d.describe(err); d.closed && len(savers) > 0 && errors.Is(err, host.ErrLocked) {
 		err = fmt.Errorf("%w: %w", d.refusal, err)
+	}
+	for _, w := range savers {
+		w.refusal = w.write.overtaken()
 	}
 	return d.unlocked(func() error {
 		answer(savers, err)
@@ -334,7 +339,7 @@ func (l *logFile) append(batch []change) (wroteNoIntent bool, _ error) {
 		size, unknown := l.file.Size() // An os.File counts no byte of a write that fails partway.
 		return host.NoRoom(err) && unknown == nil && size < l.end+int64(firstEnds), err
 	}
-	if l.advance(l.records); len(batch) == 0 {
+	if l.advance(l.records); !slices.ContainsFunc(batch, change.needsSync) {
 		return false, nil
 	}
 	if err := l.file.Sync(); err != nil || l.named {

@@ -72,6 +72,8 @@ type Dir interface {
 	LockNumber(beside string, n uint64) (io.Closer, error)
 	// IsNumberLocked reports whether anybody has that lock. It needs no right to write, and two that ask never see each other.
 	IsNumberLocked(beside string, n uint64) (bool, error)
+	// IsAnyNumberLocked is IsNumberLocked for the numbers from first to last.
+	IsAnyNumberLocked(beside string, first, last uint64) (bool, error)
 	// String names the directory in messages.
 	String() string
 }

@@ -7,4 +7,4 @@ import (
 
 // LockFile locks a file that is open for writing until it is closed, or fails with ErrLocked.
 // The lock lies past the file's end, so it keeps nobody from reading.
-func LockFile(f *os.File) error { return osFile{f}.lockByte(math.MaxInt64>>2, true) }
+func LockFile(f *os.File) error { return osFile{f}.lockBytes(math.MaxInt64>>2, 1, true) }

@@ -19,14 +19,18 @@ func (d osDir) LockNumber(beside string, n uint64) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := f.lockByte(int64(n>>2), true); err != nil {
+	if err := f.lockBytes(int64(n>>2), 1, true); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", d, err), f.Close())
 	}
 	return f, nil
 }
 
-// IsNumberLocked tries for a shared lock on that byte.
 func (d osDir) IsNumberLocked(beside string, n uint64) (bool, error) {
+	return d.IsAnyNumberLocked(beside, n, n)
+}
+
+// IsAnyNumberLocked tries for a shared lock on those bytes.
+func (d osDir) IsAnyNumberLocked(beside string, first, last uint64) (bool, error) {
 	f, err := os.Open(d.path(beside + ".lock"))
 	if errors.Is(err, os.ErrNotExist) {
 		return false, nil
@@ -34,7 +38,7 @@ func (d osDir) IsNumberLocked(beside string, n uint64) (bool, error) {
 		return false, err
 	}
 	defer f.Close()
-	if err = (osFile{f}).lockByte(int64(n>>2), false); errors.Is(err, ErrLocked) {
+	if err = (osFile{f}).lockBytes(int64(first>>2), int64(last>>2-first>>2+1), false); errors.Is(err, ErrLocked) {
 		return true, nil
 	}
 	return false, err

@@ -15,8 +15,8 @@ import (
 // The other systems have only locks that belong to the process.
 var setLock = cmp.Or(map[string]int{"linux": 37, "android": 37, "darwin": 90, "ios": 90}[runtime.GOOS], unix.F_SETLK)
 
-func (f osFile) lockByte(offset int64, exclusive bool) error {
-	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: offset, Len: 1}
+func (f osFile) lockBytes(offset, length int64, exclusive bool) error {
+	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: offset, Len: length}
 	if exclusive {
 		lock.Type = unix.F_WRLCK
 	}

@@ -271,7 +271,18 @@ func TestOriginalStopsWhenItsCloneStarts(t *testing.T) {
 	c.leadsWith(clone, 6)
 }
 
-// The gateway has never read the command's proof, and gets a higher head from the history that has replaced it.
+// beginHeldRead starts a read whose request goes nowhere until finish, which waits for its answer.
+func (k *client) beginHeldRead() (finish func()) {
+	release := k.holdRequests()
+	read := begin(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) })
+	k.cluster.RunFor(time.Millisecond)
+	return func() {
+		release()
+		must.Get(read.wait())
+	}
+}
+
+// The gateway's read began before the command stored its proof, and gets a higher head from the history that has replaced it.
 func TestProofInASharedDirectoryExposesARestoreOfEveryMachine(t *testing.T) {
 	head := func(ctx context.Context, k *client) error {
 		_, err := k.Head(ctx, object)
@@ -288,11 +299,12 @@ func TestProofInASharedDirectoryExposesARestoreOfEveryMachine(t *testing.T) {
 				k := c.newClientOn(applianceID, disk)
 				must.Equal(t, k.writesWithin(time.Second, head), nil)
 				c.RunFor(time.Second)
+				finishRead := k.beginHeldRead()
 				c.ends(c.newClientOn(applianceID, disk).put("lost"), "v2")
 				c.RunFor(time.Second)
 				restore()
 				c.fill(2, 4)
-				must.Equal(t, k.writesWithin(10*time.Second, head), nil)
+				finishRead()
 				if c.RunFor(time.Second); anew {
 					k = c.newClientOn(applianceID, disk)
 				}
@@ -316,8 +328,16 @@ func TestSharedDirectoryWithoutARollbackCostsOneReadWhenHeadsMeet(t *testing.T) 
 	}
 	c.fill(1, 1)
 	roundTrips()
+	finishRead := gateway.beginHeldRead()
 	c.ends(c.newClientOn(applianceID, disk).put("v2"), "v2")
 	c.fill(3, 4)
 	c.RunFor(time.Second)
-	must.Equal(t, fmt.Sprint(roundTrips(), roundTrips(), roundTrips()), "1 2 1")
+	finishRead()
+	c.RunFor(time.Second)
+	must.Equal(t, fmt.Sprint(roundTrips(), roundTrips()), "2 1")
+
+	c.ends(c.newClientOn(applianceID, disk).put("v5"), "v5") // A call that begins after this names that head, so none meet.
+	c.fill(6, 7)
+	c.RunFor(time.Second)
+	must.Equal(t, fmt.Sprint(roundTrips(), roundTrips()), "1 1")
 }

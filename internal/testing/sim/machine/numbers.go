@@ -29,6 +29,15 @@ func (d dir) IsNumberLocked(beside string, n uint64) (bool, error) {
 	return holder != nil && !holder.dead, nil
 }
 
+func (d dir) IsAnyNumberLocked(beside string, first, last uint64) (bool, error) {
+	for l, holder := range d.disk.numbers {
+		if l.beside == beside && first <= l.number && l.number <= last && !holder.dead {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 type heldNumber struct {
 	dir
 	lock numberLock

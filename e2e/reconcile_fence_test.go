@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+)
+
+func TestReconcileStopsAGatewayWriteWhoseBodyIsStillOnItsWay(t *testing.T) {
+	t.Parallel()
+	sh, socket := start(t, local.Options{Nodes: 1}).admin(), socketPath(t)
+	g := sh.gateway(socket)
+	conn := must(net.Dial("unix", socket))
+	defer conn.Close()
+	answers := bufio.NewReader(conn)
+	status := func() int {
+		answer := must(http.ReadResponse(answers, nil))
+		defer answer.Body.Close()
+		return answer.StatusCode
+	}
+	must(fmt.Fprintf(conn, "PUT /v1/objects/a HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: %s\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\n", g.newID()))
+	if got := status(); got != http.StatusContinue {
+		t.Fatalf("the gateway answered the headers with %d", got)
+	}
+	sh.run(ok, "reconcile", "a").says("at version 0")
+	must(fmt.Fprint(conn, "stale"))
+	if got := status(); got != http.StatusConflict {
+		t.Fatalf("the earlier write got the status %d, want 409", got)
+	}
+	g.put("a", g.newID(), "later").is(http.StatusOK)
+	sh.isAt("a", 1)
+}
+
+func TestVerifyTakesContentsOnlyWhereASignatureProvesTheirOutcome(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	sh, mine, other := c.admin(), file(t, []byte("mine")), file(t, []byte("other"))
+	verify := func(code int, verdict string, flags ...string) *command {
+		t.Helper()
+		return sh.with(verdict).run(code, append([]string{"verify", "-", "--ca", c.Path("ca.pem")}, flags...)...)
+	}
+	id := sh.newID()
+	committed := sh.run(ok, "commit", "a", mine, "--id", id, "--json").stdout.String()
+	var shown struct{ Receipt struct{ Digest string } }
+	check(t, json.Unmarshal([]byte(committed), &shown))
+	for _, digest := range []string{shown.Receipt.Digest, strings.Repeat("22", 32)} {
+		edited := strings.Replace(committed, `"committed"`, fmt.Sprintf(`"reused","rejected":{"digest":%q,"change":%q}`, digest, strings.Repeat("11", 32)), 1)
+		verify(failed, edited, "--contents", mine).says("these very contents")
+	}
+	turnedAway := sh.run(reused, "commit", "a", other, "--id", id, "--json").stdout.String()
+	verify(reused, turnedAway).says("no signature shows which were turned away")
+	verify(failed, turnedAway, "--contents", other).says("no signature shows which were turned away")
+
+	id = sh.newID()
+	sh.run(closed, "resolve", "a", id)
+	verify(closed, sh.run(closed, "commit", "a", mine, "--id", id, "--json").stdout.String(), "--contents", mine)
+}
+
+func TestALoopWithAnIDFileOutlastsAnOutageBeforeItHasAnID(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	sh, job := c.admin(), filepath.Join(t.TempDir(), "job.id")
+	c.each(c.Nodes(), c.Kill)
+	sh.with("one").run(unknown, "commit", "a", "-", "--id-file", job, "--timeout", "300ms").says("sent nothing", "--id-file")
+	sh.run(unknown, "delete", "a", "--id-file", job, "--timeout", "300ms")
+	c.each(c.Nodes(), c.restart)
+	sh.with("one").run(ok, "commit", "a", "-", "--id-file", job)
+}

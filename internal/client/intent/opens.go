@@ -1,0 +1,160 @@
+package intent
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// A fence stops the requests that were made before it, but a write that is still running can fetch the new fence, and make another.
+// So each Open also leaves a random mark on its object in the log. A write notes the mark when it begins,
+// and a request is sent only if the mark is still the same once that request has been saved.
+//
+// Only running processes need the marks, so they are not synced. They are random, since a count would go back with a restored log.
+
+// ErrOvertaken means that an Open has come since a write began, so its request must not be sent.
+var ErrOvertaken = errors.New("this client has opened the object since the write began")
+
+// A process that has a write under way locks one of these numbers. An Open that can't store its mark waits until none is locked.
+const firstWriting, lastWriting = 1 << 32, 1<<33 - 1
+
+// writes counts those that this process has under way.
+type writes struct {
+	count int
+	lock  io.Closer
+}
+
+// Write is a write that is under way. The zero Write is one that no Open overtakes.
+type Write struct {
+	heads *Heads
+	mark  uint64
+	err   error // This says why other processes can't see the write. It may then save nothing.
+}
+
+type writeKey struct{}
+
+// Within returns a context whose writes to the object count as having begun with this one.
+func (w Write) Within(ctx context.Context) context.Context {
+	return context.WithValue(ctx, writeKey{}, w)
+}
+
+// BeginWrite follows a Refresh. The write must be ended.
+func (h *Heads) BeginWrite(ctx context.Context) Write {
+	d := h.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	w := Write{heads: h, mark: h.opened}
+	if outer, ok := ctx.Value(writeKey{}).(Write); ok && outer.heads == h {
+		w.mark = outer.mark
+	}
+	if d.writes.count++; d.writes.lock == nil && d.open != nil {
+		w.err = d.lockWrites()
+	}
+	return w
+}
+
+// lockWrites fails only where an Open could not store its mark either. The save meets any other error.
+func (d *Directory) lockWrites() error {
+	err := d.log.unmade
+	if d.log.dir != nil {
+		d.writes.lock, err = d.log.dir.LockNumber(fileName, firstWriting|host.Random()&lastWriting)
+	}
+	if isUnwritable(err) {
+		return d.describe(err)
+	}
+	return nil
+}
+
+func isUnwritable(err error) bool { return host.NoRoom(err) || host.IsReadOnly(err) }
+
+// End ends a write. It may be repeated.
+func (w *Write) End() {
+	if w.heads == nil {
+		return
+	}
+	d := w.heads.directory
+	*w = Write{}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.writes.count--; d.writes.count == 0 && d.writes.lock != nil {
+		_ = d.writes.lock.Close() // Its file is empty.
+		d.writes.lock = nil
+	}
+}
+
+// FollowsOpen reports whether the directory knew of any Open of the object when the write began.
+func (w Write) FollowsOpen() bool { return w.mark != 0 }
+
+// Check says why a request that another store has saved must not be sent, or returns nil.
+func (w Write) Check(ctx context.Context) error {
+	if w.heads == nil {
+		return nil
+	}
+	d := w.heads.directory
+	if err := d.Reread(ctx); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return w.overtaken()
+}
+
+// overtaken needs the directory's mutex.
+func (w Write) overtaken() error {
+	if w.heads != nil && w.heads.opened != w.mark {
+		return ErrOvertaken
+	}
+	return nil
+}
+
+// MarkOpened returns once no write to the object that any process has begun will send a request that it has yet to save.
+func (h *Heads) MarkOpened(ctx context.Context) error {
+	d := h.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for pause := lockPoll; ; pause = min(2*pause, hintLockTimeout) {
+		err := d.storeMark(ctx, h)
+		if !isUnwritable(err) {
+			return err
+		} else if d.log.dir == nil { // There is no directory, so no write has been able to lock a number.
+			return nil
+		}
+		if writing, unknown := d.log.dir.IsAnyNumberLocked(fileName, firstWriting, lastWriting); !writing {
+			return d.describe(unknown)
+		}
+		if d.wait(ctx, d.rt.NewSignal(), pause); ctx.Err() != nil {
+			return fmt.Errorf("a write is under way, and can't be told to stop: %w: %w", err, context.Cause(ctx))
+		}
+	}
+}
+
+func (d *Directory) storeMark(ctx context.Context, h *Heads) error {
+	if d.closed {
+		return d.refusal
+	}
+	c := change{opened: h, mark: host.Random() | 1}
+	if d.state.make(c); d.open == nil {
+		return nil
+	}
+	d.queue = append(d.queue, c)
+	return d.await(ctx, &d.savers)
+}
+
+// mark also has the heads stored, even if there is no version, so that a rewrite keeps the mark.
+func (s *state) mark(h *Heads, mark uint64) {
+	if h.opened = mark; h.size == 0 {
+		s.count(h, recordOverhead+len(h.object)+headsSize)
+		h.directory.trim()
+	}
+}
+
+func appendMark(b []byte, object string, mark uint64) []byte {
+	if mark == 0 {
+		return b
+	}
+	return appendRecord(b, kindOpened, object, binary.BigEndian.AppendUint64(nil, mark))
+}

@@ -1,0 +1,98 @@
+package intent
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+func openAt(t *testing.T, path string, wrap func(host.Dir) host.Dir) *Directory {
+	d := New(host.Real, cluster, func() (host.Dir, error) {
+		dir, err := host.OpenDir(path)
+		return wrap(dir), err
+	})
+	t.Cleanup(func() { _ = d.Close() })
+	return d
+}
+
+func asItIs(dir host.Dir) host.Dir { return dir }
+
+// hookedDir calls a function after each sync of a file that it has opened, and another after each look at its size.
+type hookedDir struct {
+	host.Dir
+	synced, sized func()
+}
+
+type hookedFile struct {
+	host.File
+	dir hookedDir
+}
+
+func (d hookedDir) Open(name string) (host.File, error) {
+	f, err := d.Dir.Open(name)
+	return hookedFile{f, d}, err
+}
+
+func (f hookedFile) Sync() error {
+	defer f.dir.synced()
+	return f.File.Sync()
+}
+
+func (f hookedFile) Size() (int64, error) {
+	defer f.dir.sized()
+	return f.File.Size()
+}
+
+// The writer is held up with the lock of a directory that is then put back from a copy.
+func TestAWriterThatHoldsTheLockOfARestoredDirectorySeesAnOpenInTheNewOne(t *testing.T) {
+	path, snapshot := filepath.Join(t.TempDir(), "state"), filepath.Join(t.TempDir(), "snapshot")
+	var pauses atomic.Bool
+	paused, resumed := make(chan struct{}), make(chan struct{})
+	d := openAt(t, path, func(dir host.Dir) host.Dir {
+		return hookedDir{dir, func() {
+			if pauses.Swap(false) {
+				close(paused)
+				<-resumed
+			}
+		}, func() {}}
+	})
+	check(t, d.Save(ctx, object, id(1), request(1, 10)))
+	check(t, os.CopyFS(snapshot, os.DirFS(path)))
+	write := d.Heads(object).BeginWrite(ctx)
+	defer write.End()
+	pauses.Store(true)
+	_, err := d.StartSave(object, id(2), request(2, 10), host.Real.NewSignal(), nil)
+	check(t, err)
+	<-paused
+
+	check(t, errors.Join(os.RemoveAll(path), os.Rename(snapshot, path)))
+	check(t, openAt(t, path, asItIs).Heads(object).MarkOpened(ctx))
+	signal := host.Real.NewSignal()
+	saving, err := d.StartSaveFor(write, object, id(3), request(3, 10), signal, nil)
+	close(resumed)
+	check(t, err)
+	signal.Wait(ctx, host.Forever)
+	if _, err := saving.Poll(ctx); !errors.Is(err, ErrOvertaken) {
+		t.Fatalf("the save ended with %v, want %v", err, ErrOvertaken)
+	}
+}
+
+func TestAReadOutlastsAnotherProcessCuttingTheLogShort(t *testing.T) {
+	path := t.TempDir()
+	writer := openAt(t, path, asItIs)
+	check(t, errors.Join(writer.Save(ctx, object, id(1), request(1, 10)), writer.Close()))
+	log, err := os.OpenFile(filepath.Join(path, fileName), os.O_RDWR, 0)
+	check(t, err)
+	defer log.Close()
+	end, err := log.Seek(0, io.SeekEnd)
+	check(t, errors.Join(err, log.Truncate(end+1000))) // A write that found the disk full has left this.
+
+	cut := sync.OnceFunc(func() { _ = log.Truncate(end) })
+	expectUnsettled(t, openAt(t, path, func(dir host.Dir) host.Dir { return hookedDir{dir, func() {}, cut} }), "[1]")
+}

@@ -1,0 +1,174 @@
+package ledgerlock
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// holdAt makes one node keep the chosen requests until release is called.
+func (s *stage) holdAt(holder string, holds func(*pb.Request) bool) (release func()) {
+	released := false
+	s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+		for node == holder && request.GetPing() == nil && holds(request) && !released {
+			s.nodes[node].NewSignal().Wait(s.ctx, 10*time.Millisecond)
+		}
+		return decide()
+	}
+	return func() { released = true }
+}
+
+// background starts a write, and returns the function that waits for its result.
+func (s *stage) background(write func() (Verdict, error)) func() (Verdict, error) {
+	var v Verdict
+	var err error
+	group := host.NewGroup(s.app)
+	group.Go(func() { v, err = write() })
+	s.sleep(time.Second)
+	return func() (Verdict, error) {
+		group.Wait()
+		return v, err
+	}
+}
+
+func anyRequest(*pb.Request) bool { return true }
+func isCommit(r *pb.Request) bool { return r.GetCommit() != nil }
+
+func TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt(t *testing.T) {
+	writes := map[string]func(context.Context, *Client) (Verdict, error){
+		"Put":    func(ctx context.Context, c *Client) (Verdict, error) { return c.Put(ctx, object, []byte("stale")) },
+		"Delete": func(ctx context.Context, c *Client) (Verdict, error) { return c.Delete(ctx, object) },
+		"Commit": func(ctx context.Context, c *Client) (Verdict, error) {
+			return c.Commit(ctx, object, Head{Version: 2}, []byte("stale"))
+		},
+		"Update": func(ctx context.Context, c *Client) (Verdict, error) {
+			return c.Update(ctx, object, nil, func(Value) ([]byte, error) { return []byte("stale"), nil })
+		},
+	}
+	type scene struct {
+		holds           func(*pb.Request) bool
+		restored, wiped bool
+		ownStore        bool
+	}
+	scenes := map[string]scene{
+		"unsent":                       {holds: anyRequest},
+		"unsent, with an own store":    {holds: anyRequest, ownStore: true},
+		"unsent, and the state wiped":  {holds: anyRequest, wiped: true},
+		"sent":                         {holds: isCommit},
+		"sent, and the state restored": {holds: isCommit, restored: true},
+		"sent, and the state wiped":    {holds: isCommit, wiped: true},
+	}
+	for kind, write := range writes {
+		for name, scene := range scenes {
+			t.Run(kind+" "+name, func(t *testing.T) {
+				play(t, func(s *stage) {
+					disk := s.NewDisk("state")
+					first := s.clientOn(disk)
+					s.put(first, "first")
+					s.is(first.Close(), nil)
+					snapshot := disk.Copy()
+					writer := s.clientWith([]string{"node-1"}, func(c *setup.Client) {
+						if c.Dir = s.app.Dir(disk); scene.ownStore {
+							c.Intents = s.clientOn(s.NewDisk("store")).state
+						}
+					})
+					release := s.holdAt("node-1", scene.holds)
+					stale := s.background(func() (Verdict, error) { return write(s.ctx, writer) })
+					if scene.restored {
+						snapshot.CopyFile("intents.log", disk)
+					} else if scene.wiped {
+						disk.Delete("intents.log")
+					}
+
+					recovered := s.clientOn(disk, "node-2")
+					s.equal("the head", must.Get(recovered.Open(s.ctx, object)).Head().Version, 1)
+					s.put(recovered, "newer")
+					release()
+					s.expect(Closed)(stale())
+					s.equal("the version of a write that began later", s.put(writer, "later").Receipt.Version, 3)
+				})
+			})
+		}
+	}
+}
+
+func TestAnOpenStopsAWriteThatBeganWhileItsFenceWasOnItsWay(t *testing.T) {
+	play(t, func(s *stage) {
+		disk, held := s.NewDisk("state"), map[string]bool{"node-1": true, "node-2": true}
+		s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			for held[node] && request.GetPing() == nil {
+				s.nodes[node].NewSignal().Wait(s.ctx, 10*time.Millisecond)
+			}
+			return decide()
+		}
+		open := s.background(func() (Verdict, error) {
+			_, err := s.clientOn(disk, "node-2").Open(s.ctx, object)
+			return Verdict{}, err
+		})
+		put := s.background(func() (Verdict, error) { return s.clientOn(disk, "node-1").Put(s.ctx, object, nil) })
+		held["node-2"] = false
+		must.Get(open())
+		held["node-1"] = false
+		s.is(s.expect(Closed)(put()).Cause, ErrFenced)
+	})
+}
+
+func TestAnOpenLeavesWritesToOtherObjectsAndOfOtherClients(t *testing.T) {
+	play(t, func(s *stage) {
+		disk, release := s.NewDisk("state"), s.holdAt("node-1", isCommit)
+		elsewhere := s.background(func() (Verdict, error) { return s.clientOn(disk, "node-1").Put(s.ctx, "site/8", nil) })
+		anothers := s.background(func() (Verdict, error) { return s.client("node-1").Put(s.ctx, object, nil) })
+		must.Get(s.clientOn(disk, "node-2").Open(s.ctx, object))
+		release()
+		s.expect(Committed)(elsewhere())
+		s.expect(Committed)(anothers())
+	})
+}
+
+func TestAnOpenOnAFullDiskSucceedsOnlyIfNoWriteIsUnderWay(t *testing.T) {
+	play(t, func(s *stage) {
+		disk, release := s.NewDisk("state"), s.holdAt("node-1", anyRequest)
+		put := s.background(func() (Verdict, error) { return s.clientOn(disk, "node-1").Put(s.ctx, object, nil) })
+		open := func(disk *machine.Disk) error {
+			disk.Full = true
+			defer func() { disk.Full = false }()
+			_, err := s.clientOn(disk, "node-2").Open(s.within(time.Second), object)
+			return err
+		}
+		s.equal("the Open is refused for want of room", host.NoRoom(open(disk)), true)
+		release()
+		s.expect(Committed)(put())
+		s.is(open(disk), nil)
+	})
+}
+
+func TestASessionsHeadIsNotBelowAVersionThatItHasSettled(t *testing.T) {
+	play(t, func(s *stage) {
+		disk, held := s.NewDisk("state"), true
+		s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			reply := decide()
+			for request.GetOpen() != nil && held {
+				s.nodes[node].NewSignal().Wait(s.ctx, 10*time.Millisecond)
+			}
+			if isCommit(request) {
+				return nil
+			}
+			return reply
+		}
+		var session *Session
+		open := s.background(func() (_ Verdict, err error) {
+			session, err = s.clientOn(disk).Open(s.ctx, object)
+			return Verdict{}, err
+		})
+		s.expect(Unknown)(s.clientOn(disk).Put(s.within(time.Second), object, nil))
+		held = false
+		must.Get(open())
+		s.equal("the head", session.Head(), session.Settled()[0].Receipt.Head())
+	})
+}
