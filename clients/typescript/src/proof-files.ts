@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 import { mkdirSync, readFileSync, readdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { equal } from "./bytes.js";
+import { type Bytes, equal } from "./bytes.js";
 import { ProofSchema } from "./gen/client_pb.js";
 import type { Proven, Trust } from "./trust.js";
 
