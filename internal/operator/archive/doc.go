@@ -14,7 +14,7 @@
 // The files, by subject:
 //
 //	Format     names, segment, annex, state, tip
-//	Reading    open, read, pipeline
+//	Reading    open, layers, read, pipeline
 //	Writing    follower, writer, rounds, ahead, calls, handover, retention, audit, read_back, last_copy, status, metrics
 //
 // All of it runs on a host.Runtime, and so in the simulator.

@@ -205,7 +205,23 @@ func (f *Follower) survey(ctx context.Context) (ready, next *tip, _ error) {
 			next = t
 		}
 	}
-	return nil, next, nil
+	if next.Number == 0 && len(bases) > 0 {
+		next, err = f.emptyTipByShard(ctx, next.base())
+	}
+	return nil, next, err
+}
+
+// emptyTipByShard starts a base that may be read before it is ready (layers.go). Otherwise only a shard's page says where the next shard starts.
+func (f *Follower) emptyTipByShard(ctx context.Context, base baseID) (*tip, error) {
+	p, err := f.askControl(ctx, &pb.ReadControl{AccessAfter: math.MaxUint64})
+	var bounds []uint64
+	for _, shard := range p.control.GetMap().GetShards() {
+		if shard.First > 0 && !shard.Unborn {
+			bounds = append(bounds, shard.First)
+		}
+	}
+	slices.Sort(bounds)
+	return emptyTip(base, slices.Compact(bounds)...), err
 }
 
 // askEpoch needs no control group. If the node is behind, the first page from one that is not makes the follower ask again.

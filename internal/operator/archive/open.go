@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,9 @@ type Base struct {
 	rt host.Runtime
 	source
 	tip *tip
+	// state has a range for each part. It is the tip's, unless that is not ready, and so lies over another base (layers.go).
+	state *pb.ArchiveState
+	under *Base
 }
 
 // Option changes how an archive is read.
@@ -49,7 +53,7 @@ func newSource(store backup.Store, ca *pki.CA, options ...Option) source {
 	return s
 }
 
-// Open returns the newest base that is ready. It reads only a few segments: Read checks the others.
+// Open returns the newest base that is ready, with what later epochs add to it. It reads only a few segments: Read checks the others.
 func Open(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA, options ...Option) (*Base, error) {
 	s := newSource(store, ca, options...)
 	bases, err := listBases(ctx, store)
@@ -58,18 +62,48 @@ func Open(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA, 
 	} else if len(bases) == 0 {
 		return nil, s.explain(ctx, ErrNone)
 	}
-	for i, id := range slices.Backward(bases) {
-		t, err := s.lastTip(ctx, id)
-		switch {
-		case err != nil:
-			return nil, s.explain(ctx, err)
-		case t.closed() && (i == len(bases)-1 || bases[i+1].epoch != id.epoch):
-			return nil, s.explain(ctx, &DamagedError{Segment: baseID{id.epoch, id.number + 1}.segment(1), cause: errMissing})
-		case t.ready():
-			return s.open(ctx, rt, t)
-		}
+	return s.openBefore(ctx, rt, bases, len(bases))
+}
+
+// openBefore opens the archive without the bases from a place in their list on.
+func (s source) openBefore(ctx context.Context, rt host.Runtime, bases []baseID, end int) (*Base, error) {
+	if end <= 0 {
+		return nil, s.explain(ctx, errNotReady)
 	}
-	return nil, s.explain(ctx, errNotReady)
+	id := bases[end-1]
+	t, err := s.lastTip(ctx, id)
+	switch {
+	case err != nil:
+		return nil, s.explain(ctx, err)
+	case t.closed() && (end == len(bases) || bases[end].epoch != id.epoch):
+		return nil, s.explain(ctx, &DamagedError{Segment: baseID{id.epoch, id.number + 1}.segment(1), cause: errMissing})
+	case t.ready():
+		return s.open(ctx, rt, t)
+	}
+	under, err := s.openBefore(ctx, rt, bases, end-1)
+	if err != nil {
+		return nil, err
+	}
+	over, err := under.layOver(ctx, t)
+	return cmp.Or(over, under), err
+}
+
+// openTip returns nil if nothing can be restored from a tip.
+func (s source) openTip(ctx context.Context, rt host.Runtime, t *tip) (*Base, error) {
+	if t.ready() {
+		return s.open(ctx, rt, t)
+	}
+	bases, err := listBases(ctx, s.store)
+	if err != nil {
+		return nil, err
+	}
+	under, err := s.openBefore(ctx, rt, bases, slices.Index(bases, t.base()))
+	if errors.Is(err, errNotReady) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return under.layOver(ctx, t)
 }
 
 // OpenAt returns a base as it was when a segment had been written.
@@ -80,18 +114,20 @@ func OpenAt(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA
 		return nil, fmt.Errorf("%q is not the name of a segment, such as %s", name, baseID{0, 1}.segment(1))
 	}
 	t, err := s.tipAt(ctx, id, number)
-	if err == nil && !t.ready() {
-		err = fmt.Errorf("the base was not finished by the segment %s", name)
-	}
 	if err != nil {
 		return nil, s.explain(ctx, err)
 	}
-	return s.open(ctx, rt, t)
+	b, err := s.openTip(ctx, rt, t)
+	if b == nil && err == nil {
+		err = s.explain(ctx, fmt.Errorf("the base was not finished by the segment %s", name))
+	}
+	return b, err
 }
 
 // LastBeforeSplit returns the last segment at which the base is ready, and has a range of hashes in one part. It returns nothing if there is none.
 func (b *Base) LastBeforeSplit(ctx context.Context, first, last uint64) (name string, _ error) {
-	for low, high := b.tip.ReadyIn, b.tip.Number; low <= high; {
+	b = b.layerOf(first)
+	for low, high := max(b.tip.ReadyIn, 1), b.tip.Number; low <= high; {
 		t, err := b.tipAt(ctx, b.tip.base(), low+(high-low)/2)
 		if err != nil {
 			return "", err
@@ -153,26 +189,32 @@ func (s source) open(ctx context.Context, rt host.Runtime, t *tip) (*Base, error
 	if err != nil {
 		return nil, s.explain(ctx, err)
 	}
-	b := &pb.Backup{
-		TakenMs: wholeUntil(t.state), Map: m, KeyGeneration: t.state.KeyGeneration,
-		RootKey: t.state.Confirmation.GetRootKey().GetId(), Rehearsal: t.Rehearsal != "",
+	b := &Base{Name: t.name(), Segments: t.Number, Bytes: t.BaseBytes, rt: rt, source: s, tip: t, state: t.state}
+	return b, b.describe(ctx, m)
+}
+
+// describe sets Backup.
+func (b *Base) describe(ctx context.Context, m *pb.ClusterMap) error {
+	b.Backup = &pb.Backup{
+		TakenMs: wholeUntil(b.state), Map: m, KeyGeneration: b.state.KeyGeneration,
+		RootKey: b.state.Confirmation.GetRootKey().GetId(), Rehearsal: b.tip.Rehearsal != "",
 	}
-	for _, r := range t.state.Ranges {
-		part, err := partOf(b.Map, r)
+	for _, r := range b.state.Ranges {
+		part, err := partOf(m, b.layerOf(r.Position.First).Backup.Map.Shard(r.Cut.GetShard()), r)
 		if err != nil {
-			return nil, s.explain(ctx, t.damaged(err))
+			return b.explain(ctx, b.tip.damaged(err))
 		}
-		part.Cluster, b.Parts = t.Cluster, append(b.Parts, part)
+		part.Cluster, b.Backup.Parts = b.tip.Cluster, append(b.Backup.Parts, part)
 	}
-	return &Base{Name: t.name(), Backup: b, Segments: t.Number, Bytes: t.BaseBytes, rt: rt, source: s, tip: t}, nil
+	return nil
 }
 
 // partTerm stands in for the term of a cut's last entry. A new epoch's group may start in any.
 const partTerm = 1
 
 // partOf describes a range as of its cut. If that is from before a split, it is of the parent's log.
-func partOf(m *pb.ClusterMap, r *pb.ArchiveState_Range) (*pb.Part, error) {
-	from, index := m.Shard(r.Cut.GetShard()), r.Cut.GetIndex()
+func partOf(m *pb.ClusterMap, from *pb.ShardInfo, r *pb.ArchiveState_Range) (*pb.Part, error) {
+	index := r.Cut.GetIndex()
 	if r.Cut == nil || from == nil {
 		return nil, errMapBehind
 	}

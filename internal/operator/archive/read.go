@@ -30,11 +30,24 @@ const partsAtOnce = 16
 
 // Read checks every segment, and passes on the state of each part as of its last cut. After an error, that is of no use.
 func (b *Base) Read(ctx context.Context, sink Sink) error {
-	r := reading{Base: b, sink: sink, at: emptyTip(b.tip.base())}
-	r.state = r.at.next()
+	for layer := b; layer != nil; layer = layer.under {
+		if err := b.readLayer(ctx, layer, sink); err != nil {
+			return err
+		}
+		sink.Access = nil
+	}
+	return nil
+}
+
+func (b *Base) readLayer(ctx context.Context, layer *Base, sink Sink) error {
+	r := reading{Base: b, tip: layer.tip, sink: sink}
 	spill := store.NewSpill(store.SpillAfter)
 	defer spill.Close()
 	for i, part := range b.Backup.Parts {
+		if b.layerOf(part.Shard.First) != layer {
+			r.parts = append(r.parts, nil)
+			continue
+		}
 		r.parts = append(r.parts, store.NewAssembler(part.Shard.First, part.Shard.Last, spill, func(rows []*pb.Transfer_Row) error {
 			if sink.Rows == nil {
 				return nil
@@ -43,8 +56,8 @@ func (b *Base) Read(ctx context.Context, sink Sink) error {
 		}))
 	}
 	err := r.takeAll(ctx)
-	if err == nil && !bytes.Equal(r.at.hash, b.tip.hash) {
-		err = b.tip.damaged(errReplaced)
+	if err == nil && !bytes.Equal(r.at.hash, r.tip.hash) {
+		err = r.tip.damaged(errReplaced)
 	}
 	if isDamage(err) {
 		return b.explain(ctx, err)
@@ -54,11 +67,12 @@ func (b *Base) Read(ctx context.Context, sink Sink) error {
 
 type reading struct {
 	*Base
+	tip   *tip // This ends the layer that is being read.
 	sink  Sink
 	at    *tip
 	state *state             // This has taken the annexes of the next segment so far.
 	taken int64              // This counts bytes.
-	parts []*store.Assembler // One is nil once it has reached its cut.
+	parts []*store.Assembler // One is nil once it has reached its cut, or if another layer has it.
 }
 
 // takeAll takes the segments in order, each after its annexes. Only a segment names those, so there are two stages of reading ahead.
@@ -92,6 +106,10 @@ func (r *reading) takeAll(ctx context.Context) error {
 }
 
 func (r *reading) enqueue(ctx context.Context, to *pipeline, s *segment) error {
+	if s.Number == 1 {
+		r.at = emptyTip(s.base(), s.FirstBounds...)
+		r.state = r.at.next()
+	}
 	for i, digest := range s.Annexes {
 		var pages []page
 		read := func() (err error) { pages, err = r.readAnnex(ctx, s, i); return err }
@@ -128,7 +146,7 @@ func (r *reading) takePages(all []page, size int64) error {
 		if r.sink.page != nil {
 			r.sink.page(p.records)
 		}
-		for i := rangeAt(r.tip.state, p.records.Next.First); i <= rangeAt(r.tip.state, p.records.Next.Last); i++ {
+		for i := rangeAt(r.Base.state, p.records.Next.First); i <= rangeAt(r.Base.state, p.records.Next.Last); i++ {
 			pages[i] = append(pages[i], p.records)
 		}
 	}
@@ -139,7 +157,7 @@ func (r *reading) takePages(all []page, size int64) error {
 		}
 	})
 	if r.taken += size; r.sink.Progress != nil {
-		r.sink.Progress(fmt.Sprintf("reading the archive: %d of %d segments, %d of %d MiB", r.at.Number, r.Segments, r.taken>>20, r.Bytes>>20))
+		r.sink.Progress(fmt.Sprintf("reading the archive: %d of %d segments, %d of %d MiB", r.at.Number, r.tip.Number, r.taken>>20, r.tip.BaseBytes>>20))
 	}
 	return errors.Join(errs...)
 }
@@ -154,13 +172,13 @@ func (r *reading) takeAccess(p *pb.ControlPage) error {
 
 // assemble gives a part its pages, up to its last cut.
 func (r *reading) assemble(i int, pages []*pb.RecordPage) error {
-	assembler, final := r.parts[i], r.tip.state.Ranges[i]
+	assembler, final := r.parts[i], r.Base.state.Ranges[i]
 	for _, p := range pages {
 		if err := assembler.Add(p); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(p.Gaps, func(gap *pb.RecordPage_Gap) bool {
-			return gap.Link != nil && rangeAt(r.tip.state, proof.Locate(gap.Object)) == i
+			return gap.Link != nil && rangeAt(r.Base.state, proof.Locate(gap.Object)) == i
 		}) {
 			r.Backup.Parts[i].HasMissing = true
 		}

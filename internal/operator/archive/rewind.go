@@ -11,7 +11,7 @@ import (
 // RewindTo returns the archive as it was when it had a shard's range up to the entry from which that shard's epoch starts.
 // That is this base, or an earlier state of it or of another. It returns nil if there is none.
 func (b *Base) RewindTo(ctx context.Context, shard *pb.ShardInfo) (*Base, error) {
-	if compareCut(b.tip, shard) == 0 {
+	if b.under == nil && compareCut(b.tip, shard) == 0 {
 		return b, nil
 	}
 	bases, err := listBases(ctx, b.store)
@@ -24,8 +24,10 @@ func (b *Base) RewindTo(ctx context.Context, shard *pb.ShardInfo) (*Base, error)
 		}
 		if t, err := b.findCut(ctx, id, shard); err != nil {
 			return nil, b.explain(ctx, err)
-		} else if t != nil {
-			return b.open(ctx, b.rt, t)
+		} else if t == nil {
+			continue
+		} else if found, err := b.openTip(ctx, b.rt, t); found != nil || err != nil {
+			return found, err
 		}
 	}
 	return nil, nil
@@ -37,10 +39,10 @@ func (b *Base) findCut(ctx context.Context, id baseID, shard *pb.ShardInfo) (fou
 	if id != last.base() {
 		last, err = b.lastTip(ctx, id)
 	}
-	if err != nil || !last.ready() {
+	if err != nil {
 		return nil, err
 	}
-	for low, high := last.ReadyIn, last.Number; low <= high; {
+	for low, high := max(last.ReadyIn, 1), last.Number; low <= high; {
 		t, err := b.tipAt(ctx, id, low+(high-low)/2)
 		if err != nil {
 			return nil, err

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -15,10 +15,14 @@ type tip struct {
 	state   *pb.ArchiveState
 }
 
-// emptyTip comes before a base's first segment.
-func emptyTip(base baseID) *tip {
-	all := &pb.ArchiveState_Range{Position: &pb.RecordsPosition{Last: math.MaxUint64}, Values: new(pb.ValuesCursor)}
-	return &tip{segment{SegmentHeader: &pb.SegmentHeader{Epoch: base.epoch, Base: base.number}}, &pb.ArchiveState{Ranges: []*pb.ArchiveState_Range{all}}}
+// emptyTip comes before a base's first segment. Its ranges start at 0, and at each of some rising bounds.
+func emptyTip(base baseID, bounds ...uint64) *tip {
+	state, first := new(pb.ArchiveState), uint64(0)
+	for _, next := range append(slices.Clone(bounds), 0) { // The last range ends just before the hashes wrap around.
+		state.Ranges = append(state.Ranges, &pb.ArchiveState_Range{Position: &pb.RecordsPosition{First: first, Last: next - 1}, Values: new(pb.ValuesCursor)})
+		first = next
+	}
+	return &tip{segment{SegmentHeader: &pb.SegmentHeader{Epoch: base.epoch, Base: base.number, FirstBounds: bounds}}, state}
 }
 
 func (t *tip) ready() bool  { return t.Stage != pb.SegmentHeader_BUILDING }

@@ -197,7 +197,7 @@ func (w *writer) nextHeader(d draft, body *pb.BodyDigest) *pb.SegmentHeader {
 		h.Annexes, h.BaseBytes = append(h.Annexes, a.digest), h.BaseBytes+a.digest.Bytes
 	}
 	if h.Number == 1 {
-		h.Ca = ca.Key()
+		h.Ca, h.FirstBounds = ca.Key(), last.FirstBounds
 	}
 	if !last.ready() && d.stage == pb.SegmentHeader_READY {
 		h.ReadyIn, h.ReadyMs = h.Number, wholeUntil(after)

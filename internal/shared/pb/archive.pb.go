@@ -197,9 +197,11 @@ type SegmentHeader struct {
 	ReadyIn     uint64              `protobuf:"varint,12,opt,name=ready_in,json=readyIn,proto3" json:"ready_in,omitempty"` // the first segment that was ready
 	ReadyMs     int64               `protobuf:"varint,13,opt,name=ready_ms,json=readyMs,proto3" json:"ready_ms,omitempty"` // up to when the base was whole then
 	// The state after this segment. A large one is left out of most segments, which name the last that has one.
-	State         *ArchiveState `protobuf:"bytes,14,opt,name=state,proto3" json:"state,omitempty"`
-	StateIn       uint64        `protobuf:"varint,15,opt,name=state_in,json=stateIn,proto3" json:"state_in,omitempty"`
-	CurrentMs     int64         `protobuf:"varint,16,opt,name=current_ms,json=currentMs,proto3" json:"current_ms,omitempty"` // the follower knew of nothing older that the base lacks; only the lag goes by this
+	State     *ArchiveState `protobuf:"bytes,14,opt,name=state,proto3" json:"state,omitempty"`
+	StateIn   uint64        `protobuf:"varint,15,opt,name=state_in,json=stateIn,proto3" json:"state_in,omitempty"`
+	CurrentMs int64         `protobuf:"varint,16,opt,name=current_ms,json=currentMs,proto3" json:"current_ms,omitempty"` // the follower knew of nothing older that the base lacks; only the lag goes by this
+	// In the first segment: the hashes at which the base's ranges start before any page, apart from 0. A shard that refuses then holds up no other.
+	FirstBounds   []uint64 `protobuf:"fixed64,19,rep,packed,name=first_bounds,json=firstBounds,proto3" json:"first_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +360,13 @@ func (x *SegmentHeader) GetCurrentMs() int64 {
 		return x.CurrentMs
 	}
 	return 0
+}
+
+func (x *SegmentHeader) GetFirstBounds() []uint64 {
+	if x != nil {
+		return x.FirstBounds
+	}
+	return nil
 }
 
 // BodyDigest describes a SegmentBody as it is stored.
@@ -723,7 +732,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\v2\x11.ledgerlock.ProofR\x05proof\"R\n" +
 	"\fSealedHeader\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12*\n" +
-	"\x04seal\x18\x02 \x01(\v2\x16.ledgerlock.SignedPageR\x04seal\"\xf2\x04\n" +
+	"\x04seal\x18\x02 \x01(\v2\x16.ledgerlock.SignedPageR\x04seal\"\x95\x05\n" +
 	"\rSegmentHeader\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1c\n" +
 	"\trehearsal\x18\x02 \x01(\tR\trehearsal\x12\x0e\n" +
@@ -745,7 +754,8 @@ const file_archive_proto_rawDesc = "" +
 	"\x05state\x18\x0e \x01(\v2\x18.ledgerlock.ArchiveStateR\x05state\x12\x19\n" +
 	"\bstate_in\x18\x0f \x01(\x04R\astateIn\x12\x1d\n" +
 	"\n" +
-	"current_ms\x18\x10 \x01(\x03R\tcurrentMs\",\n" +
+	"current_ms\x18\x10 \x01(\x03R\tcurrentMs\x12!\n" +
+	"\ffirst_bounds\x18\x13 \x03(\x06R\vfirstBounds\",\n" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\t\n" +
 	"\x05READY\x10\x01\x12\n" +

@@ -15,9 +15,11 @@ import (
 )
 
 // acceptLoss has shard 1 go on from the archive, up to a segment.
-func (v *vault) acceptLoss(upTo string) error {
+func (v *vault) acceptLoss(upTo string) error { return v.acceptLossOf(1, upTo) }
+
+func (v *vault) acceptLossOf(shard uint32, upTo string) error {
 	return v.cluster.newDesk().run(func(ctx context.Context, p *machine.Process, admin *rescue.Admin) error {
-		plan, err := admin.Assess(ctx, 1, &rescue.Archive{Base: must.Get(archive.OpenAt(ctx, p, v.store, v.cluster.issuer.CA, upTo))})
+		plan, err := admin.Assess(ctx, shard, &rescue.Archive{Base: must.Get(archive.OpenAt(ctx, p, v.store, v.cluster.issuer.CA, upTo))})
 		if err == nil {
 			_, err = admin.Accept(ctx, plan)
 		}
@@ -85,4 +87,32 @@ func TestAnInterruptedLossGoesOnFromWhatTheArchiveHadThen(t *testing.T) {
 	must.Equal(t, get(k, head), kept)
 	c.RunFor(patience)
 	must.Do(v.acceptLoss(v.read().Name))
+}
+
+// Shards 1 to 3 need node c for a majority. Their losses are accepted in turn, and the first shard's comes last.
+func TestHealthyShardsAreArchivedAfterALossWhileAnotherShardRefuses(t *testing.T) {
+	for accepted := uint32(1); accepted <= 3; accepted++ {
+		c := newChronicle(t, withShards(4), func(m *pb.ClusterMap) {
+			m.Settings.Replicas = 2
+			for i, nodes := range [][2]uint32{{1, 3}, {2, 3}, {1, 3}, {1, 2}} {
+				s := m.Shards[i+1]
+				s.Members = []*pb.Member{s.MemberOn(nodes[0]), s.MemberOn(nodes[1])}
+			}
+		})
+		v := c.newVault()
+		v.follow(smallPages)
+		c.c.kill()
+		c.RunFor(patience)
+		for shard := uint32(3); shard > 3-accepted; shard-- {
+			must.Do(v.acceptLossOf(shard, v.read().Name))
+			for i, verdict := range c.verdicts {
+				if verdict.Receipt.Shard >= shard {
+					c.put(i)
+				}
+			}
+			c.RunFor(patience)
+		}
+		c.restoreFrom(v.read())
+		c.lacksExactly(nil)
+	}
 }
