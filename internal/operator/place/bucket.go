@@ -8,7 +8,10 @@ import (
 	"io/fs"
 	"iter"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -27,6 +30,8 @@ type bucket struct {
 	// testing guards conditional, which is set once the server has been seen to refuse to replace an object.
 	testing     *semaphore.Weighted
 	conditional bool
+	// unanswered has the names for which a request to delete was sent, and did not succeed.
+	unanswered sync.Map
 }
 
 func (b *bucket) String() string { return strings.TrimSuffix(scheme+b.name+"/"+b.prefix, "/") }
@@ -139,8 +144,20 @@ func (b *bucket) Delete(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, deleteLimit)
 	defer cancel()
-	if err := b.explain(name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	var sent atomic.Int32 // The client repeats a request by itself.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sent.Add(1) }})
+	err := b.explain(name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = nil
+		sent.Add(-1)
 	}
-	return nil
+	if sent.Load() > 0 {
+		b.unanswered.Store(name, true)
+	}
+	return err
+}
+
+func (b *bucket) MayBeDeleted(name string) bool {
+	_, found := b.unanswered.Load(name)
+	return found
 }

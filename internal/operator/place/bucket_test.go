@@ -21,6 +21,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
@@ -212,4 +213,20 @@ func TestAnUploadInPartsThatAConflictHasEndedIsBegunAgain(t *testing.T) {
 		return objects.None
 	})
 	known.Issue(t, "conflict-ends-backup", backup.Put(t.Context(), s, "large", random(severalParts)))
+}
+
+func TestNoBackupIsWrittenWhereADeletionMayStillArrive(t *testing.T) {
+	t.Parallel()
+	server := objects.S3For(t)
+	open := func() backup.Place { return backup.InStore(t.Context(), must.Get(server.Open("p")), "") }
+	p, nothing := open(), func(io.Writer) error { return nil }
+	lock := must.Get(p.Lock())
+	must.Do(errors.Join(p.Write("x", nothing), p.Remove("x"), p.Write("x", nothing)))
+	server.Inject(once(objects.LostRequest))
+	must.Do(p.Remove("x"))
+	server.Inject(nil)
+	must.Fail(t, p.Write("x", nothing), "use another place")
+	must.Do(lock.Close())
+	_, err := open().Lock()
+	wantError(t, err, host.ErrLocked)
 }

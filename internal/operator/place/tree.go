@@ -70,6 +70,8 @@ func (t tree) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(t.path(name))
 }
 
+func (tree) MayBeDeleted(string) bool { return false }
+
 // Delete also removes the directories that it leaves empty.
 func (t tree) Delete(_ context.Context, name string) error {
 	if err := checkName(name); err != nil {

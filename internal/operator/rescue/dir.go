@@ -15,7 +15,7 @@ import (
 func lockEmpty(dir backup.Place) (io.Closer, error) {
 	lock, err := dir.Lock()
 	if errors.Is(err, host.ErrLocked) {
-		return nil, fmt.Errorf("another command is writing a backup to %s. In a bucket, one that was killed counts too, until you delete its objects", dir)
+		return nil, fmt.Errorf("another command is writing a backup to %s. In a bucket, one that was killed or cut off counts too: use another place", dir)
 	} else if err != nil {
 		return nil, err
 	}

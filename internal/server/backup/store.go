@@ -3,11 +3,13 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
@@ -27,6 +29,8 @@ type Store interface {
 	List(ctx context.Context, prefix, after string) iter.Seq2[Object, error]
 	// Delete removes an object. It succeeds if there is none.
 	Delete(ctx context.Context, name string) error
+	// MayBeDeleted reports whether a request of an earlier Delete may still be on its way, and so would remove a new object of that name.
+	MayBeDeleted(name string) bool
 	// String names the store in messages.
 	String() string
 }
@@ -59,6 +63,8 @@ type storePlace struct {
 	prefix string
 	// written has the names that were created through this value. It replaces no others.
 	written sync.Map
+	// spoiled is set once a deletion may arrive late. The lock then stays, since no later backup would be safe here either.
+	spoiled atomic.Bool
 }
 
 func (p *storePlace) Read(name string) (io.ReadCloser, error) {
@@ -68,6 +74,9 @@ func (p *storePlace) Read(name string) (io.ReadCloser, error) {
 func (p *storePlace) Write(name string, fill func(io.Writer) error) error {
 	if _, own := p.written.Load(name); own {
 		return p.replace(name, fill)
+	}
+	if p.store.MayBeDeleted(p.prefix + name) {
+		return fmt.Errorf("a request to delete %s/%s went unanswered, and could still remove it from a finished backup: use another place", p, name)
 	}
 	err := p.store.Create(p.ctx, p.prefix+name, fill)
 	if err == nil {
@@ -100,7 +109,11 @@ func (p *storePlace) replace(name string, fill func(io.Writer) error) error {
 // Remove outlasts the context, so that an interrupted backup can clean up.
 func (p *storePlace) Remove(name string) error {
 	p.written.Delete(name)
-	return p.store.Delete(context.WithoutCancel(p.ctx), p.prefix+name)
+	err := p.store.Delete(context.WithoutCancel(p.ctx), p.prefix+name)
+	if p.store.MayBeDeleted(p.prefix + name) {
+		p.spoiled.Store(true)
+	}
+	return err
 }
 
 func (p *storePlace) List() (names []string, _ error) {
@@ -125,7 +138,12 @@ func (p *storePlace) Lock() (io.Closer, error) {
 
 type storeLock struct{ place *storePlace }
 
-func (l storeLock) Close() error { return l.place.Remove(lockName) }
+func (l storeLock) Close() error {
+	if l.place.spoiled.Load() {
+		return nil
+	}
+	return l.place.Remove(lockName)
+}
 
 func (p *storePlace) String() string {
 	return strings.TrimSuffix(p.store.String()+"/"+p.prefix, "/")

@@ -40,6 +40,8 @@ func (m *memory) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(data.([]byte))), nil
 }
 
+func (*memory) MayBeDeleted(string) bool { return false }
+
 func (m *memory) Delete(_ context.Context, name string) error {
 	m.objects.Delete(name)
 	return nil
