@@ -110,8 +110,12 @@ func TestTheOldAnchorsProveWhetherARestoreLacksAChange(t *testing.T) {
 func TestThePreviousReleasesCommandsLoseNoRevocation(t *testing.T) {
 	t.Parallel()
 	released, _ := buildRelease(t, level1Release)
-	c, own, old, dir := start(t, local.Options{Nodes: 1}), t.TempDir(), t.TempDir(), t.TempDir()
+	previous, _ := buildPreviousRelease(t) // Its nodes still answer that command.
+	home, own, old, dir := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	newShell(t, "").using(previous).run(ok, "init", "--dir", home)
+	c := launchBinary(t, home, previous)
 	admin := c.admin()
+	admin.run(ok, "status", "--wait", patience.String())
 	admin.enroll("a1", "--write", "a1/")
 	admin.using(released).run(failed, "revoke", "a1").says("upgrade the ledgerlock command")
 	admin.run(ok, "revoke", "a1")
@@ -124,6 +128,16 @@ func TestThePreviousReleasesCommandsLoseNoRevocation(t *testing.T) {
 	args := []string{"restore", "--dir", dir, "--from", old, "--root-keys", c.Path("node-1/root-keys")}
 	admin.using(released).run(ok, append(args, "--confirm", admin.using(released).token(args...))...)
 	admin.run(failed, "serve", must(filepath.Glob(filepath.Join(dir, "node-1-*")))[0]).says("leaves the revocations out")
+}
+
+func TestCommandsFromBeforeTheAccessLogMayNotAdministerTheCluster(t *testing.T) {
+	t.Parallel()
+	released, _ := buildRelease(t, level1Release)
+	old := start(t, local.Options{Nodes: 1}).admin().using(released)
+	for _, args := range [][]string{{"clients"}, {"revoke", "a1"}, {"finish-upgrade"}, {"status"}, {"backup", "create", t.TempDir()}} {
+		old.run(failed, args...).says("upgrade the ledgerlock command")
+	}
+	old.put("object", "v1")
 }
 
 func TestTheAdminsCopyOfTheAccessLogMendsItselfAndTheCluster(t *testing.T) {

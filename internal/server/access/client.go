@@ -89,8 +89,9 @@ type Client struct {
 	passed  pass          // This names the last view that had not revoked it. It belongs to the loop.
 	// askAgainAt is when it may next be asked to move. It belongs to Spread.
 	askAgainAt time.Duration
-	// Origin is set before an event loop has the connection.
+	// Origin, and the feature level of the caller's release, are set before an event loop has the connection.
 	Origin *Origin
+	level  uint32
 }
 
 // HoldUp says when a call last waited for a leader, and for which shard's.
@@ -136,7 +137,7 @@ func (c *Client) Serve(loops *frontend.Server, stream transport.Stream, hello *p
 	c.all.served.Add(1)
 	c.all.noteArrival(hello)
 	c.Origin = originOf(stream, hello, c.all.Runtime.Elapsed())
-	c.keys.warnsTwice = hello.Level > 0
+	c.level, c.keys.warnsTwice = hello.Level, hello.Level > 0
 	served := loops.NewConn(stream, c)
 	served.WantsProgress = hello.ReportsProgress
 	c.describeFootprint(served)
@@ -167,7 +168,7 @@ func (c *Client) Admit(call *frontend.Call) bool {
 		call.Fail(pb.Reply_INVALID, "%v", err)
 		return false
 	}
-	return c.checkExpiry(call) && c.checkRevocation(call) && c.admitPlan(call) && c.admitList(call) && c.admitFollower(call)
+	return c.checkLevel(call) && c.checkExpiry(call) && c.checkRevocation(call) && c.admitPlan(call) && c.admitList(call) && c.admitFollower(call)
 }
 
 // newAfter is the epoch of the last loss that came before the client's name, if this cluster has said so in its certificate.

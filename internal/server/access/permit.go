@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
@@ -64,6 +66,18 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		return pb.Reply_DENIED, fmt.Errorf("%s may not %s %q", who, act, request.Object)
 	}
 	return pb.Reply_OK, nil
+}
+
+// checkLevel refuses to let a release from before the access log administer the cluster. It would take the map for all that there is.
+func (c *Client) checkLevel(call *frontend.Call) bool {
+	switch call.Request.Call.(type) {
+	case *pb.Request_ClusterStatus, *pb.Request_ChangeMap, *pb.Request_RotateKeys, *pb.Request_UseRoot:
+		if c.level < register.Level {
+			call.Fail(pb.Reply_INVALID, "this release is too old to administer the cluster: upgrade the ledgerlock command")
+			return false
+		}
+	}
+	return true
 }
 
 // checkSize keeps a request near the weight that queues give it, and within a frame once it is forwarded.
