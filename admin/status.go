@@ -236,20 +236,13 @@ func anchorStatus(m *pb.ClusterStatus, info *pb.AnchorInfo) AnchorStatus {
 }
 
 func anchorProblem(review pb.AnchorReview) string {
-	const counts = ", so it counts against anchor_budget until that node returns or is removed"
 	var problem string
 	switch {
-	case review.OK() && review.FolderLacksSet:
-		return folderLacksSet
 	case review.OK():
 	case !review.Reported:
 		problem = "no node that uses it answers"
-	case review.Problem != "":
-		problem = fmt.Sprintf("for %s: %s", strings.Join(review.Troubled, ", "), review.Problem)
-	case len(review.Lost) > 0:
-		problem = "it lacks the record of " + strings.Join(review.Lost, ", ") + counts
 	default:
-		problem = "it has had no write from " + strings.Join(review.Unwritten, ", ") + " since it started" + counts
+		problem = fmt.Sprintf("for %s: %s", strings.Join(review.Troubled, ", "), review.Problem)
 	}
 	return link.Printable(problem)
 }

@@ -1,11 +1,8 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -17,31 +14,7 @@ func (c *Client) FinishUpgrade(ctx context.Context) (level uint32, err error) {
 	if err := c.pool.UseLevel(ctx, pb.Level); err != nil {
 		return 0, err
 	}
-	if err := c.awaitShardsLevel(ctx); err != nil {
-		return pb.Level, err
-	}
-	return pb.Level, c.checkAnchorFolders(ctx)
-}
-
-const folderLacksSet = "it can't write anchors.json in its folder, so a disk from before the upgrade would go unnoticed. " +
-	"Make the folder writable, or add the file with the contents that the anchor has logged"
-
-// checkAnchorFolders names the anchors that could not record the level. It gives their nodes a moment to connect again.
-func (c *Client) checkAnchorFolders(ctx context.Context) error {
-	var lacking error
-	end := c.rt.Elapsed() + 2*time.Second
-	err := c.awaitCluster(ctx, func(s *pb.ClusterStatus) (unheard error) {
-		lacking = nil
-		for _, a := range s.Map.GetAnchors() {
-			if review := s.ReviewAnchor(s.Map, a.Name); review.FolderLacksSet {
-				lacking = errors.Join(lacking, fmt.Errorf("the level is in use, but %s has not recorded that: %s", a.Name, folderLacksSet))
-			} else if review.Reported && !review.OK() && c.rt.Elapsed() < end {
-				unheard = fmt.Errorf("the level is in use, but %s has yet to report it: run this again", a.Name)
-			}
-		}
-		return unheard
-	})
-	return cmp.Or(lacking, err)
+	return pb.Level, c.awaitShardsLevel(ctx)
 }
 
 // awaitShardsLevel waits until every shard has the keyring's present revision, which carries the level in use.

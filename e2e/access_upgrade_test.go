@@ -54,7 +54,8 @@ func TestAccessOutlastsTheUpgrade(t *testing.T) {
 
 	c.each(slices.Concat(c.Nodes(), c.Anchors()), c.Stop)
 	install(t, must(local.Binary()), installed)
-	c.each(c.Machines(), func(name string) error { return c.Restart(name) })
+	c.each(c.Machines(), c.restart)
+	admin.resume()
 	admin.run(ok, "status", "--wait", patience.String(), "--strict")
 	admin.run(ok, "finish-upgrade", "--timeout", patience.String())
 	if now := admin.run(ok, "clients", "--json").stdout.String(); now != listed {

@@ -180,13 +180,10 @@ func startFixture(t *testing.T, archive string) (c cluster, known facts, launche
 		enroll := []string{"enroll", "revoked", "--offline", "--read", "", "--out", filepath.Join(t.TempDir(), "unused")}
 		newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, enroll...).says("has been revoked")
 	}
-	launched, witnessed := time.Now(), len(must(filepath.Glob(filepath.Join(dir, "*", folder.DataDir, "records", "witness")))) > 0
+	launched = time.Now()
 	c = adopt(t, must(local.LaunchApart(dir, must(local.Binary()), ownMemory(t))))
-	// Unpacking is a move, which anchors notice if their release kept a witness. The others must start as they are.
-	if witnessed {
-		c.allAnswer()
-		check(t, c.GiveWord(patient(t), &pb.Resume{Moved: true}))
-	}
+	c.allAnswer()
+	check(t, c.GiveWord(patient(t), &pb.Resume{Moved: true})) // Unpacking is a move.
 	check(t, c.WaitHealthy(patient(t)))
 	return c, known, launched
 }

@@ -141,11 +141,10 @@ func TestARolloutOfThePreviousReleaseAcrossTheUpgrade(t *testing.T) {
 	}
 	beforeLevel()
 	install(t, must(local.Binary()), installed)
-	for _, name := range c.Machines() {
-		check(t, c.Stop(name))
-		check(t, c.Restart(name))
-		sh.run(ok, "status", "--wait", patience.String(), "--strict")
-	}
+	c.each(c.Machines(), c.Stop)
+	c.each(c.Machines(), c.restart)
+	sh.resume()
+	sh.run(ok, "status", "--wait", patience.String(), "--strict")
 	beforeLevel()
 	old.run(ok, rollout(old.newID(), "t/")...)
 

@@ -35,7 +35,8 @@ func TestUpgradeARestoredClusterThatHasTakenNoWrite(t *testing.T) {
 	admin.run(ok, "status", "--wait", patience.String(), "--strict")
 	c.each(slices.Concat(c.Nodes(), c.Anchors()), c.Stop)
 	install(t, must(local.Binary()), installed)
-	c.each(c.Machines(), func(name string) error { return c.Restart(name) })
+	c.each(c.Machines(), c.restart)
+	admin.resume()
 	admin.run(ok, "status", "--wait", patience.String(), "--strict")
 	admin.holds("config", "kept")
 	id := admin.newID()
@@ -45,7 +46,8 @@ func TestUpgradeARestoredClusterThatHasTakenNoWrite(t *testing.T) {
 	c.each(c.Machines(), c.Kill)
 
 	// Folders that have never run start under this release too, with a date past what the other restore has decided.
-	late := launch(t, unstarted).admin()
+	late := launchWaiting(t, unstarted).admin()
+	late.resume()
 	late.holds("config", "kept")
 	late.run(unknown, "resolve", "config", id).says("too old")
 }

@@ -78,7 +78,7 @@ func resumptionError(cmd *cobra.Command, r *deploy.Resumption, call *pb.Resume) 
 	case len(r.Obstacles) > 0:
 		return cli.CodeUnavailable.Errorf("some nodes still wait: %s", strings.Join(r.Obstacles, ";\nand "))
 	case slices.ContainsFunc(r.Anchors, func(a *pb.ResumePlan_Anchor) bool {
-		return a.NeedsWord && a.State != pb.StateWarm && a.State != pb.StateLevel1
+		return a.NeedsWord && a.State != pb.StateWarm
 	}):
 		return cli.CodeUnavailable.Errorf("the anchors have your word, and some have yet to fill themselves. Check that they can reach each other, and see: %s", cli.Suggest(cmd, "status", nil))
 	}

@@ -225,7 +225,7 @@ func putAside(dir, name string) error {
 // Whatever goes wrong here shows when the new node is registered.
 func (r *Resizer) startUnusedSet(ctx context.Context, m *pb.ClusterMap, anchorName string) {
 	used := slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return slices.Contains(n.Anchors, anchorName) })
-	if used || m.LevelInUse() < pb.LivesLevel {
+	if used {
 		return
 	}
 	const timeout = 5 * time.Second
@@ -234,7 +234,7 @@ func (r *Resizer) startUnusedSet(ctx context.Context, m *pb.ClusterMap, anchorNa
 		reports, _ := caller.InspectAll(ctx, set.Anchors)
 		filling := false
 		for i, report := range reports {
-			if report.GetLevel() == pb.LowestLevel { // It was added before the upgrade.
+			if report != nil && report.Set == nil { // A release before 0.4 has added it.
 				report, _ = caller.Start(ctx, set.Anchors[i], set)
 			}
 			if state := report.GetLife().GetState(); state == pb.AnchorLifeState_LIFE_COLD || state == pb.AnchorLifeState_LIFE_ATTESTED {

@@ -161,10 +161,10 @@ func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine
 	if f.Credentials, err = c.issue(role, m.Name); err != nil {
 		return err
 	}
-	level2 := c.clusterMap.LevelInUse() >= pb.LivesLevel
-	if role == pki.Anchor && level2 {
+	switch role {
+	case pki.Anchor:
 		f.Set, f.AutoResume = c.clusterMap.AnchorSetOf(m.Name), c.autoResume
-	} else if role == pki.Node {
+	default:
 		f.Map, f.RootKeys = c.clusterMap, c.rootKeys
 		if f.Signer, err = c.issue(pki.Signer, m.Name); err != nil {
 			return err
@@ -182,10 +182,10 @@ func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine
 		return folder.MarkLevel(filepath.Join(path, folder.DataDir), f.Credentials, c.clusterMap.LevelInUse())
 	}
 	records, err := host.OpenDir(filepath.Join(path, folder.DataDir, folder.RecordsDir))
-	if err != nil || c.replacesAnchor || !level2 {
+	if err != nil || c.replacesAnchor {
 		return err
 	}
-	return anchor.RegisterLevel2(records, c.clusterMap, m.Name, c.clusterMap.Settings.Development)
+	return anchor.Register(records, c.clusterMap, m.Name, c.clusterMap.Settings.Development)
 }
 
 // MustBeFree returns an error if anything is at a path.

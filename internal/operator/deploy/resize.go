@@ -133,7 +133,7 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 	for _, timeout := range []time.Duration{5 * time.Second, 15 * time.Second, transport.MaxDial} {
 		err = anchor.Introduce(ctx, anchor.SetConfig{
 			Runtime: host.Real, Network: transport.ClientTLS(credentials),
-			Anchors: m.AnchorsOf(info), Budget: int(m.Settings.AnchorBudget), Level: m.LevelInUse(), Timeout: timeout,
+			Anchors: m.AnchorsOf(info), Budget: int(m.Settings.AnchorBudget), Timeout: timeout,
 		})
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil { // Only a slow dial is worth a longer try.
 			break

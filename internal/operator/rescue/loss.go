@@ -283,7 +283,7 @@ func (a *Admin) deleteAs(ctx context.Context, m *pb.ClusterMap, node *pb.NodeInf
 	})
 	set := anchor.NewSet(ctx, goroutines, anchor.SetConfig{
 		Runtime: a.Runtime, Network: transport.NewAdaptiveDialer(a.Runtime, network), Anchors: m.AnchorsOf(node), Budget: int(m.Settings.AnchorBudget), Timeout: dialTimeout * a.election,
-		Level: m.LevelInUse(), Superseded: stop, Anchored: func(counter uint64) {
+		Superseded: stop, Anchored: func(counter uint64) {
 			if counter > 1 {
 				stored.Notify()
 			}

@@ -59,10 +59,6 @@ func (a *API) carryOut(c *frontend.Call) {
 	case *pb.Request_UseRoot:
 		a.useRoot(c, request.UseRoot)
 	case *pb.Request_ChangeMap:
-		if startsLevel2(a.Map(), request.ChangeMap) {
-			a.Runtime.Go(func() { a.startLevel2(c, request.ChangeMap) })
-			return
-		}
 		a.changeMapIfRoom(c, request.ChangeMap)
 	case *pb.Request_Access:
 		a.serveAccess(c, request.Access)

@@ -51,14 +51,11 @@ func (s *server) carryOut(caller pki.Identity, call *pb.AnchorCall) error {
 	switch action := call.Action.(type) {
 	case *pb.AnchorCall_Attest_:
 		return s.attest(action.Attest)
-	case *pb.AnchorCall_Prepare_:
-		return s.prepare(action.Prepare)
 	case *pb.AnchorCall_Start:
 		if !s.learnSet(action.Start, true) {
 			return errOtherSet
 		}
 		s.addressed(action.Start)
-		s.useLevel2()
 	case *pb.AnchorCall_Retire:
 		if caller.Role != pki.Admin {
 			return errors.New("only the first admin may retire a cluster")
@@ -69,12 +66,7 @@ func (s *server) carryOut(caller pki.Identity, call *pb.AnchorCall) error {
 }
 
 // id names what an admin's word is given for.
-func (s *server) id() uint64 {
-	if s.level() < pb.LivesLevel {
-		return s.boot.Load()
-	}
-	return uint64(s.life.Rank)
-}
+func (s *server) id() uint64 { return uint64(s.life.Rank) }
 
 func (s *server) attest(word *pb.AnchorCall_Attest) error {
 	switch {
@@ -82,9 +74,8 @@ func (s *server) attest(word *pb.AnchorCall_Attest) error {
 		return errors.New("its cluster has been retired")
 	case word.GetLife() != s.id():
 		return errOtherLife
-	case s.level() < pb.LivesLevel:
-		s.clearCopies()
-		return nil
+	case s.state.Set == nil:
+		return errors.New("no node has told it its set yet")
 	case s.life.State == quorum.Warm:
 		return nil
 	case !s.life.Filling():
@@ -105,7 +96,7 @@ func (s *server) attest(word *pb.AnchorCall_Attest) error {
 
 func (s *server) report(refusal error) *pb.AnchorReport {
 	r := &pb.AnchorReport{
-		Level: s.level(), Id: s.id(), Set: s.state.Set, Retirement: s.state.Retirement, Nodes: s.copyNodes(),
+		Level: pb.LivesLevel, Id: s.id(), Set: s.state.Set, Retirement: s.state.Retirement, Nodes: s.copyNodes(),
 		Remembers: s.memory.works(), AutoResume: s.AutoResume,
 	}
 	if refusal != nil {

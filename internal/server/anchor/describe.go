@@ -13,12 +13,12 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 	defer s.mu.Unlock()
 	usable := 0
 	for _, l := range s.links {
-		if l.conn != nil && l.listed() && s.counts(l) {
+		if l.conn != nil && l.listed() && l.current {
 			usable++
 		}
 		status.Anchors = append(status.Anchors, &pb.AnchorStatus{
-			Name: l.Name, Problem: s.describe(l), Moves: new(l.Moves), Holdings: l.holdings, Life: l.life.GetState(), Retired: l.refusal == pb.AnchorReply_RETIRED,
-			FolderLacksSet: l.life.GetFolderLacksSet(), AutoResume: l.life.GetAutoResume(),
+			Name: l.Name, Problem: s.describe(l), Moves: new(l.Moves), Life: l.life.GetState(), Retired: l.refusal == pb.AnchorReply_RETIRED,
+			AutoResume: l.life.GetAutoResume(),
 		})
 	}
 	status.Incarnation = s.incarnation
@@ -38,12 +38,10 @@ func (s *Set) describe(l *link) string {
 		return "its cluster has been retired"
 	case l.refusal != 0 && l.life.GetState() != pb.AnchorLifeState_LIFE_OUTRANKED:
 		return "it has restarted without its memory, and has yet to copy enough of the other anchors"
-	case !s.counts(l) && l.life != nil:
+	case !l.current && l.life != nil:
 		return "another copy of it has taken its place: if both run, stop one for good"
-	case !s.counts(l) && l.claim != nil:
+	case !l.current && l.claim != nil:
 		return "it runs an earlier release: upgrade it"
-	case !l.listed() && l.claim.GetCopied():
-		return "it runs on a copy of its data, and is not trusted until enough other anchors answer from their own"
 	case !l.listed():
 		return "it has started, and is not trusted until enough other anchors answer"
 	case !l.written:
@@ -54,9 +52,6 @@ func (s *Set) describe(l *link) string {
 
 // explainWait says why the node waits, and what an admin can do about it.
 func (s *Set) explainWait(usable int) string {
-	if !s.level2 {
-		return s.explainWaitAtLevel1(usable)
-	}
 	var down, cold []string
 	for _, l := range s.links {
 		switch {
@@ -91,34 +86,4 @@ func (s *Set) Cold() bool {
 		}
 	}
 	return cold > 0 && warm < s.majority()
-}
-
-func (s *Set) explainWaitAtLevel1(usable int) string {
-	var down, copies, lost []string
-	for _, l := range s.links {
-		switch {
-		case l.conn == nil:
-			down = append(down, l.Name)
-		case l.claim.GetCopied():
-			copies, lost = append(copies, l.Name), append(lost, l.Name)
-		case l.claim != nil && l.claim.Record == nil && s.record == nil:
-			lost = append(lost, l.Name)
-		}
-	}
-	count := fmt.Sprintf("%d of %d are usable", usable, len(s.links))
-	now, _ := s.tally()
-	withOneMore := tally{now.replies + 1, now.suspects + 1, now.copies, now.empty + 1}
-	switch {
-	case len(copies) > s.Budget:
-		return fmt.Sprintf("%s run on copies of their data, which may be old. If they were only moved, run: ledgerlock resume --moved. "+
-			"If they were restored, first put back their newest data, or see: ledgerlock restore --help", strings.Join(copies, ", "))
-	case len(lost) > s.Budget && len(down) == 0:
-		return fmt.Sprintf("its record is lost on %s, which is more than anchor_budget allows. Put back their data, or remove this node, "+
-			"or see: ledgerlock restore --help", strings.Join(lost, ", "))
-	case len(down) == 0:
-		return count
-	case len(lost) < s.Budget && now.replies+len(down) == len(s.links) && withOneMore.sufficient(len(s.links), s.Budget):
-		return fmt.Sprintf("%s. Start %s. If it is gone for good, and no other anchor was emptied or restored, start its folder with an empty data/ at its old address", count, down[0])
-	}
-	return fmt.Sprintf("%s. Start %s", count, strings.Join(down, ", "))
 }

@@ -17,7 +17,7 @@ import (
 // format, 4 bytes each, and then a pb.AnchorState. A damaged file makes the disk an older one,
 // which the protocol allows for.
 //
-// A state of level 1 is written as format 1. Format 2 differs only in that earlier releases refuse it.
+// Format 1 is that of feature level 1. Format 2 differs only in that releases before 0.4 refuse it.
 const format = 2
 
 const slotHeader = 12
@@ -105,7 +105,7 @@ func encodeState(state *pb.AnchorState) []byte {
 	data := make([]byte, slotHeader+size)
 	_, _ = state.MarshalToSizedBufferVT(data[slotHeader:]) // No field of it can fail.
 	binary.BigEndian.PutUint32(data[4:], uint32(size))
-	binary.BigEndian.PutUint32(data[8:], min(max(state.Level, 1), format))
+	binary.BigEndian.PutUint32(data[8:], format)
 	binary.BigEndian.PutUint32(data, crc32.Checksum(data[4:], castagnoli))
 	return data
 }

@@ -66,21 +66,17 @@ func Introduce(ctx context.Context, c SetConfig) error {
 
 // suffice reports whether the replies of a set's anchors make a sufficient round. They are by place, and nil for one that did not answer.
 func (c SetConfig) suffice(replies []*pb.AnchorReply) bool {
-	var round tally
 	var lives quorum.Tally
-	level2 := c.Level >= pb.LivesLevel
 	for place, reply := range replies {
-		if reply.GetLife() != nil {
-			level2 = true
-			lives.Add(place, new(standingOf(reply.Life)))
+		lives.Add(place, new(standingOf(reply.GetLife())))
+	}
+	counted := 0
+	for place := range replies {
+		if lives.Counts(place) {
+			counted++
 		}
 	}
-	for place, reply := range replies {
-		if reply != nil && (!level2 || lives.Counts(place)) {
-			round.add(reply)
-		}
-	}
-	return round.sufficient(len(c.Anchors), c.Budget)
+	return counted >= quorum.Majority(len(c.Anchors))
 }
 
 // visit connects to an anchor, and returns the way to claim or write on that boot.
@@ -100,11 +96,7 @@ func visit(ctx context.Context, c SetConfig, set *pb.AnchorSet, a *pb.AnchorInfo
 		}
 		progress(c.Timeout)
 		defer progress(c.Timeout * 2 * time.Duration(len(c.Anchors)))
-		request := &pb.AnchorRequest{Tag: 1, Boot: hello.Boot, Record: record, Moves: a.Moves, Moved: latest(nil, c.Anchors)}
-		if c.Level >= pb.LivesLevel {
-			request.Set = set
-		}
-		conn.Send(request)
+		conn.Send(&pb.AnchorRequest{Tag: 1, Boot: hello.Boot, Record: record, Moved: latest(nil, c.Anchors), Set: set})
 		reply := new(pb.AnchorReply)
 		if err := conn.Receive(reply, transport.MaxFrame); err != nil {
 			return failed(err)

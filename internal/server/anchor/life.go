@@ -39,6 +39,7 @@ func (s *server) recall() (err error) {
 	if s.evidence, err = s.judgeDisk(); err != nil {
 		return fmt.Errorf("cannot check whether %s is a copy: %w", s.Dir, err)
 	}
+	s.state.Level = pb.LivesLevel // It is first saved with a life, which has the evidence.
 	var remembered *pb.AnchorState
 	if s.memory, remembered, err = openMemory(s.Memory, s.Logger); err != nil {
 		return err
@@ -47,7 +48,6 @@ func (s *server) recall() (err error) {
 	onDisk := s.state.Memories
 	if remembered != nil && !s.resume(remembered) {
 		s.retire(remembered.Retirement)
-		s.useLevel2()
 	}
 	s.noteMemories(onDisk...)
 	s.noteMemories(s.Memory.location())
@@ -58,7 +58,6 @@ func (s *server) recall() (err error) {
 	}
 	if s.Set != nil {
 		s.addressed(s.Set)
-		s.useLevel2()
 	}
 	return nil
 }
@@ -69,16 +68,15 @@ func (s *server) judgeDisk() (pb.DiskEvidence, error) {
 	if err != nil {
 		return 0, err
 	}
-	if s.level() < pb.LivesLevel && found != pb.DiskEvidence_DISK_OWN {
-		s.markCopy()
-	}
 	earlier := s.state.Life.GetDisk()
 	switch {
-	case s.state.Sequence == 0 || earlier == pb.DiskEvidence_DISK_EMPTY:
+	case s.state.Sequence == 0:
 		return pb.DiskEvidence_DISK_EMPTY, nil
-	case s.level() < pb.LivesLevel:
-		return pb.DiskEvidence_DISK_LEVEL_1, nil
-	case !hasBeenWarm(s.state):
+	case s.state.Level < pb.LivesLevel:
+		return judgeLevel1(s.Dir, s.state, found)
+	case earlier == pb.DiskEvidence_DISK_LEVEL_1:
+		return cmp.Or(found, earlier), nil
+	case earlier == pb.DiskEvidence_DISK_OWN && !hasBeenWarm(s.state):
 		return pb.DiskEvidence_DISK_UNUSED, nil
 	case earlier == pb.DiskEvidence_DISK_UNREADABLE:
 		return found, nil
@@ -162,7 +160,7 @@ func (s *server) storeLife() {
 func (s *server) describeLife() *pb.AnchorLife {
 	life := &pb.AnchorLife{
 		Rank: uint64(s.life.Rank), State: pb.AnchorLifeState(s.life.State), Budget: uint32(s.life.Budget), Moves: s.moves, Disk: s.evidence,
-		FolderLacksSet: s.keepFailed, AutoResume: s.AutoResume,
+		AutoResume: s.AutoResume,
 	}
 	for _, rank := range s.life.Ranks[:s.life.Size] {
 		life.Ranks = append(life.Ranks, uint64(rank))
@@ -237,18 +235,6 @@ func (s *server) learnSet(told *pb.AnchorSet, fromMap bool) bool {
 	return true
 }
 
-// useLevel2 ends level 1 for good. Only a life that was prepared for that goes on.
-func (s *server) useLevel2() {
-	if s.level() >= pb.LivesLevel {
-		return
-	}
-	s.state.Level, s.unsaved = pb.LivesLevel, true
-	if s.life.State == quorum.Attested {
-		s.beginLife()
-	}
-	s.wakePeers()
-}
-
 // retire ends the anchor's service for good, unless the retirement is nil. Of a later one it takes only the successors.
 func (s *server) retire(r *pb.Retirement) {
 	if r == nil {
@@ -257,7 +243,6 @@ func (s *server) retire(r *pb.Retirement) {
 	merged := cmp.Or(s.state.Retirement, r).CloneVT()
 	merged.Successors = slices.Compact(slices.Sorted(slices.Values(append(merged.Successors, r.Successors...))))
 	if !merged.EqualVT(s.state.Retirement) {
-		s.useLevel2()
 		s.state.Retirement, s.unsaved = merged, true
 		s.wakePeers()
 	}

@@ -113,7 +113,7 @@ func TestTheWordHoldsForOneLife(t *testing.T) {
 }
 
 func TestAFirstStartOnEmptyDisksTakesTheWord(t *testing.T) {
-	r := newLevel2Rig(t, 6)
+	r := newUnstartedRig(t, 6)
 	for _, s := range r.anchors {
 		r.restart(s, r.NewDisk("empty"))
 	}
@@ -128,7 +128,7 @@ func TestAFirstStartOnEmptyDisksTakesTheWord(t *testing.T) {
 
 // Anchor 2 has missed term 2, and the other two go back to the word that init left.
 func TestTheFirstWordIsVoidOnceTheClusterHasRun(t *testing.T) {
-	r := newLevel2Rig(t, 3)
+	r := newUnstartedRig(t, 3)
 	first := []*machine.Disk{r.anchors[0].disk.Copy(), r.anchors[1].disk.Copy()}
 	r.reboot(r.anchors...)
 	r.life(0, 1)
@@ -273,7 +273,7 @@ func TestAnAnchorWaitsForRoomOnItsDisk(t *testing.T) {
 }
 
 func TestInitsWordIsUsedUp(t *testing.T) {
-	r := newLevel2Rig(t, 3)
+	r := newUnstartedRig(t, 3)
 	r.reboot(r.anchors...)
 	r.become(warm, r.anchors...)
 	r.reboot(r.anchors...)
@@ -294,7 +294,7 @@ func TestADiskIsUnusedUntilALifeOnItIsWarm(t *testing.T) {
 	r := newEmptyRig(t, 3)
 	r.witnessed = []*machine.Disk{}
 	for _, s := range r.anchors {
-		s.Do(pki.Identity{}, patience, func(p *machine.Process) { must.Do(anchor.RegisterLevel2(p.Dir(s.disk), r.cluster, s.name, false)) })
+		s.Do(pki.Identity{}, patience, func(p *machine.Process) { must.Do(anchor.Register(p.Dir(s.disk), r.cluster, s.name, false)) })
 	}
 	for _, want := range []pb.DiskEvidence{pb.DiskEvidence_DISK_UNUSED, pb.DiskEvidence_DISK_OWN} {
 		for range 2 {

@@ -40,11 +40,10 @@ type link struct {
 	sent   uint64          // This is the highest counter sent on conn.
 	stored uint64          // This is the highest counter that the anchor has acknowledged.
 
-	written  bool                  // The anchor has acknowledged a record on conn.
-	holdings *pb.AnchorHoldings    // This is the latest report that came on conn.
-	life     *pb.AnchorLife        // This is the same at level 2.
-	refusal  pb.AnchorReply_Status // If this is set, the anchor serves no node for as long as conn lasts.
-	current  bool                  // The life is warm, and no other link has heard of a later one in its place.
+	written bool                  // The anchor has acknowledged a record on conn.
+	life    *pb.AnchorLife        // This is the latest report that came on conn.
+	refusal pb.AnchorReply_Status // If this is set, the anchor serves no node for as long as conn lasts.
+	current bool                  // The life is warm, and no other link has heard of a later one in its place.
 
 	spare  bool          // It is not of the majority that gets every record.
 	sentAt time.Duration // This is when it was last sent one.
@@ -66,7 +65,7 @@ func (l *link) disconnect(problem string) {
 	}
 	l.conn, l.problem, l.owed, l.sent = nil, problem, 0, 0
 	l.claim, l.stored, l.life, l.refusal, l.current = nil, 0, nil, 0, false
-	l.written, l.holdings, l.delay, l.trip, l.linkConfirmations = false, nil, delay{}, roundTrip{}, linkConfirmations{}
+	l.written, l.delay, l.trip, l.linkConfirmations = false, delay{}, roundTrip{}, linkConfirmations{}
 }
 
 func (s *Set) keepConnected(ctx context.Context, l *link) {
@@ -124,7 +123,7 @@ func (s *Set) runConnection(ctx context.Context, l *link) error {
 }
 
 // watch closes connections that have gone silent. It also asks idle anchors for a sign of life,
-// so that a dead one shows in the status, and one that came back is no longer suspect when it is needed.
+// so that a dead one shows in the status.
 func (s *Set) watch(ctx context.Context) {
 	defer s.conns.Close()
 	host.Sleep(ctx, s.Runtime, s.Timeout/8)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -22,20 +21,20 @@ const (
 
 var adminID = pki.Identity{Role: pki.Admin, Name: "admin"}
 
-// newLevel2Rig has anchors as init leaves them for a development cluster. They have yet to start.
-func newLevel2Rig(t *testing.T, anchors int) *rig {
+// newUnstartedRig has anchors as init leaves them for a development cluster. They have yet to start.
+func newUnstartedRig(t *testing.T, anchors int) *rig {
 	r := newEmptyRig(t, anchors)
-	r.level, r.witnessed = pb.LivesLevel, []*machine.Disk{}
+	r.witnessed, r.cluster.Settings.AnchorBudget = []*machine.Disk{}, uint32(min(1, anchors/2))
 	for _, s := range r.anchors {
 		s.set = r.cluster.AnchorSetOf(s.name)
-		s.Do(pki.Identity{}, patience, func(p *machine.Process) { must.Do(anchor.RegisterLevel2(p.Dir(s.disk), r.cluster, s.name, true)) })
+		must.Do(r.register(s))
 	}
 	return r
 }
 
 // newWarmRig has warm anchors, on which the node has anchored term 1.
 func newWarmRig(t *testing.T, anchors int) *rig {
-	r := newLevel2Rig(t, anchors)
+	r := newUnstartedRig(t, anchors)
 	r.reboot(r.anchors...)
 	r.become(warm, r.anchors...)
 	r.life(0, 1)
@@ -48,6 +47,11 @@ func (r *rig) reboot(anchors ...*server) {
 	for _, s := range anchors {
 		r.restart(s, s.disk)
 	}
+}
+
+func (r *rig) rebootOn(s *server, disk *machine.Disk) {
+	s.disk = disk
+	r.reboot(s)
 }
 
 func (r *rig) switchOff(anchors ...*server) {

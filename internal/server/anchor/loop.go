@@ -151,13 +151,13 @@ func (s *server) turn(chores []*chore, began time.Duration) error {
 	}
 	for _, c := range s.callers {
 		if c != nil && c.relayed != nil {
-			s.reply(c, &pb.AnchorReply{Relayed: c.relayed}, 0)
+			s.reply(c, &pb.AnchorReply{Relayed: c.relayed})
 			c.relayed = nil
 		}
 	}
 	for _, r := range s.requests {
 		r.reply.SyncUs, r.reply.HeldUs = max(slices.Max(s.saves[:]).Microseconds(), 1), held.Microseconds()
-		s.reply(r.from, r.reply, r.Moves)
+		s.reply(r.from, r.reply)
 	}
 	for _, c := range chores {
 		c.done.Notify()
@@ -165,9 +165,9 @@ func (s *server) turn(chores []*chore, began time.Duration) error {
 	return nil
 }
 
-// adopt refuses an earlier release's node at level 2, since that would take any reply for a warm anchor's.
+// adopt refuses a node of a release before 0.4, since that would take any reply for a warm anchor's.
 func (s *server) adopt(c *caller) {
-	if s.level() >= pb.LivesLevel && c.level < pb.LivesLevel {
+	if c.level < pb.LivesLevel {
 		c.release()
 		return
 	}
@@ -207,14 +207,10 @@ func (s *server) parse(c *caller) error {
 	}
 }
 
-// reply adds what has changed since the connection's last one. Moves is the count under which the anchor was addressed.
-func (s *server) reply(c *caller, reply *pb.AnchorReply, moves uint32) {
-	switch {
-	case c.told == s.edition:
-	case s.mode.level2:
+// reply adds the life, if that has changed since the connection's last one.
+func (s *server) reply(c *caller, reply *pb.AnchorReply) {
+	if c.told != s.edition {
 		reply.Life = s.describeLife()
-	default:
-		reply.Holdings = s.holdings(moves)
 	}
 	c.told = s.edition
 	s.out = transport.AppendFrame(s.out[:0], reply, 0)

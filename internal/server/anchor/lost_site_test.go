@@ -18,7 +18,7 @@ func TestTheAnchorsOfALostSiteCostANewNodeOneTimeOut(t *testing.T) {
 	}
 	began := r.Now()
 	r.as(leaderID, func(p *machine.Process, _ anchoradmin.Caller) {
-		must.Do(anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: 1, Level: r.level, Timeout: time.Second}))
+		must.Do(anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: 1, Timeout: time.Second}))
 	})
 	must.Equal(t, (r.Now() - began).Round(time.Second), time.Second)
 }

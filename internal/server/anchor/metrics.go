@@ -4,15 +4,16 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/meter"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // Metrics are what an anchor measures. Any goroutine may read them.
 type Metrics struct {
 	// Syncs times the writes of its records, each with its fsync.
 	Syncs meter.Histogram
-	// Serving is set while the anchor is warm and answers nodes. At level 1, it is set once a node has written to it.
+	// Serving is set while the anchor is warm and answers nodes.
 	Serving atomic.Bool
-	// Level is the anchor's feature level. Life is a pb.AnchorLifeState, which is LIFE_NONE at level 1.
+	// Level is the anchor's feature level. Life is a pb.AnchorLifeState, which is LIFE_NONE until the anchor knows its set.
 	Level, Life atomic.Int32
 	// Rank names the life.
 	Rank atomic.Uint64
@@ -33,10 +34,10 @@ func (m *Metrics) publish(s *server) {
 		}
 	}
 	m.PeersDown.Store(int32(down))
-	m.Level.Store(int32(s.level()))
+	m.Level.Store(pb.LivesLevel)
 	m.Life.Store(int32(s.mode.state))
 	m.Rank.Store(uint64(s.mode.rank))
 	m.Retired.Store(s.mode.retired)
 	m.Remembers.Store(s.memory.works())
-	m.Serving.Store(s.mode.serves() && (s.mode.level2 || s.knowsLevel1()))
+	m.Serving.Store(s.mode.serves())
 }

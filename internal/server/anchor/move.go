@@ -8,7 +8,7 @@ import (
 )
 
 // An anchor is replaced by an empty one, which the protocol takes for a wiped one. But at another address the old
-// process may live on, never suspect and ever further behind, and a node with a restored disk may know only that one.
+// process may live on, ever further behind, and a node with a restored disk may know only that one.
 // So a move is fenced like an incarnation. Every claim lists the moves that the node knows, and the anchors keep them
 // and answer with them. A node writes to the new address only after a sufficient round of such claims, so any later
 // round hears of the move, and stops counting the old address.
@@ -18,20 +18,6 @@ func (s *Set) Move(anchors []*pb.AnchorInfo) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.move(anchors)
-}
-
-// mustAskPeers reports whether a node that has run before would join on the word of more restarted anchors than the budget.
-// That is usual after a power cut. But they may also be old ones, whose snapshots have taken back the news that they were replaced.
-func (s *Set) mustAskPeers(round tally, highest *pb.Record) bool {
-	return s.AskPeers != nil && !s.peersAsked && round.suspects > s.Budget && highest.Version.Incarnation > 0
-}
-
-// PeersAsked says that the node has asked its peers for their maps, and has passed any news to Move.
-func (s *Set) PeersAsked() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.peersAsked = true
-	s.closeRound()
 }
 
 // move reports whether any of them is news. If so, it has started a new round.

@@ -2,7 +2,6 @@ package anchor_test
 
 import (
 	"errors"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -14,17 +13,15 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-// replace starts an empty anchor-0 at another address, as the last of the anchors. The old one runs on.
+// replace starts an empty anchor-0 at another address, as the last of the anchors. The old one runs on, and the map keeps its address.
 func (r *rig) replace() []*pb.AnchorInfo {
-	s := &server{Machine: r.NewMachine("elsewhere"), disk: r.NewDisk("elsewhere")}
-	s.Start(pki.Identity{Role: pki.Anchor, Name: "anchor-0"}, func(p *machine.Process) {
-		s.err = anchor.Serve(p.Context(), anchor.Config{Runtime: p, Listener: p.Listen(s.Name), Dir: p.Dir(s.disk), Logger: slog.New(slog.DiscardHandler)})
-	})
-	r.anchors = append(r.anchors, s)
-	return []*pb.AnchorInfo{{Name: "anchor-0", Address: s.Name, Moves: 1}}
+	old := r.cluster.Anchors
+	defer func() { r.cluster.Anchors = old }()
+	r.successor(0)
+	return r.cluster.Anchors[:1]
 }
 
-// The old process is not suspect, and with a lagging second anchor it would make a majority for an old record.
+// The old process has its memory, and with a lagging second anchor it would make a majority for an old record.
 func TestNodeThatKnowsOnlyAnAnchorsOldAddressIsNotRolledBack(t *testing.T) {
 	r := newRig(t, 3)
 	n := r.start().joinsWith(0)
@@ -38,7 +35,7 @@ func TestNodeThatKnowsOnlyAnAnchorsOldAddressIsNotRolledBack(t *testing.T) {
 	r.start(2).joinsWith(2)
 }
 
-func TestAnchorThatGetsItsOldAddressBackIsSuspect(t *testing.T) {
+func TestAnchorThatGetsItsOldAddressBackFillsItselfFirst(t *testing.T) {
 	r := newRig(t, 3)
 	n := r.start().joinsWith(0)
 	r.RunFor(time.Second)
@@ -50,15 +47,12 @@ func TestAnchorThatGetsItsOldAddressBackIsSuspect(t *testing.T) {
 
 	r.cluster.Anchors = slices.Clone(r.cluster.Anchors)
 	r.cluster.Anchors[0] = &pb.AnchorInfo{Name: "anchor-0", Address: "anchor-0", Moves: 2}
-	n = r.start(2)
-	must.Equal(t, n.joins(), false)
-	n.heal()
-	n.joinsWith(1)
+	r.start(2).joinsWith(1)
 }
 
 func (r *rig) introduce(name string) (err error) {
 	r.NewMachine("admin").Do(pki.Identity{Role: pki.Node, Name: name}, patience, func(p *machine.Process) {
-		err = anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Level: r.level, Timeout: time.Second})
+		err = anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Timeout: time.Second})
 	})
 	return err
 }
@@ -71,7 +65,7 @@ func TestIntroductionNeverReplacesANodesRecord(t *testing.T) {
 
 	r.life(0, 1)
 	for _, s := range r.anchors[:2] {
-		r.restart(s, r.NewDisk("wiped"))
+		r.rebootOn(s, r.NewDisk("wiped"))
 	}
 	must.Equal(t, errors.Is(r.introduce(nodeID.Name), anchor.ErrKnown), true)
 	r.anchors[2].process.Kill()

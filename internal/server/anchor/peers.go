@@ -13,7 +13,7 @@ import (
 )
 
 // An anchor greets each of its peers, at once when it has news, and otherwise twice in each time-out. A greeting and its
-// answer carry the level, the set, the ranks and any retirement. The answer to a life that is filling has the peer's state too.
+// answer carry the set, the ranks and any retirement. The answer to a life that is filling has the peer's state too.
 // A warm life needs no answers, but without them a firewall between the anchors would show only at the next reboot.
 
 var (
@@ -94,8 +94,7 @@ func (s *server) greet(p *peer, timeout time.Duration) (answered bool, _ error) 
 		progress(s.Timeout << maxDoublings) // The anchor's own disk may be slow.
 		if !s.do(func() {
 			greeting = s.greeting()
-			// At level 1, only the finish of an upgrade may start a fill.
-			greeting.WantsNodes = s.life.Filling() && (s.level() >= pb.LivesLevel || s.life.State == quorum.Attested)
+			greeting.WantsNodes = s.life.Filling()
 		}) {
 			return answered, s.ctx.Err()
 		}
@@ -119,7 +118,7 @@ func (s *server) greet(p *peer, timeout time.Duration) (answered bool, _ error) 
 }
 
 func (s *server) greeting() *pb.AnchorGreeting {
-	return &pb.AnchorGreeting{Level: s.level(), Set: s.state.Set, Life: s.describeLife(), Retirement: s.state.Retirement}
+	return &pb.AnchorGreeting{Level: pb.LivesLevel, Set: s.state.Set, Life: s.describeLife(), Retirement: s.state.Retirement}
 }
 
 // hear takes what a greeting and an answer have in common. It returns an error if the sender's life counts for nothing.
@@ -128,9 +127,7 @@ func (s *server) hear(name string, from *pb.AnchorGreeting) error {
 	if !s.learnSet(from.Set, false) || from.Set.Place(name) < 0 || name == s.Name {
 		return errOtherSet
 	}
-	if s.retire(from.Retirement); from.Level >= pb.LivesLevel {
-		s.useLevel2()
-	}
+	s.retire(from.Retirement)
 	if s.replaced(from.Set.Place(name), from.Life.GetMoves()) {
 		return errReplaced
 	}

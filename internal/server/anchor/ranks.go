@@ -5,34 +5,14 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// This file has the node's side of level 2: which of its anchors' answers count.
+// This file says which of a node's anchors' answers count.
 //
 // An anchor sends its life with a connection's first reply, and again with the first reply after any change.
 // So every answer comes with all the ranks that its sender knew, and the usual one costs nothing more.
 
-// UseLevel takes the feature level that the node's map has in use. From level 2 on, its claims tell the anchors.
-func (s *Set) UseLevel(level uint32) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if level >= pb.LivesLevel {
-		s.useLevel2()
-	}
-}
-
-func (s *Set) useLevel2() {
-	if !s.level2 {
-		s.level2 = true
-		s.startRound()
-	}
-}
-
-// counts reports whether the answers that a link holds may be counted now.
-func (s *Set) counts(l *link) bool { return l.current || !s.level2 }
-
 // noteLife must see a reply before it is counted.
 func (s *Set) noteLife(l *link, life *pb.AnchorLife) {
 	l.life = life
-	s.useLevel2()
 	s.compareRanks()
 }
 

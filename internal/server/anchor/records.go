@@ -15,7 +15,6 @@ func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
 	}
 	if r.Set != nil {
 		s.addressed(r.Set)
-		s.useLevel2()
 	}
 	if !s.mode.serves() {
 		return s.refusal(r.Tag)
@@ -30,15 +29,10 @@ func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
 	node.Claimed, node.Nonce, s.unsaved = r.Incarnation, r.Nonce, true
 	if r.Record == nil {
 		node.Moved = latest(node.Moved, r.Moved)
-		reply := &pb.AnchorReply{Tag: r.Tag, Record: node.Record, Moved: node.Moved}
-		if !s.mode.level2 {
-			reply.Suspect, reply.Copied = !s.vouched[voucher{name, r.Moves}], node.Copies > 0
-		}
-		return reply
+		return &pb.AnchorReply{Tag: r.Tag, Record: node.Record, Moved: node.Moved}
 	}
 	if r.Record.Version.Compare(node.Record.GetVersion()) >= 0 {
-		node.Record, node.WrittenMs, node.Copies = r.Record, s.Runtime.Now().UnixMilli(), 0
-		s.vouch(voucher{name, r.Moves})
+		node.Record, node.WrittenMs = r.Record, s.Runtime.Now().UnixMilli()
 	}
 	return &pb.AnchorReply{Tag: r.Tag}
 }
@@ -84,7 +78,7 @@ func (s *server) mergeNodes(told []*pb.AnchorState_Node) {
 func (s *server) copyNodes() (nodes []*pb.AnchorState_Node) {
 	for _, n := range s.state.Nodes {
 		nodes = append(nodes, &pb.AnchorState_Node{
-			Name: n.Name, Claimed: n.Claimed, Nonce: n.Nonce, Record: n.Record, Moved: n.Moved, Copies: n.Copies, WrittenMs: n.WrittenMs,
+			Name: n.Name, Claimed: n.Claimed, Nonce: n.Nonce, Record: n.Record, Moved: n.Moved, WrittenMs: n.WrittenMs,
 		})
 	}
 	return nodes

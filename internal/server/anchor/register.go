@@ -7,17 +7,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// Register writes, into the directory of a new anchor of level 1, the first record of each node that uses it.
-func Register(dir host.Dir, m *pb.ClusterMap, name string) error {
-	return register(dir, &pb.AnchorState{Nodes: m.FirstRecords(name)})
-}
-
-// RegisterLevel2 is Register for an anchor of level 2. With firstWord it needs no admin at its first start.
-func RegisterLevel2(dir host.Dir, m *pb.ClusterMap, name string, firstWord bool) error {
-	return register(dir, &pb.AnchorState{Nodes: m.FirstRecords(name), Level: pb.LivesLevel, Set: m.AnchorSetOf(name), FirstWord: firstWord})
-}
-
-func register(dir host.Dir, first *pb.AnchorState) error {
+// Register writes, into the directory of a new anchor, the first record of each node that uses it.
+// With firstWord the anchor needs no admin at its first start.
+func Register(dir host.Dir, m *pb.ClusterMap, name string, firstWord bool) error {
+	first := &pb.AnchorState{Nodes: m.FirstRecords(name), Level: pb.LivesLevel, Set: m.AnchorSetOf(name), FirstWord: firstWord}
 	d, err := openDisk(dir)
 	if err != nil {
 		return err

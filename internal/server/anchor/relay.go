@@ -69,7 +69,7 @@ func (s *server) addListener(c *caller) *pb.AnchorReply {
 
 // passOn is an anchor's part. It leaves the relays of a request with their nodes' connections, for the end of the turn.
 func (s *server) passOn(r request) {
-	if len(r.Relays) == 0 || r.reply.Status != pb.AnchorReply_OK || !s.mode.level2 {
+	if len(r.Relays) == 0 || r.reply.Status != pb.AnchorReply_OK {
 		return
 	}
 	for _, c := range s.listeners {

@@ -30,7 +30,6 @@ type rig struct {
 	anchors    []*server
 	budget     int
 	autoResume bool
-	level      uint32 // The nodes' map has this in use.
 	// witnessed is nil unless the anchors keep witnesses. It lists the disks that they have run on.
 	witnessed []*machine.Disk
 }
@@ -43,20 +42,18 @@ type server struct {
 	metrics *anchor.Metrics
 	name    string        // This is the anchor's, while the machine's name is its address.
 	set     *pb.AnchorSet // This is in its folder.
-	kept    *pb.AnchorSet // It has asked for this to be put there.
 	// badReads is how many more times each file can't be read.
 	badReads map[string]int
 	// memoryDenied keeps the anchor from deleting a memory.
 	memoryDenied bool
 }
 
-// newRig has anchors of level 1.
+// newRig has warm anchors with no witnesses, on which the node has yet to start.
 func newRig(t *testing.T, anchors int) *rig {
-	r := newEmptyRig(t, anchors)
-	for _, s := range r.anchors {
-		must.Do(r.register(s))
-		r.restart(s, s.disk)
-	}
+	r := newUnstartedRig(t, anchors)
+	r.witnessed = nil
+	r.reboot(r.anchors...)
+	r.become(warm, r.anchors...)
 	return r
 }
 
@@ -77,7 +74,7 @@ func newEmptyRig(t *testing.T, anchors int) *rig {
 }
 
 func (r *rig) register(s *server) (err error) {
-	s.Do(pki.Identity{}, patience, func(p *machine.Process) { err = anchor.Register(p.Dir(s.disk), r.cluster, s.Name) })
+	s.Do(pki.Identity{}, patience, func(p *machine.Process) { err = anchor.Register(p.Dir(s.disk), r.cluster, s.Name, true) })
 	return err
 }
 
@@ -91,8 +88,7 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 		s.err = anchor.Serve(p.Context(), anchor.Config{
 			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
 			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, AutoResume: r.autoResume, Metrics: s.metrics,
-			KeepSet: func(set *pb.AnchorSet) error { s.kept = set; return nil },
-			Memory:  &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Uptime: r.Now, Expiry: anchor.MemoryExpiry},
+			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Uptime: r.Now, Expiry: anchor.MemoryExpiry},
 			EndMemory: func(location string) error {
 				if s.memoryDenied {
 					return fs.ErrPermission
@@ -124,7 +120,7 @@ func (r *rig) start(without ...int) *node {
 	n.process = n.machine.Start(nodeID, func(p *machine.Process) {
 		tasks := host.NewGroup(p)
 		n.set = anchor.NewSet(p.Context(), tasks, anchor.SetConfig{
-			Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Level: r.level, Timeout: time.Second,
+			Runtime: p, Network: p, Anchors: r.cluster.Anchors, Budget: r.budget, Timeout: time.Second,
 			Anchored: func(counter uint64) { n.anchored = counter }, Superseded: func(err error) { n.stopped = err },
 		})
 		n.record = must.Get(n.set.Join(p.Context()))

@@ -3,7 +3,6 @@
 //
 // An anchor's disk can be put back too, so an anchor vouches only for what it has remembered without a break.
 // After any other start it fills itself from its peers. Package quorum has those rules, and life.go applies them.
-// Until an upgrade to feature level 2 is finished, anchors follow the weaker rule of level1.go.
 package anchor
 
 import (
@@ -31,10 +30,8 @@ type Config struct {
 	Memory   *Memory // If this is nil, a life ends with its process.
 	// EndMemory deletes this anchor's memory at a Memory.Location, if there is one. It fails if a process is using that.
 	EndMemory func(location string) error
-	// Set is given if the anchor's folder was made for feature level 2. The anchor then has that level on any disk.
+	// Set is from the anchor's folder. One that a release before 0.4 has written lacks it, and the anchor learns it from a node or a peer.
 	Set *pb.AnchorSet
-	// KeepSet, if it is not nil, stores a Set for the next start, outside Dir. It is called until it succeeds, once an anchor without one has level 2.
-	KeepSet func(*pb.AnchorSet) error
 	// AutoResume is the admin's word that Dir is never snapshotted. Nodes act on it, and in a set of six, three peers can then fill the anchor.
 	AutoResume bool
 	Logger     *slog.Logger
@@ -67,26 +64,22 @@ type server struct {
 	// boot is named by every request of a node. It changes with each process, and with the mode.
 	boot atomic.Uint64
 	mode mode
-	// edition rises whenever the life or the holdings change, which each node must hear with its next reply.
+	// edition rises whenever the life changes, which each node must hear with its next reply.
 	edition int
 
-	keepFailed bool // KeepSet has failed, and is next tried at keepAt.
-	keepAt     time.Duration
-
 	lives
-	peers   []*peer // These are by place. The anchor's own is nil.
-	vouched map[voucher]bool
+	peers []*peer // These are by place. The anchor's own is nil.
 	loop
 }
 
-// mode decides how the anchor answers nodes. The zero value is level 1.
+// mode decides how the anchor answers nodes.
 type mode struct {
-	level2, retired bool
-	rank            quorum.Rank
-	state           quorum.State
+	retired bool
+	rank    quorum.Rank
+	state   quorum.State
 }
 
-func (m mode) serves() bool { return !m.level2 || m.state == quorum.Warm && !m.retired }
+func (m mode) serves() bool { return m.state == quorum.Warm && !m.retired }
 
 // Serve runs an anchor until ctx ends, or a write to its disk fails.
 func Serve(ctx context.Context, c Config) error {
@@ -102,7 +95,7 @@ func Serve(ctx context.Context, c Config) error {
 		c.NewPoller = transport.NewGoroutinePoller
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	s := &server{Config: c, ctx: ctx, goroutines: host.NewGroup(c.Runtime), disk: d, state: d.state, edition: 1, vouched: map[voucher]bool{}}
+	s := &server{Config: c, ctx: ctx, goroutines: host.NewGroup(c.Runtime), disk: d, state: d.state, edition: 1}
 	s.chores, s.outranked = host.NewMailbox[*chore](c.Runtime), c.Runtime.NewSignal()
 	s.witness = newWitness(c, d)
 	s.drawBoot()
@@ -126,11 +119,9 @@ func Serve(ctx context.Context, c Config) error {
 	s.goroutines.Go(func() { s.memory.keepAlive(ctx, c.Runtime) })
 	s.goroutines.Go(s.renewOutranked)
 	c.Runtime.Go(func() { _ = c.Listener.Serve(s.accept) })
-	c.Logger.Info("anchor is serving", "nodes", len(s.state.Nodes), "feature_level", s.level())
+	c.Logger.Info("anchor is serving", "nodes", len(s.state.Nodes))
 	return s.run()
 }
-
-func (s *server) level() uint32 { return max(s.state.Level, 1) }
 
 // settle makes the changes of a turn durable, and only then lets anyone see them. It does nothing once the context has ended.
 func (s *server) settle() error {
@@ -140,29 +131,21 @@ func (s *server) settle() error {
 			return err
 		}
 	}
-	var now mode
-	if s.level() >= pb.LivesLevel {
-		now = mode{true, s.state.Retirement != nil, s.life.Rank, s.life.State}
-	}
-	if now.level2 && s.Set == nil && s.state.Set != nil && s.Runtime.Elapsed() >= s.keepAt {
-		s.keepSet()
-	}
+	now := mode{s.state.Retirement != nil, s.life.Rank, s.life.State}
 	if now != s.mode {
 		s.mode = now
 		s.dropNodes()
 		s.logMode()
 	}
-	s.witness.vouch(!now.level2 || now.state == quorum.Warm)
+	s.witness.vouch(now.state == quorum.Warm)
 	s.Metrics.publish(s)
 	return nil
 }
 
 // save writes the state to memory, and then to the disk. It waits while the disk is full, until the context ends.
 func (s *server) save() error {
-	if s.level() >= pb.LivesLevel {
-		if err := s.memory.store(s.state); err != nil {
-			return err
-		}
+	if err := s.memory.store(s.state); err != nil {
+		return err
 	}
 	s.state.Witnessed = s.state.Witnessed || s.witness.exists.Load()
 	for {

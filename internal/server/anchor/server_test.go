@@ -75,7 +75,7 @@ func TestLateWriteChangesNothing(t *testing.T) {
 	r.restart(r.anchors[0], r.anchors[0].disk)
 	r.answers(first, pb.AnchorReply_OTHER_BOOT)
 	r.answers(write(7), pb.AnchorReply_OK)
-	must.Equal(t, r.answers(claim(5, 1), pb.AnchorReply_OK).Suspect, true)
+	must.Equal(t, r.storedCounter(), 8)
 }
 
 func TestOnlyANodeSpeaksForItself(t *testing.T) {
@@ -96,6 +96,7 @@ func TestAnswerSurvivesALossOfPower(t *testing.T) {
 		s.process.PowerOff()
 		r.restart(s, s.disk)
 		r.RunFor(patience)
+		r.giveWord(0, s)
 		must.Equal(t, r.storedCounter(), counter)
 	}
 }
@@ -111,7 +112,8 @@ func TestFailedWriteStopsTheAnchorWithoutAnAnswer(t *testing.T) {
 		must.Fail(t, err, "EOF")
 		r.RunFor(time.Second)
 		must.Fail(t, s.err, "cannot write")
-		r.restart(s, s.disk)
+		r.reboot(s)
+		r.giveWord(0, s)
 		must.Equal(t, r.storedCounter(), counter+uint64(i))
 	}
 }
@@ -125,7 +127,8 @@ func TestTornWriteLeavesTheOneBefore(t *testing.T) {
 	for intact, i := s.disk.Copy(), 0; i < 2; i++ {
 		torn := intact.Copy()
 		torn.Damage(torn.Names()[i], func(b []byte) []byte { return b[:20] })
-		r.restart(s, torn)
+		r.rebootOn(s, torn)
+		r.giveWord(0, s)
 		found = append(found, r.storedCounter())
 	}
 	must.Equal(t, [2]uint64{slices.Min(found), slices.Max(found)}, [2]uint64{7, 8})
@@ -135,7 +138,7 @@ func TestTornWriteLeavesTheOneBefore(t *testing.T) {
 func (r *rig) restartOnFile(data []byte) *server {
 	s, disk := r.anchors[0], r.NewDisk("made up")
 	s.Do(pki.Identity{}, patience, func(p *machine.Process) { must.Do(host.WriteFile(p.Dir(disk), "promises-0", data)) })
-	r.restart(s, disk)
+	r.rebootOn(s, disk)
 	return s
 }
 
@@ -148,18 +151,20 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	must.Fail(t, newRig(t, 1).restartOnFile(checksummed(3, nil)).err, "has anchor format 3")
 }
 
-// On any file, an anchor either refuses to start or answers as a suspect.
+// On any file, an anchor without its memory either refuses to start, or serves nobody. Only init's word is an exception.
 func FuzzFile(f *testing.F) {
 	state := must.Get((&pb.AnchorState{Sequence: 2, Nodes: []*pb.AnchorState_Node{{Name: nodeID.Name, Claimed: 3, Record: write(1).Record}}}).MarshalVT())
 	f.Add(state, true)
 	f.Add(checksummed(1, state)[:20], false)
 	f.Fuzz(func(t *testing.T, data []byte, intact bool) {
+		first := new(pb.AnchorState)
+		_ = first.UnmarshalVT(data)
 		if intact {
 			data = checksummed(1, data)
 		}
 		if r := newRig(t, 1); r.restartOnFile(data).err == nil {
 			reply := must.Get(r.ask(nodeID, claim(5, 1)))
-			must.Equal(t, reply.Suspect || reply.Status == pb.AnchorReply_SUPERSEDED, true)
+			must.Equal(t, reply.Status != pb.AnchorReply_OK || first.FirstWord, true)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package anchor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -24,27 +23,22 @@ type SetConfig struct {
 	Anchors []*pb.AnchorInfo
 	// Addresses say where anchors have moved with their data, until the map does. To the protocol that is like a change in the DNS.
 	Addresses pb.Addresses
-	Budget    int // This many anchors may be restored at once.
-	// Level is the feature level that the node's map has in use. The anchors' answers may show a higher one.
-	Level   uint32
-	Timeout time.Duration // This limits a dial, and the wait for an answer.
+	Budget    int           // This many anchors may be restored at once.
+	Timeout   time.Duration // This limits a dial, and the wait for an answer.
 	// Anchored is called, with the Set's lock held, when a majority has stored a record's counter.
 	Anchored func(counter uint64)
 	// Superseded is called if the node must stop.
 	Superseded func(error)
-	// AskPeers, if it is set, is called with the Set's lock held, perhaps again and again. The node then joins only after PeersAsked: see move.go.
-	AskPeers func()
 }
 
 // Set is a node's side of the anchor protocol.
 //
-//   - A round of claims fences lower incarnations. It is sufficient when its replies must include
-//     one from an anchor that holds every record that a majority has stored.
+//   - A round of claims fences lower incarnations. It is sufficient when a majority has answered it.
 //   - Every request names the anchor's boot, and records go only to boots that answered a sufficient
 //     round. So a restored anchor, which has forgotten a claim, never lets a superseded clone back in.
 //   - A starting node takes the highest record from boots that have each answered two sufficient rounds,
 //     and relies on it only once a majority has stored it under the new incarnation.
-//   - At level 2 an answer counts only if it is from a warm life that no other answer has outranked: see ranks.go.
+//   - An answer counts only if it is from a warm life that no other answer has outranked: see ranks.go.
 type Set struct {
 	SetConfig
 	conns   transport.Conns
@@ -59,9 +53,7 @@ type Set struct {
 	anchored           uint64        // This is the highest counter that a majority has stored. It is 0 until the node has joined.
 	hurried            bool          // The node has stopped waiting for the last anchors, which may know of a higher claim.
 	unknown            bool          // Enough anchors have answered to show that none has a record.
-	peersAsked         bool          // The node has heard of every move that its peers could tell it of.
 	set                *pb.AnchorSet // This has the addresses that the links dial.
-	level2             bool          // The anchors are known to have level 2.
 	spares
 	confirmations
 	relays
@@ -77,7 +69,7 @@ func NewSet(ctx context.Context, goroutines *host.Group, c SetConfig) *Set {
 	// an earlier start is higher, and would stop this node as a clone when that anchor returns.
 	s := &Set{
 		SetConfig: c, moved: latest(nil, c.Anchors), changed: c.Runtime.NewSignal(), round: claimTag,
-		incarnation: uint64(max(c.Runtime.Now().UnixMilli(), 1)), nonce: host.Random(), level2: c.Level >= pb.LivesLevel,
+		incarnation: uint64(max(c.Runtime.Now().UnixMilli(), 1)), nonce: host.Random(),
 	}
 	for _, info := range c.Anchors {
 		s.links = append(s.links, &link{AnchorInfo: info, problem: "not connected yet"})
@@ -144,11 +136,11 @@ func (s *Set) send(l *link, tag uint64, record *pb.Record, relays ...*pb.Relay) 
 		l.heard = now
 	}
 	l.trip.sent(l.owed, now)
-	request := &pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record, Relays: relays, Moves: l.Moves}
+	request := &pb.AnchorRequest{Tag: tag, Boot: l.boot, Incarnation: s.incarnation, Nonce: s.nonce, Record: record, Relays: relays}
 	if request.Confirm = tag&confirmTag == confirmTag; record == nil {
 		request.Moved = s.moved
 	}
-	if record == nil && !request.Confirm && s.level2 {
+	if record == nil && !request.Confirm {
 		request.Set = s.set
 	}
 	l.conn.Send(request)
@@ -178,7 +170,6 @@ func (s *Set) write(l *link) {
 
 func (s *Set) received(l *link, reply *pb.AnchorReply) {
 	s.noteAnswer(l, reply)
-	l.holdings = cmp.Or(reply.Holdings, l.holdings)
 	if reply.Life != nil {
 		s.noteLife(l, reply.Life)
 	}
@@ -229,21 +220,17 @@ func (s *Set) raiseIncarnation(above uint64) {
 
 // closeRound admits the boots that have answered, if they are enough.
 func (s *Set) closeRound() {
-	round, highest := s.tally()
+	replies, highest := s.tally()
 	if s.record == nil && !s.hurried && slices.ContainsFunc(s.links, func(l *link) bool { return l.claim == nil && l.refusal == 0 }) {
 		return
 	}
 	// No record never means a new node.
-	sufficient := round.sufficient(len(s.links), s.Budget)
-	if s.unknown = s.record == nil && highest == nil && (sufficient || round.replies == len(s.links)); s.unknown || !sufficient {
+	sufficient := replies >= s.majority()
+	if s.unknown = s.record == nil && highest == nil && sufficient; s.unknown || !sufficient {
 		return
 	}
 	if s.record == nil {
 		if !s.heldTogether() {
-			return
-		}
-		if s.mustAskPeers(round, highest) {
-			s.AskPeers()
 			return
 		}
 		s.record = highest.With(&pb.Stamp{Incarnation: s.incarnation, Counter: 1}, highest.Promises)
@@ -257,35 +244,28 @@ func (s *Set) closeRound() {
 }
 
 // tally counts the current round's replies, and returns the highest record among them.
-func (s *Set) tally() (t tally, highest *pb.Record) {
+func (s *Set) tally() (replies int, highest *pb.Record) {
 	for _, l := range s.links {
 		if !s.answered(l) {
 			continue
 		}
-		s.addClaim(&t, l)
+		replies++
 		if l.claim.Record.GetVersion().Compare(highest.GetVersion()) > 0 {
 			highest = l.claim.Record
 		}
 	}
-	return t, highest
+	return replies, highest
 }
 
 // answered reports whether a link has an answer to the current round that counts.
-func (s *Set) answered(l *link) bool { return l.claim != nil && s.counts(l) }
-
-// addClaim counts a link's answer. A warm anchor that has no record of the node has lost none.
-func (s *Set) addClaim(t *tally, l *link) {
-	if t.add(l.claim); l.claim.Record == nil && s.record == nil && !s.level2 {
-		t.empty++
-	}
-}
+func (s *Set) answered(l *link) bool { return l.claim != nil && l.current }
 
 // reached returns the highest number that a majority of the anchors has acknowledged.
 func (s *Set) reached(acknowledged func(*link) uint64) uint64 {
 	var all [quorum.MaxAnchors]uint64
 	numbers := all[:len(s.links)]
 	for i, l := range s.links {
-		if s.counts(l) {
+		if l.current {
 			numbers[i] = acknowledged(l)
 		}
 	}
@@ -310,16 +290,15 @@ func (s *Set) count() {
 // heldTogether reports whether enough boots have answered both this round and an earlier sufficient one. A boot forgets nothing,
 // so they all held the claim when this round began. If not, it asks again. Each such round adds a boot, so there are only a few.
 func (s *Set) heldTogether() bool {
-	var again tally
-	news := false
+	again, news := 0, false
 	for _, l := range s.links {
 		if s.answered(l) && l.fenced == l.boot {
-			s.addClaim(&again, l)
+			again++
 		} else if s.answered(l) {
 			news = true
 		}
 	}
-	if !news || again.sufficient(len(s.links), s.Budget) {
+	if !news || again >= s.majority() {
 		return true
 	}
 	for _, l := range s.links {

@@ -1,7 +1,6 @@
 package anchor_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -24,27 +23,13 @@ func TestRecordCountsOnceAMajorityHasIt(t *testing.T) {
 	}
 }
 
-func TestRoundSuffices(t *testing.T) {
-	for _, c := range []struct {
-		anchors, budget, replies, suspects int
-		suffices                           bool
-	}{
-		{3, 1, 1, 0, false}, {3, 1, 2, 0, true}, {3, 1, 2, 1, false}, {3, 1, 3, 3, true},
-		{5, 1, 2, 0, false}, {5, 1, 3, 0, true}, {5, 1, 3, 1, false}, {5, 1, 4, 4, true},
-		{5, 2, 4, 1, true}, {5, 2, 4, 2, false}, {5, 2, 5, 5, true},
-	} {
-		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			r := newRig(t, c.anchors)
-			r.budget = c.budget
-			r.life(0, 1)
-			for _, s := range r.anchors[:c.suspects] {
-				r.restart(s, s.disk)
-			}
-			for _, s := range r.anchors[c.replies:] {
-				s.process.Kill()
-			}
-			must.Equal(t, r.start().joins(), c.suffices)
-		})
+func TestARoundNeedsAMajority(t *testing.T) {
+	for _, size := range []int{3, 5, 6} {
+		for replies := 1; replies <= size; replies++ {
+			r := newWarmRig(t, size)
+			r.switchOff(r.anchors[replies:]...)
+			must.Equal(t, r.start().joins(), 2*replies > size)
+		}
 	}
 }
 
@@ -54,13 +39,15 @@ func TestRestoredAnchorCannotHideARecord(t *testing.T) {
 	r.life(0, 1)
 	saved := r.anchors[0].disk.Copy()
 	r.life(1, 2, 2)
-	r.restart(r.anchors[0], saved)
+	heal := r.isolate(r.anchors[0], r.anchors[1])
+	r.rebootOn(r.anchors[0], saved)
 
 	first := r.start(1)
 	must.Equal(t, first.joins(), false)
 	first.crash()
-	second := r.start(1) // the first one's claim has not cleared the suspicion
+	second := r.start(1)
 	must.Equal(t, second.joins(), false)
+	heal()
 	second.heal()
 	second.joinsWith(2)
 }
@@ -98,7 +85,7 @@ func TestRestoredAnchorDoesNotLetASupersededCloneBackIn(t *testing.T) {
 	original.part(1)
 	r.life(0, 1, 2)
 
-	r.restart(r.anchors[0], saved)
+	r.rebootOn(r.anchors[0], saved)
 	heal()
 	must.Equal(t, original.stores(2), false)
 }
@@ -115,24 +102,14 @@ func TestHalfMadeClaimDoesNotStopLaterStarts(t *testing.T) {
 	must.Equal(t, n.stores(1), true)
 }
 
-func TestRunningNodeRefillsWipedAnchors(t *testing.T) {
-	r := newRig(t, 3)
-	n := r.start().joinsWith(0)
-	must.Equal(t, n.stores(1), true)
-	for _, s := range r.anchors {
-		r.restart(s, r.NewDisk("empty"))
-		r.RunFor(time.Second)
-	}
-	n.crash()
-	r.start(0).joinsWith(1) // none is suspect any more
-}
-
 func TestNoRecordNeverMeansANewNode(t *testing.T) {
 	r := newRig(t, 3)
 	must.Fail(t, r.register(r.anchors[0]), `already knows node "node-1"`)
 	for _, s := range r.anchors {
-		r.restart(s, r.NewDisk("empty"))
+		s.disk = r.NewDisk("empty")
 	}
+	r.reboot(r.anchors...)
+	r.giveWord(1, r.anchors...)
 	n := r.start()
 	must.Equal(t, n.joins(), false)
 	var status pb.NodeStatus

@@ -71,7 +71,7 @@ func (s *Set) chooseMajority() {
 	now := s.Runtime.Elapsed()
 	cost := func(l *link) time.Duration {
 		switch {
-		case !l.written || !s.counts(l):
+		case !l.written || !l.current:
 			return math.MaxInt64
 		case l.spare: // It must be clearly quicker, since nodes that stay with the same anchors share their fsyncs.
 			return l.delay.expected(now) * 3 / 2

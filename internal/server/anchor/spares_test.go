@@ -77,15 +77,15 @@ func TestSparesGetTheLastRecordOfANodeThatGoesQuiet(t *testing.T) {
 	n.crash()
 	must.Equal(t, r.answers(claim(1<<60, 1), pb.AnchorReply_OK).Record.Promises[0].Term, 7)
 }
-
-func TestRestartedSpareIsNotLeftSuspect(t *testing.T) {
+func TestARestartedSpareIsWrittenToAgain(t *testing.T) {
 	r := newRig(t, 3)
 	spare := r.anchors[0]
 	spare.disk.SyncTime = 5 * time.Millisecond
 	n := r.start().joinsWith(0)
 	n.busy(time.Second)
 	r.restart(spare, spare.disk)
+	before := n.anchored
 	n.busy(time.Second / 4)
 	n.crash()
-	must.Equal(t, r.answers(claim(1<<60, 1), pb.AnchorReply_OK).Suspect, false)
+	must.Equal(t, r.answers(claim(1<<60, 1), pb.AnchorReply_OK).Record.Version.Counter > before, true)
 }

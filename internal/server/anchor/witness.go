@@ -19,7 +19,7 @@ import (
 // identities, so the witness is replaced by a new file at each start, at each clean stop, and every witnessEvery.
 // An older witness then lands in a file that it does not name.
 //
-// At level 2 that is only evidence for the admin, and the witness is left as it was found until a life is warm.
+// That is only evidence for the admin, and the witness is left as it was found until a life is warm.
 const (
 	witnessFile  = "witness"
 	witnessEvery = time.Second

@@ -37,7 +37,6 @@ func (c Caller) Inspect(ctx context.Context, a *pb.AnchorInfo) (*pb.AnchorReport
 }
 
 // Attest gives the admin's word for the life that was inspected. A warm life stays as it is, and any other life refuses.
-// At level 1, the word is that the anchor's data was moved, and not restored.
 func (c Caller) Attest(ctx context.Context, a *pb.AnchorInfo, word *pb.AnchorCall_Attest) (*pb.AnchorReport, error) {
 	return c.call(ctx, a, &pb.AnchorCall{Action: &pb.AnchorCall_Attest_{Attest: word}})
 }
@@ -47,7 +46,7 @@ func (c Caller) Retire(ctx context.Context, a *pb.AnchorInfo, reason string, suc
 	return c.call(ctx, a, &pb.AnchorCall{Action: &pb.AnchorCall_Retire{Retire: &pb.Retirement{Reason: reason, Successors: successors}}})
 }
 
-// Start tells an anchor its set, and has it use level 2. One that had level 1 is then cold, unless it was prepared.
+// Start tells an anchor its set, as a node's claim does.
 func (c Caller) Start(ctx context.Context, a *pb.AnchorInfo, set *pb.AnchorSet) (*pb.AnchorReport, error) {
 	return c.call(ctx, a, &pb.AnchorCall{Action: &pb.AnchorCall_Start{Start: set}})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -29,7 +28,6 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 		Name: f.Credentials.Identity.Name, Set: f.Set, AutoResume: f.AutoResume,
 		Runtime: host.Real, Network: transport.TLS{Credentials: f.Credentials}, Listener: listener, NewPoller: transport.NewSystemPoller,
 		Dir: records, Identify: identify, Logger: log, Metrics: metrics,
-		KeepSet:   func(set *pb.AnchorSet) error { return folder.WriteSet(path, f.Credentials.Identity.Name, set) },
 		EndMemory: endMemory,
 	}
 	memory, lock, err := folder.OpenMemory(base, f.Credentials)

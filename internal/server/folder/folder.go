@@ -25,7 +25,7 @@ const (
 	ConfigFile      = "machine.toml"
 	CertificateFile = "certificate.pem"
 	keyFile         = "key.pem"
-	// SetFile is in the folder of an anchor that was made for feature level 2, or has been upgraded to it.
+	// SetFile is in the folder of an anchor, unless a release before 0.4 has written that.
 	SetFile = "anchors.json"
 	// Nodes only:
 	SignerPrefix = "signer-"
@@ -42,7 +42,7 @@ var asJSON = protojson.MarshalOptions{Multiline: true, UseProtoNames: true}
 type Folder struct {
 	Listen      string
 	Credentials *pki.Credentials
-	// Set is an anchor's set as it was when the folder was written. Without it, the anchor has level 1 until it hears otherwise.
+	// Set is an anchor's set as it was when the folder was written. It is nil if the folder has no SetFile.
 	Set *pb.AnchorSet
 	// AutoResume gives the admin's word in advance, for an anchor whose disk is never put back.
 	AutoResume bool
@@ -89,23 +89,6 @@ func (f *Folder) Write(path string) error {
 		if err := host.WriteFile(dir, name, data); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// WriteSet adds the SetFile to the folder of an anchor whose upgrade to feature level 2 has been finished,
-// unless an admin has added it meanwhile.
-func WriteSet(path, anchor string, set *pb.AnchorSet) error {
-	if found, err := readSet(path, anchor); found != nil || err != nil {
-		return err
-	}
-	data, err := asJSON.Marshal(set)
-	if err != nil {
-		return err
-	}
-	if err := host.WriteFile(host.DirAt(path), SetFile, data); err != nil {
-		line, _ := protojson.Marshal(set) // It has just been encoded.
-		return fmt.Errorf("%w. Add the file %s yourself, with: %s", err, SetFile, line)
 	}
 	return nil
 }

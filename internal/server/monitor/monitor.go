@@ -60,8 +60,6 @@ func (m *Machine) ready() error {
 		return errors.New("a restore has retired it")
 	case m.Anchor.Level.Load() >= pb.LivesLevel:
 		return errors.New("it is not warm: it waits for its peers, or for ledgerlock resume")
-	case m.Anchor.Level.Load() > 0:
-		return errors.New("no node has written to it since it started")
 	}
 	return errors.New("it is starting")
 }

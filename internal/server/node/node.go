@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -108,7 +107,6 @@ type node struct {
 	names    *notice.Names
 
 	listenings  []listening // Only followMap uses these.
-	started     host.Signal // This says, to askPeers, that all parts have been made.
 	metrics     metrics
 	knownSigner atomic.Pointer[pki.Credentials] // The verifier has last learned this signer.
 }
@@ -173,7 +171,6 @@ func Run(ctx context.Context, c Config) error {
 		n.Goroutines.Go(func() { n.clients.RecordNames(n.cluster.Change) })
 	}
 	n.Goroutines.Go(func() { n.Access.Run(n.Ctx, c.ReadOnly) })
-	n.started.Notify()
 	c.Listener.JudgeExpiry(n.time.Expired)
 	c.Listener.Vouch(n.issuer.Vouch)
 	transport.JudgeFormerClients(c.Listener, n.formerClient)
@@ -206,7 +203,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env, ca := nodeenv.New(c.ID, c.Map, c.Runtime, c.Network, c.Logger), c.Credentials.CA
 	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.PaceStep)}
 	n.rounds.Crowded, env.Crowded = c.Crowded, c.Crowded
-	n.rounds.Cores, n.started = c.Cores, c.Runtime.NewSignal()
+	n.rounds.Cores = c.Cores
 	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err
 	}
@@ -243,8 +240,8 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.dismissRemoved(c.Map) // The saved map may have removed this node.
 	n.anchors = anchor.NewSet(n.Ctx, n.Goroutines, anchor.SetConfig{
 		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
-		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses, Level: n.Map().LevelInUse(),
-		Anchored: n.log.Anchored, Superseded: n.Stop, AskPeers: sync.OnceFunc(func() { n.Goroutines.Go(n.askPeers) }),
+		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses,
+		Anchored: n.log.Anchored, Superseded: n.Stop,
 	})
 	n.hosting = hosting.New(hosting.Config{
 		Env: env, Router: n.router, Shards: n.shards, Reconcile: n.cluster.Reconcile, StatusOf: n.cluster.StatusOf,
@@ -256,21 +253,12 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	return n, nil
 }
 
-// askPeers lets the node join its anchors, once its peers have had the chance to say that those were replaced.
-func (n *node) askPeers() {
-	if n.started.Wait(n.Ctx, host.Forever) {
-		n.cluster.CompareMapsWithPeers()
-		n.anchors.PeersAsked()
-	}
-}
-
 // followMap tells the parts of each map that the node learns. Old is nil the first time.
 func (n *node) followMap(old, latest *pb.ClusterMap) {
 	n.Access.FollowMap(latest)
 	n.dismissRemoved(old)
 	n.anchors.Move(latest.Anchors)
 	n.anchors.Locate(latest.Node(n.ID).GetZone(), latest.Anchors)
-	n.anchors.UseLevel(latest.LevelInUse())
 	n.listenForRelays(latest)
 	n.clients.AnnounceNodes(old, latest)
 	n.agents.FollowMap(old, latest)

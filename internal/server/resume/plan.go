@@ -23,7 +23,8 @@ func (v *survey) plan(call *pb.Resume) (*pb.ResumePlan, error) {
 	if err := v.checkArchive(call.Archive); err != nil {
 		return nil, err
 	}
-	p := &pb.ResumePlan{FirstStart: v.neverServed(), Restore: v.RestoreTag()}
+	// A release before 0.4 has left no record that its cluster is new, so that takes an ordinary word.
+	p := &pb.ResumePlan{FirstStart: v.neverServed() && !v.anyAnchor(isLevel1), Restore: v.RestoreTag()}
 	for _, s := range v.sets {
 		v.planSet(p, s, call)
 	}
@@ -51,24 +52,24 @@ func (v *survey) plan(call *pb.Resume) (*pb.ResumePlan, error) {
 func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 	var waiting []*pb.ResumePlan_Anchor // These would be attested.
 	var silent, copies, empty []string
-	warm, level2 := 0, slices.ContainsFunc(s.reports, func(r *pb.AnchorReport) bool { return r.GetLevel() >= pb.LivesLevel })
+	warm := 0
 	for i, r := range s.reports {
 		a := describeAnchor(s.Anchors[i].Name, r, s.failures[i])
 		p.Anchors = append(p.Anchors, a)
 		switch life := r.GetLife(); {
 		case r.GetRetirement() != nil:
 			p.Vetoes = append(p.Vetoes, fmt.Sprintf("%s was retired for good by %s: %s", a.Name, r.Retirement.Admin, r.Retirement.Reason))
-		case r.GetLevel() >= pb.LivesLevel && life.GetState() == pb.AnchorLifeState_LIFE_WARM:
+		case life.GetState() == pb.AnchorLifeState_LIFE_WARM:
 			warm++
 		case slices.Contains(call.Without, a.Name):
 			a.State = pb.StateLeftOut
-		case r == nil, level2 && (r.Level < pb.LivesLevel || life.GetState() == pb.AnchorLifeState_LIFE_OUTRANKED):
+		case life == nil, life.State == pb.AnchorLifeState_LIFE_OUTRANKED:
 			silent = append(silent, a.Name)
-		case isCopy(r):
-			waiting, copies = append(waiting, a), append(copies, a.Name)
-		case level2 && isEmpty(r):
+		case isEmpty(r), isLevel1(r) && !hasServed(r) && !v.neverServed():
 			waiting, empty = append(waiting, a), append(empty, a.Name)
-		case level2:
+		case isCopy(r), isLevel1(r) && v.wasUpgraded():
+			waiting, copies = append(waiting, a), append(copies, a.Name)
+		default:
 			waiting = append(waiting, a)
 		}
 	}
@@ -84,10 +85,6 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 	hasPast := !p.FirstStart
 	budget, spare := int(s.Budget), warm+len(waiting)-needed
 	switch {
-	case !level2 && s.answers() > 0: // At level 1 only copies wait for an admin.
-		if len(copies) <= budget && !call.Moved {
-			return
-		}
 	case warm >= needed:
 		return
 	case warm+len(waiting) < s.majority():
@@ -142,10 +139,15 @@ func adviseOnSilent(silent []string) string {
 
 // isCopy reports whether an anchor's own checks say that its data may not be what it last wrote.
 func isCopy(r *pb.AnchorReport) bool {
-	if r.Level < pb.LivesLevel {
-		return slices.ContainsFunc(r.Nodes, func(n *pb.AnchorState_Node) bool { return n.Copies > 0 })
-	}
-	return r.Life.GetDisk() != pb.DiskEvidence_DISK_OWN && !isEmpty(r)
+	return r.Life.GetDisk() != pb.DiskEvidence_DISK_OWN && !isEmpty(r) && !isLevel1(r)
+}
+
+// isLevel1 reports whether an anchor's life began on a disk that was last used at feature level 1.
+func isLevel1(r *pb.AnchorReport) bool { return r.GetLife().GetDisk() == pb.DiskEvidence_DISK_LEVEL_1 }
+
+// wasUpgraded reports whether anything shows that the cluster has been served by warm anchors.
+func (v *survey) wasUpgraded() bool {
+	return v.LevelInUse() >= pb.LivesLevel || v.anyAnchor(func(r *pb.AnchorReport) bool { return r.GetLife() != nil && r.Life.Disk == pb.DiskEvidence_DISK_OWN })
 }
 
 // isEmpty reports whether an anchor's life began on a disk that can hold no promise: a wiped one, or one as init wrote it.
@@ -179,10 +181,6 @@ func describeAnchor(name string, r *pb.AnchorReport, failure error) *pb.ResumePl
 	switch {
 	case r.Retirement != nil:
 		a.State = pb.StateRetired
-	case r.Level < pb.LivesLevel:
-		if a.State = pb.StateLevel1; isCopy(r) {
-			details = append(details, diskDetails[pb.DiskEvidence_DISK_COPY])
-		}
 	default:
 		a.State = lifeStates[r.Life.GetState()]
 		if detail := diskDetails[r.Life.GetDisk()]; detail != "" {

@@ -18,7 +18,7 @@ const (
 )
 
 // surveyOf describes three nodes with one shard, all at lastIndex, and one set of anchors for each text.
-// An anchor is a letter: w is warm, a attested, c cold, m cold on a copy, e cold and empty, u cold on what init wrote, and - silent.
+// An anchor is a letter: w is warm, a attested, c cold, m cold on a copy, l cold on a disk of level 1, e cold and empty, u cold on what init wrote, and - silent.
 func surveyOf(sets ...string) *survey {
 	v := &survey{ClusterMap: &pb.ClusterMap{Version: 3, Settings: &pb.Settings{AnchorBudget: 1}}}
 	members := make([][]string, len(sets))
@@ -60,6 +60,8 @@ func reportOf(letter rune, nodes []string, place int) *pb.AnchorReport {
 		r.Life.State = pb.AnchorLifeState_LIFE_WARM
 	case 'a':
 		r.Life.State = pb.AnchorLifeState_LIFE_ATTESTED
+	case 'l':
+		r.Life.Disk = pb.DiskEvidence_DISK_LEVEL_1
 	case 'm':
 		r.Life.Disk = pb.DiskEvidence_DISK_COPY
 	}
@@ -278,4 +280,16 @@ func TestNoFirstStartIsMadeInAdvance(t *testing.T) {
 		r.AutoResume = true
 	}
 	must.Equal(t, v.whyNotUnattended(must.Get(v.plan(new(pb.Resume)))), "this looks like the cluster's first start")
+}
+
+func TestDisksOfLevel1NeedAnAdminAndCountAsCopiesAfterTheUpgrade(t *testing.T) {
+	expect(t, "the upgrade", surveyOf("lll"), new(pb.Resume), "111")
+	must.Equal(t, unattended(surveyOf("lll")), "an anchor's data is from before the upgrade")
+	expect(t, "beside a later disk", surveyOf("llc"), new(pb.Resume), "a1, a2 is a copy")
+	v := surveyOf("lll")
+	v.Values = pb.FirstValues()
+	expect(t, "under a later map", v, new(pb.Resume), "a1, a2, a3 is a copy")
+	v = surveyOf("lll")
+	v.sets[0].reports[0].Nodes, v.sets[0].reports[1].Nodes = nil, nil
+	expect(t, "installed again", v, new(pb.Resume), "a1, a2 is empty")
 }

@@ -54,14 +54,13 @@ func (v *survey) anchored() anchored {
 
 // neverServed reports whether nothing shows that any node has joined its anchors.
 func (v *survey) neverServed() bool {
-	joined := func(n *pb.AnchorState_Node) bool { return n.Record.GetVersion().GetIncarnation() > 0 }
-	for _, s := range v.sets {
-		if slices.ContainsFunc(s.reports, func(r *pb.AnchorReport) bool { return slices.ContainsFunc(r.GetNodes(), joined) }) {
-			return false
-		}
-	}
 	isFirstMap := v.Version == 0 || v.Settings.Provisional
-	return isFirstMap && !slices.ContainsFunc(v.evidence, func(e *pb.NodeEvidence) bool { return e.GetIncarnation() > 0 })
+	return isFirstMap && !v.anyAnchor(hasServed) && !slices.ContainsFunc(v.evidence, func(e *pb.NodeEvidence) bool { return e.GetIncarnation() > 0 })
+}
+
+// hasServed reports whether an anchor has a record that a node has written.
+func hasServed(r *pb.AnchorReport) bool {
+	return slices.ContainsFunc(r.GetNodes(), func(n *pb.AnchorState_Node) bool { return n.Record.GetVersion().GetIncarnation() > 0 })
 }
 
 // hasCaughtUp reports whether the map shows that a node has served: it was added to a group, and is no longer joining it.

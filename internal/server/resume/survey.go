@@ -111,6 +111,11 @@ func (v *survey) hasNewerMap() bool {
 	return slices.ContainsFunc(v.evidence, func(e *pb.NodeEvidence) bool { return e.GetMapVersion() > v.Version })
 }
 
+// anyAnchor reports whether something holds for any report, which may be nil.
+func (v *survey) anyAnchor(holds func(*pb.AnchorReport) bool) bool {
+	return slices.ContainsFunc(v.sets, func(s *set) bool { return slices.ContainsFunc(s.reports, holds) })
+}
+
 // majority is how many anchors a node needs.
 func (s *set) majority() int { return len(s.Anchors)/2 + 1 }
 

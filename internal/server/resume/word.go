@@ -93,6 +93,8 @@ func (v *survey) whyNotUnattended(plan *pb.ResumePlan) string {
 		return "this looks like the cluster's first start"
 	case plan.Token == "":
 		return strings.Join(slices.Concat(plan.Vetoes, plan.Obstacles), "; ")
+	case v.anyAnchor(isLevel1):
+		return "an anchor's data is from before the upgrade"
 	case len(v.strangers()) > 0:
 		return "this node's map is too old to have " + strings.Join(v.strangers(), ", ")
 	}

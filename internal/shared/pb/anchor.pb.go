@@ -405,12 +405,11 @@ type AnchorRequest struct {
 	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
-	Moves         uint32                 `protobuf:"varint,6,opt,name=moves,proto3" json:"moves,omitempty"`     // of the anchor that is addressed
 	Moved         []*AnchorInfo          `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`      // in a claim: the node's anchors that have ever moved
 	Confirm       bool                   `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"` // in place of a claim: the node asks only whether it is superseded
-	Set           *AnchorSet             `protobuf:"bytes,310,opt,name=set,proto3" json:"set,omitempty"`        // in a claim: the node knows that its anchors have level 2, and where they are
+	Set           *AnchorSet             `protobuf:"bytes,310,opt,name=set,proto3" json:"set,omitempty"`        // in a claim: where the node's anchors are
 	Relays        []*Relay               `protobuf:"bytes,9,rep,name=relays,proto3" json:"relays,omitempty"`    // with a record or a confirmation
-	Listen        bool                   `protobuf:"varint,10,opt,name=listen,proto3" json:"listen,omitempty"`  // alone, at level 2: from now on this connection gets the relays for its node, which may be of any set
+	Listen        bool                   `protobuf:"varint,10,opt,name=listen,proto3" json:"listen,omitempty"`  // alone: from now on this connection gets the relays for its node, which may be of any set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,13 +477,6 @@ func (x *AnchorRequest) GetRecord() *Record {
 		return x.Record
 	}
 	return nil
-}
-
-func (x *AnchorRequest) GetMoves() uint32 {
-	if x != nil {
-		return x.Moves
-	}
-	return 0
 }
 
 func (x *AnchorRequest) GetMoved() []*AnchorInfo {
@@ -664,16 +656,13 @@ type AnchorReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	Status        AnchorReply_Status     `protobuf:"varint,2,opt,name=status,proto3,enum=ledgerlock.AnchorReply_Status" json:"status,omitempty"`
-	Claimed       uint64                 `protobuf:"varint,3,opt,name=claimed,proto3" json:"claimed,omitempty"` // the highest incarnation claimed
-	Suspect       bool                   `protobuf:"varint,4,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	Claimed       uint64                 `protobuf:"varint,3,opt,name=claimed,proto3" json:"claimed,omitempty"`             // the highest incarnation claimed
 	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`                // answers a claim; absent if the anchor has none
 	Moved         []*AnchorInfo          `protobuf:"bytes,6,rep,name=moved,proto3" json:"moved,omitempty"`                  // answers a claim: the latest of what all the node's claims have said
-	Copied        bool                   `protobuf:"varint,100,opt,name=copied,proto3" json:"copied,omitempty"`             // answers a claim: the record was in a copy of the anchor's directory, so it may be old
-	Holdings      *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`          // in a connection's first reply, and whenever they have changed
 	SyncUs        int64                  `protobuf:"varint,7,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"` // how long the anchor's latest write to its disk took
 	HeldUs        int64                  `protobuf:"varint,8,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"` // how long ago the anchor read the request
 	Relayed       []*Relayed             `protobuf:"bytes,9,rep,name=relayed,proto3" json:"relayed,omitempty"`              // in a frame that answers no request
-	Life          *AnchorLife            `protobuf:"bytes,310,opt,name=life,proto3" json:"life,omitempty"`                  // at level 2: in a connection's first reply, and whenever it has changed. It holds for the later replies too.
+	Life          *AnchorLife            `protobuf:"bytes,310,opt,name=life,proto3" json:"life,omitempty"`                  // in a connection's first reply, and whenever it has changed. It holds for the later replies too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,13 +718,6 @@ func (x *AnchorReply) GetClaimed() uint64 {
 	return 0
 }
 
-func (x *AnchorReply) GetSuspect() bool {
-	if x != nil {
-		return x.Suspect
-	}
-	return false
-}
-
 func (x *AnchorReply) GetRecord() *Record {
 	if x != nil {
 		return x.Record
@@ -746,20 +728,6 @@ func (x *AnchorReply) GetRecord() *Record {
 func (x *AnchorReply) GetMoved() []*AnchorInfo {
 	if x != nil {
 		return x.Moved
-	}
-	return nil
-}
-
-func (x *AnchorReply) GetCopied() bool {
-	if x != nil {
-		return x.Copied
-	}
-	return false
-}
-
-func (x *AnchorReply) GetHoldings() *AnchorHoldings {
-	if x != nil {
-		return x.Holdings
 	}
 	return nil
 }
@@ -847,17 +815,16 @@ func (x *AnchorSet) GetBudget() uint32 {
 
 // AnchorLife is a stretch of time through which an anchor has remembered everything.
 type AnchorLife struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Rank           uint64                 `protobuf:"fixed64,1,opt,name=rank,proto3" json:"rank,omitempty"` // names the life, and orders the lives of one place
-	State          AnchorLifeState        `protobuf:"varint,2,opt,name=state,proto3,enum=ledgerlock.AnchorLifeState" json:"state,omitempty"`
-	Ranks          []uint64               `protobuf:"fixed64,3,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`                                   // the highest that it knows for each place
-	Budget         uint32                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                                         // if it is attested: so many of the attested lives may have been put back
-	Moves          uint32                 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`                                           // the highest count of moves under which the anchor has been addressed
-	Disk           DiskEvidence           `protobuf:"varint,6,opt,name=disk,proto3,enum=ledgerlock.DiskEvidence" json:"disk,omitempty"`                // OWN once the life is warm
-	FolderLacksSet bool                   `protobuf:"varint,7,opt,name=folder_lacks_set,json=folderLacksSet,proto3" json:"folder_lacks_set,omitempty"` // the anchor has level 2, and could not record that outside its data directory
-	AutoResume     bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"`             // its configuration gives the word in advance
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rank          uint64                 `protobuf:"fixed64,1,opt,name=rank,proto3" json:"rank,omitempty"` // names the life, and orders the lives of one place
+	State         AnchorLifeState        `protobuf:"varint,2,opt,name=state,proto3,enum=ledgerlock.AnchorLifeState" json:"state,omitempty"`
+	Ranks         []uint64               `protobuf:"fixed64,3,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`                       // the highest that it knows for each place
+	Budget        uint32                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                             // if it is attested: so many of the attested lives may have been put back
+	Moves         uint32                 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`                               // the highest count of moves under which the anchor has been addressed
+	Disk          DiskEvidence           `protobuf:"varint,6,opt,name=disk,proto3,enum=ledgerlock.DiskEvidence" json:"disk,omitempty"`    // OWN once the life is warm
+	AutoResume    bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its configuration gives the word in advance
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnchorLife) Reset() {
@@ -930,13 +897,6 @@ func (x *AnchorLife) GetDisk() DiskEvidence {
 		return x.Disk
 	}
 	return DiskEvidence_DISK_OWN
-}
-
-func (x *AnchorLife) GetFolderLacksSet() bool {
-	if x != nil {
-		return x.FolderLacksSet
-	}
-	return false
 }
 
 func (x *AnchorLife) GetAutoResume() bool {
@@ -1107,7 +1067,6 @@ type AnchorCall struct {
 	//
 	//	*AnchorCall_Attest_
 	//	*AnchorCall_Retire
-	//	*AnchorCall_Prepare_
 	//	*AnchorCall_Start
 	Action        isAnchorCall_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
@@ -1169,15 +1128,6 @@ func (x *AnchorCall) GetRetire() *Retirement {
 	return nil
 }
 
-func (x *AnchorCall) GetPrepare() *AnchorCall_Prepare {
-	if x != nil {
-		if x, ok := x.Action.(*AnchorCall_Prepare_); ok {
-			return x.Prepare
-		}
-	}
-	return nil
-}
-
 func (x *AnchorCall) GetStart() *AnchorSet {
 	if x != nil {
 		if x, ok := x.Action.(*AnchorCall_Start); ok {
@@ -1199,19 +1149,13 @@ type AnchorCall_Retire struct {
 	Retire *Retirement `protobuf:"bytes,2,opt,name=retire,proto3,oneof"`
 }
 
-type AnchorCall_Prepare_ struct {
-	Prepare *AnchorCall_Prepare `protobuf:"bytes,3,opt,name=prepare,proto3,oneof"` // at level 1: get warm, so that level 2 can start with no pause
-}
-
 type AnchorCall_Start struct {
-	Start *AnchorSet `protobuf:"bytes,4,opt,name=start,proto3,oneof"` // use level 2
+	Start *AnchorSet `protobuf:"bytes,4,opt,name=start,proto3,oneof"` // tells the anchor its set
 }
 
 func (*AnchorCall_Attest_) isAnchorCall_Action() {}
 
 func (*AnchorCall_Retire) isAnchorCall_Action() {}
-
-func (*AnchorCall_Prepare_) isAnchorCall_Action() {}
 
 func (*AnchorCall_Start) isAnchorCall_Action() {}
 
@@ -1219,8 +1163,8 @@ func (*AnchorCall_Start) isAnchorCall_Action() {}
 type AnchorReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refusal       string                 `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"` // why the action was not taken
-	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`    // 1 or 2
-	Id            uint64                 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`         // names the life, or at level 1 the process
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`    // 2; release 0.4 reads it
+	Id            uint64                 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`         // names the life
 	Set           *AnchorSet             `protobuf:"bytes,4,opt,name=set,proto3" json:"set,omitempty"`         // absent, like the life, until the anchor has been told its set
 	Life          *AnchorLife            `protobuf:"bytes,5,opt,name=life,proto3" json:"life,omitempty"`
 	Retirement    *Retirement            `protobuf:"bytes,6,opt,name=retirement,proto3" json:"retirement,omitempty"`
@@ -1342,19 +1286,18 @@ func (x *AnchorReport) GetCallers() []string {
 
 // AnchorState is an anchor's disk.
 type AnchorState struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Sequence        uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Nodes           []*AnchorState_Node    `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Witnessed       bool                   `protobuf:"varint,100,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                                    // the directory has had a witness file
-	UnconfirmedCopy bool                   `protobuf:"varint,101,opt,name=unconfirmed_copy,json=unconfirmedCopy,proto3" json:"unconfirmed_copy,omitempty"` // no admin has said that the latest copy was a move
-	Level           uint32                 `protobuf:"varint,310,opt,name=level,proto3" json:"level,omitempty"`                                            // 2, or 0 for level 1
-	Set             *AnchorSet             `protobuf:"bytes,311,opt,name=set,proto3" json:"set,omitempty"`
-	Life            *AnchorLife            `protobuf:"bytes,312,opt,name=life,proto3" json:"life,omitempty"` // only the copy in memory continues a life
-	Retirement      *Retirement            `protobuf:"bytes,313,opt,name=retirement,proto3" json:"retirement,omitempty"`
-	FirstWord       bool                   `protobuf:"varint,314,opt,name=first_word,json=firstWord,proto3" json:"first_word,omitempty"` // lives are attested as they begin, until one has been warm
-	Memories        []string               `protobuf:"bytes,315,rep,name=memories,proto3" json:"memories,omitempty"`                     // the locations on its host at which a life on this disk may have left its memory
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Nodes         []*AnchorState_Node    `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Witnessed     bool                   `protobuf:"varint,100,opt,name=witnessed,proto3" json:"witnessed,omitempty"` // the directory has had a witness file
+	Level         uint32                 `protobuf:"varint,310,opt,name=level,proto3" json:"level,omitempty"`         // 2, or 0 for level 1
+	Set           *AnchorSet             `protobuf:"bytes,311,opt,name=set,proto3" json:"set,omitempty"`
+	Life          *AnchorLife            `protobuf:"bytes,312,opt,name=life,proto3" json:"life,omitempty"` // only the copy in memory continues a life
+	Retirement    *Retirement            `protobuf:"bytes,313,opt,name=retirement,proto3" json:"retirement,omitempty"`
+	FirstWord     bool                   `protobuf:"varint,314,opt,name=first_word,json=firstWord,proto3" json:"first_word,omitempty"` // lives are attested as they begin, until one has been warm
+	Memories      []string               `protobuf:"bytes,315,rep,name=memories,proto3" json:"memories,omitempty"`                     // the locations on its host at which a life on this disk may have left its memory
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnchorState) Reset() {
@@ -1404,13 +1347,6 @@ func (x *AnchorState) GetNodes() []*AnchorState_Node {
 func (x *AnchorState) GetWitnessed() bool {
 	if x != nil {
 		return x.Witnessed
-	}
-	return false
-}
-
-func (x *AnchorState) GetUnconfirmedCopy() bool {
-	if x != nil {
-		return x.UnconfirmedCopy
 	}
 	return false
 }
@@ -1570,58 +1506,6 @@ func (x *AnchorCall_Attest) GetFirst() []*AnchorState_Node {
 	return nil
 }
 
-type AnchorCall_Prepare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Set           *AnchorSet             `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
-	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"` // that use the set
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AnchorCall_Prepare) Reset() {
-	*x = AnchorCall_Prepare{}
-	mi := &file_anchor_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AnchorCall_Prepare) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AnchorCall_Prepare) ProtoMessage() {}
-
-func (x *AnchorCall_Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AnchorCall_Prepare.ProtoReflect.Descriptor instead.
-func (*AnchorCall_Prepare) Descriptor() ([]byte, []int) {
-	return file_anchor_proto_rawDescGZIP(), []int{11, 1}
-}
-
-func (x *AnchorCall_Prepare) GetSet() *AnchorSet {
-	if x != nil {
-		return x.Set
-	}
-	return nil
-}
-
-func (x *AnchorCall_Prepare) GetNodes() []string {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
 type AnchorReport_Peer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1632,7 +1516,7 @@ type AnchorReport_Peer struct {
 
 func (x *AnchorReport_Peer) Reset() {
 	*x = AnchorReport_Peer{}
-	mi := &file_anchor_proto_msgTypes[17]
+	mi := &file_anchor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1528,7 @@ func (x *AnchorReport_Peer) String() string {
 func (*AnchorReport_Peer) ProtoMessage() {}
 
 func (x *AnchorReport_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[17]
+	mi := &file_anchor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1565,7 @@ type AnchorState_Node struct {
 	Nonce         uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Record        *Record                `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
 	Moved         []*AnchorInfo          `protobuf:"bytes,5,rep,name=moved,proto3" json:"moved,omitempty"`
-	Copies        uint32                 `protobuf:"varint,100,opt,name=copies,proto3" json:"copies,omitempty"`                        // how often the directory has been copied since the node last wrote to it
+	Copies        uint32                 `protobuf:"varint,100,opt,name=copies,proto3" json:"copies,omitempty"`                        // only at level 1: how often the directory has been copied since the node last wrote to it
 	WrittenMs     int64                  `protobuf:"varint,310,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"` // when the record reached an anchor, by that anchor's clock; 0 if unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1689,7 +1573,7 @@ type AnchorState_Node struct {
 
 func (x *AnchorState_Node) Reset() {
 	*x = AnchorState_Node{}
-	mi := &file_anchor_proto_msgTypes[18]
+	mi := &file_anchor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1585,7 @@ func (x *AnchorState_Node) String() string {
 func (*AnchorState_Node) ProtoMessage() {}
 
 func (x *AnchorState_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_anchor_proto_msgTypes[18]
+	mi := &file_anchor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,20 +1680,19 @@ const file_anchor_proto_rawDesc = "" +
 	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12 \n" +
 	"\vaccess_hash\x18\xdf\x02 \x01(\x06R\n" +
 	"accessHash\x12\x1c\n" +
-	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\"\xe4\x02\n" +
+	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\"\xd4\x02\n" +
 	"\rAnchorRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12*\n" +
-	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12\x14\n" +
-	"\x05moves\x18\x06 \x01(\rR\x05moves\x12,\n" +
+	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12,\n" +
 	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x18\n" +
 	"\aconfirm\x18\b \x01(\bR\aconfirm\x12(\n" +
 	"\x03set\x18\xb6\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12)\n" +
 	"\x06relays\x18\t \x03(\v2\x11.ledgerlock.RelayR\x06relays\x12\x16\n" +
 	"\x06listen\x18\n" +
-	" \x01(\bR\x06listen\"_\n" +
+	" \x01(\bR\x06listenJ\x04\b\x06\x10\a\"_\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
@@ -1819,16 +1702,13 @@ const file_anchor_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12)\n" +
-	"\x06relays\x18\x04 \x03(\v2\x11.ledgerlock.RelayR\x06relays\"\x92\x04\n" +
+	"\x06relays\x18\x04 \x03(\v2\x11.ledgerlock.RelayR\x06relays\"\xba\x03\n" +
 	"\vAnchorReply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.ledgerlock.AnchorReply.StatusR\x06status\x12\x18\n" +
-	"\aclaimed\x18\x03 \x01(\x04R\aclaimed\x12\x18\n" +
-	"\asuspect\x18\x04 \x01(\bR\asuspect\x12*\n" +
+	"\aclaimed\x18\x03 \x01(\x04R\aclaimed\x12*\n" +
 	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12,\n" +
-	"\x05moved\x18\x06 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
-	"\x06copied\x18d \x01(\bR\x06copied\x126\n" +
-	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdings\x12\x17\n" +
+	"\x05moved\x18\x06 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x17\n" +
 	"\async_us\x18\a \x01(\x03R\x06syncUs\x12\x17\n" +
 	"\aheld_us\x18\b \x01(\x03R\x06heldUs\x12-\n" +
 	"\arelayed\x18\t \x03(\v2\x13.ledgerlock.RelayedR\arelayed\x12+\n" +
@@ -1840,10 +1720,10 @@ const file_anchor_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x02\x12\r\n" +
 	"\bNOT_WARM\x10\xb6\x02\x12\f\n" +
-	"\aRETIRED\x10\xb7\x02\"U\n" +
+	"\aRETIRED\x10\xb7\x02J\x04\b\x04\x10\x05J\x04\bd\x10eJ\x04\be\x10f\"U\n" +
 	"\tAnchorSet\x120\n" +
 	"\aanchors\x18\x01 \x03(\v2\x16.ledgerlock.AnchorInfoR\aanchors\x12\x16\n" +
-	"\x06budget\x18\x02 \x01(\rR\x06budget\"\x91\x02\n" +
+	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xed\x01\n" +
 	"\n" +
 	"AnchorLife\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x06R\x04rank\x121\n" +
@@ -1851,10 +1731,9 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05ranks\x18\x03 \x03(\x06R\x05ranks\x12\x16\n" +
 	"\x06budget\x18\x04 \x01(\rR\x06budget\x12\x14\n" +
 	"\x05moves\x18\x05 \x01(\rR\x05moves\x12,\n" +
-	"\x04disk\x18\x06 \x01(\x0e2\x18.ledgerlock.DiskEvidenceR\x04disk\x12(\n" +
-	"\x10folder_lacks_set\x18\a \x01(\bR\x0efolderLacksSet\x12 \n" +
+	"\x04disk\x18\x06 \x01(\x0e2\x18.ledgerlock.DiskEvidenceR\x04disk\x12 \n" +
 	"\vauto_resume\x18\x88\x04 \x01(\bR\n" +
-	"autoResume\"s\n" +
+	"autoResumeJ\x04\b\a\x10\b\"s\n" +
 	"\n" +
 	"Retirement\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\tR\x05admin\x12\x17\n" +
@@ -1872,21 +1751,17 @@ const file_anchor_proto_rawDesc = "" +
 	"retirement\x12\x1f\n" +
 	"\vwants_nodes\x18\x05 \x01(\bR\n" +
 	"wantsNodes\x122\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\xa0\x03\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\xa0\x02\n" +
 	"\n" +
 	"AnchorCall\x127\n" +
 	"\x06attest\x18\x01 \x01(\v2\x1d.ledgerlock.AnchorCall.AttestH\x00R\x06attest\x120\n" +
-	"\x06retire\x18\x02 \x01(\v2\x16.ledgerlock.RetirementH\x00R\x06retire\x12:\n" +
-	"\aprepare\x18\x03 \x01(\v2\x1e.ledgerlock.AnchorCall.PrepareH\x00R\aprepare\x12-\n" +
+	"\x06retire\x18\x02 \x01(\v2\x16.ledgerlock.RetirementH\x00R\x06retire\x12-\n" +
 	"\x05start\x18\x04 \x01(\v2\x15.ledgerlock.AnchorSetH\x00R\x05start\x1ah\n" +
 	"\x06Attest\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\rR\x06budget\x122\n" +
-	"\x05first\x18\x03 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05first\x1aH\n" +
-	"\aPrepare\x12'\n" +
-	"\x03set\x18\x01 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodesB\b\n" +
-	"\x06action\"\xd3\x03\n" +
+	"\x05first\x18\x03 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05firstB\b\n" +
+	"\x06actionJ\x04\b\x03\x10\x04\"\xd3\x03\n" +
 	"\fAnchorReport\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12\x0e\n" +
@@ -1905,12 +1780,11 @@ const file_anchor_proto_rawDesc = "" +
 	"\acallers\x18\v \x03(\tR\acallers\x1a4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xef\x04\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xca\x04\n" +
 	"\vAnchorState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x12\x1c\n" +
-	"\twitnessed\x18d \x01(\bR\twitnessed\x12)\n" +
-	"\x10unconfirmed_copy\x18e \x01(\bR\x0funconfirmedCopy\x12\x15\n" +
+	"\twitnessed\x18d \x01(\bR\twitnessed\x12\x15\n" +
 	"\x05level\x18\xb6\x02 \x01(\rR\x05level\x12(\n" +
 	"\x03set\x18\xb7\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12+\n" +
 	"\x04life\x18\xb8\x02 \x01(\v2\x16.ledgerlock.AnchorLifeR\x04life\x127\n" +
@@ -1928,7 +1802,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05moved\x18\x05 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
 	"\x06copies\x18d \x01(\rR\x06copies\x12\x1e\n" +
 	"\n" +
-	"written_ms\x18\xb6\x02 \x01(\x03R\twrittenMsJ\x04\bf\x10g\"G\n" +
+	"written_ms\x18\xb6\x02 \x01(\x03R\twrittenMsJ\x04\be\x10fJ\x04\bf\x10g\"G\n" +
 	"\rAnchorWitness\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequenceJ\x04\b\x03\x10\x04*\x87\x01\n" +
@@ -1955,79 +1829,74 @@ func file_anchor_proto_rawDescGZIP() []byte {
 }
 
 var file_anchor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_anchor_proto_goTypes = []any{
-	(DiskEvidence)(0),          // 0: ledgerlock.DiskEvidence
-	(AnchorReply_Status)(0),    // 1: ledgerlock.AnchorReply.Status
-	(*Stamp)(nil),              // 2: ledgerlock.Stamp
-	(*Promise)(nil),            // 3: ledgerlock.Promise
-	(*Record)(nil),             // 4: ledgerlock.Record
-	(*AnchorRequest)(nil),      // 5: ledgerlock.AnchorRequest
-	(*Relay)(nil),              // 6: ledgerlock.Relay
-	(*Relayed)(nil),            // 7: ledgerlock.Relayed
-	(*AnchorReply)(nil),        // 8: ledgerlock.AnchorReply
-	(*AnchorSet)(nil),          // 9: ledgerlock.AnchorSet
-	(*AnchorLife)(nil),         // 10: ledgerlock.AnchorLife
-	(*Retirement)(nil),         // 11: ledgerlock.Retirement
-	(*AnchorGreeting)(nil),     // 12: ledgerlock.AnchorGreeting
-	(*AnchorCall)(nil),         // 13: ledgerlock.AnchorCall
-	(*AnchorReport)(nil),       // 14: ledgerlock.AnchorReport
-	(*AnchorState)(nil),        // 15: ledgerlock.AnchorState
-	(*AnchorWitness)(nil),      // 16: ledgerlock.AnchorWitness
-	(*AnchorCall_Attest)(nil),  // 17: ledgerlock.AnchorCall.Attest
-	(*AnchorCall_Prepare)(nil), // 18: ledgerlock.AnchorCall.Prepare
-	(*AnchorReport_Peer)(nil),  // 19: ledgerlock.AnchorReport.Peer
-	(*AnchorState_Node)(nil),   // 20: ledgerlock.AnchorState.Node
-	(*Member)(nil),             // 21: ledgerlock.Member
-	(*AnchorInfo)(nil),         // 22: ledgerlock.AnchorInfo
-	(*AnchorHoldings)(nil),     // 23: ledgerlock.AnchorHoldings
-	(AnchorLifeState)(0),       // 24: ledgerlock.AnchorLifeState
+	(DiskEvidence)(0),         // 0: ledgerlock.DiskEvidence
+	(AnchorReply_Status)(0),   // 1: ledgerlock.AnchorReply.Status
+	(*Stamp)(nil),             // 2: ledgerlock.Stamp
+	(*Promise)(nil),           // 3: ledgerlock.Promise
+	(*Record)(nil),            // 4: ledgerlock.Record
+	(*AnchorRequest)(nil),     // 5: ledgerlock.AnchorRequest
+	(*Relay)(nil),             // 6: ledgerlock.Relay
+	(*Relayed)(nil),           // 7: ledgerlock.Relayed
+	(*AnchorReply)(nil),       // 8: ledgerlock.AnchorReply
+	(*AnchorSet)(nil),         // 9: ledgerlock.AnchorSet
+	(*AnchorLife)(nil),        // 10: ledgerlock.AnchorLife
+	(*Retirement)(nil),        // 11: ledgerlock.Retirement
+	(*AnchorGreeting)(nil),    // 12: ledgerlock.AnchorGreeting
+	(*AnchorCall)(nil),        // 13: ledgerlock.AnchorCall
+	(*AnchorReport)(nil),      // 14: ledgerlock.AnchorReport
+	(*AnchorState)(nil),       // 15: ledgerlock.AnchorState
+	(*AnchorWitness)(nil),     // 16: ledgerlock.AnchorWitness
+	(*AnchorCall_Attest)(nil), // 17: ledgerlock.AnchorCall.Attest
+	(*AnchorReport_Peer)(nil), // 18: ledgerlock.AnchorReport.Peer
+	(*AnchorState_Node)(nil),  // 19: ledgerlock.AnchorState.Node
+	(*Member)(nil),            // 20: ledgerlock.Member
+	(*AnchorInfo)(nil),        // 21: ledgerlock.AnchorInfo
+	(AnchorLifeState)(0),      // 22: ledgerlock.AnchorLifeState
 }
 var file_anchor_proto_depIdxs = []int32{
-	21, // 0: ledgerlock.Promise.members:type_name -> ledgerlock.Member
+	20, // 0: ledgerlock.Promise.members:type_name -> ledgerlock.Member
 	2,  // 1: ledgerlock.Promise.stamp:type_name -> ledgerlock.Stamp
 	2,  // 2: ledgerlock.Record.version:type_name -> ledgerlock.Stamp
 	3,  // 3: ledgerlock.Record.promises:type_name -> ledgerlock.Promise
 	4,  // 4: ledgerlock.AnchorRequest.record:type_name -> ledgerlock.Record
-	22, // 5: ledgerlock.AnchorRequest.moved:type_name -> ledgerlock.AnchorInfo
+	21, // 5: ledgerlock.AnchorRequest.moved:type_name -> ledgerlock.AnchorInfo
 	9,  // 6: ledgerlock.AnchorRequest.set:type_name -> ledgerlock.AnchorSet
 	6,  // 7: ledgerlock.AnchorRequest.relays:type_name -> ledgerlock.Relay
 	6,  // 8: ledgerlock.Relayed.relays:type_name -> ledgerlock.Relay
 	1,  // 9: ledgerlock.AnchorReply.status:type_name -> ledgerlock.AnchorReply.Status
 	4,  // 10: ledgerlock.AnchorReply.record:type_name -> ledgerlock.Record
-	22, // 11: ledgerlock.AnchorReply.moved:type_name -> ledgerlock.AnchorInfo
-	23, // 12: ledgerlock.AnchorReply.holdings:type_name -> ledgerlock.AnchorHoldings
-	7,  // 13: ledgerlock.AnchorReply.relayed:type_name -> ledgerlock.Relayed
-	10, // 14: ledgerlock.AnchorReply.life:type_name -> ledgerlock.AnchorLife
-	22, // 15: ledgerlock.AnchorSet.anchors:type_name -> ledgerlock.AnchorInfo
-	24, // 16: ledgerlock.AnchorLife.state:type_name -> ledgerlock.AnchorLifeState
-	0,  // 17: ledgerlock.AnchorLife.disk:type_name -> ledgerlock.DiskEvidence
-	9,  // 18: ledgerlock.AnchorGreeting.set:type_name -> ledgerlock.AnchorSet
-	10, // 19: ledgerlock.AnchorGreeting.life:type_name -> ledgerlock.AnchorLife
-	11, // 20: ledgerlock.AnchorGreeting.retirement:type_name -> ledgerlock.Retirement
-	20, // 21: ledgerlock.AnchorGreeting.nodes:type_name -> ledgerlock.AnchorState.Node
-	17, // 22: ledgerlock.AnchorCall.attest:type_name -> ledgerlock.AnchorCall.Attest
-	11, // 23: ledgerlock.AnchorCall.retire:type_name -> ledgerlock.Retirement
-	18, // 24: ledgerlock.AnchorCall.prepare:type_name -> ledgerlock.AnchorCall.Prepare
-	9,  // 25: ledgerlock.AnchorCall.start:type_name -> ledgerlock.AnchorSet
-	9,  // 26: ledgerlock.AnchorReport.set:type_name -> ledgerlock.AnchorSet
-	10, // 27: ledgerlock.AnchorReport.life:type_name -> ledgerlock.AnchorLife
-	11, // 28: ledgerlock.AnchorReport.retirement:type_name -> ledgerlock.Retirement
-	20, // 29: ledgerlock.AnchorReport.nodes:type_name -> ledgerlock.AnchorState.Node
-	19, // 30: ledgerlock.AnchorReport.peers:type_name -> ledgerlock.AnchorReport.Peer
-	20, // 31: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
-	9,  // 32: ledgerlock.AnchorState.set:type_name -> ledgerlock.AnchorSet
-	10, // 33: ledgerlock.AnchorState.life:type_name -> ledgerlock.AnchorLife
-	11, // 34: ledgerlock.AnchorState.retirement:type_name -> ledgerlock.Retirement
-	20, // 35: ledgerlock.AnchorCall.Attest.first:type_name -> ledgerlock.AnchorState.Node
-	9,  // 36: ledgerlock.AnchorCall.Prepare.set:type_name -> ledgerlock.AnchorSet
-	4,  // 37: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
-	22, // 38: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	21, // 11: ledgerlock.AnchorReply.moved:type_name -> ledgerlock.AnchorInfo
+	7,  // 12: ledgerlock.AnchorReply.relayed:type_name -> ledgerlock.Relayed
+	10, // 13: ledgerlock.AnchorReply.life:type_name -> ledgerlock.AnchorLife
+	21, // 14: ledgerlock.AnchorSet.anchors:type_name -> ledgerlock.AnchorInfo
+	22, // 15: ledgerlock.AnchorLife.state:type_name -> ledgerlock.AnchorLifeState
+	0,  // 16: ledgerlock.AnchorLife.disk:type_name -> ledgerlock.DiskEvidence
+	9,  // 17: ledgerlock.AnchorGreeting.set:type_name -> ledgerlock.AnchorSet
+	10, // 18: ledgerlock.AnchorGreeting.life:type_name -> ledgerlock.AnchorLife
+	11, // 19: ledgerlock.AnchorGreeting.retirement:type_name -> ledgerlock.Retirement
+	19, // 20: ledgerlock.AnchorGreeting.nodes:type_name -> ledgerlock.AnchorState.Node
+	17, // 21: ledgerlock.AnchorCall.attest:type_name -> ledgerlock.AnchorCall.Attest
+	11, // 22: ledgerlock.AnchorCall.retire:type_name -> ledgerlock.Retirement
+	9,  // 23: ledgerlock.AnchorCall.start:type_name -> ledgerlock.AnchorSet
+	9,  // 24: ledgerlock.AnchorReport.set:type_name -> ledgerlock.AnchorSet
+	10, // 25: ledgerlock.AnchorReport.life:type_name -> ledgerlock.AnchorLife
+	11, // 26: ledgerlock.AnchorReport.retirement:type_name -> ledgerlock.Retirement
+	19, // 27: ledgerlock.AnchorReport.nodes:type_name -> ledgerlock.AnchorState.Node
+	18, // 28: ledgerlock.AnchorReport.peers:type_name -> ledgerlock.AnchorReport.Peer
+	19, // 29: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
+	9,  // 30: ledgerlock.AnchorState.set:type_name -> ledgerlock.AnchorSet
+	10, // 31: ledgerlock.AnchorState.life:type_name -> ledgerlock.AnchorLife
+	11, // 32: ledgerlock.AnchorState.retirement:type_name -> ledgerlock.Retirement
+	19, // 33: ledgerlock.AnchorCall.Attest.first:type_name -> ledgerlock.AnchorState.Node
+	4,  // 34: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
+	21, // 35: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_anchor_proto_init() }
@@ -2039,7 +1908,6 @@ func file_anchor_proto_init() {
 	file_anchor_proto_msgTypes[11].OneofWrappers = []any{
 		(*AnchorCall_Attest_)(nil),
 		(*AnchorCall_Retire)(nil),
-		(*AnchorCall_Prepare_)(nil),
 		(*AnchorCall_Start)(nil),
 	}
 	type x struct{}
@@ -2048,7 +1916,7 @@ func file_anchor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_anchor_proto_rawDesc), len(file_anchor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,7 +109,6 @@ func (m *AnchorRequest) CloneVT() *AnchorRequest {
 	r.Incarnation = m.Incarnation
 	r.Nonce = m.Nonce
 	r.Record = m.Record.CloneVT()
-	r.Moves = m.Moves
 	r.Confirm = m.Confirm
 	r.Set = m.Set.CloneVT()
 	r.Listen = m.Listen
@@ -196,10 +195,7 @@ func (m *AnchorReply) CloneVT() *AnchorReply {
 	r.Tag = m.Tag
 	r.Status = m.Status
 	r.Claimed = m.Claimed
-	r.Suspect = m.Suspect
 	r.Record = m.Record.CloneVT()
-	r.Copied = m.Copied
-	r.Holdings = m.Holdings.CloneVT()
 	r.SyncUs = m.SyncUs
 	r.HeldUs = m.HeldUs
 	r.Life = m.Life.CloneVT()
@@ -262,7 +258,6 @@ func (m *AnchorLife) CloneVT() *AnchorLife {
 	r.Budget = m.Budget
 	r.Moves = m.Moves
 	r.Disk = m.Disk
-	r.FolderLacksSet = m.FolderLacksSet
 	r.AutoResume = m.AutoResume
 	if rhs := m.Ranks; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -357,28 +352,6 @@ func (m *AnchorCall_Attest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *AnchorCall_Prepare) CloneVT() *AnchorCall_Prepare {
-	if m == nil {
-		return (*AnchorCall_Prepare)(nil)
-	}
-	r := new(AnchorCall_Prepare)
-	r.Set = m.Set.CloneVT()
-	if rhs := m.Nodes; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Nodes = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *AnchorCall_Prepare) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *AnchorCall) CloneVT() *AnchorCall {
 	if m == nil {
 		return (*AnchorCall)(nil)
@@ -413,15 +386,6 @@ func (m *AnchorCall_Retire) CloneVT() isAnchorCall_Action {
 	}
 	r := new(AnchorCall_Retire)
 	r.Retire = m.Retire.CloneVT()
-	return r
-}
-
-func (m *AnchorCall_Prepare_) CloneVT() isAnchorCall_Action {
-	if m == nil {
-		return (*AnchorCall_Prepare_)(nil)
-	}
-	r := new(AnchorCall_Prepare_)
-	r.Prepare = m.Prepare.CloneVT()
 	return r
 }
 
@@ -531,7 +495,6 @@ func (m *AnchorState) CloneVT() *AnchorState {
 	r := new(AnchorState)
 	r.Sequence = m.Sequence
 	r.Witnessed = m.Witnessed
-	r.UnconfirmedCopy = m.UnconfirmedCopy
 	r.Level = m.Level
 	r.Set = m.Set.CloneVT()
 	r.Life = m.Life.CloneVT()
@@ -733,9 +696,6 @@ func (this *AnchorRequest) EqualVT(that *AnchorRequest) bool {
 	if !this.Record.EqualVT(that.Record) {
 		return false
 	}
-	if this.Moves != that.Moves {
-		return false
-	}
 	if len(this.Moved) != len(that.Moved) {
 		return false
 	}
@@ -874,9 +834,6 @@ func (this *AnchorReply) EqualVT(that *AnchorReply) bool {
 	if this.Claimed != that.Claimed {
 		return false
 	}
-	if this.Suspect != that.Suspect {
-		return false
-	}
 	if !this.Record.EqualVT(that.Record) {
 		return false
 	}
@@ -919,12 +876,6 @@ func (this *AnchorReply) EqualVT(that *AnchorReply) bool {
 				return false
 			}
 		}
-	}
-	if this.Copied != that.Copied {
-		return false
-	}
-	if !this.Holdings.EqualVT(that.Holdings) {
-		return false
 	}
 	if !this.Life.EqualVT(that.Life) {
 		return false
@@ -1003,9 +954,6 @@ func (this *AnchorLife) EqualVT(that *AnchorLife) bool {
 		return false
 	}
 	if this.Disk != that.Disk {
-		return false
-	}
-	if this.FolderLacksSet != that.FolderLacksSet {
 		return false
 	}
 	if this.AutoResume != that.AutoResume {
@@ -1142,34 +1090,6 @@ func (this *AnchorCall_Attest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *AnchorCall_Prepare) EqualVT(that *AnchorCall_Prepare) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Set.EqualVT(that.Set) {
-		return false
-	}
-	if len(this.Nodes) != len(that.Nodes) {
-		return false
-	}
-	for i, vx := range this.Nodes {
-		vy := that.Nodes[i]
-		if vx != vy {
-			return false
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *AnchorCall_Prepare) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*AnchorCall_Prepare)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *AnchorCall) EqualVT(that *AnchorCall) bool {
 	if this == that {
 		return true
@@ -1240,31 +1160,6 @@ func (this *AnchorCall_Retire) EqualVT(thatIface isAnchorCall_Action) bool {
 		}
 		if q == nil {
 			q = &Retirement{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *AnchorCall_Prepare_) EqualVT(thatIface isAnchorCall_Action) bool {
-	that, ok := thatIface.(*AnchorCall_Prepare_)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Prepare, that.Prepare; p != q {
-		if p == nil {
-			p = &AnchorCall_Prepare{}
-		}
-		if q == nil {
-			q = &AnchorCall_Prepare{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1481,9 +1376,6 @@ func (this *AnchorState) EqualVT(that *AnchorState) bool {
 		}
 	}
 	if this.Witnessed != that.Witnessed {
-		return false
-	}
-	if this.UnconfirmedCopy != that.UnconfirmedCopy {
 		return false
 	}
 	if this.Level != that.Level {
@@ -1855,11 +1747,6 @@ func (m *AnchorRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x3a
 		}
 	}
-	if m.Moves != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Moves))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Record != nil {
 		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2057,30 +1944,6 @@ func (m *AnchorReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if m.Holdings != nil {
-		size, err := m.Holdings.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xaa
-	}
-	if m.Copied {
-		i--
-		if m.Copied {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xa0
-	}
 	if len(m.Relayed) > 0 {
 		for iNdEx := len(m.Relayed) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Relayed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2124,16 +1987,6 @@ func (m *AnchorReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2a
-	}
-	if m.Suspect {
-		i--
-		if m.Suspect {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Claimed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Claimed))
@@ -2244,16 +2097,6 @@ func (m *AnchorLife) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 		i--
 		dAtA[i] = 0xc0
-	}
-	if m.FolderLacksSet {
-		i--
-		if m.FolderLacksSet {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.Disk != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
@@ -2500,58 +2343,6 @@ func (m *AnchorCall_Attest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *AnchorCall_Prepare) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *AnchorCall_Prepare) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *AnchorCall_Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Nodes) > 0 {
-		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Nodes[iNdEx])
-			copy(dAtA[i:], m.Nodes[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Nodes[iNdEx])))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if m.Set != nil {
-		size, err := m.Set.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *AnchorCall) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2637,29 +2428,6 @@ func (m *AnchorCall_Retire) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x12
-	}
-	return len(dAtA) - i, nil
-}
-func (m *AnchorCall_Prepare_) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *AnchorCall_Prepare_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Prepare != nil {
-		size, err := m.Prepare.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1a
-	} else {
-		i = protohelpers.EncodeVarint(dAtA, i, 0)
-		i--
-		dAtA[i] = 0x1a
 	}
 	return len(dAtA) - i, nil
 }
@@ -3050,18 +2818,6 @@ func (m *AnchorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.UnconfirmedCopy {
-		i--
-		if m.UnconfirmedCopy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xa8
-	}
 	if m.Witnessed {
 		i--
 		if m.Witnessed {
@@ -3255,9 +3011,6 @@ func (m *AnchorRequest) SizeVT() (n int) {
 		l = m.Record.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Moves != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Moves))
-	}
 	if len(m.Moved) > 0 {
 		for _, e := range m.Moved {
 			l = e.SizeVT()
@@ -3349,9 +3102,6 @@ func (m *AnchorReply) SizeVT() (n int) {
 	if m.Claimed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Claimed))
 	}
-	if m.Suspect {
-		n += 2
-	}
 	if m.Record != nil {
 		l = m.Record.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3373,13 +3123,6 @@ func (m *AnchorReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Copied {
-		n += 3
-	}
-	if m.Holdings != nil {
-		l = m.Holdings.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Life != nil {
 		l = m.Life.SizeVT()
@@ -3431,9 +3174,6 @@ func (m *AnchorLife) SizeVT() (n int) {
 	}
 	if m.Disk != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
-	}
-	if m.FolderLacksSet {
-		n += 2
 	}
 	if m.AutoResume {
 		n += 3
@@ -3525,26 +3265,6 @@ func (m *AnchorCall_Attest) SizeVT() (n int) {
 	return n
 }
 
-func (m *AnchorCall_Prepare) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Set != nil {
-		l = m.Set.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Nodes) > 0 {
-		for _, s := range m.Nodes {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *AnchorCall) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3580,20 +3300,6 @@ func (m *AnchorCall_Retire) SizeVT() (n int) {
 	_ = l
 	if m.Retire != nil {
 		l = m.Retire.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	} else {
-		n += 3
-	}
-	return n
-}
-func (m *AnchorCall_Prepare_) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Prepare != nil {
-		l = m.Prepare.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -3740,9 +3446,6 @@ func (m *AnchorState) SizeVT() (n int) {
 		}
 	}
 	if m.Witnessed {
-		n += 3
-	}
-	if m.UnconfirmedCopy {
 		n += 3
 	}
 	if m.Level != 0 {
@@ -4456,25 +4159,6 @@ func (m *AnchorRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Moves", wireType)
-			}
-			m.Moves = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Moves |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Moved", wireType)
@@ -5028,26 +4712,6 @@ func (m *AnchorReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Suspect = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
@@ -5187,62 +4851,6 @@ func (m *AnchorReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Relayed = append(m.Relayed, &Relayed{})
 			if err := m.Relayed[len(m.Relayed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Copied = bool(v != 0)
-		case 101:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holdings", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Holdings == nil {
-				m.Holdings = &AnchorHoldings{}
-			}
-			if err := m.Holdings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5575,26 +5183,6 @@ func (m *AnchorLife) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FolderLacksSet", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FolderLacksSet = bool(v != 0)
 		case 520:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AutoResume", wireType)
@@ -6149,125 +5737,6 @@ func (m *AnchorCall_Attest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *AnchorCall_Prepare) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: AnchorCall_Prepare: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AnchorCall_Prepare: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Set", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Set == nil {
-				m.Set = &AnchorSet{}
-			}
-			if err := m.Set.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Nodes = append(m.Nodes, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *AnchorCall) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -6377,47 +5846,6 @@ func (m *AnchorCall) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Action = &AnchorCall_Retire{Retire: v}
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Prepare", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Action.(*AnchorCall_Prepare_); ok {
-				if err := oneof.Prepare.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &AnchorCall_Prepare{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Action = &AnchorCall_Prepare_{Prepare: v}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -7280,26 +6708,6 @@ func (m *AnchorState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Witnessed = bool(v != 0)
-		case 101:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedCopy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.UnconfirmedCopy = bool(v != 0)
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
@@ -8267,25 +7675,6 @@ func (m *AnchorRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Moves", wireType)
-			}
-			m.Moves = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Moves |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Moved", wireType)
@@ -8844,26 +8233,6 @@ func (m *AnchorReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Suspect = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
@@ -9003,62 +8372,6 @@ func (m *AnchorReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Relayed = append(m.Relayed, &Relayed{})
 			if err := m.Relayed[len(m.Relayed)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Copied = bool(v != 0)
-		case 101:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holdings", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Holdings == nil {
-				m.Holdings = &AnchorHoldings{}
-			}
-			if err := m.Holdings.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9391,26 +8704,6 @@ func (m *AnchorLife) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FolderLacksSet", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FolderLacksSet = bool(v != 0)
 		case 520:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AutoResume", wireType)
@@ -9977,129 +9270,6 @@ func (m *AnchorCall_Attest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *AnchorCall_Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: AnchorCall_Prepare: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AnchorCall_Prepare: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Set", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Set == nil {
-				m.Set = &AnchorSet{}
-			}
-			if err := m.Set.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.Nodes = append(m.Nodes, stringValue)
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *AnchorCall) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -10209,47 +9379,6 @@ func (m *AnchorCall) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Action = &AnchorCall_Retire{Retire: v}
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Prepare", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Action.(*AnchorCall_Prepare_); ok {
-				if err := oneof.Prepare.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &AnchorCall_Prepare{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Action = &AnchorCall_Prepare_{Prepare: v}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -11132,26 +10261,6 @@ func (m *AnchorState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Witnessed = bool(v != 0)
-		case 101:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedCopy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.UnconfirmedCopy = bool(v != 0)
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)

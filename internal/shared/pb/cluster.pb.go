@@ -2141,18 +2141,16 @@ func (x *NodeStatus) GetSlowness() *Slowness {
 }
 
 type AnchorStatus struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Problem        string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`                              // empty if it stores this node's writes
-	Moves          *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"`                         // of the anchor, as this node knows it
-	Holdings       *AnchorHoldings        `protobuf:"bytes,101,opt,name=holdings,proto3" json:"holdings,omitempty"`                          // absent unless the node is connected to it
-	Slowness       *Slowness              `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`                            // absent unless it is much slower than the node's other anchors
-	Life           AnchorLifeState        `protobuf:"varint,310,opt,name=life,proto3,enum=ledgerlock.AnchorLifeState" json:"life,omitempty"` // LIFE_NONE at level 1, and unless the node is connected to it
-	Retired        bool                   `protobuf:"varint,311,opt,name=retired,proto3" json:"retired,omitempty"`
-	FolderLacksSet bool                   `protobuf:"varint,312,opt,name=folder_lacks_set,json=folderLacksSet,proto3" json:"folder_lacks_set,omitempty"` // as in AnchorLife
-	AutoResume     bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"`               // as in AnchorLife
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`                              // empty if it stores this node's writes
+	Moves         *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"`                         // of the anchor, as this node knows it
+	Slowness      *Slowness              `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`                            // absent unless it is much slower than the node's other anchors
+	Life          AnchorLifeState        `protobuf:"varint,310,opt,name=life,proto3,enum=ledgerlock.AnchorLifeState" json:"life,omitempty"` // LIFE_NONE unless the node is connected to it
+	Retired       bool                   `protobuf:"varint,311,opt,name=retired,proto3" json:"retired,omitempty"`
+	AutoResume    bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // as in AnchorLife
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnchorStatus) Reset() {
@@ -2206,13 +2204,6 @@ func (x *AnchorStatus) GetMoves() uint32 {
 	return 0
 }
 
-func (x *AnchorStatus) GetHoldings() *AnchorHoldings {
-	if x != nil {
-		return x.Holdings
-	}
-	return nil
-}
-
 func (x *AnchorStatus) GetSlowness() *Slowness {
 	if x != nil {
 		return x.Slowness
@@ -2234,71 +2225,11 @@ func (x *AnchorStatus) GetRetired() bool {
 	return false
 }
 
-func (x *AnchorStatus) GetFolderLacksSet() bool {
-	if x != nil {
-		return x.FolderLacksSet
-	}
-	return false
-}
-
 func (x *AnchorStatus) GetAutoResume() bool {
 	if x != nil {
 		return x.AutoResume
 	}
 	return false
-}
-
-// AnchorHoldings names the nodes whose records an anchor holds. It has lost the record of any other, or has only a copy.
-type AnchorHoldings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Written       []string               `protobuf:"bytes,1,rep,name=written,proto3" json:"written,omitempty"` // by the node, since the anchor started
-	Kept          []string               `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`       // from before it started, on a disk that shows no sign of a restore
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AnchorHoldings) Reset() {
-	*x = AnchorHoldings{}
-	mi := &file_cluster_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AnchorHoldings) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AnchorHoldings) ProtoMessage() {}
-
-func (x *AnchorHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AnchorHoldings.ProtoReflect.Descriptor instead.
-func (*AnchorHoldings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *AnchorHoldings) GetWritten() []string {
-	if x != nil {
-		return x.Written
-	}
-	return nil
-}
-
-func (x *AnchorHoldings) GetKept() []string {
-	if x != nil {
-		return x.Kept
-	}
-	return nil
 }
 
 type ReplicaStatus struct {
@@ -2319,7 +2250,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2262,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2275,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -2427,7 +2358,7 @@ type MapChange_Settle struct {
 
 func (x *MapChange_Settle) Reset() {
 	*x = MapChange_Settle{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2370,7 @@ func (x *MapChange_Settle) String() string {
 func (*MapChange_Settle) ProtoMessage() {}
 
 func (x *MapChange_Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2410,7 @@ type MapChange_Zone struct {
 
 func (x *MapChange_Zone) Reset() {
 	*x = MapChange_Zone{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2422,7 @@ func (x *MapChange_Zone) String() string {
 func (*MapChange_Zone) ProtoMessage() {}
 
 func (x *MapChange_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2462,7 @@ type ControlCall_Rotate struct {
 
 func (x *ControlCall_Rotate) Reset() {
 	*x = ControlCall_Rotate{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2474,7 @@ func (x *ControlCall_Rotate) String() string {
 func (*ControlCall_Rotate) ProtoMessage() {}
 
 func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,22 +2729,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
 	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
 	"\n" +
-	"_known_map\"\xe5\x02\n" +
+	"_known_map\"\x90\x02\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
-	"\x05moves\x18d \x01(\rH\x00R\x05moves\x88\x01\x01\x126\n" +
-	"\bholdings\x18e \x01(\v2\x1a.ledgerlock.AnchorHoldingsR\bholdings\x120\n" +
+	"\x05moves\x18d \x01(\rH\x00R\x05moves\x88\x01\x01\x120\n" +
 	"\bslowness\x18\x03 \x01(\v2\x14.ledgerlock.SlownessR\bslowness\x120\n" +
 	"\x04life\x18\xb6\x02 \x01(\x0e2\x1b.ledgerlock.AnchorLifeStateR\x04life\x12\x19\n" +
-	"\aretired\x18\xb7\x02 \x01(\bR\aretired\x12)\n" +
-	"\x10folder_lacks_set\x18\xb8\x02 \x01(\bR\x0efolderLacksSet\x12 \n" +
+	"\aretired\x18\xb7\x02 \x01(\bR\aretired\x12 \n" +
 	"\vauto_resume\x18\x88\x04 \x01(\bR\n" +
 	"autoResumeB\b\n" +
-	"\x06_moves\">\n" +
-	"\x0eAnchorHoldings\x12\x18\n" +
-	"\awritten\x18\x01 \x03(\tR\awritten\x12\x12\n" +
-	"\x04kept\x18\x02 \x03(\tR\x04kept\"\xcf\x02\n" +
+	"\x06_movesJ\x04\be\x10fJ\x06\b\xb8\x02\x10\xb9\x02\"\xcf\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06joined\x18\x02 \x01(\bR\x06joined\x12\x18\n" +
@@ -2846,7 +2772,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cluster_proto_goTypes = []any{
 	(AnchorLifeState)(0),       // 0: ledgerlock.AnchorLifeState
 	(*ClusterMap)(nil),         // 1: ledgerlock.ClusterMap
@@ -2871,25 +2797,24 @@ var file_cluster_proto_goTypes = []any{
 	(*ShardStatus)(nil),        // 20: ledgerlock.ShardStatus
 	(*NodeStatus)(nil),         // 21: ledgerlock.NodeStatus
 	(*AnchorStatus)(nil),       // 22: ledgerlock.AnchorStatus
-	(*AnchorHoldings)(nil),     // 23: ledgerlock.AnchorHoldings
-	(*ReplicaStatus)(nil),      // 24: ledgerlock.ReplicaStatus
-	(*MapChange_Settle)(nil),   // 25: ledgerlock.MapChange.Settle
-	(*MapChange_Zone)(nil),     // 26: ledgerlock.MapChange.Zone
-	(*ControlCall_Rotate)(nil), // 27: ledgerlock.ControlCall.Rotate
-	(*AccessState)(nil),        // 28: ledgerlock.AccessState
-	(*Loss)(nil),               // 29: ledgerlock.Loss
-	(*Release)(nil),            // 30: ledgerlock.Release
-	(*IssuerKey)(nil),          // 31: ledgerlock.IssuerKey
-	(*IssuerChange)(nil),       // 32: ledgerlock.IssuerChange
-	(*SightingsCall)(nil),      // 33: ledgerlock.SightingsCall
-	(*KeyringStatus)(nil),      // 34: ledgerlock.KeyringStatus
-	(*Sightings)(nil),          // 35: ledgerlock.Sightings
-	(*NodeIdentity)(nil),       // 36: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 37: ledgerlock.NodeFigures
-	(*LinkReport)(nil),         // 38: ledgerlock.LinkReport
-	(*Slowness)(nil),           // 39: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 40: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 41: ledgerlock.ReplicaFigures
+	(*ReplicaStatus)(nil),      // 23: ledgerlock.ReplicaStatus
+	(*MapChange_Settle)(nil),   // 24: ledgerlock.MapChange.Settle
+	(*MapChange_Zone)(nil),     // 25: ledgerlock.MapChange.Zone
+	(*ControlCall_Rotate)(nil), // 26: ledgerlock.ControlCall.Rotate
+	(*AccessState)(nil),        // 27: ledgerlock.AccessState
+	(*Loss)(nil),               // 28: ledgerlock.Loss
+	(*Release)(nil),            // 29: ledgerlock.Release
+	(*IssuerKey)(nil),          // 30: ledgerlock.IssuerKey
+	(*IssuerChange)(nil),       // 31: ledgerlock.IssuerChange
+	(*SightingsCall)(nil),      // 32: ledgerlock.SightingsCall
+	(*KeyringStatus)(nil),      // 33: ledgerlock.KeyringStatus
+	(*Sightings)(nil),          // 34: ledgerlock.Sightings
+	(*NodeIdentity)(nil),       // 35: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 36: ledgerlock.NodeFigures
+	(*LinkReport)(nil),         // 37: ledgerlock.LinkReport
+	(*Slowness)(nil),           // 38: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 39: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 40: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -2898,11 +2823,11 @@ var file_cluster_proto_depIdxs = []int32{
 	12, // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
 	2,  // 4: ledgerlock.ClusterMap.values:type_name -> ledgerlock.Value
 	3,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
-	28, // 6: ledgerlock.ClusterMap.access:type_name -> ledgerlock.AccessState
+	27, // 6: ledgerlock.ClusterMap.access:type_name -> ledgerlock.AccessState
 	4,  // 7: ledgerlock.NodeInfo.folder:type_name -> ledgerlock.RemovedFolder
 	9,  // 8: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
 	8,  // 9: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
-	29, // 10: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
+	28, // 10: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
 	9,  // 11: ledgerlock.Origin.members:type_name -> ledgerlock.Member
 	2,  // 12: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
 	12, // 13: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
@@ -2910,44 +2835,43 @@ var file_cluster_proto_depIdxs = []int32{
 	4,  // 15: ledgerlock.MapChange.removed_folder:type_name -> ledgerlock.RemovedFolder
 	6,  // 16: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
 	7,  // 17: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
-	25, // 18: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
+	24, // 18: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
 	5,  // 19: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
-	26, // 20: ledgerlock.MapChange.zones:type_name -> ledgerlock.MapChange.Zone
-	30, // 21: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
+	25, // 20: ledgerlock.MapChange.zones:type_name -> ledgerlock.MapChange.Zone
+	29, // 21: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
 	1,  // 22: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
 	5,  // 23: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
 	13, // 24: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
 	1,  // 25: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	31, // 26: ledgerlock.ControlState.issuer:type_name -> ledgerlock.IssuerKey
-	27, // 27: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	30, // 26: ledgerlock.ControlState.issuer:type_name -> ledgerlock.IssuerKey
+	26, // 27: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
 	10, // 28: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
 	1,  // 29: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
 	13, // 30: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	32, // 31: ledgerlock.ControlCall.issuer:type_name -> ledgerlock.IssuerChange
-	33, // 32: ledgerlock.NodeStatusCall.sightings:type_name -> ledgerlock.SightingsCall
+	31, // 31: ledgerlock.ControlCall.issuer:type_name -> ledgerlock.IssuerChange
+	32, // 32: ledgerlock.NodeStatusCall.sightings:type_name -> ledgerlock.SightingsCall
 	1,  // 33: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
 	21, // 34: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
 	20, // 35: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	34, // 36: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	33, // 36: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
 	5,  // 37: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	35, // 38: ledgerlock.NodeStatus.sightings:type_name -> ledgerlock.Sightings
+	34, // 38: ledgerlock.NodeStatus.sightings:type_name -> ledgerlock.Sightings
 	22, // 39: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	24, // 40: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	36, // 41: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	37, // 42: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	38, // 43: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
-	39, // 44: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	23, // 45: ledgerlock.AnchorStatus.holdings:type_name -> ledgerlock.AnchorHoldings
-	39, // 46: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 47: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	40, // 48: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	41, // 49: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	13, // 50: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	23, // 40: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	35, // 41: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	36, // 42: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	37, // 43: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	38, // 44: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	38, // 45: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 46: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	39, // 47: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	40, // 48: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	13, // 49: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2967,14 +2891,14 @@ func file_cluster_proto_init() {
 	file_cluster_proto_msgTypes[14].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[21].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[23].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

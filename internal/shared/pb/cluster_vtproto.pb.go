@@ -748,11 +748,9 @@ func (m *AnchorStatus) CloneVT() *AnchorStatus {
 	r := new(AnchorStatus)
 	r.Name = m.Name
 	r.Problem = m.Problem
-	r.Holdings = m.Holdings.CloneVT()
 	r.Slowness = m.Slowness.CloneVT()
 	r.Life = m.Life
 	r.Retired = m.Retired
-	r.FolderLacksSet = m.FolderLacksSet
 	r.AutoResume = m.AutoResume
 	if rhs := m.Moves; rhs != nil {
 		tmpVal := *rhs
@@ -766,32 +764,6 @@ func (m *AnchorStatus) CloneVT() *AnchorStatus {
 }
 
 func (m *AnchorStatus) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *AnchorHoldings) CloneVT() *AnchorHoldings {
-	if m == nil {
-		return (*AnchorHoldings)(nil)
-	}
-	r := new(AnchorHoldings)
-	if rhs := m.Written; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Written = tmpContainer
-	}
-	if rhs := m.Kept; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Kept = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *AnchorHoldings) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2001,16 +1973,10 @@ func (this *AnchorStatus) EqualVT(that *AnchorStatus) bool {
 	if p, q := this.Moves, that.Moves; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if !this.Holdings.EqualVT(that.Holdings) {
-		return false
-	}
 	if this.Life != that.Life {
 		return false
 	}
 	if this.Retired != that.Retired {
-		return false
-	}
-	if this.FolderLacksSet != that.FolderLacksSet {
 		return false
 	}
 	if this.AutoResume != that.AutoResume {
@@ -2021,40 +1987,6 @@ func (this *AnchorStatus) EqualVT(that *AnchorStatus) bool {
 
 func (this *AnchorStatus) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*AnchorStatus)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *AnchorHoldings) EqualVT(that *AnchorHoldings) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.Written) != len(that.Written) {
-		return false
-	}
-	for i, vx := range this.Written {
-		vy := that.Written[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.Kept) != len(that.Kept) {
-		return false
-	}
-	for i, vx := range this.Kept {
-		vy := that.Kept[i]
-		if vx != vy {
-			return false
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *AnchorHoldings) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*AnchorHoldings)
 	if !ok {
 		return false
 	}
@@ -4345,18 +4277,6 @@ func (m *AnchorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.FolderLacksSet {
-		i--
-		if m.FolderLacksSet {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x13
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.Retired {
 		i--
 		if m.Retired {
@@ -4375,18 +4295,6 @@ func (m *AnchorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x13
 		i--
 		dAtA[i] = 0xb0
-	}
-	if m.Holdings != nil {
-		size, err := m.Holdings.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xaa
 	}
 	if m.Moves != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Moves))
@@ -4418,57 +4326,6 @@ func (m *AnchorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *AnchorHoldings) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *AnchorHoldings) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *AnchorHoldings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Kept) > 0 {
-		for iNdEx := len(m.Kept) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Kept[iNdEx])
-			copy(dAtA[i:], m.Kept[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Kept[iNdEx])))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if len(m.Written) > 0 {
-		for iNdEx := len(m.Written) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Written[iNdEx])
-			copy(dAtA[i:], m.Written[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Written[iNdEx])))
-			i--
-			dAtA[i] = 0xa
-		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -5468,43 +5325,14 @@ func (m *AnchorStatus) SizeVT() (n int) {
 	if m.Moves != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Moves))
 	}
-	if m.Holdings != nil {
-		l = m.Holdings.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.Life != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Life))
 	}
 	if m.Retired {
 		n += 3
 	}
-	if m.FolderLacksSet {
-		n += 3
-	}
 	if m.AutoResume {
 		n += 3
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *AnchorHoldings) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if len(m.Written) > 0 {
-		for _, s := range m.Written {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Kept) > 0 {
-		for _, s := range m.Kept {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11298,42 +11126,6 @@ func (m *AnchorStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Moves = &v
-		case 101:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holdings", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Holdings == nil {
-				m.Holdings = &AnchorHoldings{}
-			}
-			if err := m.Holdings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
@@ -11373,26 +11165,6 @@ func (m *AnchorStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
-		case 312:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FolderLacksSet", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FolderLacksSet = bool(v != 0)
 		case 520:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AutoResume", wireType)
@@ -11413,121 +11185,6 @@ func (m *AnchorStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AutoResume = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *AnchorHoldings) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: AnchorHoldings: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AnchorHoldings: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Written = append(m.Written, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Kept = append(m.Kept, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17669,42 +17326,6 @@ func (m *AnchorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Moves = &v
-		case 101:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holdings", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Holdings == nil {
-				m.Holdings = &AnchorHoldings{}
-			}
-			if err := m.Holdings.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
@@ -17744,26 +17365,6 @@ func (m *AnchorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
-		case 312:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FolderLacksSet", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FolderLacksSet = bool(v != 0)
 		case 520:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AutoResume", wireType)
@@ -17784,129 +17385,6 @@ func (m *AnchorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AutoResume = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *AnchorHoldings) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: AnchorHoldings: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: AnchorHoldings: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.Written = append(m.Written, stringValue)
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.Kept = append(m.Kept, stringValue)
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,7 +7,6 @@ const (
 	StateWarm        = "warm"
 	StateOutranked   = "outranked"
 	StateRetired     = "retired"
-	StateLevel1      = "level 1"
 	StateLeftOut     = "left out"
 	StateUnreachable = "unreachable"
 )

@@ -66,10 +66,9 @@ type server struct {
 	process           *machine.Process
 	err               error // with which it ended
 
-	moved     pb.Addresses  // These are in a node's folder.
-	set       *pb.AnchorSet // This is in an anchor's folder, if that was made for level 2.
-	folderErr error         // If set, this is why an anchor can't write in its folder.
-	listens   string        // If set, this is where it really is.
+	moved   pb.Addresses  // These are in a node's folder.
+	set     *pb.AnchorSet // This is in an anchor's folder, if that was made for level 2.
+	listens string        // If set, this is where it really is.
 
 	tune func(*pebble.Options) // if set, it changes the options of each store that a node opens
 	// These are the bytes of the tables that a node has, and of all that it has written, once countTables is called.
@@ -128,12 +127,8 @@ func (s *server) register(layout *pb.ClusterMap) {
 	s.data = s.cluster.empty()
 	s.Reboot()
 	s.Do(s.identity, patience, func(p *machine.Process) {
-		if layout.LevelInUse() < pb.LivesLevel {
-			must.Do(anchor.Register(p.Dir(s.disk), layout, s.Name))
-		} else {
-			s.set = layout.AnchorSetOf(s.Name)
-			must.Do(anchor.RegisterLevel2(p.Dir(s.disk), layout, s.Name, true))
-		}
+		s.set = layout.AnchorSetOf(s.Name)
+		must.Do(anchor.Register(p.Dir(s.disk), layout, s.Name, true))
 	})
 }
 
@@ -142,8 +137,7 @@ var quiet = slog.New(slog.DiscardHandler)
 func serveAnchor(s *server, p *machine.Process) error {
 	return anchor.Serve(p.Context(), anchor.Config{
 		Name: s.identity.Name, Runtime: p, Network: p, Listener: p.Listen(s.Name), Dir: p.Dir(s.disk), Logger: quiet,
-		KeepSet: func(*pb.AnchorSet) error { return s.folderErr },
-		Set:     s.set, Memory: &anchor.Memory{Dir: p.Dir(s.Memory())},
+		Set: s.set, Memory: &anchor.Memory{Dir: p.Dir(s.Memory())},
 	})
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 // Every anchor is replaced, and the old ones run on. They and c are then put back from snapshots, which know nothing of that.
-// Node b knows of the new anchors, but lacks the last commit, so c's vote would lose it. At level 2 the old anchors are cold.
-func TestAPeerKeepsARestoredNodeFromJoiningReplacedAnchors(t *testing.T) {
+// Node b knows of the new anchors, but lacks the last commit, so c's vote would lose it. The old anchors are cold.
+func TestARestoredNodeDoesNotJoinReplacedAnchors(t *testing.T) {
 	for _, delay := range []time.Duration{0, 50 * time.Millisecond} { // With a delay, the anchors answer before the peer does.
 		t.Run(delay.String(), func(t *testing.T) {
 			c := newCluster(t, beingUpgraded)

@@ -1,9 +1,6 @@
 package scenario
 
 import (
-	"context"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -67,49 +64,11 @@ func TestAnchorsThatKeepTheirMemoryExposeSnapshotsOfEveryDisk(t *testing.T) {
 	c.ends(c.newClient().resolve(confirmed.ID), "v2")
 }
 
-// The node that takes the admin's call gets the anchors ready, so commits go on, and no word is needed.
-func TestFinishingAnUpgradeMakesTheAnchorsWarm(t *testing.T) {
+func TestSnapshotsGiveNoAnswerBeforeAnUpgradeIsFinished(t *testing.T) {
 	c := newCluster(t, beingUpgraded)
-	c.fill(1, 1)
-	officer := c.officer()
-	finish := func(ctx context.Context) (err, _ error) {
-		_, err = officer.Admin().FinishUpgrade(ctx)
-		return err, nil
-	}
-	heal := c.anchors[0].part(c.anchors[1])
-	must.Fail(t, get(officer, finish), "anchors must be able to dial each other")
-	each(c.servers(), (*server).losePower)
-	c.fill(2, 2)
-
-	heal()
-	restoreAnchors := saveAll(c.anchors)
-	must.Do(get(officer, finish))
-	c.fill(3, 3)
-	each(c.nodes, (*server).kill)
-	each(c.anchors, func(s *server) {
-		s.restore(c.empty())
-		c.RunFor(3 * time.Second)
-	})
-	each(c.nodes, (*server).start)
-	c.holds(3)
-	restoreAnchors()
-	c.ends(c.newClient().put("v4"), "unknown")
-}
-
-func TestAnAnchorThatCannotRecordTheUpgradeIsNamed(t *testing.T) {
-	c := newCluster(t, beingUpgraded)
-	c.anchors[1].folderErr = syscall.EROFS
-	officer := c.officer()
-	finish := func(ctx context.Context) (err, _ error) {
-		_, err = officer.Admin().FinishUpgrade(ctx)
-		return err, nil
-	}
-	must.Fail(t, get(officer, finish), "anchor-2 has not recorded that")
-	c.fill(1, 1)
-	problems := get(officer, officer.Admin().Status).Problems()
-	must.Equal(t, len(problems) == 1 && strings.HasPrefix(problems[0], "anchor-2: it can't write anchors.json"), true)
-
-	c.anchors[1].folderErr = nil
-	c.RunFor(patience)
-	must.Do(get(officer, finish))
+	k := c.connected()
+	restoreAll := saveAll(c.servers())
+	confirmed := c.ends(k.put("v2"), "v2")
+	restoreAll()
+	c.ends(c.newClient().resolve(confirmed.ID), "unknown")
 }

@@ -19,11 +19,10 @@ type forgetting struct {
 	// returnedUnder is set while the map has yet to give the place back to an old program. That has no new folder from which to learn of the move.
 	returnedUnder *pb.AnchorSet
 	// owed are the nodes that have not written to it since it was trusted on a disk that may have forgotten something.
-	// At level 2 a warm life in its place clears them all.
+	// A warm life in its place clears them all.
 	owed []*member
 	// unfilled are the nodes that have sent it no record since an admin replaced it.
 	unfilled []*member
-	planned  bool // that replacement went through the command's checks, so the next must know of it
 	// lapsed is set once a process whose place another has taken has forgotten something. No node writes to that again,
 	// and one with an old map still asks it. So it counts for ever.
 	lapsed bool
@@ -33,8 +32,8 @@ type forgetting struct {
 func (s *sim) newAnchorSet() (listed []*pb.AnchorInfo) {
 	set := new(anchorSet)
 	s.sets = append(s.sets, set)
-	size, level2 := pick(s, 3, 3, 3, 3, 5), s.current.LevelInUse() >= pb.LivesLevel
-	if level2 && s.Chance(0.15) {
+	size := pick(s, 3, 3, 3, 3, 5)
+	if s.current.LevelInUse() >= pb.LivesLevel && s.Chance(0.15) {
 		size = pick(s, 6, 6, 6, 9)
 	}
 	for i := range max(size, 2*s.budget+1) {
@@ -43,9 +42,7 @@ func (s *sim) newAnchorSet() (listed []*pb.AnchorInfo) {
 		listed = append(listed, &pb.AnchorInfo{Name: m.Name, Address: m.Name, Set: fmt.Sprint("set-", len(s.sets)), Zone: s.siteOf(i)})
 	}
 	for _, m := range set.anchors {
-		if m.newestDisk = m.programs[0].data; level2 {
-			m.programs[0].folderSet = pb.NewAnchorSet(listed, uint32(s.budget))
-		}
+		m.newestDisk, m.programs[0].folderSet = m.programs[0].data, pb.NewAnchorSet(listed, uint32(s.budget))
 	}
 	return listed
 }

@@ -23,12 +23,9 @@ func (s *sim) identify(d *data) anchor.Identify {
 	return func(string) (string, error) { return fmt.Sprint(slices.Index(s.identified, d)), nil }
 }
 
-// refuseRestored follows a restore of every machine. At level 2, or if the anchors can tell, nobody may be served.
+// refuseRestored follows a restore of every machine. Nobody may be served.
 // Then an admin gives a false word, so that only the clients' proofs are left.
 func (s *sim) refuseRestored(stranger *caller, object string) {
-	if !s.copiesFiles && s.current.LevelInUse() < pb.LivesLevel {
-		return
-	}
 	s.note("a cluster that was put back waits", "copies", s.copiesFiles)
 	stranger.within(20*s.election, func(ctx context.Context) {
 		if head, err := stranger.Head(ctx, object); err == nil {
@@ -46,7 +43,7 @@ func (s *sim) overruleAnchors(waiting *caller) {
 			done = true
 			for i, report := range reports {
 				_, err := caller.Attest(context.Background(), listed[i], &pb.AnchorCall_Attest{Life: report.GetId(), Budget: uint32(s.budget)})
-				done = done && err == nil && (report.GetLevel() < pb.LivesLevel || report.Life.GetState() == pb.AnchorLifeState_LIFE_WARM)
+				done = done && err == nil && report.GetLife().GetState() == pb.AnchorLifeState_LIFE_WARM
 			}
 		}
 	})

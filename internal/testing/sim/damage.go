@@ -65,8 +65,8 @@ func (s *sim) replace(p *program, change func(current *data) *data) bool {
 	}
 	defer s.startAfter(p, s.downtime())
 	next := change(p.data.copy())
-	// An anchor is trusted with no admin at level 1, and on init's word. Only as many as the budget may then forget.
-	trusted := p.Role == pki.Anchor && !s.atLevel2(p, next)
+	// An anchor is trusted with no admin on init's word. Only as many as the budget may then forget.
+	trusted := p.Role == pki.Anchor && hasFirstWord(next)
 	if trusted && !s.withinBudget(p.member) {
 		return false
 	}

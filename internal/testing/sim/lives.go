@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-// At level 2, any number of anchors may reboot on any earlier disks, and some may run twice. When too few are warm,
+// Any number of anchors may reboot on any earlier disks, and some may run twice. When too few are warm,
 // a warden gives the word. It never says anything false: if too many anchors were put back, it first returns their newest disks.
 
 // truth is what the simulator knows of an anchor's place, and an admin would have to.
@@ -24,7 +24,7 @@ type truth struct {
 	newestRank uint64 // of the life that wrote it
 }
 
-// lifeState is LIFE_NONE at level 1, and for a program that does not run.
+// lifeState is LIFE_NONE for a program that does not run.
 func (p *program) lifeState() pb.AnchorLifeState {
 	if p.metrics == nil {
 		return pb.AnchorLifeState_LIFE_NONE
@@ -53,11 +53,8 @@ func (s *sim) followLife(p *program) {
 	}
 }
 
-// atLevel2 reports whether an anchor would have level 2 on a disk, and need an admin's word to be attested.
-func (s *sim) atLevel2(p *program, d *data) bool {
-	state := newestState(d)
-	return !state.FirstWord && (state.Level >= pb.LivesLevel || p.folderSet != nil)
-}
+// hasFirstWord reports whether an anchor would be attested on a disk with no admin's word.
+func hasFirstWord(d *data) bool { return newestState(d).FirstWord }
 
 // newestState reads an anchor's disk.
 func newestState(d *data) *pb.AnchorState {
@@ -96,7 +93,7 @@ func (s *sim) restoreAnchors(p *program, at scene) (done bool) {
 // twin starts a copy of an anchor beside it, at the same address. After a while one of the two goes.
 func (s *sim) twin(p *program, _ scene) bool {
 	d := pick(s, p.data.copy(), s.anySaved(p.member), s.newData(p.Identity))
-	if p.replaced() || len(p.inPlace()) > 1 || p.lifeState() == pb.AnchorLifeState_LIFE_NONE || !s.atLevel2(p, d) {
+	if p.replaced() || len(p.inPlace()) > 1 || p.lifeState() == pb.AnchorLifeState_LIFE_NONE || hasFirstWord(d) {
 		return false
 	}
 	twin := s.install(p.member, fmt.Sprintf("%s/twin-%d", p.Name, len(s.undo)), d)
@@ -188,7 +185,7 @@ func (s *sim) giveWord(process *machine.Process, set *anchorSet) {
 	calls := host.NewGroup(process)
 	for i, m := range set.anchors {
 		p, state := m.inPlace()[0], reports[i].GetLife().GetState()
-		if state != pb.AnchorLifeState_LIFE_COLD && state != pb.AnchorLifeState_LIFE_ATTESTED || reports[i].Level < pb.LivesLevel ||
+		if state != pb.AnchorLifeState_LIFE_COLD && state != pb.AnchorLifeState_LIFE_ATTESTED ||
 			p.metrics == nil || p.metrics.Rank.Load() != reports[i].Id && len(m.inPlace()) == 1 {
 			continue
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // replaceAnchor asks nobody, and so may act at any moment at which the budget allows it.
-func (a reshaper) replaceAnchor() { a.moveAnchor(pick(a.sim, a.anchors...), nil) }
+func (a reshaper) replaceAnchor() { a.moveAnchor(pick(a.sim, a.anchors...)) }
 
 // replaceAnchorsInTurn replaces the anchors of a set, each as soon as the command allows it.
 func (a reshaper) replaceAnchorsInTurn() {
@@ -24,20 +24,19 @@ func (a reshaper) replaceAnchorsInTurn() {
 			host.Sleep(context.Background(), a.process, s.election)
 			change = a.planReplacement(m)
 		}
-		if change == nil || s.calm || !a.moveAnchor(m, change.Values) {
+		if change == nil || s.calm || !a.moveAnchor(m) {
 			return
 		}
 	}
 }
 
-// planReplacement decides as the command does, and returns nil for a refusal. It checks the status and the decision
+// planReplacement decides as the command does, and returns nil for a refusal. It checks the status
 // against what the nodes have really sent.
 func (a reshaper) planReplacement(m *member) *pb.MapChange {
 	s := a.sim
 	status, err := a.pool.ClusterStatus(context.Background())
 	s.must(err)
 	a.change(nil)
-	spent := 0
 	for _, other := range m.set.anchors {
 		s.followLife(other.inPlace()[0])
 		i := slices.IndexFunc(other.unfilled, func(node *member) bool { return s.current.NodeNamed(node.Name) != nil })
@@ -47,28 +46,18 @@ func (a reshaper) planReplacement(m *member) *pb.MapChange {
 		if status.ReviewAnchor(s.current, other.Name).OK() {
 			s.failf("the status shows %s as ok, and %s has not written to it since it was replaced", other.Name, other.unfilled[i].Name)
 		}
-		if other != m && other.planned {
-			spent++
-		}
 	}
-	change, err := anchor.Replacement{Name: m.Name, Address: "elsewhere"}.Plan(status, s.current)
-	switch {
-	case spent < s.budget || s.current.LevelInUse() >= pb.LivesLevel:
-	case err == nil:
-		s.failf("%s may be replaced, although %d other anchors of its set have yet to be filled", m.Name, spent)
-	default:
-		s.note("reshape: replacement refused for the budget")
-	}
+	change, _ := anchor.Replacement{Name: m.Name, Address: "elsewhere"}.Plan(status, s.current)
 	return change
 }
 
 // moveAnchor starts an empty one at another address. The old process lives on, answers whoever dials it, and may forget.
-func (a reshaper) moveAnchor(m *member, values []*pb.Value) bool {
+func (a reshaper) moveAnchor(m *member) bool {
 	s := a.sim
 	if !s.withinBudget(m) || len(m.programs) > 2 || len(m.inPlace()) > 1 {
 		return false
 	}
-	m.lapsed = m.lapsed || len(m.owed) > 0 && !s.atLevel2(m.inPlace()[0], m.inPlace()[0].data) // it has forgotten something, and no node will ever tell it again
+	m.lapsed = m.lapsed || len(m.owed) > 0 && hasFirstWord(m.inPlace()[0].data) // it has forgotten something, and no node will ever tell it again
 	p := s.install(m, fmt.Sprintf("%s/moved-%d", m.Name, s.current.Anchor(m.Name).Moves+1), s.newData(m.Identity))
 	p.address = p.machine.Name
 	if s.Chance(0.2) { // back to a process that has been running all along
@@ -77,12 +66,12 @@ func (a reshaper) moveAnchor(m *member, values []*pb.Value) bool {
 			p = old
 		}
 	}
-	a.putInPlace(p, values)
+	a.putInPlace(p)
 	return true
 }
 
 // putInPlace makes a program its anchor's newest, and returns once the map has its address.
-func (a reshaper) putInPlace(p *program, values []*pb.Value) {
+func (a reshaper) putInPlace(p *program) {
 	s, m := a.sim, p.member
 	if m.returnedUnder = nil; s.current.LevelInUse() >= pb.LivesLevel {
 		next := s.current.AnchorSetOf(m.Name)
@@ -93,10 +82,10 @@ func (a reshaper) putInPlace(p *program, values []*pb.Value) {
 			m.returnedUnder = next
 		}
 	}
-	m.newest, m.unfilled, m.planned = p, slices.Clone(m.set.nodes), values != nil
+	m.newest, m.unfilled = p, slices.Clone(m.set.nodes)
 	s.forgets(p)
 	s.start(p)
-	if !a.change(&pb.MapChange{Values: values, Anchors: []*pb.AnchorInfo{{Name: m.Name, Address: p.listensAt()}}}) {
+	if !a.change(&pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: m.Name, Address: p.listensAt()}}}) {
 		s.failf("%s was not replaced", m.Name)
 	}
 	m.returnedUnder = nil // From here on a real admin goes to that address too, and gives no help.

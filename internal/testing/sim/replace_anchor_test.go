@@ -1,28 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 )
-
-func TestTheBudgetHoldsWhileANodeStaysDown(t *testing.T) {
-	for _, budget := range []int{1, 2} {
-		t.Run(fmt.Sprint("budget-", budget), func(t *testing.T) {
-			s := newSim(t, 1, nil)
-			s.nodeCount, s.replicas, s.setCount, s.budget, s.reshapes = 3, 3, 1, budget, false
-			s.beingUpgraded, s.neverFinished = true, true
-			s.begin()
-			s.RunFor(10 * s.election)
-			s.holdDown(s.nodes[2])
-			s.RunFor(10 * s.election)
-			s.does(reshaper.replaceAnchorsInTurn)
-			if replaced := s.counts["reshape: anchor replaced"]; replaced != budget || s.counts["reshape: replacement refused for the budget"] == 0 {
-				t.Errorf("%d anchors were replaced, with a budget of %d", replaced, budget)
-			}
-			s.finish()
-		})
-	}
-}
 
 func TestEveryAnchorIsReplacedWhileANodeStaysDown(t *testing.T) {
 	s := newSim(t, 1, nil)
@@ -33,7 +13,7 @@ func TestEveryAnchorIsReplacedWhileANodeStaysDown(t *testing.T) {
 	for _, m := range s.anchors {
 		s.RunFor(10 * s.election)
 		s.does(func(a reshaper) {
-			if a.planReplacement(m) == nil || !a.moveAnchor(m, nil) {
+			if a.planReplacement(m) == nil || !a.moveAnchor(m) {
 				t.Errorf("%s can't be replaced", m.Name)
 			}
 		})
@@ -48,7 +28,7 @@ func TestAPowerCutInterruptsAnAnchorsMoveBack(t *testing.T) {
 	s.begin()
 	s.RunFor(10 * s.election)
 	m := s.anchors[0]
-	s.does(func(a reshaper) { a.moveAnchor(m, nil) })
+	s.does(func(a reshaper) { a.moveAnchor(m) })
 	s.RunFor(10 * s.election)
 	for _, other := range s.anchors[len(s.anchors)/2+2:] { // The word then needs every one of the rest.
 		s.holdDown(other)
@@ -56,6 +36,6 @@ func TestAPowerCutInterruptsAnAnchorsMoveBack(t *testing.T) {
 	for _, other := range s.anchors {
 		s.returnDisk(other.inPlace()[0])
 	}
-	s.does(func(a reshaper) { a.putInPlace(m.programs[0], nil) })
+	s.does(func(a reshaper) { a.putInPlace(m.programs[0]) })
 	s.finish()
 }

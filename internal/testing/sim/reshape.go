@@ -143,7 +143,7 @@ func (a reshaper) addNodeTo(set *anchorSet) {
 	info := set.enrol(m, s.siteOf(m.index))
 	for registered := false; !registered; host.Sleep(context.Background(), a.process, s.election/2) {
 		registrar := s.NewMachine("registrar").Start(id, func(p *machine.Process) {
-			err := anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: s.current.AnchorsOf(info), Budget: s.budget, Level: s.current.LevelInUse(), Timeout: s.election})
+			err := anchor.Introduce(p.Context(), anchor.SetConfig{Runtime: p, Network: p, Anchors: s.current.AnchorsOf(info), Budget: s.budget, Timeout: s.election})
 			s.log.Info("registering", "node", id.Name, "error", err)
 			registered = err == nil
 		})

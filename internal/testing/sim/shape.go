@@ -118,12 +118,7 @@ func (s *sim) build() {
 
 	registrar := s.NewMachine("init").Start(pki.Identity{}, func(p *machine.Process) {
 		for _, m := range s.anchors {
-			dir := p.Dir(m.programs[0].data.disk)
-			if m.programs[0].folderSet != nil {
-				s.must(anchor.RegisterLevel2(dir, s.cluster, m.Name, true))
-			} else {
-				s.must(anchor.Register(dir, s.cluster, m.Name))
-			}
+			s.must(anchor.Register(p.Dir(m.programs[0].data.disk), s.cluster, m.Name, true))
 		}
 	})
 	s.RunUntil(time.Minute, func() bool { return !registrar.Alive() })

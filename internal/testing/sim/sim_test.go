@@ -75,7 +75,7 @@ func TestSeeds(t *testing.T) {
 	for _, rare := range []string{
 		"good disks returned", "exit: superseded", "exit: failed write", "followers told that they are behind the log",
 		"aimed at: rows sent", "stated: key_retired", "calls: reused", "stores compared", "fault: restore of every node and anchor",
-		"segments damaged", "a replaced anchor forgets", "reshape: anchor set added", "reshape: a node stays down", "reshape: replacement refused for the budget",
+		"segments damaged", "a replaced anchor forgets", "reshape: anchor set added", "reshape: a node stays down",
 		"invitations to move", "provisional requests overtaken", "reads that wrote nothing", "broken links named",
 		"contents read compressed", "compressed contents read plain", "contents read as differences",
 		"anchors that filled themselves", "words given", "anchors' newest disks returned", "fault: anchor twin",

@@ -15,7 +15,7 @@ import (
 //   - a node uses only its own set;
 //   - a promise leaves for an anchor only after the node's own fsync;
 //   - an anchor acknowledges a record only once that is durable on its disk, and never goes back on it;
-//   - at level 2 only a warm life answers, and a record is anchored only by answers of which none outranks another;
+//   - only a warm life answers, and a record is anchored only by answers of which none outranks another;
 //   - a node writes to an anchor only after a sufficient round of claims that began after that anchor did;
 //   - a node's incarnations form one history: each starts from all that the earlier ones ever anchor.
 type anchorWatcher struct {
@@ -44,7 +44,6 @@ type nodeSeen struct {
 type claim struct {
 	sentAt  time.Duration
 	anchor  int
-	suspect bool
 	confirm bool      // it is only a confirmation
 	atLeast *pb.Stamp // of the record in the answer
 }
@@ -127,22 +126,15 @@ func (s *sim) anchorRequest(at scene, l *link, request *pb.AnchorRequest) {
 	s.reach(moment, at)
 }
 
-// sufficient reports whether the claims sent since some time must include one that was granted by an anchor
-// that has every anchored record.
+// sufficient reports whether a majority has granted claims that were sent since some time.
 func (s *sim) sufficient(node *program, since time.Duration) bool {
-	trusted := map[int]bool{}
+	granted := map[int]bool{}
 	for _, c := range node.claims {
 		if c.sentAt >= since {
-			trusted[c.anchor] = trusted[c.anchor] || !c.suspect
+			granted[c.anchor] = true
 		}
 	}
-	suspects := 0
-	for _, ok := range trusted {
-		if !ok {
-			suspects++
-		}
-	}
-	return len(trusted)-min(suspects, s.budget) > len(node.set.anchors)/2
+	return len(granted) > len(node.set.anchors)/2
 }
 
 // hasOnDisk looks in the durable bytes of a node's log for a stamp, or a later one of its incarnation.
@@ -189,7 +181,7 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 		s.counts["anchor answers "+reply.Status.String()]++
 		return
 	}
-	if l.life != nil && l.life.State != pb.AnchorLifeState_LIFE_WARM {
+	if l.life.GetState() != pb.AnchorLifeState_LIFE_WARM {
 		s.failf("%s answered %s in the life {%v}", anchor, node, l.life)
 	}
 	if c.confirm {
@@ -202,10 +194,10 @@ func (s *sim) anchorReply(at scene, l *link, reply *pb.AnchorReply) {
 		if reply.Record.GetVersion().Compare(c.atLeast) < 0 {
 			s.failf("%s acknowledged record {%v} of %s, and now has {%v}", anchor, c.atLeast, node, reply.Record.GetVersion())
 		}
-		if c.suspect = reply.Suspect; at.pipe.To == node.process {
+		if at.pipe.To == node.process {
 			node.claims = append(node.claims, c)
 		}
-		if reply.Suspect || node.incarnation == nil {
+		if node.incarnation == nil {
 			s.reach(claimAnswered, at)
 		}
 		return
@@ -231,11 +223,6 @@ func (s *sim) sawStored(at scene, life *pb.AnchorLife, w recordWrite) {
 	}
 	if w.record.Version.Compare(anchor.data.acknowledged[node.member]) > 0 {
 		anchor.data.acknowledged[node.member] = w.record.Version
-	}
-	if !anchor.replaced() && life == nil {
-		if anchor.owed = slices.DeleteFunc(anchor.owed, func(m *member) bool { return m == node.member || m == s.dead }); len(anchor.owed) == 0 {
-			anchor.newestDisk = anchor.data
-		}
 	}
 	w.stored = append(w.stored, acknowledgement{node.set.place(anchor.member), w.record, life})
 	w.stored = slices.DeleteFunc(w.stored, func(a acknowledgement) bool { return a.record.Version.Compare(w.anchored.GetVersion()) <= 0 })

@@ -6,7 +6,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// acknowledgement is an anchor's answer to a write, with what the anchor had said of its life by then. At level 1 that is nil.
+// acknowledgement is an anchor's answer to a write, with what the anchor had said of its life by then.
 type acknowledgement struct {
 	place  int
 	record *pb.Record
