@@ -22,7 +22,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// Client speaks to one cluster as one identity. It is safe for concurrent use, and sends nothing while idle.
+// Client speaks to one cluster as one identity. It is safe for concurrent use, and while idle sends nothing but the renewal of its certificate.
 type Client struct {
 	rt       host.Runtime
 	cluster  pki.ClusterID
@@ -38,7 +38,8 @@ type Client struct {
 	intents  IntentStore
 	ids      idClock
 
-	uncompressed bool // No write compresses its contents.
+	compressed   bool // Every write compresses its contents, unless it is told not to.
+	uncompressed bool // No write does, whatever else it is told.
 	plainReads   bool // No read takes compressed contents.
 
 	sharesState bool                       // The directory is another client's to close.
@@ -61,6 +62,9 @@ func WithIntentStore(store IntentStore) Option { return func(s *setup.Client) { 
 func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
 	return func(s *setup.Client) { s.Dial = dial }
 }
+
+// WithCompression makes every write of a client [Compressed].
+func WithCompression() Option { return func(s *setup.Client) { s.Compressed = true } }
 
 // WithoutCompression makes every write of a client [Uncompressed].
 func WithoutCompression() Option { return func(s *setup.Client) { s.Uncompressed = true } }
@@ -88,7 +92,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: first.Identity, verifier: verifier, intents: s.Intents}
 	c.deletesOnce = s.DeletesOnce
 	c.credentials, c.told = credentials, s.Told
-	c.uncompressed, c.plainReads = s.Uncompressed, s.PlainReads
+	c.compressed, c.uncompressed, c.plainReads = s.Compressed, s.Uncompressed, s.PlainReads
 	c.rights.Store(&c.identity)
 	c.pool = s.NewPool(p.Addresses, credentials, verifier)
 	if renewing != nil {

@@ -37,7 +37,7 @@ const (
 )
 
 type (
-	// ID names one change to one object. It is a UUIDv7, and has one verdict for ever.
+	// ID names one change to one object. It is a UUIDv7, and has one verdict on that object, unless an admin accepts a loss.
 	ID = proof.ID
 	// Version counts an object's commits. An object with none is at version 0.
 	Version = proof.Version

@@ -63,7 +63,8 @@ type op struct {
 	update   *update
 	reading  *reading // This is set if it only reads. See read.go.
 
-	plainForm bool // The caller wants these contents uncompressed.
+	smallForm bool // The caller wants these contents compressed.
+	plainForm bool // The caller forbids that.
 
 	single  bool          // Its transaction is attempt 0, whose closure is the ID's verdict.
 	stale   bool          // The view's head and fence are known to be old.

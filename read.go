@@ -51,7 +51,7 @@ func (c *Client) GetVersion(ctx context.Context, object string, version Version)
 
 // GetSince is [Client.Get] for a caller that has the contents of an earlier version, or of the newest. The node sends only the
 // difference, and the result is verified against the receipt. If these contents are not that version's, or the node no longer has
-// it, the whole version is fetched. So is it if the head has no hash.
+// it, the whole version is fetched. So is it if the head has no hash, or unless both versions were written [Compressed].
 func (c *Client) GetSince(ctx context.Context, object string, head Head, contents []byte) (Value, error) {
 	w := c.newGet(ctx, object, 0)
 	w.base = newBase(head, contents)

@@ -130,6 +130,7 @@ func (w *op) build() *Request {
 func (w *op) sealRequest(t *pb.Transaction, contents []byte) *Request {
 	scratch := scratches.Get().(*seal.Scratch)
 	defer scratches.Put(scratch)
+	t.AllowsDifferences = w.compresses()
 	switch keys := w.sealingKeys(); {
 	case w.deletion:
 		keys.SealDeletion(t, w.object, scratch)
@@ -149,7 +150,9 @@ func (w *op) sealRequest(t *pb.Transaction, contents []byte) *Request {
 
 // compresses reports whether a write may compress its contents. A prepared request may be submitted by an earlier release,
 // which would not know its own receipt by the binding.
-func (w *op) compresses() bool { return !w.plainForm && !w.uncompressed && w.kind != kindPrepare }
+func (w *op) compresses() bool {
+	return (w.smallForm || w.compressed) && !w.plainForm && !w.uncompressed && w.kind != kindPrepare
+}
 
 func successor(fence proof.Writer) proof.Writer {
 	return proof.Writer{Epoch: fence.Epoch, Number: fence.Number + 1, Nonce: host.Random()}

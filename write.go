@@ -21,9 +21,12 @@ func WithID(id ID) WriteOption { return func(w *op) { w.id, w.named = id, true }
 // and no ID gets more than 4,096.
 func WithAttempts(n int) WriteOption { return func(w *op) { w.attempts = n } }
 
-// Uncompressed seals the contents as they are. Use it if they hold a secret beside text that an attacker can choose:
-// the compressed size, which shows on the network and on disks, says whether that text resembles the secret.
-// It is the same change either way, so a retry need not repeat this option.
+// Compressed compresses the contents before they are sealed, and lets a reader get them as a difference from another such version.
+// Never use it if they hold a secret beside text that an attacker can choose: the sizes, which show on the network and on disks,
+// say whether that text resembles the secret. It is the same change either way, so a retry need not repeat this option.
+func Compressed() WriteOption { return func(w *op) { w.smallForm = true } }
+
+// Uncompressed seals the contents as they are, which is the default. It overrides [Compressed] and [WithCompression].
 func Uncompressed() WriteOption { return func(w *op) { w.plainForm = true } }
 
 // Put commits contents on whatever the object's head is. It fences the object's open session, if there is one.

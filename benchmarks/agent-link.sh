@@ -40,7 +40,7 @@ counters() { awk '$1 == "slow:" { print $10, $11 }' /proc/net/dev; }
 read -ra flags <<<"${AGENT_FLAGS-}"
 
 start_agent() {
-	"${across_link[@]}" "${AGENT:-$ledgerlock}" agent "$site/config" --file "$file" --exec true --report "$site/status" \
+	"${across_link[@]}" "${AGENT:-$ledgerlock}" agent "$site/config" --file "$file" --exec true --report "$site/status" --compress \
 		--profile "$file.toml" --state "$file.state" "${flags[@]}" >>"$work/agent.log" 2>&1 &
 	agent=$!
 }
@@ -64,7 +64,7 @@ settle() {
 }
 
 commit() {
-	"$ledgerlock" commit "$site/config" "$work/text" >/dev/null
+	"$ledgerlock" commit "$site/config" "$work/text" --compress >/dev/null
 	version=$((version + 1))
 }
 

@@ -55,10 +55,12 @@ func TestAnEditCostsAnAgentLittleWithItsReport(t *testing.T) {
 		return listener.Addr().String(), nil
 	}})
 	a, contents := c.appliance("config"), incompressible(200_000)
-	a.operator = c.client(ledgerlock.WithDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+	a.operator = c.client(ledgerlock.WithCompression(), ledgerlock.WithDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", node)
 	}))
-	startAgent := func() *command { return a.spawn("agent", a.object, "--file", a.file, "--report", "status") }
+	startAgent := func() *command {
+		return a.spawn("agent", a.object, "--file", a.file, "--report", "status", "--compress")
+	}
 	edits := 0
 	editCosts := func(what string, least, most int64) int64 {
 		t.Helper()

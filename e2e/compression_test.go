@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
@@ -31,11 +32,11 @@ func (s shell) backUp() (path string, size int64) {
 	return path, size
 }
 
-func TestEachCommandCompressesUnlessItIsToldNotTo(t *testing.T) {
+func TestEachCommandCompressesOnlyIfItIsToldTo(t *testing.T) {
 	t.Parallel()
 	const size = 500_000
 	sh, contents := start(t, local.Options{Nodes: 1}).admin(), file(t, make([]byte, size))
-	for plain, flag := range []string{"--no-compress=false", "--no-compress"} {
+	for plain, flag := range []string{"--compress", "--no-compress", "--timeout=1m"} {
 		id := sh.newID()
 		sh.run(ok, "commit", "site/a", contents, flag)
 		sh.run(ok, "rollout", file(t, make([]byte, size+1)), "--prefix", "site/", "--id", id, flag)
@@ -52,6 +53,7 @@ func TestThePreviousReleaseReadsCompressedContents(t *testing.T) {
 	released, _ := buildPreviousRelease(t)
 	c := start(t, local.Options{Nodes: 1})
 	a, old := c.appliance("config"), c.admin().using(released)
+	a.operator = c.client(ledgerlock.WithCompression())
 	a.using(released).spawn("agent", a.object, "--file", a.file, "--report", "status")
 	var text, id string
 	for _, line := range []string{"mtu = 1500\n", "mtu = 9000\n"} {

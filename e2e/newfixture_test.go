@@ -177,7 +177,8 @@ func (a *author) round(name string) {
 		a.note(ledgerlock.Closed, text, must(a.writer.Submit(ctx, late)))
 		a.note(ledgerlock.Closed, text, must(a.writer.Resolve(ctx, object, must(a.writer.NewID(ctx)))))
 	}
-	a.put(a.writer, "site/compressed", []byte(strings.Repeat("interface "+name+"\n mtu 9000\n", 2000)))
+	packed := []byte(strings.Repeat("interface "+name+"\n mtu 9000\n", 2000))
+	a.note(ledgerlock.Committed, packed, must(a.writer.Put(ctx, "site/compressed", packed, ledgerlock.Compressed())))
 	plain := []byte(strings.Repeat(name, 100))
 	a.note(ledgerlock.Committed, plain, must(a.writer.Put(ctx, "site/compressed", plain, ledgerlock.Uncompressed())))
 }

@@ -69,7 +69,7 @@ func measure(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	admin, err := ledgerlock.New(cluster.AdminProfile(), ledgerlock.WithStateDir(cluster.Path("state")))
+	admin, err := ledgerlock.New(cluster.AdminProfile(), ledgerlock.WithStateDir(cluster.Path("state")), ledgerlock.WithCompression())
 	if err != nil {
 		return err
 	}

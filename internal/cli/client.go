@@ -19,13 +19,13 @@ import (
 
 // ClientFlags are the flags that every client and admin command takes.
 type ClientFlags struct {
-	Profile, State string
-	Timeout        time.Duration
-	JSON           bool
-	NoCompress     bool
-	DeletesOnce    bool                // The client never deletes what is not there.
-	ServesPrograms bool                // The client is told of a loss as a program is, even if another process has acknowledged it.
-	Piped          *ledgerlock.Profile // This is the profile, once it has been read from something other than a plain file.
+	Profile, State       string
+	Timeout              time.Duration
+	JSON                 bool
+	compress, noCompress bool
+	DeletesOnce          bool                // The client never deletes what is not there.
+	ServesPrograms       bool                // The client is told of a loss as a program is, even if another process has acknowledged it.
+	Piped                *ledgerlock.Profile // This is the profile, once it has been read from something other than a plain file.
 }
 
 func AddClientFlags(cmd *cobra.Command) *ClientFlags {
@@ -45,13 +45,17 @@ func AddClientFlags(cmd *cobra.Command) *ClientFlags {
 
 // AddCompressFlag is for the commands that commit contents.
 func (f *ClientFlags) AddCompressFlag(cmd *cobra.Command) {
-	cmd.Flags().BoolVar(&f.NoCompress, "no-compress", false, "seal contents as they are, so that their size says nothing about a secret in them")
+	cmd.Flags().BoolVar(&f.compress, "compress", false, "compress contents, and let readers fetch differences; the sizes can then give away a secret in them")
+	cmd.Flags().BoolVar(&f.noCompress, "no-compress", false, "seal contents as they are, even with --compress (the default)")
 }
+
+// Compresses reports whether the command was asked to compress what it commits.
+func (f *ClientFlags) Compresses() bool { return f.compress && !f.noCompress }
 
 // CompressFlag is what a suggested command needs, if it is to commit contents as this one does.
 func (f *ClientFlags) CompressFlag() []string {
-	if f.NoCompress {
-		return []string{"--no-compress"}
+	if f.Compresses() {
+		return []string{"--compress"}
 	}
 	return nil
 }
@@ -131,7 +135,7 @@ func (f *ClientFlags) WithClient(cmd *cobra.Command, talk func(*Invocation) erro
 
 func (f *ClientFlags) newClient(profile *ledgerlock.Profile) (client *ledgerlock.Client, directory *intent.Directory, err error) {
 	client, err = ledgerlock.New(profile, ledgerlock.WithStateDir(f.State), func(s *setup.Client) {
-		s.DeletesOnce, s.Uncompressed = f.DeletesOnce, f.NoCompress
+		s.DeletesOnce, s.Compressed = f.DeletesOnce, f.Compresses()
 		s.OnState = func(d *intent.Directory) {
 			if directory = d; !f.ServesPrograms {
 				d.UseForCommand()

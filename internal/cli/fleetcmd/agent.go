@@ -67,7 +67,7 @@ pass it by.` + cli.ReportFormat,
 		config.HookOutput = cli.QueueTo(os.Stderr) // The hook has its own queue, so that it can't crowd out what the agent says.
 		return f.Follow(cmd, func(c *cli.Invocation) error {
 			config.Object, config.Heartbeat, config.Patience = args[0], f.Heartbeat, f.Patience(cmd)
-			config.Uncompressed = f.NoCompress
+			config.Compressed = f.Compresses()
 			return runAgent(c, config)
 		})
 	}

@@ -18,6 +18,7 @@ func ReconcileCommand() *cobra.Command {
 		Short: "Fence older writers, settle intents, and list what this client missed",
 		Long: `Fence every older writer of the object, settle the intents in the state directory, and list
 the versions after those that it has printed before. Run it after a crash, or a restore from a snapshot.
+A write that a command, program or gateway with this state directory has begun is closed, unless it has committed.
 With --acknowledge-loss, a profile that may only read the object acknowledges the loss, and does nothing else.`,
 		Args: cli.Arguments("OBJECT"),
 	}

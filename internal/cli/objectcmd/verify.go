@@ -27,7 +27,8 @@ func VerifyCommand() *cobra.Command {
 		Long: `Check every field of a verdict that was saved from --json, or of a history from "audit --export",
 without the cluster. - is standard input.
 
-A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A sound history gives 0. Anything else gives 1.`,
+A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A sound history gives 0. Anything else gives 1.
+The proof of a reused ID shows which contents the ID belongs to, and not which were turned away, so --contents gives 1 for it.`,
 		Args: cli.Arguments("FILE"),
 	}
 	f := cli.AddClientFlags(cmd)

@@ -45,8 +45,8 @@ type Config struct {
 	ConfirmWithin time.Duration
 	// Report is the object to commit each version's outcome to. It is empty for none.
 	Report string
-	// Uncompressed seals the reports as they are.
-	Uncompressed bool
+	// Compressed has the reports compressed.
+	Compressed bool
 
 	// Installed is called each time that the file has been given a version.
 	Installed func(Version)

@@ -58,7 +58,7 @@ func (f *follower) newClient() error {
 		s.OnMarkers = func(m setup.MarkerContents) { marker = m }
 		s.OnState = func(d *intent.Directory) { f.state.Store(d) }
 		s.Told, s.Intents = f.toldOf, noIntents{}
-		s.Uncompressed = f.Uncompressed
+		s.Compressed = f.Compressed
 		s.OnRenewal = f.noteRenewal
 		if f.Report != "" {
 			s.Agent = fleet.ReportMarker(f.Report, f.Object)

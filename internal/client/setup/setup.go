@@ -30,8 +30,8 @@ type Client struct {
 	StateDir string
 	// Intents replaces the directory for intents.
 	Intents intent.Store
-	// Uncompressed seals all contents as they are.
-	Uncompressed bool
+	// Compressed has every write compress its contents. Uncompressed forbids that, even if a write asks for it.
+	Compressed, Uncompressed bool
 	// PlainReads asks for contents in their plain form, so that a simulation has readers like those of earlier releases.
 	PlainReads bool
 	// SharedState replaces the directory with one that other clients of the cluster use too, and that the client never closes.

@@ -61,7 +61,7 @@ func (c *clients) dial(ctx context.Context, address string) (net.Conn, error) {
 
 func (c *clients) add(profile *ledgerlock.Profile, options ...ledgerlock.Option) (*ledgerlock.Client, error) {
 	dir := filepath.Join(c.dir, strconv.FormatInt(c.made.Add(1), 10))
-	client, err := ledgerlock.New(profile, append(options, ledgerlock.WithStateDir(dir), func(s *setup.Client) { s.Isolated = c.isolated })...)
+	client, err := ledgerlock.New(profile, append(options, ledgerlock.WithStateDir(dir), func(s *setup.Client) { s.Isolated, s.Compressed = c.isolated, true })...)
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	*admitted = pb.Transaction{
 		Id: t.Id, Attempt: t.Attempt, Digest: t.Digest, Change: t.Change, Expected: t.Expected,
 		Writer: t.Writer, Replaces: t.Replaces, Wraps: a.wraps[:len(t.Wraps)], Ciphertext: t.Ciphertext,
-		PlainSize: t.PlainSize, PlainHash: t.PlainHash,
+		PlainSize: t.PlainSize, PlainHash: t.PlainHash, AllowsDifferences: t.AllowsDifferences && s.Level >= consentLevel,
 	}
 	for i, w := range t.Wraps {
 		if a.wraps[i] = w; proof.KeyGeneration(w.Generation) != active {

@@ -7,6 +7,12 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
+// The size of a difference says how much the two versions have in common, and so can give away a secret in either.
+// A difference is therefore made only between versions whose writers have both allowed it.
+
+// consentLevel is the feature level from which a commit records that.
+const consentLevel = 3
+
 // StoredBase is a version that a reader says that it has, still sealed.
 type StoredBase struct {
 	receipt proof.Statement
@@ -14,7 +20,7 @@ type StoredBase struct {
 	secret  seal.ObjectSecret
 }
 
-// ReadBase returns the version of an object with this head, or nil if its contents can't be read for any reason.
+// ReadBase returns the version of an object with this head, or nil if its contents can't be read, or may not be a base.
 //
 // A base is only ever a version of the object that is being read, and is found by its place in the chain, never by its contents.
 // So naming one tells a caller nothing that a read of that version would not.
@@ -24,7 +30,7 @@ func (l *Ledger) ReadBase(cluster pki.ClusterID, object string, head proof.Head)
 		return nil
 	}
 	var read pb.Reply
-	if _, err := l.addVersion(cluster, &found, &pb.Read{Contents: true, TakesCompressed: true}, &read); err != nil || read.Contents[0].Transaction == nil {
+	if _, err := l.addVersion(cluster, &found, &pb.Read{Contents: true, TakesCompressed: true}, &read); err != nil || !read.Contents[0].Transaction.GetAllowsDifferences() {
 		return nil
 	}
 	return &StoredBase{found.Statement, read.Contents[0], l.state.Load().secret.ObjectSecret(object)}
@@ -48,7 +54,7 @@ func (b *StoredBase) Shorten(cluster pki.ClusterID, reply *pb.Reply) {
 			continue
 		}
 		next, err := b.open(&receipt, sealed)
-		if err != nil {
+		if err != nil || !sealed.Transaction.AllowsDifferences {
 			return
 		}
 		if difference := base.SealDifference(&receipt, next.Contents, seal.ObjectKey(sealed.Key)); len(difference) < sealed.Transaction.SizeVT() {

@@ -1525,10 +1525,12 @@ type Transaction struct {
 	Ciphertext []byte                 `protobuf:"bytes,9,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
 	Binding    []byte                 `protobuf:"bytes,10,opt,name=binding,proto3" json:"binding,omitempty"` // filled in by the node that admits it
 	// These two are set if the ciphertext holds the contents as a Zstandard frame.
-	PlainSize     uint32 `protobuf:"varint,11,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"` // the size of the contents
-	PlainHash     []byte `protobuf:"bytes,12,opt,name=plain_hash,json=plainHash,proto3" json:"plain_hash,omitempty"`  // the hash of the ciphertext that the transaction has in its plain form
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PlainSize uint32 `protobuf:"varint,11,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"` // the size of the contents
+	PlainHash []byte `protobuf:"bytes,12,opt,name=plain_hash,json=plainHash,proto3" json:"plain_hash,omitempty"`  // the hash of the ciphertext that the transaction has in its plain form
+	// The writer lets these contents be sent as a difference, and be the base of one. No binding covers it.
+	AllowsDifferences bool `protobuf:"varint,13,opt,name=allows_differences,json=allowsDifferences,proto3" json:"allows_differences,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -1643,6 +1645,13 @@ func (x *Transaction) GetPlainHash() []byte {
 		return x.PlainHash
 	}
 	return nil
+}
+
+func (x *Transaction) GetAllowsDifferences() bool {
+	if x != nil {
+		return x.AllowsDifferences
+	}
+	return false
 }
 
 type Wrap struct {
@@ -2880,7 +2889,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05ready\x18\x03 \x01(\x04R\x05ready\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\"%\n" +
 	"\aPrepare\x12\x1a\n" +
-	"\bdeletion\x18\x01 \x01(\bR\bdeletion\"\x91\x03\n" +
+	"\bdeletion\x18\x01 \x01(\bR\bdeletion\"\xc0\x03\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -2898,7 +2907,8 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"plain_size\x18\v \x01(\rR\tplainSize\x12\x1d\n" +
 	"\n" +
-	"plain_hash\x18\f \x01(\fR\tplainHash\"U\n" +
+	"plain_hash\x18\f \x01(\fR\tplainHash\x12-\n" +
+	"\x12allows_differences\x18\r \x01(\bR\x11allowsDifferences\"U\n" +
 	"\x04Wrap\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

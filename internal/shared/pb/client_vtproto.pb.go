@@ -546,6 +546,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Writer = m.Writer.CloneVT()
 	r.Replaces = m.Replaces.CloneVT()
 	r.PlainSize = m.PlainSize
+	r.AllowsDifferences = m.AllowsDifferences
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2151,6 +2152,9 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 		return false
 	}
 	if string(this.PlainHash) != string(that.PlainHash) {
+		return false
+	}
+	if this.AllowsDifferences != that.AllowsDifferences {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4269,6 +4273,16 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsDifferences {
+		i--
+		if m.AllowsDifferences {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.PlainHash) > 0 {
 		i -= len(m.PlainHash)
 		copy(dAtA[i:], m.PlainHash)
@@ -6296,6 +6310,9 @@ func (m *Transaction) SizeVT() (n int) {
 	l = len(m.PlainHash)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AllowsDifferences {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10129,6 +10146,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				m.PlainHash = []byte{}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsDifferences", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsDifferences = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16518,6 +16555,26 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PlainHash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsDifferences", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsDifferences = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

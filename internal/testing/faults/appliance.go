@@ -95,7 +95,7 @@ func (a *appliance) install(ctx context.Context) (err error) {
 
 func (a *appliance) boot() (err error) {
 	p := &process{link: new(link)}
-	if p.library, err = ledgerlock.New(a.profile, ledgerlock.WithStateDir(a.dir), a.fleet.dialer(p.link), isolated); err != nil {
+	if p.library, err = ledgerlock.New(a.profile, ledgerlock.WithStateDir(a.dir), ledgerlock.WithCompression(), a.fleet.dialer(p.link), isolated); err != nil {
 		return err
 	}
 	p.Client = a.fleet.witness.Client(a.number, p.library)

@@ -47,7 +47,7 @@ func (c *cluster) newClientOf(addresses []string, id pki.Identity, disk *machine
 	return k
 }
 
-func (c *cluster) compression(s *setup.Client) { s.Uncompressed = !c.compresses }
+func (c *cluster) compression(s *setup.Client) { s.Compressed = c.compresses }
 
 // pending is a call of the library that is under way.
 type pending[T any] struct {

@@ -57,6 +57,7 @@ func formOf(sealed *pb.Sealed) string {
 
 func TestGetSinceGivesTheHeadWhateverTheBase(t *testing.T) {
 	c := newCluster(t)
+	c.compresses = true
 	k := c.newClientOf([]string{"b"}, applianceID, c.NewDisk("state"))
 	forms := k.recordForms()
 	first := c.ends(k.put(edition(1)), "v1").Receipt.Head()
@@ -83,6 +84,7 @@ func TestGetSinceGivesTheHeadWhateverTheBase(t *testing.T) {
 
 func TestAnotherObjectsVersionIsNoBase(t *testing.T) {
 	c := newCluster(t)
+	c.compresses = true
 	c.ends(c.newClient().put(edition(1)), "v1")
 	officer := c.officer()
 	secret := get(officer, func(ctx context.Context) (ledgerlock.Verdict, error) {
@@ -102,6 +104,7 @@ func TestAWatchChainsDifferencesAndRecoversFromAWrongBase(t *testing.T) {
 		"x" + edition(1)[1:]: "difference none difference whole none whole difference",
 	} {
 		c := newCluster(t)
+		c.compresses = true
 		writer, k := c.newClient(), c.newClientOf([]string{"b"}, applianceID, c.NewDisk("state"))
 		forms := k.recordForms()
 		first := c.ends(writer.put(edition(1)), "v1").Receipt.Head()
@@ -127,5 +130,23 @@ func TestAWatchChainsDifferencesAndRecoversFromAWrongBase(t *testing.T) {
 		c.ends(writer.put(edition(5)), "v5")
 		must.Equal(t, fmt.Sprint(must.Get(watching.wait())), "[2 4 5]")
 		must.Equal(t, forms(), want)
+	}
+}
+
+func TestADifferenceComesOnlyIfTheWritersOfBothVersionsAllowIt(t *testing.T) {
+	c := newCluster(t)
+	k := c.newClient()
+	forms, asks := k.recordForms(), []ledgerlock.WriteOption{ledgerlock.Compressed()}
+	base := c.ends(k.put(edition(0)), "v1").Receipt.Head()
+	for i, step := range []struct {
+		options []ledgerlock.WriteOption
+		form    string
+	}{{nil, "whole"}, {asks, "whole"}, {asks, "difference"}, {nil, "whole"}} {
+		head := c.ends(k.put(edition(i+1), step.options...), fmt.Sprint("v", i+2)).Receipt.Head()
+		get(k, func(ctx context.Context) (ledgerlock.Value, error) {
+			return k.GetSince(ctx, object, base, []byte(edition(i)))
+		})
+		must.Equal(t, forms(), step.form)
+		base = head
 	}
 }

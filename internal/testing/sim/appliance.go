@@ -31,9 +31,8 @@ func (s *sim) newCaller(process *machine.Process, credentials *pki.Credentials, 
 	}
 	library, err := ledgerlock.New(profile, func(c *setup.Client) {
 		c.Runtime, c.Network, c.Dir, c.EagerMoves = process, process, process.Dir(disk), true
-		if s.callers%4 == 3 { // This client knows no compression, as those of earlier releases don't.
-			c.Uncompressed, c.PlainReads = true, true
-		}
+		c.PlainReads = s.callers%4 == 3 // This client knows no compression, as those of earlier releases don't.
+		c.Compressed = !c.PlainReads
 	})
 	s.must(err)
 	s.callers++
