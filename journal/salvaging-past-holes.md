@@ -52,5 +52,5 @@ an ID that is not above its object's highest and has no verdict that can be read
 
 ## What remains
 
-Bytes with no intact copy. If an object's head and its last records are all damaged, the head is remade from what is left, and the salvage says that it may be behind.
+Bytes with no intact copy. If an object's head, its last records and their requests are all damaged, the head is [remade from what is left](bugs/salvage-cannot-see-a-version-without-a-trace.md), and the salvage says that it may be behind.
 A hole that spans the history retention's horizon may be blamed for versions that the retention had dropped.

@@ -27,11 +27,11 @@ A holder does not count if a later write of its own lacks the entry, since a rep
 
 **What is still left out, and named in `NOT READ`.** These disks don't prove the commit:
 
-- The record of an acknowledgement is on a disk that is lost, emptied, damaged there, or from before it.
+- The record of an acknowledgement is on a disk that is lost, emptied, damaged there, or from before it, and [its anchors](salvage-ignores-anchors.md) do not answer.
 - A node that still runs a6a137e1 offers only its last promise, and that release may have acknowledged an entry in the write of a vote. A change of the voters from before `finish-upgrade` does not record the former ones.
 - Damage hides whether a log of a later term has the entry.
 
-The [limit of writes that were never anchored](salvage-drops-confirmed-commits.md) stands.
+The [limit of writes that were never anchored](salvage-counts-unanchored-write.md) stands only without the anchors.
 
 **Test.** `replica.TestSalvagesOfRandomGroupsKeepWhatWasDecidedAndNothingElse` runs real Raft groups of 3 to 5 voters, and salvages any subset of their disks, each from any earlier moment. No applied entry may differ from one that is ever decided, every entry must be kept whose acknowledgements' disks are there, and every other omission must be reported.
 The old rule fails its first seed. Our first version failed seed 22292, since it looked for the commit of a change only in the entry's own term. `-first` and `-seeds` choose other groups. Its checkpoints take only the changes of the voters, and it has no damage or unanchored writes. Its usual seeds don't reach the fifth case. `scenario.TestASalvageKeepsTheLastCommitBeforeAnElection` and `TestASalvageCountsWhatARunningReplicaHasSynced` run whole nodes, and `replica/remains_test.go` has each case.

@@ -17,8 +17,16 @@ import (
 // seedsDir has a restore's seeds, from their verification until the nodes' folders have them. The next try replaces those of a killed one.
 const seedsDir = ".unfinished-seeds"
 
-// verify reads the source once. If the cluster is to be written, it keeps the seeds.
-func (r *Restore) verify(ctx context.Context, progress func(step string)) (err error) {
+// verify checks all of the source.
+func (r *Restore) verify(ctx context.Context, progress func(step string)) error {
+	if err := r.readSource(ctx, progress); err != nil {
+		return err
+	}
+	return rescue.CheckRanges(r.Backup, r.Censuses)
+}
+
+// readSource reads the source once. If the cluster is to be written, it keeps the seeds.
+func (r *Restore) readSource(ctx context.Context, progress func(step string)) (err error) {
 	pass := rescue.Pass{Runtime: host.Real, Parts: r.Backup.Parts, Progress: progress}
 	if r.dir == "" {
 		r.Censuses, err = r.source.Verify(ctx, pass)

@@ -44,7 +44,10 @@ type Admin struct {
 	removed   []*pb.NodeInfo // A salvage asks these too, though they have left the cluster.
 	// In a salvage, these are the unborn children that have logs but no store, and those whose logs it has given up.
 	onlyLogs, uselessLogs map[uint32]bool
-	traffic               *traffic // This is set during a backup.
+	// In a salvage, these are the splits that its map lacks, by child, and each node's anchored record, once those have been read.
+	splits   map[uint32]split
+	anchored map[string]*pb.Record
+	traffic  *traffic // This is set during a backup.
 }
 
 // New returns an admin, which must be closed.

@@ -42,10 +42,11 @@ func (a *Admin) Backup(ctx context.Context, dir backup.Place, scope Scope) (*pb.
 	}
 	defer lock.Close()
 	a.onlyLogs, a.uselessLogs = map[uint32]bool{}, map[uint32]bool{}
+	a.splits, a.anchored = map[uint32]split{}, nil
 	for sameMap, version := 0, uint64(0); ; {
 		b := &pb.Backup{Rehearsal: a.CA.Rehearsal() != ""}
 		err := a.copyAll(ctx, dir, scope, b)
-		if errors.Is(err, errUselessLogs) {
+		if errors.Is(err, errUselessLogs) || errors.Is(err, errUnmappedSplit) {
 			continue
 		} else if !errors.Is(err, errReshaped) {
 			if err != nil {
@@ -84,7 +85,7 @@ func (a *Admin) copyAll(ctx context.Context, dir backup.Place, scope Scope, b *p
 	}
 	a.traffic = &traffic{maxRate: scope.MaxRate, shards: len(shards), sending: map[uint32]int{}}
 	if scope.Salvage {
-		b.Parts, err = a.salvageParts(ctx, dir, v, shards)
+		b.Parts, err = a.salvageParts(ctx, dir, v, shards, scope.Shard == 0)
 	} else {
 		b.Parts, err = a.copyParts(ctx, dir, v, shards)
 	}
@@ -128,11 +129,15 @@ func (a *Admin) copyParts(ctx context.Context, dir backup.Place, v view, shards 
 }
 
 // salvageParts takes what is left of each shard. It takes them in turn, since the search for one may open the damaged stores of another.
-func (a *Admin) salvageParts(ctx context.Context, dir backup.Place, v view, shards []*pb.ShardInfo) (parts []*pb.Part, _ error) {
+// Only a salvage of the whole cluster follows the splits that the map lacks, since a loss is accepted by the map.
+func (a *Admin) salvageParts(ctx context.Context, dir backup.Place, v view, shards []*pb.ShardInfo, whole bool) (parts []*pb.Part, _ error) {
 	nothingRead := 0
 	for _, shard := range shards {
 		c := a.newCopier(dir, v, shard.Id, shard)
 		part, err := c.copyShard(ctx, true)
+		if whole && v.doubt(shard.Id) != "" && a.learnSplits(shard, c.splits) {
+			return nil, errUnmappedSplit
+		}
 		unreadable := errors.As(err, new(unreadableError))
 		if (err == nil || unreadable) && a.givesUpLogs(shard.Id, part) {
 			return nil, errUselessLogs
@@ -213,6 +218,7 @@ func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, 
 		} else if err != nil {
 			return v, nil, err
 		}
+		v.Map = withSplits(v.Map, a.splits)
 		shards := a.owners(ctx, v, scope.Salvage && scope.Shard == 0)
 		if scope.Shard != 0 { // The shard is taken with the range that an accepted loss would give its successor.
 			shards = slices.DeleteFunc(slices.Clone(v.Map.Shards[1:]), func(s *pb.ShardInfo) bool { return s.Id != scope.Shard })
@@ -234,8 +240,12 @@ func (a *Admin) ready(ctx context.Context, scope Scope) (view, []*pb.ShardInfo, 
 // lookAt makes sure that shards still have their ranges. A replica need not have the rows of one that it has given up.
 func (a *Admin) lookAt(ctx context.Context, shards ...*pb.ShardInfo) (view, error) {
 	v, err := a.look(ctx)
+	if err != nil {
+		return v, err
+	}
+	v.Map = withSplits(v.Map, a.splits)
 	for _, shard := range shards {
-		if now := v.GetMap().Shard(shard.Id); err == nil && (now == nil || now.Last < shard.Last) {
+		if now := v.Map.Shard(shard.Id); now == nil || now.Last < shard.Last {
 			err = errReshaped
 		}
 	}

@@ -83,6 +83,7 @@ func combinePart(dir backup.Place, shard *pb.ShardInfo, chosen *pb.Part, from, n
 	if filled == nil {
 		return part, err
 	} else if _, err := Verify(dir, filled); err != nil { // The other's records are of another history.
+		part.Unread = append(part.Unread, fmt.Sprintf("%s, whose records do not fit its holes: %v", lender.dir, err))
 		return copyChosen()
 	}
 	return filled, nil

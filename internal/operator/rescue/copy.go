@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
@@ -33,13 +34,14 @@ type copier struct {
 	remakeBeyond *uint64
 	// If holesBeyond is set, a copy goes past records that no lender can read either, but only if the result reaches beyond this entry.
 	holesBeyond *uint64
-	replaced    bool // This is set whenever a copy has replaced the file.
+	splits      map[uint32]split // The shard's own copies have shown these.
+	replaced    bool             // This is set whenever a copy has replaced the file.
 }
 
 // newCopier returns one that writes the file of a shard, from the log of that shard or of an ancestor.
 func (a *Admin) newCopier(dir backup.Place, start view, shard uint32, from *pb.ShardInfo) *copier {
 	part := &pb.Part{Cluster: a.CA.Cluster[:], FirstEpoch: start.Map.Settings.FirstEpoch, Shard: from}
-	return &copier{Admin: a, dir: dir, name: backup.PartName(shard), start: start, part: part, begun: map[string]int{}, damaged: map[uint32]bool{}}
+	return &copier{Admin: a, dir: dir, name: backup.PartName(shard), start: start, part: part, begun: map[string]int{}, damaged: map[uint32]bool{}, splits: map[uint32]split{}}
 }
 
 // sourceError is one replica's failure. Another may do.
@@ -88,7 +90,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	part.Log, part.Inferred = &pb.Offer{Commit: last, LastIndex: last, StoreIndex: log.StoreIndex, StoreTerm: log.StoreTerm}, last-min(max(log.Commit, end.recorded), last)
 	part.Log.Bequest = log.Bequest // A replica that is seeded with it then adds its founders.
 	term, got := log.StoreTerm, reception{copier: c, source: source, stream: p, others: others, commit: log.Commit, values: map[string][]byte{}}
-	received := false
+	received, shown := false, newCensus()
 	saved, err := backup.SavePart(c.dir, c.name, part, func(frame *pb.Transfer) error {
 		if received {
 			frame.Entries, rest = rest[:1], rest[1:]
@@ -99,13 +101,15 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 		frame.End = received && len(rest) == 0
 		for _, e := range frame.Entries {
 			term = e.Term
+			eachRequest(e, func(request *pb.Request) { shown.noteSplit(request, e.Index) })
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	c.replaced = true
+	c.replaced, shown.Values = true, got.values
+	maps.Copy(c.splits, shown.splitsOf(part.Shard.Id))
 	if err := got.checkRange(saved); err != nil {
 		return nil, err
 	}
@@ -113,7 +117,7 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 		saved.Unread = append(saved.Unread, fmt.Sprintf("its log from entry %d on, which names an object whose head is damaged on %s", before, source))
 	}
 	if part.RemadeHeads && len(p.holes) > 0 {
-		saved.Unread = append(saved.Unread, fmt.Sprintf("%s: some heads are damaged too, so their objects may lack further versions among the damaged records", source))
+		saved.Unread = append(saved.Unread, fmt.Sprintf("%s: some heads are damaged too, so their objects lack any last versions of which neither the record nor the request is left", source))
 	}
 	c.lacks, c.lastKept = others != nil && others.lacks, store.LastKept(got.values, nil)
 	saved.Holes, saved.HasMissing = p.holes, got.hasMissing

@@ -52,8 +52,9 @@ type extraction struct {
 	progress func()
 
 	decoder pb.RequestDecoder
-	// request is the wanted version's, or the newest so far, and made is the version that it made.
+	// request is the last one so far that made the wanted version, or any version if the head is wanted.
 	request []byte
+	index   uint64
 	made    proof.Version
 }
 
@@ -84,7 +85,7 @@ func (x *extraction) run(ctx context.Context, roots seal.RootKeys) (Extracted, e
 				var result ledger.Result
 				err := l.Apply(request, encoded, ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}, &result)
 				if result.Committed {
-					x.offer(encoded)
+					x.offer(e.Index, encoded)
 				}
 				return err
 			})
@@ -97,7 +98,7 @@ func (x *extraction) run(ctx context.Context, roots seal.RootKeys) (Extracted, e
 	if err != nil {
 		return Extracted{}, err
 	}
-	return x.open(l, o.Head.Version)
+	return x.open(s, l, o.Head.Version)
 }
 
 func (x *extraction) eachFrame(ctx context.Context, visit func(*pb.Transfer) error) error {
@@ -127,30 +128,35 @@ func (x *extraction) readEntries(ctx context.Context) (entries []*pb.Transfer_En
 	return entries, objects, err
 }
 
-// offer takes a request that has committed.
-func (x *extraction) offer(encoded []byte) {
+// offer takes a request that has committed. A hole may have that of a version which was given up, and whose number a later entry has used again.
+func (x *extraction) offer(index uint64, encoded []byte) {
 	if string(pb.ObjectIn(encoded)) != x.object {
 		return
 	}
 	request, err := x.decoder.Decode(encoded)
-	if made := proof.Version(request.GetCommit().GetExpected().GetVersion() + 1); err == nil && (made == x.version || x.version == 0 && made > x.made) {
-		x.request, x.made = bytes.Clone(encoded), made
+	made := proof.Version(request.GetCommit().GetExpected().GetVersion() + 1)
+	if later := index > x.index || index == x.index && made > x.made; err == nil && later && made == cmp.Or(x.version, made) {
+		x.request, x.index, x.made = bytes.Clone(encoded), index, made
 	}
 }
 
-func (x *extraction) open(l *ledger.Ledger, head proof.Version) (Extracted, error) {
+func (x *extraction) open(s *store.Store, l *ledger.Ledger, head proof.Version) (Extracted, error) {
 	version := cmp.Or(x.version, head)
 	switch {
 	case head == 0:
 		return Extracted{}, fmt.Errorf("%w: %q has no version in it", ErrNotInBackup, x.object)
 	case version > head:
 		return Extracted{}, fmt.Errorf("%w: it ends at version %d of %q", ErrNotInBackup, head, x.object)
-	case version != x.made:
-		return Extracted{}, fmt.Errorf("%w: the contents of version %d of %q were damaged, or a retention had dropped them. Try an earlier backup", ErrNotInBackup, version, x.object)
+	}
+	record, err := s.ByVersion(x.object, version)
+	if err != nil {
+		return Extracted{}, err
 	}
 	request, err := x.decoder.Decode(x.request)
 	if err != nil {
 		return Extracted{}, err
+	} else if version != x.made || !record.MayBeMadeBy(x.index, request.GetCommit()) {
+		return Extracted{}, fmt.Errorf("%w: the contents of version %d of %q were damaged, or a retention had dropped them. Try an earlier backup", ErrNotInBackup, version, x.object)
 	} else if seal.IsDeletion(request.GetCommit()) {
 		return Extracted{}, fmt.Errorf("%w: version %d of %q is a deletion, which has no contents", ErrNotInBackup, version, x.object)
 	}

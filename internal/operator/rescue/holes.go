@@ -55,6 +55,22 @@ func markPassedOver(dir backup.Place, name string, part *pb.Part, ranges store.H
 	})
 }
 
+// closeChains writes a part again with its heads mended, if any were remade, and with its holes bridged, if it has any.
+func closeChains(dir backup.Place, name string, part *pb.Part, progress func()) (_ *pb.Part, err error) {
+	if part.RemadeHeads {
+		heads := store.NewHeadMender(part.Holes)
+		if err := eachFrame(dir, name, func(frame *pb.Transfer) error { progress(); return heads.Note(frame) }); err != nil {
+			return nil, err
+		}
+		heads.Finish()
+		part, err = rewrite(dir, name, part, func(frame *pb.Transfer) error { progress(); return heads.Edit(frame) })
+	}
+	if err != nil || len(part.Holes) == 0 {
+		return part, err
+	}
+	return bridge(dir, name, part, progress)
+}
+
 // bridge writes a part that has holes again, with its chains closed. It ends the log before the first entry that a hole might have decided otherwise.
 func bridge(dir backup.Place, name string, part *pb.Part, progress func()) (*pb.Part, error) {
 	b := store.NewBridge(part.Holes)
@@ -134,10 +150,10 @@ func fillHoles(dir backup.Place, m *pb.ClusterMap, part *pb.Part, lender loaded,
 	}
 	part.Holes = left
 	filled, err := rewrite(dir, name, part, refill.Edit)
-	if err != nil || len(part.Holes) == 0 {
-		return filled, err
+	if err != nil {
+		return nil, err
 	}
-	return bridge(dir, name, filled, func() {})
+	return closeChains(dir, name, filled, func() {})
 }
 
 // eachRequest visits the requests of an entry. A part's check finds one that does not decode.

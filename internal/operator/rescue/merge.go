@@ -23,7 +23,7 @@ func (c *copier) copyMerged(ctx context.Context, source offer, others *mender, e
 		}
 		progress := func() { c.Progress(fmt.Sprintf("shard %d: checking its merged copies", c.part.Shard.Id)) }
 		if len(saved.Holes) > 0 {
-			if saved, err = bridge(c.dir, c.name, saved, progress); err != nil {
+			if saved, err = closeChains(c.dir, c.name, saved, progress); err != nil {
 				return nil, err
 			}
 		}

@@ -265,7 +265,7 @@ func (c *copier) salvageBest(ctx context.Context, now view, copies []offer, sett
 
 // gatherRemains fetches what the replicas have left of their logs after an entry, and names those that fail to send it.
 func (c *copier) gatherRemains(ctx context.Context, shard uint32, copies []offer, after uint64) (remains *replica.SurvivingLogs, unread []string) {
-	remains = replica.NewSurvivingLogs(after)
+	remains = c.newSurvivingLogs(ctx, c.start.Map, shard, copies, after)
 	return remains, c.readLogs(ctx, shard, copies, after, remains.Add)
 }
 

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -28,7 +27,7 @@ func (s *search) salvageLogs(ctx context.Context, now view, copies []offer) (*pb
 		if p.close(); !log.Bequest {
 			continue
 		}
-		remains := replica.NewSurvivingLogs(log.Commit)
+		remains := s.newSurvivingLogs(ctx, now.Map, child.Id, copies, log.Commit)
 		unread := s.readLogs(ctx, child.Id, copies, log.Commit, func(frame *pb.Transfer) {
 			if frame.Offer != nil && child.Unborn { // A replica without a store names the founders, who are the voters as of the split.
 				frame.Offer.Commit = max(frame.Offer.Commit, log.Commit)

@@ -76,17 +76,25 @@ func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 		if keyring := request.GetInstallKeys(); keyring != nil {
 			c.loggedKeyrings = append(c.loggedKeyrings, keyring.CloneVT())
 		}
-		if split := request.GetSplit(); split.GetDone() {
-			c.endedSplits = append(c.endedSplits, split.Child)
-			c.endedAt[split.Child] = cmp.Or(c.endedAt[split.Child], e.Index)
-		} else if split != nil {
-			c.loggedSplits[split.Child] = split.First
-		}
+		c.noteSplit(request, e.Index)
 		if commit := request.GetCommit(); commit != nil {
 			c.expected = append(c.expected, objectVersion{strings.Clone(request.Object), proof.Version(commit.Expected.GetVersion())})
 		}
 	}
 	return err
+}
+
+func newCensus() Census {
+	return Census{loggedSplits: map[uint32]uint64{}, endedAt: map[uint32]uint64{}}
+}
+
+func (c *Census) noteSplit(request *pb.Request, index uint64) {
+	if split := request.GetSplit(); split.GetDone() {
+		c.endedSplits = append(c.endedSplits, split.Child)
+		c.endedAt[split.Child] = cmp.Or(c.endedAt[split.Child], index)
+	} else if split != nil {
+		c.loggedSplits[split.Child] = split.First
+	}
 }
 
 // lastSplitEnd returns the last of the logged entries that end a split, or 0.
@@ -121,7 +129,7 @@ func verify(dir backup.Place, part *pb.Part, progress func()) (Census, error) {
 // verifyFrames reads ahead on other goroutines, unless the runtime is nil.
 func verifyFrames(rt host.Runtime, dir backup.Place, part *pb.Part, visit Visitor) (census Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
-	census.loggedSplits, census.endedAt = map[uint32]uint64{}, map[uint32]uint64{}
+	census = newCensus()
 	defer func() {
 		if census.VersionOf, census.expected = nil, nil; err != nil {
 			err = fmt.Errorf("%s in %s: %w", name, dir, err)

@@ -44,22 +44,40 @@ func latestFinalLoss(m *pb.ClusterMap) (epoch uint32, pending string) {
 	if m == nil || m.Settings.GetProvisional() {
 		return 0, "the cluster is starting"
 	}
+	if epoch, pending = latestReleasedLoss(m); epoch <= m.AcknowledgedByAll() {
+		epoch = 0
+	}
+	return epoch, pending
+}
+
+// latestReleasedLoss returns the epoch up to which every loss has been released, and names the next, if there is one.
+func latestReleasedLoss(m *pb.ClusterMap) (epoch uint32, pending string) {
 	epoch, _ = LatestLoss(m)
 	for _, s := range m.Shards {
 		if s.Loss != nil && ReleaseOf(m, s.Id) == nil && s.Loss.Epoch <= epoch {
 			epoch, pending = s.Loss.Epoch-1, fmt.Sprintf("the loss of shard %d has yet to be accepted in full: run accept-loss again if it has stopped", s.Loss.Lost)
 		}
 	}
-	if epoch <= m.AcknowledgedByAll() {
-		epoch = 0
-	}
 	return epoch, pending
 }
 
-// excuseEarlierLosses keeps the change that starts feature level 2 from stopping every client for a loss that is long past.
+// excusesLevel is the feature level from which only a released loss is excused, and nothing lowers what all names have acknowledged.
+const excusesLevel = 3
+
+// excuseEarlierLosses keeps the change that leaves feature level 1 from stopping every client for a loss that is long past.
+// It also keeps a late copy of an admin's request from undoing a later acknowledgement for all names.
 func (d draft) excuseEarlierLosses(old *pb.ClusterMap) error {
-	if latest, _ := LatestLoss(old); old.LevelInUse() < 2 && latest > d.AcknowledgedByAll() {
-		return d.setValues([]*pb.Value{pb.AcknowledgeForAll(latest)})
+	var excused uint32
+	switch firstLevel := old.LevelInUse() < 2; {
+	case firstLevel && d.LevelInUse() < excusesLevel:
+		excused, _ = LatestLoss(old)
+	case firstLevel:
+		excused, _ = latestReleasedLoss(old)
+	case old.LevelInUse() >= excusesLevel:
+		excused = old.AcknowledgedByAll()
+	}
+	if excused > d.AcknowledgedByAll() {
+		return d.setValues([]*pb.Value{pb.AcknowledgeForAll(excused)})
 	}
 	return nil
 }

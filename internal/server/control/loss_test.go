@@ -62,3 +62,16 @@ func TestALossMustNameItsSeedOnceEveryNodeChecksThat(t *testing.T) {
 		must.Get(control.Changed(m, change))
 	}
 }
+
+func TestOnlyAReleasedLossIsExcusedAndNoExcuseIsTakenBack(t *testing.T) {
+	m := &pb.ClusterMap{
+		Settings: &pb.Settings{RotateEveryMs: 1, ElectionTimeoutMs: 1}, Values: []*pb.Value{control.ReleaseValue(3, &pb.Release{Epoch: 1})},
+		Shards: []*pb.ShardInfo{{}, {Id: 3, Last: 9, Loss: &pb.Loss{Epoch: 1}}, {Id: 4, First: 10, Last: math.MaxUint64, Loss: &pb.Loss{Epoch: 2}}},
+	}
+	m = must.Get(control.Changed(m, &pb.MapChange{Values: pb.LevelValues(pb.Level)}))
+	must.Equal(t, m.AcknowledgedByAll(), 1)
+	for _, epoch := range []uint32{2, 1} { // The second is a late copy of an earlier request.
+		m = must.Get(control.Changed(m, &pb.MapChange{Values: []*pb.Value{pb.AcknowledgeForAll(epoch)}}))
+		must.Equal(t, m.AcknowledgedByAll(), 2)
+	}
+}

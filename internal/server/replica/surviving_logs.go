@@ -20,6 +20,8 @@ import (
 //
 // Any other entry may be a deposed leader's, whose IDs the group has closed since, and must never be applied.
 //
+// A promise that the anchors hold counts as such a log, so it stands in for a disk that is lost.
+//
 // Any disk may be an old snapshot. So only what a disk shows counts for an entry, and never what it does not show.
 // See journal/bugs/salvage-omits-commit-before-a-vote.md.
 
@@ -36,6 +38,7 @@ type pastLog struct {
 	*pb.Promise
 	durable   bool           // It was synced to a disk.
 	replaced  bool           // Later writes may have replaced its last entries, which are then among no pieces.
+	anchored  bool           // Its replica has gone on from it, whatever the disks show.
 	voterSets []*pb.VoterSet // Only a log that a replica has offered has these.
 	knownEntries
 }
@@ -71,6 +74,13 @@ func (rs *SurvivingLogs) Add(frame *pb.Transfer) {
 	}
 	for _, p := range left.GetEnds() {
 		rs.logs = append(rs.logs, pastLog{Promise: p, durable: true, replaced: true})
+	}
+}
+
+// AddAnchored takes a promise that a replica's anchors hold, which may be nil. It was synced to a disk, even if that is lost by now.
+func (rs *SurvivingLogs) AddAnchored(p *pb.Promise) {
+	if p.GetStamp() != nil { // A first promise comes from the map.
+		rs.logs = append(rs.logs, pastLog{Promise: p, durable: true, replaced: true, anchored: true})
 	}
 }
 
@@ -165,10 +175,12 @@ func (rs *SurvivingLogs) settles(e *pb.Transfer_Entry) bool {
 }
 
 // gaveUp reports whether a replica lacked an entry at some time after it had a log. A repair may drop a write that was never anchored.
+// So may a replica that has gone on in a later term, on a disk that is lost, unless its log of that term is known to hold the entry.
 func (rs *SurvivingLogs) gaveUp(held pastLog, e *pb.Transfer_Entry) bool {
 	return rs.anyLog(func(log pastLog) bool {
 		endsBefore := cmp.Or(cmp.Compare(log.LastTerm, e.Term), cmp.Compare(log.LastIndex, e.Index)) < 0
-		return endsBefore && log.Replica == held.Replica && log.Stamp.Compare(held.Stamp) > 0
+		mayLack := log.anchored && log.LastTerm > e.Term && !log.holds(e) && log.Stamp.Incarnation != held.Stamp.GetIncarnation()
+		return (endsBefore || mayLack) && log.Replica == held.Replica && log.Stamp.Compare(held.Stamp) > 0
 	})
 }
 

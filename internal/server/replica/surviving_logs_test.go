@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -153,4 +155,27 @@ func TestAWriteOfALaterTermAcknowledgesNothingToTheEarlierLeader(t *testing.T) {
 		})
 		must.Equal(t, slices.Equal(m.writer.writes[0].Responses, []*raftpb.Message{vote}), true)
 	})
+}
+
+// The second replica synced the entry, and stopped before it had anchored that. On another disk it then helped a leader of term 3 to replace the entry.
+func withAnUnanchoredWrite() *SurvivingLogs {
+	return remainsOf(leftLog{term: 2, terms: []uint64{2}}, leftLog{term: 2, terms: []uint64{2}, ends: []*pb.Promise{syncedEnd(1, 2, 2, 2)}})
+}
+
+func TestASalvageDoesNotCountAWriteThatTheAnchorsShowToBeInDoubt(t *testing.T) {
+	for incarnation, want := range map[uint64]string{1: "[2]", 2: "[]"} { // Without a restart, the later promise has anchored the write too.
+		rs, later := withAnUnanchoredWrite(), syncedEnd(2, 3, 2, 3)
+		later.Stamp.Incarnation = incarnation
+		rs.AddAnchored(later)
+		must.Equal(t, committedTerms(rs), want)
+	}
+}
+
+// These disks are byte for byte those of a group that has acknowledged the entry, and then lost its power.
+func TestASalvageWithoutAnchorsDoesNotCountAWriteThatWasNeverAnchored(t *testing.T) {
+	var broken error
+	if committedTerms(withAnUnanchoredWrite()) != "[]" {
+		broken = errors.New("the salvage applies an entry that never committed")
+	}
+	known.Issue(t, "salvage-counts-unanchored-write", broken)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Excerpt makes a store in memory from a backup's rows. It has the values, and the heads and records of a few objects, but no contents.
@@ -33,13 +34,13 @@ func NewExcerpt(objects map[string]bool) (*Excerpt, error) {
 // Store has the rows once Finish has returned.
 func (e *Excerpt) Store() *Store { return e.store }
 
-// Add takes the next rows, and passes on the intact contents among them.
-func (e *Excerpt) Add(rows []*pb.Transfer_Row, contents func(request []byte)) (err error) {
+// Add takes the next rows, and passes on the intact contents among them, each with the index of its entry.
+func (e *Excerpt) Add(rows []*pb.Transfer_Row, contents func(index uint64, request []byte)) (err error) {
 	var kept []*pb.Transfer_Row
 	for _, row := range rows {
 		keep := !IsOfObject(row) || row.Key[0] == objectRow && e.objects[string(row.Key[1:])]
 		if isPositioned(row, contentsRow) && !isPlaceholder(row.Value) {
-			contents(row.Value)
+			contents(positionIn(row.Key).index(), row.Value)
 		} else if isPositioned(row, recordsRow) {
 			keep, err = keepRecords(row, func(r *Found) bool { return e.objects[r.Object] })
 		}
@@ -59,4 +60,12 @@ func keepRecords(row *pb.Transfer_Row, keep func(*Found) bool) (bool, error) {
 	var left int
 	row.Value, left = withHoles(row.Key, row.Value, func(at position) bool { return stays[at%chunkRecords] })
 	return left > 0, err
+}
+
+// MayBeMadeBy reports whether the request of an entry is the one that a receipt stands for. If the receipt is missing, only the entry's place in the chain tells.
+func (f *Found) MayBeMadeBy(index uint64, t *pb.Transaction) bool {
+	if f.Kind == Missing {
+		return f.previous.index() <= index
+	}
+	return f.Kind == proof.Receipt && f.Binding == proof.HashOf(t.Binding)
 }

@@ -33,11 +33,16 @@ func MarkSalvaged(frame *pb.Transfer, at Point, epoch uint32, holes Holes) {
 func (s *valueSet) Holes() (holes Holes, err error) {
 	err = s.db.lookUp(func(p *pebble.DB) error {
 		return scan(p, namedKey(valueRow, holesPrefix), namedKey(valueRow, holesPrefix+"\xff"), func(_, row []byte) error {
-			for in := wal.NewCursor(namedValue(row)); in.More(); {
-				holes = append(holes, &pb.Hole{From: in.Number(), To: in.Number()})
-			}
+			holes = append(holes, parseHoles(row)...)
 			return nil
 		})
 	})
 	return holes, err
+}
+
+func parseHoles(row []byte) (holes Holes) {
+	for in := wal.NewCursor(namedValue(row)); in.More(); {
+		holes = append(holes, &pb.Hole{From: in.Number(), To: in.Number()})
+	}
+	return holes
 }

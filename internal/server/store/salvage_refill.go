@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -45,12 +43,11 @@ func (c *copySummary) note(rows []*pb.Transfer_Row) {
 		if len(row.Key) == 0 || row.Key[0] != valueRow {
 			continue
 		}
-		name, split := string(row.Key[1:]), new(pb.Bequest)
+		name := string(row.Key[1:])
 		c.summary = c.with(row.Key, row.Value)
 		c.complete = c.complete || name == restatedName && isComplete(namedValue(row.Value))
-		number, isSplit := strings.CutPrefix(name, splitSnapshotPrefix)
-		child, _ := strconv.ParseUint(number, 10, 32) // A loss has ended the split of a child that is older than the shard.
-		if isSplit && child > uint64(c.Shard.Id) && parseSplitSnapshot(namedValue(row.Value), split) == nil && !split.Spent {
+		// A loss has ended the split of a child that is older than the shard.
+		if child, split := SplitIn(name, namedValue(row.Value)); child > c.Shard.Id && !split.Spent {
 			c.splits = append(c.splits, split)
 		}
 	}

@@ -74,6 +74,16 @@ func parseSplitSnapshot(data []byte, b *pb.Bequest) error {
 	return nil
 }
 
+// SplitIn returns the child and the split snapshot that one of the state machine's values is, or nil if it is none.
+func SplitIn(name string, data []byte) (child uint32, _ *pb.Bequest) {
+	number, found := strings.CutPrefix(name, splitSnapshotPrefix)
+	id, err := strconv.ParseUint(number, 10, 32)
+	if b := new(pb.Bequest); found && err == nil && parseSplitSnapshot(data, b) == nil {
+		return uint32(id), b
+	}
+	return 0, nil
+}
+
 // eachSplitSnapshot passes on the stored split snapshots, with their names and the entries that last changed them.
 func eachSplitSnapshot(r pebble.Reader, visit func(name string, modified uint64, b *pb.Bequest)) error {
 	return scanNamed(r, namedKey(valueRow, splitSnapshotPrefix), namedKey(valueRow, splitSnapshotPrefix+"\xff"), func(key, row []byte) error {
@@ -91,12 +101,11 @@ func eachSplitSnapshot(r pebble.Reader, visit func(name string, modified uint64,
 func Disinherit(rows []*pb.Transfer_Row, shard uint32) {
 	prefix := namedKey(valueRow, splitSnapshotPrefix)
 	for _, row := range rows {
-		name, found := bytes.CutPrefix(row.Key, prefix)
-		if !found {
+		if !bytes.HasPrefix(row.Key, prefix) {
 			continue
 		}
-		b := new(pb.Bequest)
-		if child, err := strconv.ParseUint(string(name), 10, 32); err != nil || child >= uint64(shard) || parseSplitSnapshot(namedValue(row.Value), b) != nil {
+		child, b := SplitIn(string(row.Key[1:]), namedValue(row.Value))
+		if b == nil || child >= shard {
 			continue
 		}
 		b.Values = nil

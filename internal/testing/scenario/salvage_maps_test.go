@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
@@ -119,4 +120,30 @@ func TestAMapThatDidNotFitIsSavedOnceThereIsRoom(t *testing.T) {
 	c.leave(diskSize, idle)
 	c.RunFor(patience)
 	must.Equal(t, slices.Contains(idle.disk.Names(), "0-map"), true)
+}
+
+// Node a had the control group, and is gone. The others have only the map of their folders.
+func TestASalvageFollowsASplitThatNoMapIsLeftOf(t *testing.T) {
+	for name, stored := range map[string]bool{"in the parent's log": false, "in its store": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newChronicle(t, controlOnA)
+			c.beginSplit()
+			must.Equal(t, c.eventually(func() bool { return !c.currentMap().Shard(2).Unborn }), true)
+			c.RunFor(2 * time.Second)
+			if c.put(1, 2, 3, 4, 5, 6, 7, 8); stored {
+				c.RunFor(time.Minute)
+			}
+			each(c.servers(), (*server).kill)
+			each([]*server{c.b, c.c}, func(s *server) { s.loseMap(); s.start() })
+			d, parent := c.newDesk(), c.newDesk()
+			b := d.backUp(true)
+			must.Equal(t, len(b.Parts), 2)
+			if !stored { // Release 0.4 made such a part for a whole salvage too.
+				alone := parent.salvage(1)
+				must.Fail(t, rescue.CheckRanges(alone, []rescue.Census{parent.census(alone)}), "part of its range")
+			}
+			c.switchTo(c.writeFolders(d, b))
+			c.lacksExactly(nil)
+		})
+	}
 }

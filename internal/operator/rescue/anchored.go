@@ -1,0 +1,44 @@
+package rescue
+
+import (
+	"context"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// newSurvivingLogs starts on a shard's logs after an entry, with the promises that its members have anchored. Those tell what a disk
+// that is lost or has been put back once had. The anchors show them to the first admin, and a stale replica shows its own to any.
+func (a *Admin) newSurvivingLogs(ctx context.Context, m *pb.ClusterMap, shard uint32, copies []offer, after uint64) *replica.SurvivingLogs {
+	if a.anchored == nil {
+		a.anchored = a.readAnchors(ctx, m)
+	}
+	logs := replica.NewSurvivingLogs(after)
+	for _, node := range m.Nodes {
+		for _, promise := range a.anchored[node.Name].GetPromises() {
+			if promise.Shard == shard {
+				logs.AddAnchored(promise)
+			}
+		}
+	}
+	for _, o := range copies {
+		logs.AddAnchored(o.Unkept)
+	}
+	return logs
+}
+
+// readAnchors returns the newest record of each node, by its name, among the anchors that answer.
+func (a *Admin) readAnchors(ctx context.Context, m *pb.ClusterMap) map[string]*pb.Record {
+	caller, newest := a.anchors(), map[string]*pb.Record{}
+	caller.Timeout = dialTimeout*a.election + a.dialer.Allowance()
+	reports, _ := caller.InspectAll(ctx, m.Anchors) // A salvage does without the anchors that are gone.
+	a.Progress("the anchors have been asked what the nodes had promised")
+	for _, report := range reports {
+		for _, node := range report.GetNodes() {
+			if node.Record.GetVersion().Compare(newest[node.Name].GetVersion()) > 0 {
+				newest[node.Name] = node.Record
+			}
+		}
+	}
+	return newest
+}

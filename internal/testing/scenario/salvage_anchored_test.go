@@ -1,0 +1,37 @@
+package scenario
+
+import (
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// Node b's disk has the last commit, but not the index that says so. The disk that acknowledged it too is lost.
+func TestASalvageKeepsACommitThatOnlyTheAnchorsShowToBeAcknowledged(t *testing.T) {
+	c := newCluster(t, shardOnBAndC)
+	c.fill(1, 3)
+	each([]*server{c.b, c.c}, (*server).kill)
+	c.b.start()
+	c.RunFor(patience)
+	unaided, d := c.newDesk(), c.newDesk()
+	unaided.admin = pki.Identity{Role: pki.Admin, Name: "alice", Named: true} // The anchors serve only the first admin.
+	without := unaided.salvage(1).Parts[0]
+	must.Equal(t, without.Reached > without.Log.LastIndex, true)
+	must.Equal(t, d.salvage(1).Parts[0].Reached, 0)
+	must.Do(d.acceptLoss())
+	c.holds(3)
+}
+
+func TestASalvageOfADiskThatWasPutBackNamesWhatTheAnchorsKnowOf(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	c.recordCommits()
+	old := c.a.save()
+	c.fill(2, 3)
+	each(c.servers(), (*server).kill)
+	c.anchors[0].start() // One anchor is too few for the node to learn that it is stale.
+	c.a.restore(old)
+	part := c.newDesk().backUp(true).Parts[0]
+	must.Equal(t, part.Reached > part.Log.LastIndex, true)
+}
