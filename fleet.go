@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/listing"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -85,6 +88,24 @@ func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.He
 			}
 		}
 	}
+}
+
+// MayHaveLost lists every shard from past the last possible name, so that each gives one empty page.
+func (f fleetClient) MayHaveLost(ctx context.Context, prefix string) (bool, error) {
+	c := f.client
+	readable, err := c.readable(prefix)
+	if err != nil {
+		return false, err
+	}
+	var lost atomic.Bool
+	shards := listing.Source{Runtime: c.rt, Pool: c.pool, Refusal: func(reply *pb.Reply) error {
+		if !reply.Listing.GetNoLoss() {
+			lost.Store(true)
+		}
+		return (&call{Client: c}).refusal(reply)
+	}}
+	_, err = shards.Each(ctx, &pb.List{Prefix: []byte(readable[0]), After: readable[0] + string(utf8.MaxRune)}, func(*pb.Listing_Entry) bool { return true })
+	return lost.Load(), err
 }
 
 func (f fleetClient) Read(ctx context.Context, object string, version Version) ([]byte, error) {

@@ -288,7 +288,7 @@ var (
 // BegunRollout is the ID and the Prefix of a rollout, its plan's Author and Message, and the ID that it Reverts if it is a revert.
 type BegunRollout = fleet.Begun
 
-// RecentRollouts returns up to limit rollouts under a prefix, by the times in their IDs, newest first.
+// RecentRollouts returns up to limit rollouts under a prefix, by when their plans were stored, newest first.
 func (c *Client) RecentRollouts(ctx context.Context, prefix string, limit int) ([]BegunRollout, error) {
 	return c.fleet(0).Recent(ctx, prefix, limit)
 }

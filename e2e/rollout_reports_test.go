@@ -111,3 +111,15 @@ func TestBadWavesAreRefused(t *testing.T) {
 	sh.run(usage, append(rollout, "--max-failed", "1")...).says("needs --waves")
 	sh.run(usage, append(rollout, "--waves", "100%", "--max-failed", "-1")...).says("negative")
 }
+
+func TestAnAgentStatesItsFailureAgainAfterAClonesSuccess(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	a := c.appliance("config")
+	a.commit("one")
+	a.agent("", "--report", "status", "--check", "false")
+	a.reported("1 failed check")
+	c.appliance("config").agent("", "--report", "status")
+	eventually(t, "the clone has reported, and then the original", func() bool { return must(a.operator.Head(patient(t), "status")).Version == 3 })
+	a.reported("1 failed check")
+}

@@ -52,10 +52,12 @@ func (r rig) report(ctx context.Context, id ledgerlock.ID) {
 	}
 	inShares(heads, reporters, func(share []ledgerlock.Entry) {
 		pipeline := r.client.Pipeline(ledgerlock.PipelineLimits{})
-		for _, e := range share {
-			must.Do(pipeline.Put(ctx, markerOf(e.Object), []byte(e.Object), requireCommit))
-			reportApplied(ctx, pipeline, e.Object, e.Head, id)
-		}
+		inShares(share, 256, func(part []ledgerlock.Entry) { // A marker's contents take a call.
+			for _, e := range part {
+				must.Do(pipeline.Put(ctx, markerOf(e.Object), must.Get(r.markerContents(ctx, e.Object+reportSuffix, e.Object)), requireCommit))
+				reportApplied(ctx, pipeline, e.Object, e.Head, id)
+			}
+		})
 		pipeline.Wait()
 	})
 }

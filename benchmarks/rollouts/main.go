@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -36,9 +37,10 @@ var (
 
 type rig struct {
 	*local.Cluster
-	dir     string
-	command string // This is the program to time.
-	client  *ledgerlock.Client
+	dir            string
+	command        string // This is the program to time.
+	client         *ledgerlock.Client
+	markerContents setup.MarkerContents
 }
 
 func main() {
@@ -49,7 +51,9 @@ func main() {
 	ctx := context.Background()
 	r := rig{command: *binary, Cluster: must.Get(local.Start(ctx, local.Options{Binary: *binary, Shards: *shards})), dir: must.Get(os.MkdirTemp("", "rollouts-"))}
 	defer func() { must.Do(r.Close()); must.Do(os.RemoveAll(r.dir)) }()
-	r.client = must.Get(ledgerlock.New(r.AdminProfile(), ledgerlock.WithStateDir(filepath.Join(r.dir, "state"))))
+	r.client = must.Get(ledgerlock.New(r.AdminProfile(), ledgerlock.WithStateDir(filepath.Join(r.dir, "state")), func(s *setup.Client) {
+		s.OnMarkers = func(m setup.MarkerContents) { r.markerContents = m }
+	}))
 	defer r.client.Close()
 	newID := func() ledgerlock.ID { return must.Get(r.client.NewID(ctx)) }
 

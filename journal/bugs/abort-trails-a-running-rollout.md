@@ -16,8 +16,8 @@ The abort closed the ID in the run's own order, and no faster than the run commi
 
 ## Fix
 
-A run looks for the mark after every 1,024 commits or 0.1 s, and while it waits for reports. The mark has further places, in case a loss has taken the first one's shard.
-To close from the far end would only have met the run halfway.
+A run looks for the mark after every 1,024 commits and within a second, and while it waits for reports. The mark has further places, in case a loss has taken the first one's shard.
+To close from the far end would only have met the run halfway. A look before every commit of a slow run made each wait for two more round trips.
 
 ## Test
 
@@ -25,4 +25,4 @@ To close from the far end would only have met the run halfway.
 
 ## Cost
 
-Two reads for each look. A run commits nothing while the shard of its plan's root or mark does not answer.
+Two reads for each look. After a second, a run commits nothing while the shard of its plan's root or mark does not answer.

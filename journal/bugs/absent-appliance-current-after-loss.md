@@ -19,15 +19,17 @@ The report that remained was on the head that remained. [An earlier fix](lost-ve
 For an appliance that would be `current` and is not online, the survey reads the head's receipt. If the shard's epoch is later than the receipt's, the appliance is `unknown`.
 So is one whose report has a lost version that may be in its file, as after a failed hook.
 
+That left an agent that had returned, and had yet to mend its report. An agent now watches its report only once it has done so, and its node notes the hash that the watch names.
+An online appliance is spared the doubt only if that is the report's head, or if the head is from after its own shard's last loss.
+
 `rollouts show` and the waves ask only what became of one version. A report from before a loss still answers that truly.
 
 We could have doubted every report from before the loss. But an agent commits only news, so a healthy fleet would be `unknown` until its next rollout.
 
 ## Tests
 
-`scenario.TestAnApplianceThatIsOutOfTouchAfterALossIsNotCurrent`, `scenario.TestAnApplianceThatMayHaveInstalledALostVersionIsNotCurrent`
+`scenario.TestAnApplianceThatIsOutOfTouchAfterALossIsNotCurrent`, `scenario.TestAnApplianceThatMayHaveInstalledALostVersionIsNotCurrent`, `scenario.TestAnApplianceThatReturnsAfterALossIsNotCurrentBeforeItHasCheckedItsReport`
 
 ## Cost
 
 One more read for each such appliance. One that has been in touch since the loss is also `unknown` whenever it is off, until its object has a new version.
-An agent that returns is online before it has mended its report, and is `current` for that time.

@@ -142,7 +142,10 @@ func (a *agent) tell(o fleet.Outcome) {
 // An earlier process may have made that report.
 func (a *agent) announceRelease(ctx context.Context) {
 	r := &a.record
-	if a.released || a.head == nil || r.rejects(a.head.Version) || a.head.Head == r.Head && r.Done {
+	if a.released || a.head == nil || r.rejects(a.head.Version) || r.awaitsLink() {
+		return
+	}
+	if a.isPostponed(a.head) || a.head.Head == r.Head && (r.Done || r.Runs > 0) { // It has been tried, and no wait may put off going back.
 		return
 	}
 	a.released = true

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -71,6 +72,10 @@ func (r *reporter) tell(o fleet.Outcome) {
 		return all[max(len(all)-maxOwed, 0):]
 	}
 	r.told, r.owed = add(r.told), add(r.owed)
+	r.notify()
+}
+
+func (r *reporter) notify() {
 	select {
 	case r.wake <- struct{}{}:
 	default:
@@ -110,7 +115,7 @@ func (r *reporter) run(ctx context.Context) {
 func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 	client := r.follower.client.Load()
 	r.last = ledgerlock.Value{}
-	heads, err := r.prepare(ctx, client)
+	marker, err := r.prepare(ctx, client)
 	if err != nil {
 		return err
 	}
@@ -122,19 +127,34 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 	defer watching.Wait()
 	watchCtx, ended := context.WithCancelCause(ctx)
 	defer ended(nil)
-	for object, head := range heads {
+	var newest atomic.Uint64 // This is the report's version, as its watch last gave it.
+	watch := func(object string, head ledgerlock.Head) {
 		watching.Go(func() {
-			for _, err := range client.Watch(watchCtx, object, head, ledgerlock.OnlyNewest(), ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(r.Heartbeat)) {
+			for value, err := range client.Watch(watchCtx, object, head, ledgerlock.OnlyNewest(), ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(r.Heartbeat)) {
 				if err != nil {
 					ended(err)
 					return
+				} else if object == r.Report {
+					newest.Store(uint64(value.Head().Version))
+					r.notify()
 				}
 			}
 		})
 	}
-	for {
+	watch(fleet.ReportMarker(r.Report, r.Object), marker)
+	for watchesReport := false; ; {
 		if err := r.commit(ctx, client); err != nil {
 			return err
+		}
+		// This watch tells the nodes that no loss has taken news from the report, so it begins only once the report has been mended.
+		if !watchesReport && r.last.Head().Version > 0 {
+			watchesReport = true
+			watch(r.Report, r.last.Head())
+		}
+		if ledgerlock.Version(newest.Load()) > r.last.Head().Version {
+			if err := r.restateFailures(ctx, client); err != nil {
+				return err
+			}
 		}
 		upToDate()
 		select {
@@ -143,6 +163,25 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 			return context.Cause(watchCtx)
 		}
 	}
+}
+
+// restateFailures follows another writer's change of the report. That is a clone's, whose success must not hide this agent's failure.
+// Only failures are stated again, so two agents don't take turns for ever.
+func (r *reporter) restateFailures(ctx context.Context, client *ledgerlock.Client) (err error) {
+	if r.last, err = client.Get(ctx, r.Report); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, reported := range fleet.ParseReport(r.last.Contents, r.Object) {
+		for _, own := range r.told {
+			if own.Hash == reported.Hash && own.Status == fleet.Failed && reported.Status != fleet.Failed && !slices.Contains(r.owed, own) {
+				r.owed = append(r.owed, own)
+				r.notify()
+			}
+		}
+	}
+	return nil
 }
 
 var errNoNews = errors.New("the report has all of that")
@@ -205,8 +244,8 @@ func (r *reporter) extend(contents []byte, outcomes []fleet.Outcome) (_ []byte, 
 }
 
 // prepare creates the marker by which rollouts know the report. It also fences any report that an earlier agent left in
-// flight, which could otherwise commit after this one had found the head to be right. It returns the heads of both.
-func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (map[string]ledgerlock.Head, error) {
+// flight, which could otherwise commit after this one had found the head to be right. It returns the marker's head.
+func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (ledgerlock.Head, error) {
 	marker := fleet.ReportMarker(r.Report, r.Object)
 	head, err := r.follower.headPastLoss(ctx, client, marker)
 	if err == nil && head.Version == 0 {
@@ -214,14 +253,13 @@ func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (map[
 	} else if err == nil && head.Version == 1 {
 		head = r.renewMarker(ctx, client, marker, head)
 	}
-	heads := map[string]ledgerlock.Head{marker: head}
 	if err == nil {
-		heads[r.Report], err = r.follower.headPastLoss(ctx, client, r.Report)
+		_, err = r.follower.headPastLoss(ctx, client, r.Report)
 	}
 	if err == nil {
 		_, err = client.Open(ctx, r.Report)
 	}
-	return heads, err
+	return head, err
 }
 
 func (r *reporter) createMarker(ctx context.Context, client *ledgerlock.Client, marker string) (ledgerlock.Head, error) {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // ErrPartial means that an abort or a revert has covered only the objects that it could find.
@@ -48,6 +50,10 @@ func (f Fleet) markAborted(ctx context.Context, p *part) error {
 			return err
 		}
 	}
+	// No closure can stop a run from creating the objects of a lost plan. So this waits until no run starts a commit without a new look.
+	if errors.Is(p.partial, errPlanLost) && !host.Sleep(ctx, f.Runtime, lookLasts) {
+		return context.Cause(ctx)
+	}
 	var marks []string
 	if p.old != nil {
 		for _, r := range p.old.records {
@@ -55,6 +61,8 @@ func (f Fleet) markAborted(ctx context.Context, p *part) error {
 				marks = append(marks, r.name+stopMark)
 			}
 		}
+	} else if p.under != p.prefix {
+		marks = append(marks, partMark(p.under, p.id))
 	}
 	return f.sweep(maxCalls, nil).run(ctx, len(marks), func(ctx context.Context, i int) error { return f.setMark(ctx, marks[i], p.id) })
 }

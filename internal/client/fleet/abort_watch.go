@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -20,9 +24,13 @@ const (
 	abortMark = "aborted"
 	// abortMarks is how many places that mark has. It is in the first whose shard still takes the ID, which one with a loss does not.
 	abortMarks = 32
-	// A run looks for the mark again after so many commits, or before any commit that starts after so long.
+	// A commit waits for a new look at the marks once so many have started since the last, or so much time has passed.
 	commitsPerLook = 1024
-	lookLasts      = 100 * time.Millisecond
+	lookLasts      = time.Second
+	// lookEvery is how often a run looks between two commits, so that few have to wait.
+	lookEvery = 100 * time.Millisecond
+	// lookPoll is how often a commit that waits for a look sees whether that has ended.
+	lookPoll = 2 * time.Millisecond
 )
 
 // errAborted interrupts the work of a run that has just found the mark.
@@ -38,6 +46,9 @@ func (f Fleet) askAbortMark(ctx context.Context, how idCall, name string, id pro
 	return false, nil
 }
 
+// partMark names the mark of an abort that covers only the objects under a narrower prefix. Whoever may write those may set it.
+func partMark(prefix string, id proof.ID) string { return proof.OldRecordName(prefix, id) + stopMark }
+
 // abortWatch is how one run learns of an abort. Any goroutine may use it.
 type abortWatch struct {
 	Fleet
@@ -45,36 +56,94 @@ type abortWatch struct {
 	aborted atomic.Bool
 
 	mu      sync.Mutex
-	started int // This counts the run's commits.
-	// The last look covers the commits up to this number, until this time.
-	allowed int
-	until   time.Duration
+	parts   []string // These prefixes have been aborted by themselves.
+	looking bool     // One goroutine looks, and the others wait for it.
+	// left counts the commits that may start before the next look at all the marks. The plan's own is due again at until.
+	left  int
+	until time.Duration
 }
 
 func (f Fleet) newAbortWatch(p *plan) *abortWatch {
-	w := &abortWatch{Fleet: f, plan: p}
+	w := &abortWatch{Fleet: f, plan: p, left: commitsPerLook}
 	w.aborted.Store(p.aborted)
 	return w
 }
 
-// admit comes just before each commit. It returns nil if that may start.
-func (w *abortWatch) admit(ctx context.Context) error {
-	began := w.Runtime.Elapsed()
+// covers reports whether an abort that the run knows of covers an object.
+func (w *abortWatch) covers(object string) bool {
 	w.mu.Lock()
-	w.started++
-	number, covered := w.started, w.started <= w.allowed && began < w.until
-	w.mu.Unlock()
-	if covered && !w.aborted.Load() {
-		return nil
+	defer w.mu.Unlock()
+	return w.aborted.Load() || slices.ContainsFunc(w.parts, func(prefix string) bool { return strings.HasPrefix(object, prefix) })
+}
+
+// admit comes just before each commit. It returns nil if that may start.
+func (w *abortWatch) admit(ctx context.Context, object string) error {
+	for !w.covers(object) {
+		w.mu.Lock()
+		left, busy := w.left, w.looking
+		if left > 0 && w.Runtime.Elapsed() < w.until {
+			w.left--
+			w.mu.Unlock()
+			return nil
+		}
+		w.looking = true
+		w.mu.Unlock()
+		if !busy {
+			if err := w.renew(ctx, object, left == 0); err != nil {
+				return err
+			}
+		} else if !host.Sleep(ctx, w.Runtime, lookPoll) {
+			return context.Cause(ctx)
+		}
 	}
-	if err := w.look(ctx); err != nil {
-		return err
+	return errAborted
+}
+
+// lookAhead comes just after a commit has started. If it fails, a later admit meets the same error.
+func (w *abortWatch) lookAhead(ctx context.Context) {
+	w.mu.Lock()
+	due := !w.looking && w.Runtime.Elapsed() > w.until-lookLasts+lookEvery
+	w.looking = w.looking || due
+	w.mu.Unlock()
+	if due {
+		_ = w.renew(ctx, "", false)
+	}
+}
+
+// renew looks for the plan's mark, and perhaps for those of the parts that have an object, and then lets more commits start.
+func (w *abortWatch) renew(ctx context.Context, object string, withParts bool) error {
+	err := w.look(ctx)
+	if err == nil && withParts {
+		err = w.lookForParts(ctx, object)
 	}
 	now := w.Runtime.Elapsed()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.allowed, w.until = number+commitsPerLook, now+max(lookLasts, 10*(now-began)) // Looking takes at most a tenth of a slow link's time.
+	if w.looking = false; err != nil {
+		return err
+	}
+	if w.until = now + lookLasts; withParts {
+		w.left = commitsPerLook
+	}
 	return nil
+}
+
+// lookForParts asks about every prefix of an object's name that is narrower than the plan's.
+func (w *abortWatch) lookForParts(ctx context.Context, object string) error {
+	shortest := len(w.plan.prefix) + 1
+	return w.sweep(maxCalls, nil).run(ctx, min(len(object), proof.MaxPlanPrefix)+1-shortest, func(ctx context.Context, i int) error {
+		prefix := object[:shortest+i]
+		if !utf8.ValidString(prefix) {
+			return nil
+		}
+		marked, err := w.hasMark(ctx, partMark(prefix, w.plan.id), w.plan.id)
+		if marked {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.parts = append(w.parts, prefix)
+		}
+		return err
+	})
 }
 
 // look returns errAborted if the mark is set. It also fails once the plan's root is lost, since no abort could then find the mark's place.

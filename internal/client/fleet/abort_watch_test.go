@@ -49,10 +49,15 @@ func (f *abortableFleet) Resolve(ctx context.Context, object string, id proof.ID
 
 func TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet(t *testing.T) {
 	t.Parallel()
-	for name, lost := range map[string]string{
-		"nothing is lost": "nothing", "the mark's shard is lost": abortMark, "a page is lost": "/1", "the root is lost": proof.PlanRoot(largeFleetID),
+	for name, test := range map[string]struct{ lost, prefix string }{
+		"nothing is lost":          {"nothing", ""},
+		"a part is aborted":        {"nothing", "site/0"},
+		"the mark's shard is lost": {abortMark, ""},
+		"a page is lost":           {"/1", ""},
+		"the root is lost":         {proof.PlanRoot(largeFleetID), "site/"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c, before := &abortableFleet{largeFleet: newLargeFleet()}, 0
 			for i := range largeFleetSize { // This run has no waves.
 				c.entered[keyOfName(siteName(i))] = true
@@ -60,8 +65,8 @@ func TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet(t *testing.T) {
 			f := Fleet{Client: c, Runtime: host.Real, Identity: pki.Identity{Role: pki.Admin}}
 			c.beforeCommit = func(object string) {
 				if object == siteName(100) {
-					c.lostSuffix.Store(&lost)
-					must.Do(f.markAborted(t.Context(), must.Get(f.open(t.Context(), Query{ID: largeFleetID, Prefix: "site/"}, c.Lookup))))
+					c.lostSuffix.Store(&test.lost)
+					must.Do(f.markAborted(t.Context(), must.Get(f.open(t.Context(), Query{ID: largeFleetID, Prefix: test.prefix}, c.Lookup))))
 					c.mu.Lock()
 					defer c.mu.Unlock()
 					before = len(c.receipts)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -65,28 +66,56 @@ func (f Fleet) newJudge(p *plan) *judge {
 
 // askAll makes a call for each entry, and passes on the states in order. After an error, those that got no answer are Unknown.
 func (j *judge) askAll(ctx context.Context, entries iter.Seq[entry], how idCall, tick func(done int), each func(Status)) error {
-	return j.sweepEntries(ctx, entries, 0, tick, each, func(ctx context.Context, _ int, e entry, s *sweep, done func(Status)) {
+	return j.sweepEntries(ctx, entries, pacing{}, tick, each, func(ctx context.Context, _ int, e entry, s *sweep, done func(Status)) {
 		done(j.status(ctx, e, how, s))
 	})
 }
 
+// pacing limits how many of some jobs start in a second. The others are done first, at full speed. A rate of 0 is no limit.
+type pacing struct {
+	rate    float64
+	applies func(ctx context.Context, place int, e entry) bool
+}
+
 // sweepEntries does a job for each entry, which gets the entry's place, and passes on the states in order.
-func (f Fleet) sweepEntries(ctx context.Context, entries iter.Seq[entry], rate float64, tick func(done int), each func(Status),
+func (f Fleet) sweepEntries(ctx context.Context, entries iter.Seq[entry], paced pacing, tick func(done int), each func(Status),
 	job func(ctx context.Context, place int, e entry, s *sweep, done func(Status)),
 ) (err error) {
-	last := &sweep{}
+	var due time.Duration
 	for before, batch := range batches(entries, batchSize) {
-		statuses, s := make([]Status, len(batch)), f.contentsSweep(nil)
-		if s.rate, s.due = rate, last.due; tick != nil {
-			s.onTick = func(done int) { tick(before + done) }
-		}
-		if last = s; err == nil {
-			err = s.runPipelined(ctx, len(batch), func(ctx context.Context, i int, done func(error)) {
+		statuses := make([]Status, len(batch))
+		doRest := func(rate float64, putsOff func(context.Context, int, entry) bool) error {
+			var rest []int
+			for i := range statuses {
+				if statuses[i].State == "" {
+					rest = append(rest, i)
+				}
+			}
+			s := f.contentsSweep(nil)
+			if rate > 0 {
+				s.rate, s.due = rate, due
+			}
+			if tick != nil && putsOff == nil {
+				s.onTick = func(done int) { tick(before + len(batch) - len(rest) + done) }
+			}
+			defer func() { due = max(due, s.due) }()
+			return s.runPipelined(ctx, len(rest), func(ctx context.Context, n int, done func(error)) {
+				i := rest[n]
+				if putsOff != nil && putsOff(ctx, before+i, batch[i]) {
+					done(nil)
+					return
+				}
 				job(ctx, before+i, batch[i], s, func(status Status) {
 					statuses[i] = status
 					done(fatal(status.Cause))
 				})
 			})
+		}
+		if err == nil && paced.rate > 0 {
+			err = doRest(0, paced.applies)
+		}
+		if err == nil {
+			err = doRest(paced.rate, nil)
 		}
 		for i, status := range statuses {
 			if status.State == "" {

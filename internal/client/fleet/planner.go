@@ -42,8 +42,15 @@ func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
 	}
 	p := planner{f, spec, slices.Sorted(slices.Values(spec.Objects)), slices.Sorted(slices.Values(spec.Include))}
 	entries, err := p.listEntries(ctx)
+	afterLoss := false
+	if err == nil {
+		afterLoss, err = f.mayHaveLost(ctx, spec.Prefix)
+	}
+	if err == nil && afterLoss {
+		entries, err = p.amend(ctx, entries, p.skipUnmarkedReport)
+	}
 	if err == nil && spec.ContentsOf != nil {
-		entries, err = p.addDigests(ctx, entries)
+		entries, err = p.amend(ctx, entries, p.addDigest)
 	}
 	h := header{Change: spec.change(), Match: spec.Match, Waves: spec.Waves, MaxFailed: spec.MaxFailed, Watch: spec.Watch, Message: spec.Message}
 	return &plan{header: h, id: spec.ID, prefix: spec.Prefix, pages: entries}, err
@@ -161,12 +168,12 @@ func (f Fleet) listObjects(ctx context.Context, prefix string, each func(head He
 	return err
 }
 
-// addDigests gives each target the digest of its own contents, or the reason to skip it.
-func (p planner) addDigests(ctx context.Context, listed *pages) (*pages, error) {
+// amend returns the entries as a function has changed them, which may read contents.
+func (p planner) amend(ctx context.Context, listed *pages, change func(context.Context, *entry, *sweep) error) (*pages, error) {
 	entries := &pages{rt: p.Runtime, prefix: p.Prefix}
 	for before, batch := range batches(listed.all(), batchSize) {
 		s := p.contentsSweep(func(done int) { p.Progress(Counts{Planned: before + done}) })
-		if err := s.run(ctx, len(batch), func(ctx context.Context, i int) error { return p.addDigest(ctx, &batch[i], s) }); err != nil {
+		if err := s.run(ctx, len(batch), func(ctx context.Context, i int) error { return change(ctx, &batch[i], s) }); err != nil {
 			return nil, err
 		}
 		for _, e := range batch {
@@ -177,6 +184,19 @@ func (p planner) addDigests(ctx context.Context, listed *pages) (*pages, error) 
 	return entries, nil
 }
 
+// skipUnmarkedReport knows a report by its contents. A loss may have taken its marker, which only its agent can make again.
+func (p planner) skipUnmarkedReport(ctx context.Context, e *entry, s *sweep) error {
+	if e.Skip != "" || e.Start == 0 {
+		return nil
+	}
+	contents, err := p.readIfKept(ctx, e.Object, e.Start, s)
+	if outcomes := ParseReport(contents, ReportedObject(contents)); len(outcomes) > 0 && !outcomes[0].Hash.IsZero() {
+		e.Skip = p.skipOf(Head{Object: e.Object}, true)
+	}
+	return fatal(err)
+}
+
+// addDigest gives a target the digest of its own contents, or the reason to skip it.
 func (p planner) addDigest(ctx context.Context, e *entry, s *sweep) error {
 	if e.Skip != "" {
 		return nil

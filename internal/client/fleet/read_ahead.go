@@ -93,7 +93,7 @@ func (a *readAhead) readOnceReported() {
 	})
 }
 
-// readHead is read for the report's newest version, which may be later than the listed one. It sets the source's edition to that.
+// readHead is read for the report's newest version, which may be later than the listed one. It sets the source's heads to that.
 func (t *tally) readHead(ctx context.Context, s *source, sweep *sweep) (reading, error) {
 	contents, head, err := t.Client.ReadHead(ctx, s.report)
 	if sweep.holds(contents); err != nil {

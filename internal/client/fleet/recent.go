@@ -27,9 +27,13 @@ type Begun struct {
 type candidate struct {
 	Begun
 	header string
+	// first is the name of that header or segment, and stored is the time of its commit, in milliseconds.
+	first  string
+	stored int64
 }
 
-// Recent returns up to limit rollouts under a prefix, by the times in their IDs, newest first.
+// Recent returns up to limit rollouts under a prefix, newest first. It goes by when their plans were stored, since all IDs have one time
+// for some minutes after a loss or an upgrade.
 // An old one whose runs named several prefixes comes once for each that no other includes.
 func (f Fleet) Recent(ctx context.Context, prefix string, limit int) (recent []Begun, err error) {
 	var found []candidate
@@ -38,13 +42,16 @@ func (f Fleet) Recent(ctx context.Context, prefix string, limit int) (recent []B
 			return
 		}
 		if at, id, page, ok := proof.CutPlanPage(head.Object); ok && page == "0" {
-			found = append(found, candidate{Begun{ID: id, Prefix: at}, head.Object})
+			found = append(found, candidate{Begun: Begun{ID: id, Prefix: at}, header: head.Object, first: head.Object})
 		} else if at, id, segment, ok := proof.CutOldSegment(head.Object); ok && segment == "0" {
-			found = append(found, candidate{Begun: Begun{ID: id, Prefix: at}})
+			found = append(found, candidate{Begun: Begun{ID: id, Prefix: at}, first: head.Object})
 		}
 	})
+	if err == nil {
+		err = f.date(ctx, found)
+	}
 	slices.SortFunc(found, func(a, b candidate) int {
-		return cmp.Or(bytes.Compare(b.ID[:], a.ID[:]), strings.Compare(a.Prefix, b.Prefix))
+		return cmp.Or(cmp.Compare(b.stored, a.stored), bytes.Compare(b.ID[:], a.ID[:]), strings.Compare(a.Prefix, b.Prefix))
 	})
 	for err == nil && len(found) > 0 && len(recent) < limit {
 		batch := found[:min(len(found), limit-len(recent))]
@@ -62,6 +69,25 @@ func (f Fleet) Recent(ctx context.Context, prefix string, limit int) (recent []B
 		}
 	}
 	return recent, err
+}
+
+// date gives each candidate the earliest time of any with its ID. One whose receipt can't be had has the time of that ID.
+func (f Fleet) date(ctx context.Context, found []candidate) error {
+	err := f.sweep(maxCalls, nil).run(ctx, len(found), func(ctx context.Context, i int) error {
+		receipt, err := f.Client.Receipt(ctx, found[i].first, 0)
+		if found[i].stored = cmp.Or(receipt.TimeMillis, found[i].ID.Time().UnixMilli()); errors.Is(err, ErrNotFound) {
+			return nil
+		}
+		return fatal(err)
+	})
+	earliest := map[proof.ID]int64{}
+	for _, c := range found {
+		earliest[c.ID] = min(cmp.Or(earliest[c.ID], c.stored), c.stored)
+	}
+	for i := range found {
+		found[i].stored = earliest[found[i].ID]
+	}
+	return err
 }
 
 // describe fills a candidate in, and reports whether it is a rollout.

@@ -14,7 +14,7 @@ import (
 // An agent may report to an object of any name. So that others can find it, the agent first creates a marker, whose
 // name is the report's, then reportMark, then a digest of the configuration's name. The rights to the report cover the
 // marker, ordinary listings pass it by, and in a full listing it comes right after its report.
-// Its contents prove that its maker may read the configuration, so that a rollout can wait for an agent's first report.
+// Its contents prove that its maker may read the configuration, and no report counts without that proof.
 
 const (
 	reportFormat = 1
@@ -47,7 +47,7 @@ type Outcome struct {
 	Status  State         `json:"status"`
 	Version proof.Version `json:"version"`
 	ID      proof.ID      `json:"id"`
-	// Hash is the version's. Only those who may read the object can know it, so no other appliance can speak for this one.
+	// Hash is the version's. It tells the version from a lost one that had its number.
 	Hash  proof.Hash `json:"hash"`
 	Epoch uint32     `json:"epoch"`
 	// Step is the one that failed: check, write, hook or confirm. Error says why.

@@ -57,7 +57,7 @@ type listedReport struct {
 	reportHeads
 	// read is what a tally has last read there. Most readings are alike, so a million take little room.
 	read   unique.Handle[reading]
-	readOf edition
+	readOf reportHeads
 }
 
 // reportHeads are the heads of a report and of its marker.

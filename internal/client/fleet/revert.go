@@ -26,6 +26,7 @@ type revert struct {
 	undone *part
 	judge  *judge // This is that rollout's.
 	plan   *plan
+	aborts *abortWatch
 	// unstorable means that the cluster will not take the plan during this run, whatever room there is.
 	unstorable bool
 
@@ -177,6 +178,7 @@ func (r *revert) abort(ctx context.Context) (others []string, err error) {
 }
 
 func (r *revert) revertAll(ctx context.Context, rate float64, report *Report) error {
+	r.aborts = r.newAbortWatch(r.plan)
 	steps, place := r.steps[:0], -1
 	for i, at := range r.steps {
 		if r.chosen[i] {
@@ -192,7 +194,8 @@ func (r *revert) revertAll(ctx context.Context, rate float64, report *Report) er
 		}
 	}
 	defer func() { slices.Sort(report.Others) }()
-	return r.sweepEntries(ctx, entries, rate, r.ticker("reverting", len(steps)), each, func(ctx context.Context, i int, e entry, s *sweep, done func(Status)) {
+	paced := pacing{rate, func(ctx context.Context, i int, e entry) bool { return r.mayCommit(ctx, e.Object, steps[i]) }}
+	return r.sweepEntries(ctx, entries, paced, r.ticker("reverting", len(steps)), each, func(ctx context.Context, i int, e entry, s *sweep, done func(Status)) {
 		switch cause, unknown := r.unknown[e.Object]; {
 		case unknown:
 			done(Status{Object: e.Object, State: Unknown, Cause: cause})
@@ -204,6 +207,29 @@ func (r *revert) revertAll(ctx context.Context, rate float64, report *Report) er
 			r.revert(ctx, e.Object, steps[i], s, done)
 		}
 	})
+}
+
+// mayCommit reports whether the revert may have a commit to make on an object. Only those count against its rate.
+func (r *revert) mayCommit(ctx context.Context, object string, at step) bool {
+	if _, unknown := r.unknown[object]; unknown || at.tooOld || at.version == 1 || at.head > at.version || r.aborts.covers(object) {
+		return false
+	}
+	a, err := r.Client.Lookup(ctx, object, r.plan.id)
+	return a.State == Unknown && !errors.Is(err, link.ErrTooOld)
+}
+
+// putBack commits an object's earlier contents, unless the revert has been aborted.
+func (r *revert) putBack(ctx context.Context, object string, at step, earlier []byte, done func(Status)) {
+	answered := func(a Answer, err error) { done(revertStatus(object, at, "", a, err)) }
+	switch err := r.aborts.admit(ctx, object); {
+	case errors.Is(err, errAborted):
+		answered(r.Client.Resolve(ctx, object, r.plan.id))
+	case err != nil:
+		answered(Answer{}, err)
+	default:
+		r.Client.PutAt(ctx, object, r.plan.id, at.version, earlier, answered)
+		r.aborts.lookAhead(ctx)
+	}
 }
 
 // checkForLoss is for an object where the rollout's ID is too old to tell. A head keeps its receipt for good, so the rollout's version
@@ -245,7 +271,7 @@ func (r *revert) revert(ctx context.Context, object string, at step, s *sweep, d
 	case err != nil:
 		answered(Answer{}, err)
 	default:
-		r.Client.PutAt(ctx, object, r.plan.id, at.version, earlier, answered)
+		r.putBack(ctx, object, at, earlier, done)
 	}
 }
 

@@ -38,12 +38,11 @@ func (r *revert) listAdvanced(ctx context.Context) func(entry) bool {
 
 // revertAdvanced is revert for such an entry, which the abort has passed by.
 func (r *revert) revertAdvanced(ctx context.Context, e entry, s *sweep, done func(Status)) {
-	if !r.plan.aborted && s.largestHeld() <= maxShortcut {
+	if s.largestHeld() <= maxShortcut {
 		pair := r.Client.ReadPair(ctx, e.Object, e.Start)
 		s.holdsBytes(max(len(pair.Before), len(pair.After)))
 		if pair.ID == r.undone.id && sha256.Sum256(pair.After) == cmp.Or(e.Digest, r.undone.Change.Digest) {
-			at := step{version: e.Start + 1, head: e.Start + 1}
-			r.Client.PutAt(ctx, e.Object, r.plan.id, at.version, pair.Before, func(a Answer, err error) { done(revertStatus(e.Object, at, "", a, err)) })
+			r.putBack(ctx, e.Object, step{version: e.Start + 1, head: e.Start + 1}, pair.Before, done)
 			return
 		}
 	}

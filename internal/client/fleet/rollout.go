@@ -217,7 +217,7 @@ func (r *run) askTarget(ctx context.Context, t target, s *sweep) error {
 }
 
 // closes reports whether the ID is to be closed on a target, whatever its head is.
-func (r *run) closes(t target) bool { return r.aborts.aborted.Load() || t.onlyCloses() }
+func (r *run) closes(t target) bool { return r.aborts.covers(t.Object) || t.onlyCloses() }
 
 // close closes the ID on a target, unless it has a verdict there.
 func (r *run) close(ctx context.Context, t target) (Answer, error) {
@@ -321,13 +321,14 @@ func (r *run) decideAll(ctx context.Context, s *sweep, batch []target, decide fu
 func (r *run) commit(ctx context.Context, t target, done func(Answer, error)) {
 	contents, err := r.plannedContents(t.entry)
 	if err == nil {
-		err = r.aborts.admit(ctx)
+		err = r.aborts.admit(ctx, t.Object)
 	}
 	if err != nil {
 		done(Answer{}, err)
 		return
 	}
 	r.Client.PutAt(ctx, t.Object, r.ID, t.Start, contents, done)
+	r.aborts.lookAhead(ctx)
 }
 
 // report counts a target's last answer in this run.

@@ -132,8 +132,18 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 	case reverts == 0:
 		return nil, fmt.Errorf("it ends a chain of over %d reverts", maxReverts)
 	}
+	// A run that could store no plan may be reverting more than the one that has stored this.
+	unplanned, err := f.hasMark(ctx, proof.PlanRoot(id)+proof.UnplannedMark, id)
+	if err != nil {
+		return nil, err
+	} else if unplanned && prefix != "" {
+		p.prefix = commonPrefix([]string{p.prefix, prefix})
+	}
 	if p.undoes, err = f.openPlan(ctx, p.Change.Reverts, p.prefix, f.Client.Lookup, reverts-1); err != nil {
 		return nil, fmt.Errorf("the rollout that it reverts: %w", err)
+	}
+	if unplanned {
+		p.prefix = p.undoes.prefix
 	}
 	p.pages = p.undoes.pages
 	return p, nil

@@ -78,16 +78,19 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 		}
 		heads[len(heads)-1], total = append(heads[len(heads)-1], wanted{h.Object, h.Version, shortHash(h.Hash[:])}), total+1
 	})
-	nodes := &inquiry{Fleet: f}
+	nodes, afterLoss := &inquiry{Fleet: f}, false
+	if err == nil {
+		afterLoss, err = f.mayHaveLost(ctx, q.Prefix)
+	}
 	for i := 0; i < len(heads) && err == nil; i++ {
-		err = nodes.describeAll(ctx, heads[i], listed, func(done int) { q.Progress("reading reports", min(i*surveyBatch+done, total), total) }, q.Each)
+		err = nodes.describeAll(ctx, heads[i], listed, afterLoss, func(done int) { q.Progress("reading reports", min(i*surveyBatch+done, total), total) }, q.Each)
 		heads[i] = nil
 	}
 	return err
 }
 
 // describeAll reads the reports on some objects, and meanwhile asks the nodes about their agents.
-func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed reportIndex, tick func(done int), each func(Appliance)) error {
+func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed reportIndex, afterLoss bool, tick func(done int), each func(Appliance)) error {
 	var agents []sighted
 	var markers []string
 	for i := range heads {
@@ -110,8 +113,10 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 	if asking.Wait(); err != nil || unasked != nil {
 		return cmp.Or(err, unasked)
 	}
-	if err := q.doubtAbsent(ctx, rows, contacts); err != nil {
-		return err
+	if afterLoss {
+		if err := q.doubtAfterLoss(ctx, agents, rows, contacts); err != nil {
+			return err
+		}
 	}
 	next := 0
 	for i, head := range heads {
@@ -132,21 +137,26 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 // mayRunLost is the error of an appliance that has applied the head, and perhaps a later version too.
 const mayRunLost = "it may run a later version, which a loss has taken: commit a new one"
 
-// doubtAbsent makes a Current appliance Unknown if it is not online, and its object's shard has had a loss since the head.
-// The loss may have taken both a later version and the report on it. Only an agent that is in touch makes that report again.
-func (f Fleet) doubtAbsent(ctx context.Context, rows []Appliance, contacts []Contact) error {
-	var absent []*Appliance
+// doubtAfterLoss makes a Current appliance Unknown if a loss may have taken both a later version and the report on it.
+// It is Current again once its agent is online, and either watches the report's head, or has committed that since any loss of its shard.
+func (f Fleet) doubtAfterLoss(ctx context.Context, agents []sighted, rows []Appliance, contacts []Contact) error {
+	var doubted []int
 	for i := range rows {
-		if rows[i].State == Current && contacts[i].Presence != Online {
-			absent = append(absent, &rows[i])
+		vouched := contacts[i].Presence == Online && contacts[i].watchedReport == agents[i].report.hash
+		if rows[i].State == Current && !vouched {
+			doubted = append(doubted, i)
 		}
 	}
-	return f.sweep(maxCalls, nil).run(ctx, len(absent), func(ctx context.Context, i int) error {
-		row := absent[i]
-		applied, err := f.Client.Receipt(ctx, row.Object, row.Wanted)
+	return f.sweep(maxCalls, nil).run(ctx, len(doubted), func(ctx context.Context, n int) error {
+		i := doubted[n]
+		row := &rows[i]
+		receipt, err := f.Client.Receipt(ctx, row.Object, row.Wanted)
+		if err == nil && receipt.BeforeLoss && contacts[i].Presence == Online {
+			receipt, err = f.Client.Receipt(ctx, row.ReportObject, agents[i].report.version)
+		}
 		if err != nil {
 			row.State, row.Error = Unknown, err.Error()
-		} else if applied.BeforeLoss {
+		} else if receipt.BeforeLoss {
 			row.State, row.Error = Unknown, mayRunLost
 		}
 		return fatal(err)
@@ -156,23 +166,22 @@ func (f Fleet) doubtAbsent(ctx context.Context, rows []Appliance, contacts []Con
 // mayBeInstalled reports whether the outcome's version may have reached the file, and stayed there.
 func (o Outcome) mayBeInstalled() bool { return !o.RolledBack && o.Step != "check" }
 
-// describeAgent leaves the State empty unless the report or its marker is from a reader of the object.
+// describeAgent leaves the State empty unless the report's marker is from a reader of the object.
 func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appliance, error) {
 	agent, row := reportOn{s.report.name, s.object}, Appliance{Object: s.object, Wanted: s.version, ReportObject: s.report.name}
+	genuine, err := f.hasGenuineMarker(ctx, agent, s.report.marker, sweep)
+	if !genuine || err != nil {
+		return row, err
+	}
 	outcomes, err := f.readOutcomes(ctx, agent, s.report.version, sweep)
 	onHead := slices.IndexFunc(outcomes, func(o Outcome) bool { return shortHash(o.Hash[:]) == s.hash })
-	genuine := onHead >= 0
-	if len(outcomes) > 0 && onHead != 0 {
+	if len(outcomes) > 0 && outcomes[0].Version > s.version {
 		var newest bool
-		if newest, err = f.isGenuine(ctx, s.object, outcomes[0], s.version); newest && outcomes[0].Version > s.version {
+		if newest, err = f.isGenuine(ctx, s.object, outcomes[0]); newest {
 			row.Wanted, onHead = outcomes[0].Version, 0 // That version was committed during the listing.
 		}
-		genuine = genuine || newest
 	}
-	if !genuine && err == nil {
-		genuine, err = f.hasGenuineMarker(ctx, agent, s.report.marker, sweep)
-	}
-	if !genuine || err != nil {
+	if err != nil {
 		return row, err
 	}
 	switch row.Applied = LastApplied(outcomes); {

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -67,13 +66,15 @@ func (r reportOn) key() nameKey       { return keyOfName(r.markerName()) }
 
 // reading is what one version of a report says about the rollout's version.
 type reading struct {
+	// genuine is set if the marker proves that a reader of the object keeps the report. Otherwise the report says nothing.
+	genuine bool
 	// status is the agent's on that version. It is empty if the report does not mention it.
 	status     State
 	failure    string
 	rolledBack bool
 	// passed is set if the report proves instead that its agent has gone on to a later version.
 	passed bool
-	// lagging is set if the report or its marker proves that an agent follows the object, and has yet to come to the version.
+	// lagging is set if the agent has yet to come to the version.
 	lagging bool
 	// namesWatches is as in an Outcome.
 	namesWatches bool
@@ -81,18 +82,10 @@ type reading struct {
 	unreadable bool
 }
 
-// edition is all that a reading depends on.
-type edition struct {
-	reportHeads
-	// needsProof is set if it matters whether a lagging agent is real: beside another agent, or if it was absent before its wave.
-	// The object is otherwise silent anyway.
-	needsProof bool
-}
-
 // source is a report on one of the rollout's objects.
 type source struct {
 	reportOn
-	edition
+	reportHeads
 	listed  *listedReport
 	absence absence
 	contact contactState
@@ -122,16 +115,16 @@ func (s source) said() reading {
 	return reading{}
 }
 
-// note keeps a reading of the source's edition.
+// note keeps a reading of the source's heads.
 func (s source) note(read unique.Handle[reading]) {
-	if s.listed.read, s.listed.readOf = read, s.edition; read.Value().unreadable {
-		s.listed.readOf = edition{}
+	if s.listed.read, s.listed.readOf = read, s.reportHeads; read.Value().unreadable {
+		s.listed.readOf = reportHeads{}
 	}
 }
 
 // readChanged reads the reports on some commits, unless they are as they were last time.
 func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []commit, tick func(done int)) error {
-	changed := filter(t.sourcesOf(listed, commits), func(s source) bool { return s.listed.readOf != s.edition })
+	changed := filter(t.sourcesOf(listed, commits), func(s source) bool { return s.listed.readOf != s.reportHeads })
 	for _, batch := range batches(changed, batchSize) {
 		readings, sweep := make([]reading, len(batch)), t.contentsSweep(tick)
 		err := sweep.run(ctx, len(batch), func(ctx context.Context, i int) (err error) {
@@ -205,98 +198,10 @@ func (t *tally) sourcesOf(listed reportIndex, commits []commit) iter.Seq[source]
 			for j, r := range reports {
 				agent, key := reportOn{r.name, c.object}, r.key()
 				absent := t.log.absences[key].Absence
-				if !yield(source{agent, edition{r.reportHeads, len(reports) > 1 || absent != inTouch}, &reports[j], absent, t.contacts[key], &commits[i]}) {
+				if !yield(source{agent, r.reportHeads, &reports[j], absent, t.contacts[key], &commits[i]}) {
 					return
 				}
 			}
 		}
 	}
-}
-
-func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, error) {
-	if s.version == 0 {
-		return t.interpret(ctx, s, nil, sweep)
-	}
-	contents, err := t.Client.Read(ctx, s.report, s.version)
-	if sweep.holds(contents); err != nil {
-		return reading{}, err
-	}
-	return t.interpret(ctx, s, ParseReport(contents, s.object), sweep)
-}
-
-// interpret takes whatever is not a report on the very version for silence, so no appliance can stop the count.
-func (t *tally) interpret(ctx context.Context, s source, outcomes []Outcome, sweep *sweep) (reading, error) {
-	for i, o := range outcomes {
-		// A later version may have overtaken one that was never confirmed, or whose hold has ended.
-		overtaken := i > 0 && o.Status == Confirming || o.Status == Held && outcomes[0].Status != Held
-		if shortHash(o.Hash[:]) == s.about.hash && !overtaken {
-			return reading{status: State(Clip(string(o.Status))), failure: Clip(o.Error), rolledBack: o.RolledBack && o.Status == Failed}, nil
-		}
-	}
-	if s.version > 0 && (len(outcomes) == 0 || outcomes[0].Version == 0 || outcomes[0].Version < s.about.version && !s.needsProof) {
-		return reading{}, nil
-	}
-	if !s.needsProof {
-		outcomes = outcomes[:min(len(outcomes), 1)]
-	}
-	// The newest may be of versions that a loss or a retention has taken. Their agent is still to be waited for.
-	for _, o := range outcomes {
-		if genuine, err := t.isGenuine(ctx, s.object, o, s.about.version); err != nil {
-			return reading{}, err
-		} else if genuine {
-			return reading{passed: o.Version > s.about.version, lagging: o.Version <= s.about.version, namesWatches: outcomes[0].NamesWatches}, nil
-		}
-	}
-	if !s.needsProof {
-		return reading{}, nil
-	}
-	follows, err := t.hasGenuineMarker(ctx, s.reportOn, s.marker, sweep)
-	return reading{lagging: follows}, err
-}
-
-// readOutcomes returns what a version of a report says, newest first. Version 0 says nothing.
-func (f Fleet) readOutcomes(ctx context.Context, agent reportOn, version proof.Version, sweep *sweep) ([]Outcome, error) {
-	if version == 0 {
-		return nil, nil
-	}
-	contents, err := f.readIfKept(ctx, agent.report, version, sweep)
-	return ParseReport(contents, agent.object), err
-}
-
-// hasGenuineMarker finds out whether a report's marker was made by a reader of the object.
-func (f Fleet) hasGenuineMarker(ctx context.Context, agent reportOn, version proof.Version, sweep *sweep) (bool, error) {
-	contents, err := f.readIfKept(ctx, agent.markerName(), version, sweep)
-	if err != nil {
-		return false, err
-	}
-	genuine, err := f.Client.MarkerContents(ctx, agent.report, agent.object)
-	return err == nil && bytes.Equal(contents, genuine), err
-}
-
-// readIfKept returns nil for a version that has no contents.
-func (f Fleet) readIfKept(ctx context.Context, object string, version proof.Version, sweep *sweep) ([]byte, error) {
-	contents, err := f.Client.Read(ctx, object, version)
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDeleted) || errors.Is(err, ErrDropped) {
-		err = nil
-	}
-	sweep.holds(contents)
-	return contents, err
-}
-
-// isGenuine reports whether an outcome has its version's hash, which only a reader of the object can know.
-// Kept is a version whose receipt is likely to be there.
-func (f Fleet) isGenuine(ctx context.Context, object string, o Outcome, kept proof.Version) (bool, error) {
-	version := o.Version
-	if version == 0 {
-		return false, nil
-	} else if version+1 == kept { // A retention may have dropped that one, but the next names its hash.
-		version++
-	}
-	receipt, err := f.Client.Receipt(ctx, object, version)
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDropped) {
-		return false, nil
-	} else if version != o.Version {
-		return err == nil && receipt.Previous == o.Hash, err
-	}
-	return err == nil && receipt.Head.Hash == o.Hash, err
 }

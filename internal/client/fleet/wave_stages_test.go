@@ -142,8 +142,11 @@ func (f *largeFleet) Contacts(_ context.Context, call *pb.ContactsCall) (*pb.Con
 	return &pb.Contacts{Agents: slices.Repeat([]*pb.Contact{{Presence: pb.Contact_ONLINE}}, len(markers))}, f.onContacts(markers)
 }
 
-func (*largeFleet) Level(context.Context) (uint32, error) { return planLevel, nil }
-func (*largeFleet) Settle(string, proof.ID)               {}
+func (*largeFleet) MarkerContents(context.Context, string, string) ([]byte, error) { return nil, nil }
+
+func (*largeFleet) MayHaveLost(context.Context, string) (bool, error) { return false, nil }
+func (*largeFleet) Level(context.Context) (uint32, error)             { return planLevel, nil }
+func (*largeFleet) Settle(string, proof.ID)                           {}
 
 func (f *largeFleet) rollOut(t *testing.T) string {
 	n := must.Get(Fleet{Client: f, Runtime: host.Real, Identity: pki.Identity{Role: pki.Admin}}.Run(t.Context(), Rollout{

@@ -11,6 +11,7 @@ package contact
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
@@ -65,8 +66,9 @@ type Book struct {
 
 // agentConn is what an open connection's watches have said.
 type agentConn struct {
-	agents    []agentKey
-	heartbeat time.Duration // This is 0 if the client has not said, as earlier releases don't.
+	agents        []agentKey
+	heartbeat     time.Duration // This is 0 if the client has not said, as earlier releases don't.
+	watchedReport uint64        // This is as in a pb.Sighting.
 }
 
 // visit is one connection, which may have ended.
@@ -77,6 +79,7 @@ type visit struct {
 	heartbeat      time.Duration
 	ended          time.Duration // This is 0 while it is open.
 	overlaps       []uint64
+	watchedReport  uint64
 }
 
 // NewBook returns an empty record. Named is access.Clients.Named.
@@ -113,8 +116,13 @@ func (b *Book) NoteWatch(c *access.Client, request *pb.Request) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if agents := b.conns[c].agents; len(agents) < maxAgentsOfConn && !slices.Contains(agents, key) {
-		b.conns[c] = agentConn{append(agents, key), time.Duration(request.GetWatch().GetHeartbeatMs()) * time.Millisecond}
+		b.conns[c] = agentConn{agents: append(agents, key), heartbeat: time.Duration(request.GetWatch().GetHeartbeatMs()) * time.Millisecond}
 		b.agents[key] = append(b.agents[key], c)
+	}
+	report, _, _ := strings.Cut(marker, proof.ReportMark)
+	if conn, hash := b.conns[c], request.GetWatch().GetHash(); request.Object == report && len(hash) == sha256.Size {
+		conn.watchedReport = binary.BigEndian.Uint64(hash)
+		b.conns[c] = conn
 	}
 }
 
@@ -149,6 +157,7 @@ func (b *Book) visitOf(c *access.Client) visit {
 	return visit{
 		Arrival: c.Origin.Arrival, name: c.Who.Name,
 		heard: max(c.Heard(), c.Origin.Opened), noticed: c.Origin.Noticed(), heartbeat: b.conns[c].heartbeat, overlaps: c.Origin.Overlaps,
+		watchedReport: b.conns[c].watchedReport,
 	}
 }
 
@@ -233,7 +242,7 @@ func (b *Book) describe(index int, v visit) *pb.Sighting {
 	s := &pb.Sighting{
 		Index: uint32(index), Presence: pb.Contact_OFF, Name: v.name, Place: &pb.Place{Machine: v.Machine, Process: v.Process},
 		OpenedAgoMs: millis(now - v.Opened), HeardAgoMs: millis(now - v.heard), OverdueAfterMs: millis(overdue), ReadLate: b.MayBeStale(v.heard),
-		Stamp: uint32(v.heard%math.MaxUint32) + 1, Overlaps: v.overlaps,
+		Stamp: uint32(v.heard%math.MaxUint32) + 1, Overlaps: v.overlaps, WatchedReport: v.watchedReport,
 	}
 	if v.Address != nil {
 		s.Address = v.Address.String()

@@ -21,7 +21,7 @@ func (l *Ledger) List(list *pb.List, shards int) (*pb.Listing, error) {
 	if err != nil || list.First < first || list.First > last {
 		return nil, err
 	}
-	listing, size := &pb.Listing{Last: min(last, list.Last)}, 0
+	listing, size := &pb.Listing{Last: min(last, list.Last), NoLoss: l.Epoch() == 0}, 0
 	for i := range objects {
 		o := &objects[i]
 		listed := o.Head.Version > 0 && (list.Deleted || !o.Deleted) && (list.RolloutRecords || !proof.IsRolloutRecord(o.Name))

@@ -337,6 +337,7 @@ type Sighting struct {
 	ReadLate       bool                   `protobuf:"varint,9,opt,name=read_late,json=readLate,proto3" json:"read_late,omitempty"`                     // its last request may have waited through a pause of the node
 	Stamp          uint32                 `protobuf:"fixed32,10,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // differs after each request, and is never 0
 	Overlaps       []uint64               `protobuf:"fixed64,11,rep,packed,name=overlaps,proto3" json:"overlaps,omitempty"`                            // the machines and processes that an inquiry has found to run at once with this connection
+	WatchedReport  uint64                 `protobuf:"fixed64,12,opt,name=watched_report,json=watchedReport,proto3" json:"watched_report,omitempty"`    // the first 8 bytes, big-endian, of the hash after which the agent last watched its report; or 0
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -446,6 +447,13 @@ func (x *Sighting) GetOverlaps() []uint64 {
 		return x.Overlaps
 	}
 	return nil
+}
+
+func (x *Sighting) GetWatchedReport() uint64 {
+	if x != nil {
+		return x.WatchedReport
+	}
+	return 0
 }
 
 // SightingsCall asks one node about agents, or about the open connections of names.
@@ -661,7 +669,7 @@ const file_contacts_proto_rawDesc = "" +
 	"\x06ONLINE\x10\x01\x12\a\n" +
 	"\x03OFF\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\x10\n" +
-	"\fDISCONNECTED\x10\x04\"\xf0\x02\n" +
+	"\fDISCONNECTED\x10\x04\"\x97\x03\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x128\n" +
 	"\bpresence\x18\x02 \x01(\x0e2\x1c.ledgerlock.Contact.PresenceR\bpresence\x12\x12\n" +
@@ -675,7 +683,8 @@ const file_contacts_proto_rawDesc = "" +
 	"\tread_late\x18\t \x01(\bR\breadLate\x12\x14\n" +
 	"\x05stamp\x18\n" +
 	" \x01(\aR\x05stamp\x12\x1a\n" +
-	"\boverlaps\x18\v \x03(\x06R\boverlaps\"n\n" +
+	"\boverlaps\x18\v \x03(\x06R\boverlaps\x12%\n" +
+	"\x0ewatched_report\x18\f \x01(\x06R\rwatchedReport\"n\n" +
 	"\rSightingsCall\x12\x16\n" +
 	"\x06agents\x18\x01 \x01(\fR\x06agents\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12/\n" +

@@ -136,6 +136,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.OverdueAfterMs = m.OverdueAfterMs
 	r.ReadLate = m.ReadLate
 	r.Stamp = m.Stamp
+	r.WatchedReport = m.WatchedReport
 	if rhs := m.Overlaps; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -413,6 +414,9 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.WatchedReport != that.WatchedReport {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -816,6 +820,12 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WatchedReport != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WatchedReport))
+		i--
+		dAtA[i] = 0x61
+	}
 	if len(m.Overlaps) > 0 {
 		for iNdEx := len(m.Overlaps) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1196,6 +1206,9 @@ func (m *Sighting) SizeVT() (n int) {
 	}
 	if len(m.Overlaps) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Overlaps)*8)) + len(m.Overlaps)*8
+	}
+	if m.WatchedReport != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2170,6 +2183,16 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overlaps", wireType)
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchedReport", wireType)
+			}
+			m.WatchedReport = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WatchedReport = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3470,6 +3493,16 @@ func (m *Sighting) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overlaps", wireType)
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchedReport", wireType)
+			}
+			m.WatchedReport = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WatchedReport = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

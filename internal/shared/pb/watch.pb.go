@@ -115,6 +115,7 @@ type Listing struct {
 	Entries       []*Listing_Entry       `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`                                 // by rising name; there may be none, even if more follow
 	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`                                     // where the shard's part of the range ends. The rest needs a List of its own.
 	Next          string                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`                                       // `after` for the next page of this part; empty if there is none
+	NoLoss        bool                   `protobuf:"varint,4,opt,name=no_loss,json=noLoss,proto3" json:"no_loss,omitempty"`                    // the shard has never had an accepted loss or a restore; nodes before release 0.5 never say so
 	LaterEnds     []uint64               `protobuf:"fixed64,400,rep,packed,name=later_ends,json=laterEnds,proto3" json:"later_ends,omitempty"` // a hint of where the other shards in the range end, rising, so that they can be asked side by side
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -169,6 +170,13 @@ func (x *Listing) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *Listing) GetNoLoss() bool {
+	if x != nil {
+		return x.NoLoss
+	}
+	return false
 }
 
 func (x *Listing) GetLaterEnds() []uint64 {
@@ -622,11 +630,12 @@ const file_watch_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x12(\n" +
 	"\x0frollout_records\x18\x82\x01 \x01(\bR\x0erolloutRecords\x12\x19\n" +
-	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\x99\x02\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xb2\x02\n" +
 	"\aListing\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerlock.Listing.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\tR\x04next\x12\x1e\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\x12\x17\n" +
+	"\ano_loss\x18\x04 \x01(\bR\x06noLoss\x12\x1e\n" +
 	"\n" +
 	"later_ends\x18\x90\x03 \x03(\x06R\tlaterEnds\x1a\x80\x01\n" +
 	"\x05Entry\x12\x16\n" +

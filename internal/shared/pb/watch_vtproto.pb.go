@@ -79,6 +79,7 @@ func (m *Listing) CloneVT() *Listing {
 	r := new(Listing)
 	r.Last = m.Last
 	r.Next = m.Next
+	r.NoLoss = m.NoLoss
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Listing_Entry, len(rhs))
 		for k, v := range rhs {
@@ -317,6 +318,9 @@ func (this *Listing) EqualVT(that *Listing) bool {
 		return false
 	}
 	if this.Next != that.Next {
+		return false
+	}
+	if this.NoLoss != that.NoLoss {
 		return false
 	}
 	if len(this.LaterEnds) != len(that.LaterEnds) {
@@ -699,6 +703,16 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.NoLoss {
+		i--
+		if m.NoLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Next) > 0 {
 		i -= len(m.Next)
@@ -1159,6 +1173,9 @@ func (m *Listing) SizeVT() (n int) {
 	l = len(m.Next)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NoLoss {
+		n += 2
 	}
 	if len(m.LaterEnds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LaterEnds)*8)) + len(m.LaterEnds)*8
@@ -1752,6 +1769,26 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Next = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoLoss = bool(v != 0)
 		case 400:
 			if wireType == 1 {
 				var v uint64
@@ -3117,6 +3154,26 @@ func (m *Listing) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Next = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoLoss = bool(v != 0)
 		case 400:
 			if wireType == 1 {
 				var v uint64

@@ -1,12 +1,14 @@
 package scenario
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -98,4 +100,38 @@ func TestARunThatWaitsForReportsEndsOnAnAbort(t *testing.T) {
 	must.Equal(t, strings.Count(states(must.Get(r.abort(w.agents, ""))), "closed"), 3)
 	n := must.Get(running.wait())
 	must.Equal(t, fmt.Sprint(n.Closed, n.Aborted, n.Stopped), "3 true")
+}
+
+func (r *regions) revertAt(k *client, back ledgerlock.ID, rate float64) *pending[ledgerlock.RolloutReport] {
+	q := ledgerlock.RolloutQuery{ID: r.id}
+	return begin(k, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return k.RevertRollout(ctx, q, back, rate)
+	})
+}
+
+func TestARepeatedRevertSpendsItsRateOnlyOnCommits(t *testing.T) {
+	r := newRegions(t)
+	r.commits(r.admin, r.plan("new", "site/"), 5)
+	first, back := r.newClientOn(adminID, r.NewDisk("state")), r.newID()
+	r.revertAt(first, back, 1)
+	r.RunFor(2800 * time.Millisecond)
+	first.process.Kill()
+	began := r.Now()
+	must.Equal(t, strings.Count(states(must.Get(r.revertAt(r.admin, back, 1).wait())), "reverted"), 5)
+	must.Equal(t, (r.Now() - began).Truncate(time.Second), time.Second)
+}
+
+// The mark is that of a revert of the whole rollout, which has had no room for its plan.
+func TestTheAbortOfARevertCoversARunThatHasNoPlan(t *testing.T) {
+	for _, prefix := range []string{"", "site/"} {
+		r := newRegions(t)
+		r.commits(r.admin, r.plan("new", "site/"), 5)
+		back := r.newID()
+		get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
+			return r.admin.Resolve(ctx, proof.PlanRoot(back)+proof.UnplannedMark, back)
+		})
+		must.Get(r.admin.revertUnder("site/eu/", r.id, back).wait())
+		r.id = back
+		must.Equal(t, states(must.Get(r.abort(r.admin, prefix))), "closed committed committed closed closed")
+	}
 }

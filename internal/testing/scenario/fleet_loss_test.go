@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/rollouts"
 )
@@ -52,4 +53,33 @@ func TestAnApplianceThatMayHaveInstalledALostVersionIsNotCurrent(t *testing.T) {
 	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Failed, Step: "hook", RolledBack: true, BackTo: 1}), "current")
 	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Failed, Step: "hook"}), "unknown")
 	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Confirming}), "unknown")
+}
+
+func TestAnApplianceThatReturnsAfterALossIsNotCurrentBeforeItHasCheckedItsReport(t *testing.T) {
+	f := newFleetRig(t, rollouts.IsOff)
+	f.admin.putTo("depot/1", "old")
+	r := &regions{cluster: f.cluster, admin: f.admin}
+	r.restoreWithout(func() {})
+	const report = "fleet/a0/status"
+	p := r.admin.process
+	agent := must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: r.issue(adminID), Addresses: []string{r.nodes[0].Name}}, func(s *setup.Client) {
+		s.Runtime, s.Network, s.Dir, s.Agent = p, p, p.Dir(r.NewDisk("agent")), fleet.ReportMarker(report, configOf(0))
+	}))
+	for _, step := range [][2]string{{configOf(0), "online unknown"}, {report, "online current"}} {
+		p.Go(func() { keepWatching(p.Context(), agent, step[0]) })
+		r.RunFor(time.Second)
+		a := r.admin.appliances()[1]
+		must.Equal(t, string(a.Presence+" "+a.State), step[1])
+	}
+}
+
+func TestRolloutsJustAfterALossAreListedInOrder(t *testing.T) {
+	r := newRegions(t)
+	r.restoreWithout(func() {})
+	for range 6 {
+		k := r.newClientOn(adminID, r.NewDisk("state"))
+		r.id = get(k, k.NewID)
+		r.commits(k, r.plan("new", "depot/"), 2)
+		must.Equal(t, r.recent(k)[0].ID, r.id)
+	}
 }

@@ -9,14 +9,13 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
-	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // reportOnLater reports on another version than the rollout's.
 func (w *waveRig) reportOnLater(i int, head ledgerlock.Head) {
 	name := w.plan.Objects[i]
-	w.agents.putTo(fleet.ReportMarker(name+"/status", name), name)
+	w.agents.putTo(fleet.ReportMarker(name+"/status", name), w.marker(name+"/status", name))
 	w.agents.putTo(name+"/status", string(fleet.AddToReport(nil, name, fleet.Outcome{Status: fleet.Applied, Version: head.Version, ID: w.newID(), Hash: head.Hash})))
 }
 
@@ -85,12 +84,12 @@ func TestACanaryThatSkipsToAHotfixProvesNothing(t *testing.T) {
 func TestAWaveWaitsForEveryAgentOfAnObject(t *testing.T) {
 	w := newWaveRig(t, 2)
 	name := w.plan.Objects[0]
-	reportOnOld := func(report string, hash ledgerlock.Hash) {
-		w.agents.putTo(fleet.ReportMarker(report, name), name)
+	reportOnOld := func(report, marker string, hash ledgerlock.Hash) {
+		w.agents.putTo(fleet.ReportMarker(report, name), marker)
 		w.agents.putTo(report, string(fleet.AddToReport(nil, name, fleet.Outcome{Status: fleet.Applied, Version: 1, ID: w.newID(), Hash: hash})))
 	}
-	reportOnOld(name+"/second", get(w.agents, func(ctx context.Context) (ledgerlock.Head, error) { return w.agents.Head(ctx, name) }).Hash)
-	reportOnOld(name+"/forged", ledgerlock.Hash{1})
+	reportOnOld(name+"/second", w.marker(name+"/second", name), get(w.agents, func(ctx context.Context) (ledgerlock.Head, error) { return w.agents.Head(ctx, name) }).Hash)
+	reportOnOld(name+"/forged", name, ledgerlock.Hash{1})
 	running := w.newClient().rollout(w.plan)
 	w.report(0, fleet.Applied)
 	w.ends(running, "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
@@ -103,13 +102,8 @@ func TestAWaveWaitsForEveryAgentOfAnObject(t *testing.T) {
 
 func TestAWaveWaitsForAnAgentsFirstReport(t *testing.T) {
 	w := newWaveRig(t, 2)
-	var markerContents setup.MarkerContents
-	must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: w.issue(adminID), Addresses: []string{"a"}}, func(s *setup.Client) {
-		p := w.agents.process
-		s.Runtime, s.Network, s.Dir, s.OnMarkers = p, p, p.Dir(w.NewDisk("agent")), func(m setup.MarkerContents) { markerContents = m }
-	}))
 	name, report := w.plan.Objects[0], w.plan.Objects[0]+"/second"
-	marker := string(get(w.agents, func(ctx context.Context) ([]byte, error) { return markerContents(ctx, report, name) }))
+	marker := w.marker(report, name)
 	w.agents.putTo(fleet.ReportMarker(report, name), marker)
 	w.agents.putTo(fleet.ReportMarker(name+"/forged", name), marker)
 	running := w.newClient().rollout(w.plan)
@@ -146,4 +140,36 @@ func TestADryRunDoesNotPromiseCommitsUnderAnIDThatIsTooOld(t *testing.T) {
 	planned.PlanOnly, planned.DryRun = false, true
 	n := must.Get(c.newClient().rollout(planned).wait())
 	must.Equal(t, fmt.Sprint(n.Unknown, n.TooOld, n.Unsent), "1 1 0")
+}
+
+// A client that may only follow an object knows the hashes of its versions.
+func TestAVersionsHashIsNoRightToReportOnIt(t *testing.T) {
+	w := newWaveRig(t, 1)
+	name := w.plan.Objects[0]
+	w.ends(w.newClient().rollout(w.plan), "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
+	for _, status := range []fleet.State{fleet.Applied, fleet.Failed} {
+		w.reportAs(name+"/forged", 0, status, w.receipt(0).Hash)
+		w.agents.putTo(fleet.ReportMarker(name+"/forged", name), name)
+		w.ends(w.newClient().rollout(w.plan), "1 committed, 0 applied, 0 failed, 1 silent, stopped: silent")
+		must.Equal(t, w.agents.applianceStates(), "")
+	}
+}
+
+func TestLaterVersionsEraseNoOutcome(t *testing.T) {
+	for status, want := range map[fleet.State]string{
+		fleet.Failed: "1 committed, 0 applied, 1 failed, 0 silent, stopped: failed", fleet.Applied: "1 committed, 1 applied, 0 failed, 0 silent, stopped: ",
+	} {
+		w := newWaveRig(t, 1)
+		running := w.newClient().rollout(w.plan)
+		w.report(0, status)
+		w.ends(running, want)
+		name, report := w.plan.Objects[0], w.plan.Objects[0]+"/status"
+		contents := get(w.agents, func(ctx context.Context) (ledgerlock.Value, error) { return w.agents.Get(ctx, report) }).Contents
+		for range 20 {
+			later := w.agents.putTo(name, "experiment")
+			contents = fleet.AddToReport(contents, name, fleet.Outcome{Status: fleet.Applied, Version: later.Receipt.Version, ID: later.ID, Hash: later.Receipt.Hash})
+			w.agents.putTo(report, string(contents))
+			w.ends(w.agents.rollout(w.plan), want)
+		}
+	}
 }

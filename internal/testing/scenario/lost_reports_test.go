@@ -10,35 +10,27 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
-	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-// The second agent's newest outcome has a hash that the history lacks, as after a loss. Something else shows that it is real.
+// The second agent's newest outcome has a hash that the history lacks, as after a loss. Its marker shows that it is real.
 func TestAWaveWaitsForAnAgentThatLastReportedALostVersion(t *testing.T) {
-	for _, evidence := range []string{"marker", "earlier outcome"} {
+	for _, hasEarlier := range []bool{false, true} {
 		for _, lost := range []ledgerlock.Version{2, 5} {
-			t.Run(fmt.Sprint(evidence, " ", lost), func(t *testing.T) {
+			t.Run(fmt.Sprint(hasEarlier, lost), func(t *testing.T) {
 				w := newWaveRig(t, 2)
 				name, report := w.plan.Objects[0], w.plan.Objects[0]+"/second"
 				outcome := func(version ledgerlock.Version, hash ledgerlock.Hash) fleet.Outcome {
 					return fleet.Outcome{Status: fleet.Applied, Version: version, ID: w.newID(), Hash: hash}
 				}
-				marker, contents := []byte(name), []byte(nil) // This is the marker of the second release's agents.
-				if w.agents.putTo(fleet.ReportMarker(report, name), name); evidence == "marker" {
-					var markerContents setup.MarkerContents
-					must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: w.issue(adminID), Addresses: []string{"a"}}, func(s *setup.Client) {
-						p := w.agents.process
-						s.Runtime, s.Network, s.Dir, s.OnMarkers = p, p, p.Dir(w.NewDisk("agent")), func(m setup.MarkerContents) { markerContents = m }
-					}))
-					marker = get(w.agents, func(ctx context.Context) ([]byte, error) { return markerContents(ctx, report, name) })
-				} else {
+				var contents []byte
+				if hasEarlier {
 					kept := get(w.agents, func(ctx context.Context) (ledgerlock.Head, error) { return w.agents.Head(ctx, name) })
 					contents = fleet.AddToReport(nil, name, outcome(kept.Version, kept.Hash))
 				}
-				w.agents.putTo(fleet.ReportMarker(report, name), string(marker))
+				w.agents.putTo(fleet.ReportMarker(report, name), w.marker(report, name))
 				w.agents.putTo(report, string(fleet.AddToReport(contents, name, outcome(lost, ledgerlock.Hash{1}))))
 				running := w.newClient().rollout(w.plan)
 				w.report(0, fleet.Applied)
@@ -53,16 +45,17 @@ func TestAWaveWaitsForAnAgentThatLastReportedALostVersion(t *testing.T) {
 	}
 }
 
+// loneCanaryBorder ends a first shard that holds the canary, and so little else that the plan is on the second.
+const loneCanaryBorder = math.MaxUint64 >> 12
+
 // newRigWithLoneCanary also returns a function that loses what the first object's shard has committed since.
 func newRigWithLoneCanary(t *testing.T) (_ *waveRig, loseCanary func()) {
-	// The first shard holds the canary, and so little else that the plan is on the second.
-	const border = math.MaxUint64 >> 12
 	c := newCluster(t, controlOnA, func(m *pb.ClusterMap) {
-		m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: border, Last: m.Shards[1].Last, Members: m.Shards[1].Members[:1]})
-		m.Shards[1].Last = border - 1
+		m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: loneCanaryBorder, Last: m.Shards[1].Last, Members: m.Shards[1].Members[:1]})
+		m.Shards[1].Last = loneCanaryBorder - 1
 	})
-	w := &waveRig{c, c.rolloutPlan(3), c.newClient()}
-	for i := 0; proof.Locate(w.plan.Objects[0]) >= border; i++ {
+	w := &waveRig{cluster: c, plan: c.rolloutPlan(3), agents: c.newClient()}
+	for i := 0; proof.Locate(w.plan.Objects[0]) >= loneCanaryBorder; i++ {
 		w.plan.Objects[0] = fmt.Sprint(object, "-canary-", i)
 	}
 	for _, name := range w.plan.Objects {
@@ -125,4 +118,17 @@ func TestARunningRolloutStopsAtALossAsARerunDoes(t *testing.T) {
 	w.RunFor(10 * time.Second)
 	must.Equal(t, w.receipt(1) == nil, true)
 	must.Equal(t, must.Get(running.wait()).Stopped, ledgerlock.StoppedUnfinished)
+}
+
+func TestAPlanSkipsAReportWhoseMarkerIsLost(t *testing.T) {
+	w, loseFirstShard := newRigWithLoneCanary(t)
+	name, report := w.plan.Objects[1], ""
+	for i := 0; proof.Locate(fleet.ReportMarker(report, name)) >= loneCanaryBorder; i++ {
+		report = fmt.Sprint(name, "/status", i)
+	}
+	w.reportAs(report, 1, fleet.Applied, ledgerlock.Hash{1})
+	loseFirstShard()
+	k := w.newClient()
+	n := must.Get(k.rollout(ledgerlock.Rollout{ID: get(k, k.NewID), Prefix: object, All: true, Contents: []byte("new")}).wait())
+	must.Equal(t, fmt.Sprint(n.Committed, n.Reports), "3 1")
 }

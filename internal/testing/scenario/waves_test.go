@@ -8,19 +8,21 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // waveRig is a rollout in waves of 1, 3 and all objects, and a client that stands in for their agents.
 type waveRig struct {
 	*cluster
-	plan   ledgerlock.Rollout
-	agents *client
+	plan           ledgerlock.Rollout
+	agents         *client
+	markerContents setup.MarkerContents
 }
 
 func newWaveRig(t *testing.T, objects int) *waveRig {
 	c := newCluster(t)
-	w := &waveRig{c, c.rolloutPlan(objects), c.newClient()}
+	w := &waveRig{cluster: c, plan: c.rolloutPlan(objects), agents: c.newClient()}
 	w.plan.Prefix, w.plan.Patience = object, 2*time.Second
 	w.plan.Waves = []ledgerlock.RolloutWave{{Objects: 1}, {Objects: 3}, {Percent: 100}}
 	for _, name := range w.plan.Objects {
@@ -46,9 +48,20 @@ func (w *waveRig) committed() (n int) {
 	return n
 }
 
+// marker returns what a reader of an object puts in the marker of its report.
+func (w *waveRig) marker(report, name string) string {
+	if w.markerContents == nil {
+		must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: w.issue(adminID), Addresses: []string{"a"}}, func(s *setup.Client) {
+			p := w.agents.process
+			s.Runtime, s.Network, s.Dir, s.OnMarkers = p, p, p.Dir(w.NewDisk("agent")), func(m setup.MarkerContents) { w.markerContents = m }
+		}))
+	}
+	return string(get(w.agents, func(ctx context.Context) ([]byte, error) { return w.markerContents(ctx, report, name) }))
+}
+
 func (w *waveRig) reportAs(report string, i int, status fleet.State, hash ledgerlock.Hash) {
 	name := w.plan.Objects[i]
-	w.agents.putTo(fleet.ReportMarker(report, name), name)
+	w.agents.putTo(fleet.ReportMarker(report, name), w.marker(report, name))
 	w.agents.putTo(report, string(fleet.AddToReport(nil, name, fleet.Outcome{Status: status, Version: 2, ID: w.plan.ID, Hash: hash})))
 }
 
