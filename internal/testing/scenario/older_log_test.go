@@ -76,8 +76,10 @@ func TestAReplicaRejoinsOnlyWithTheContentsThatARestoreHasTaken(t *testing.T) {
 
 // Node b has the last copies only as entries of its log, and can't apply them without a leader.
 func TestContentsThatARestoreHasTakenComeFromAPeersEntries(t *testing.T) {
-	c, _ := versionsInLogs(t, 12)
-	each(c.nodes[1:], (*server).kill)
+	c, _ := versionsInLogs(t, 11)
+	c.c.kill()
+	c.ends(c.newClient().put(strings.Repeat("x", 30<<10)), "v12")
+	c.b.kill()
 	c.RunFor(30 * time.Second)
 	c.a.restore(data{c.empty().disk, c.a.store})
 	c.b.start()
