@@ -231,14 +231,15 @@ func anchorStatus(m *pb.ClusterStatus, info *pb.AnchorInfo) AnchorStatus {
 	review := m.ReviewAnchor(m.Map, info.Name)
 	return AnchorStatus{
 		Name: info.Name, Address: info.Address, Zone: info.Zone, Silent: review.Reported && !review.Answers,
-		Problem: anchorProblem(review), Slow: anchorSlowness(m, info.Name),
+		Problem: anchorProblem(review, m.AnchorRisk(m.Map, info.Name)), Slow: anchorSlowness(m, info.Name),
 	}
 }
 
-func anchorProblem(review pb.AnchorReview) string {
+func anchorProblem(review pb.AnchorReview, risk string) string {
 	var problem string
 	switch {
 	case review.OK():
+		problem = risk
 	case !review.Reported:
 		problem = "no node that uses it answers"
 	default:

@@ -231,12 +231,15 @@ func TestSixAnchorsSurviveASiteAndThenARestart(t *testing.T) {
 	c.admin().put("object", "v3")
 }
 
-func TestSixAnchorsWithAutoResumeSurviveASiteAndThenAReboot(t *testing.T) {
+// The three that remain can't tell this from a partition, with a copy of anchor-1 on their side.
+func TestHalfOfSixAnchorsFillNoneEvenWithAutoResume(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Production: true, AutoResume: true, Anchors: 6})
 	c.each([]string{"anchor-5", "anchor-6", "node-3"}, c.PowerOff)
-	c.admin().put("object", "v1")
+	v := c.admin().put("object", "v1")
 	c.reboot("anchor-1", "node-1")
+	c.answersNothing("object", v.ID)
+	c.admin().resume("--without", "anchor-5,anchor-6")
 	c.admin().put("object", "v2")
 }
 

@@ -35,7 +35,7 @@ Let A' fill from B, C and D while A runs on, out of their reach. A write goes to
 A reboot can't do that, since it kills A. So at first we allowed half only on a disk that showed no sign of a copy, and excluded block-level copies that run beside their originals. Independent testing then [lost a commit](bugs/six-anchors-split-brain.md) with just those.
 
 No rule can tell the two cases apart: each half sees exactly what it would after the loss of a site and a reboot. Leases don't help, since the three that remain in the honest case have no majority either. Knowing the sites leaves the case in which one site is split.
-So a fill needs a majority of the set, and six are little better than five. Half is enough only with `auto_resume`, which is the admin's word that the disk is never snapshotted. Nine survive a site and a reboot with no word.
+So a fill needs a majority of the set, and six are little better than five. Release 0.4 still allowed half with `auto_resume`, [which has gone too](bugs/six-anchors-split-brain.md). Nine survive a site and a reboot with no word.
 
 **An attested life must not vouch under a rank that nobody knows.** We had assumed that the order of ranks could not matter, since a lower one is refused. That holds for a warm life, whose fill has stored its rank.
 But B was attested with rank 2, and one peer copied it. B then rebooted on an old disk, took rank 1, and filled from two lives that had never heard of rank 2. The first peer still counted its old answer, and became warm without a promise.
@@ -62,7 +62,7 @@ One trace was the model's own fault: its admin left an outranked anchor out of t
 | 6 | 1 | A replacement, 1 reboot | 31.4 M |
 | 9 | 1 | 1 reboot | 0.04 M |
 
-All of these hold. The even sets have `auto_resume`, which allows more runs. A life may pick any rank, and states that differ only in the order of untouched places count once.
+All of these hold. The even sets were searched with the rule of halves, which allows more runs. A life may pick any rank, and states that differ only in the order of untouched places count once.
 With the default rule, four anchors also hold with two twins, and with a twin and a reboot. Six with two twins did not finish in five minutes.
 Each process makes one promise. The search has no word for five or more anchors, and no confirmations, memory on tmpfs, retirement or level 1. The simulator has all but retirement.
 
@@ -80,6 +80,8 @@ Each process makes one promise. The search has no word for five or more anchors,
 - **The first word is void once a peer shows that the cluster has run,** since a snapshot of a new folder still has it.
 
 ## From level 1 to level 2
+
+This was release 0.4's way. Later releases [never serve under the rule of level 1](bugs/upgraded-cluster-falls-back-to-level-1.md).
 
 Marking each anchor in turn would leave a mixed set after an interruption, and in that the unmarked ones would have to go cold. So the change has two steps.
 

@@ -55,6 +55,8 @@ We first recorded the token, and offered it to anchors that could not reach each
 On real machines, every disk of a cluster with several sets was once wiped while one anchor ran on with its promises, and the word was accepted. One node later adopted a log of the new history whose index and term matched its old promise.
 We found two ways to that, and don't know which it was. A first start passed over one silent anchor of five. And an anchor with a past only turned the first start into an ordinary word, which nothing refused for the sets that had none.
 Now every anchor must answer for a first start, and a committed entry refuses the word if the anchors show that most of its shard's founders never ran.
+A third way was found later, and fits as well: [folders as `init` wrote them passed as intact](bugs/reinstalled-anchors-pass-as-intact.md), so one anchor with a past made them eligible for an ordinary word. The run's logs are gone, so we still can't say which it was.
+`resume.TestNoWordStartsANewHistoryBesideAnAnchorWithAPast` therefore tries every mix of such anchors. Matching a log by index and term is right within one history, as in Raft, so the defence is that no second one starts.
 
 A development cluster's one-use word is not tied to its files, since such folders are copied before their first start. So a copy from before that start can start once more, after a reboot.
 

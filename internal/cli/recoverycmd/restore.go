@@ -169,7 +169,7 @@ func describeEnding(r *deploy.Restore) string {
 		text += " Only your word can end " + unknown + ", whose addresses are not known here."
 	}
 	if len(r.Unreached()) > 0 || r.Unknown() != "" {
-		text += " Never start those machines again: with auto_resume they would serve unasked."
+		text += " Never start those machines again: with auto_resume they would serve unasked, unless the new cluster can reach them."
 	}
 	if r.Waits() {
 		text += fmt.Sprintf(" It will wait for %s, until their memory has expired.", deploy.MemoryWait)

@@ -125,7 +125,6 @@ func (c newCluster) installAnchors(dir string, anchors []topology.Machine) error
 }
 
 // ReplaceAnchor writes in dir the folder of an empty anchor in place of an old one, and tells the nodes its address.
-// The new folder keeps the old one's auto_resume, if that is in dir.
 func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Machine, autoResume bool) error {
 	status, err := r.pool.ClusterStatus(ctx) // If too few anchors work, the control group can't answer.
 	if err != nil {
@@ -178,10 +177,8 @@ func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *topology.Machine,
 	}
 	old := t.Anchors[i]
 	a.Address, a.AnchorSet = cmp.Or(a.Address, old.Address), old.AnchorSet
-	if f, err := folder.Read(filepath.Join(dir, a.Name)); err == nil {
-		if c.autoResume = c.autoResume || f.AutoResume; a.Address == old.Address {
-			a.Listen = cmp.Or(a.Listen, f.Listen)
-		}
+	if f, err := folder.Read(filepath.Join(dir, a.Name)); err == nil && a.Address == old.Address {
+		a.Listen = cmp.Or(a.Listen, f.Listen)
 	}
 	t.Anchors[i] = *a
 	if err := t.CheckMachines(); err != nil {

@@ -313,6 +313,7 @@ func (r *Restore) Write(ctx context.Context, t *topology.Topology) error {
 			if err := r.endOld(ctx); err != nil {
 				return c, err
 			}
+			c.clusterMap.AddOldAnchors(r.unreached())
 			c.succeed = func(successor *lineage.Cluster) (*lineage.Lineage, error) { return r.recordSuccessor(ctx, successor) }
 		}
 		if err := r.writeAccess(ctx, c.clusterMap, scratch, adminPath); err != nil {

@@ -55,9 +55,5 @@ func (t *Topology) ZoneLosses() []pb.ZoneLoss {
 	if !slices.ContainsFunc(slices.Concat(t.Nodes, t.Anchors), func(m Machine) bool { return m.Zone != "" }) {
 		return nil
 	}
-	autoResume := map[string]bool{}
-	for _, a := range t.Anchors {
-		autoResume[a.Name] = t.AutoResume
-	}
-	return t.ClusterMap().ZoneLosses(nil, autoResume)
+	return t.ClusterMap().ZoneLosses(nil)
 }

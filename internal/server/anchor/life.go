@@ -99,7 +99,7 @@ func (s *server) resume(remembered *pb.AnchorState) bool {
 	remembered.Sequence, remembered.Witnessed = s.state.Sequence, s.state.Witnessed
 	remembered.Retirement = cmp.Or(remembered.Retirement, s.state.Retirement)
 	s.state, s.disk.state, s.evidence, s.unsaved = remembered, remembered, remembered.Life.Disk, true
-	s.life = quorum.Life{Standing: standing, Size: len(remembered.Set.Anchors), Place: place, Alone: s.alone()}
+	s.life = quorum.Life{Standing: standing, Size: len(remembered.Set.Anchors), Place: place}
 	return true
 }
 
@@ -109,14 +109,11 @@ func (s *server) beginLife() {
 	if s.life.State == 0 {
 		known = standingOf(s.state.Life).Ranks
 	}
-	s.life = quorum.Begin(len(s.state.Set.Anchors), place, nextRank(known[place], s.Runtime.Now()), known, s.alone())
+	s.life = quorum.Begin(len(s.state.Set.Anchors), place, nextRank(known[place], s.Runtime.Now()), known)
 	if s.state.FirstWord && s.evidence == pb.DiskEvidence_DISK_UNUSED {
 		s.life.Attest(uint8(s.state.Set.Budget))
 	}
 }
-
-// alone reports whether a new life has its predecessor's very disk. That takes the admin's word that the disk is never snapshotted.
-func (s *server) alone() bool { return s.AutoResume && s.evidence == pb.DiskEvidence_DISK_OWN }
 
 // nextRank has a number in its upper half, and random bits that break ties. Taking the number from the clock
 // makes it likely that a life on an old disk outranks its predecessors at the first try. Nothing else depends on the clock.
@@ -133,6 +130,7 @@ func (s *server) storeLife() {
 		return
 	case quorum.Warm:
 		s.evidence, s.state.FirstWord = pb.DiskEvidence_DISK_OWN, false
+		s.state.Objection = ""
 	case quorum.Outranked:
 		s.evidence = cmp.Or(s.evidence, pb.DiskEvidence_DISK_OUTRANKED)
 	case quorum.Cold, quorum.Attested:
@@ -160,7 +158,7 @@ func (s *server) storeLife() {
 func (s *server) describeLife() *pb.AnchorLife {
 	life := &pb.AnchorLife{
 		Rank: uint64(s.life.Rank), State: pb.AnchorLifeState(s.life.State), Budget: uint32(s.life.Budget), Moves: s.moves, Disk: s.evidence,
-		AutoResume: s.AutoResume,
+		AutoResume: s.AutoResume, Unreached: s.unreached, MemoryFailed: s.memoryFailed,
 	}
 	for _, rank := range s.life.Ranks[:s.life.Size] {
 		life.Ranks = append(life.Ranks, uint64(rank))

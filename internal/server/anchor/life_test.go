@@ -52,7 +52,7 @@ func TestAFillNeedsEnoughWarmPeers(t *testing.T) {
 		{size: 3, peers: 1, autoResume: true}, {size: 3, peers: 2, empty: true, fills: true},
 		{size: 5, peers: 2, autoResume: true}, {size: 5, peers: 3, empty: true, fills: true},
 		{size: 6, peers: 3}, {size: 6, peers: 4, empty: true, fills: true},
-		{size: 6, peers: 2, autoResume: true}, {size: 6, peers: 3, autoResume: true, empty: true}, {size: 6, peers: 3, autoResume: true, fills: true},
+		{size: 6, peers: 2, autoResume: true}, {size: 6, peers: 3, autoResume: true, empty: true}, {size: 6, peers: 3, autoResume: true},
 		{size: 9, peers: 4}, {size: 9, peers: 5, empty: true, fills: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {

@@ -2,7 +2,6 @@ package anchor
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,6 +20,8 @@ type Memory struct {
 	Dir host.Dir
 	// Location names Dir to later processes, which may be given another. It is empty if they can't be.
 	Location string
+	// Remake, if it is not nil, makes Dir again after something has deleted it, as systemd-logind does at a logout.
+	Remake func() error
 	// Uptime is the time since the machine booted.
 	Uptime func() time.Duration
 	// Expiry ends a life that has had no process for so long, unless it is 0. A cluster that has been stopped then stays so.
@@ -44,6 +45,7 @@ type memory struct {
 	*Memory
 	log         *slog.Logger
 	life, alive host.File // The first is nil after a failed write.
+	failure     error     // This stops the anchor: the copy can be neither written nor removed.
 }
 
 // openMemory also returns the state that an earlier process has left, or nil. An anchor goes without a memory that it can't use.
@@ -53,23 +55,29 @@ func openMemory(c *Memory, log *slog.Logger) (*memory, *pb.AnchorState, error) {
 	}
 	m := &memory{Memory: c, log: log}
 	remembered := m.read()
-	var err error
+	openLife := c.Dir.Create
 	if remembered != nil {
-		m.life, err = c.Dir.Open(lifeFile)
-	} else {
-		m.life, err = c.Dir.Create(lifeFile)
+		openLife = c.Dir.Open
 	}
-	if err == nil {
-		m.alive, err = c.Dir.Create(aliveFile)
-	}
-	if err == nil {
-		err = m.stamp()
-	}
-	if err != nil {
+	if err := m.open(openLife); err != nil {
 		defer m.close()
 		return nil, remembered, m.giveUp(err)
 	}
 	return m, remembered, nil
+}
+
+func (m *memory) open(openLife func(string) (host.File, error)) error {
+	life, err := openLife(lifeFile)
+	if err != nil {
+		return err
+	}
+	m.life = life
+	alive, err := m.Dir.Create(aliveFile)
+	if err != nil {
+		return err
+	}
+	m.alive = alive
+	return m.stamp()
 }
 
 func (m *memory) read() *pb.AnchorState {
@@ -90,8 +98,10 @@ func (m *memory) works() bool { return m != nil && m.life != nil }
 
 // store comes before the write to the disk, and so before any answer.
 func (m *memory) store(state *pb.AnchorState) error {
-	if !m.works() {
+	if m == nil {
 		return nil
+	} else if !m.works() {
+		return m.failure
 	}
 	if _, err := m.life.WriteAt(encodeState(state), 0); err != nil {
 		return m.giveUp(err)
@@ -120,12 +130,37 @@ func (m *memory) stamp() error {
 	return err
 }
 
-// keepAlive notes that a process runs, until ctx ends.
-func (m *memory) keepAlive(ctx context.Context, rt host.Runtime) {
-	for m != nil && m.Expiry != 0 && ctx.Err() == nil {
-		host.Sleep(ctx, rt, m.Expiry/60)
+// keepMemory notes that a process runs, and writes the files again if they are deleted, until the anchor stops.
+// Only this goroutine uses the alive file meanwhile.
+func (s *server) keepMemory() {
+	for m := s.memory; m != nil && (m.Expiry != 0 || m.Remake != nil) && s.ctx.Err() == nil; {
+		host.Sleep(s.ctx, s.Runtime, MemoryExpiry/60)
+		if m.Remake != nil && m.deleted() && !s.do(func() { s.unsaved = m.remake() || s.unsaved }) {
+			return
+		}
 		_ = m.stamp() // A failure can only end the life early.
 	}
+}
+
+func (m *memory) deleted() bool {
+	names, err := m.Dir.List()
+	return errors.Is(err, fs.ErrNotExist) || err == nil && (!slices.Contains(names, lifeFile) || !slices.Contains(names, aliveFile))
+}
+
+// remake makes the files anew, and reports whether the state must be stored in them. A memory that has failed stays so.
+func (m *memory) remake() bool {
+	if !m.works() {
+		return false
+	}
+	m.close()
+	err := m.Remake()
+	if err == nil {
+		err = m.open(m.Dir.Create)
+	}
+	if err != nil {
+		m.failure = m.giveUp(err)
+	}
+	return true
 }
 
 func (m *memory) close() {

@@ -47,3 +47,45 @@ func TestTheWordWaitsUntilASkippedMemoryHasEnded(t *testing.T) {
 	s.memoryDenied = false
 	must.Do(r.attest(s, word))
 }
+
+func TestAMemoryThatIsDeletedIsWrittenAgain(t *testing.T) {
+	r := newWarmRig(t, 3)
+	for i, s := range r.anchors {
+		s.remakeMemory = func() error { return nil }
+		r.restart(s, s.disk)
+		for _, name := range [][]string{{"life"}, {"alive"}, {"life", "alive"}}[i] {
+			s.Memory().Delete(name)
+		}
+	}
+	r.RunFor(patience)
+	for _, s := range r.anchors {
+		s.process.Kill()
+	}
+	for _, s := range r.anchors {
+		r.restart(s, s.disk)
+		must.Equal(t, s.state(), warm)
+	}
+	r.life(1, 2)
+}
+
+func TestANodeHearsWhatWouldKeepAnAnchorFromReturning(t *testing.T) {
+	r := newWarmRig(t, 3)
+	n := r.start().joinsWith(1)
+	risks := func() (all [3]string) {
+		r.RunFor(4 * patience)
+		node := &pb.NodeStatus{Id: 1}
+		n.set.Describe(node)
+		for i, s := range r.anchors {
+			all[i] = (&pb.ClusterStatus{Nodes: []*pb.NodeStatus{node}}).AnchorRisk(r.cluster, s.name)
+		}
+		return all
+	}
+	heal := r.isolate(r.anchors[0], r.anchors[1])
+	r.anchors[2].Memory().Full = true
+	must.Equal(t, n.stores(1<<60), true) // This record is longer.
+	const forgets = "it can't use its memory directory, so a restart counts as a reboot: see its log"
+	must.Equal(t, risks(), [3]string{"it can't reach anchor-1, which it needs after a reboot", "it can't reach anchor-0, which it needs after a reboot", forgets})
+	heal()
+	r.switchOff(r.anchors[2]) // One that is down has a problem of its own.
+	must.Equal(t, risks(), [3]string{})
+}

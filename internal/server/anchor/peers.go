@@ -27,6 +27,7 @@ type peer struct {
 	place   int
 	wake    host.Signal
 	problem string          // This is empty if it has answered the latest greeting.
+	heard   time.Duration   // This is when it last answered, or was first dialed.
 	greeted quorum.Standing // This is from its own latest greeting, less the ranks of others.
 }
 
@@ -34,7 +35,7 @@ func (s *server) startPeers() {
 	s.peers = make([]*peer, s.life.Size)
 	for place := range s.peers {
 		if place != s.life.Place {
-			p := &peer{place: place, wake: s.Runtime.NewSignal(), problem: "not connected yet"}
+			p := &peer{place: place, wake: s.Runtime.NewSignal(), problem: "not connected yet", heard: s.Runtime.Elapsed()}
 			s.peers[place] = p
 			s.goroutines.Go(func() { s.keepGreeting(p) })
 		}
@@ -140,7 +141,7 @@ func (s *server) takeAnswer(p *peer, greeting, answer *pb.AnchorGreeting) error 
 	if err := s.hear(s.state.Set.Anchors[p.place].Name, answer); err != nil {
 		return err
 	}
-	if p.problem = ""; !greeting.WantsNodes || !s.life.Filling() {
+	if p.problem, p.heard = "", s.Runtime.Elapsed(); !greeting.WantsNodes || !s.life.Filling() {
 		return nil
 	}
 	// The word that init leaves is for the first start only, and this directory may be a snapshot from before that.

@@ -46,6 +46,7 @@ type server struct {
 	badReads map[string]int
 	// memoryDenied keeps the anchor from deleting a memory.
 	memoryDenied bool
+	remakeMemory func() error
 }
 
 // newRig has warm anchors with no witnesses, on which the node has yet to start.
@@ -88,7 +89,7 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 		s.err = anchor.Serve(p.Context(), anchor.Config{
 			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
 			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, AutoResume: r.autoResume, Metrics: s.metrics,
-			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Uptime: r.Now, Expiry: anchor.MemoryExpiry},
+			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Remake: s.remakeMemory, Uptime: r.Now, Expiry: anchor.MemoryExpiry},
 			EndMemory: func(location string) error {
 				if s.memoryDenied {
 					return fs.ErrPermission

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,11 +29,13 @@ type Config struct {
 	Timeout  time.Duration     // This limits the wait for a peer's answer. If it is 0, it is defaultTimeout.
 	Dir      host.Dir
 	Memory   *Memory // If this is nil, a life ends with its process.
+	// MemoryRefused says that Memory is nil because its directory can't be used.
+	MemoryRefused bool
 	// EndMemory deletes this anchor's memory at a Memory.Location, if there is one. It fails if a process is using that.
 	EndMemory func(location string) error
 	// Set is from the anchor's folder. One that a release before 0.4 has written lacks it, and the anchor learns it from a node or a peer.
 	Set *pb.AnchorSet
-	// AutoResume is the admin's word that Dir is never snapshotted. Nodes act on it, and in a set of six, three peers can then fill the anchor.
+	// AutoResume is the admin's word that Dir is never snapshotted. Nodes act on it.
 	AutoResume bool
 	Logger     *slog.Logger
 	Metrics    *Metrics // This may be nil.
@@ -66,6 +69,10 @@ type server struct {
 	mode mode
 	// edition rises whenever the life changes, which each node must hear with its next reply.
 	edition int
+
+	// These are what the nodes are told of the anchor's peers and its memory.
+	unreached    []string
+	memoryFailed bool
 
 	lives
 	peers []*peer // These are by place. The anchor's own is nil.
@@ -116,7 +123,7 @@ func Serve(ctx context.Context, c Config) error {
 	}
 	s.witness.renew()
 	s.goroutines.Go(func() { s.witness.keepFresh(ctx) })
-	s.goroutines.Go(func() { s.memory.keepAlive(ctx, c.Runtime) })
+	s.goroutines.Go(s.keepMemory)
 	s.goroutines.Go(s.renewOutranked)
 	c.Runtime.Go(func() { _ = c.Listener.Serve(s.accept) })
 	c.Logger.Info("anchor is serving", "nodes", len(s.state.Nodes))
@@ -138,8 +145,24 @@ func (s *server) settle() error {
 		s.logMode()
 	}
 	s.witness.vouch(now.state == quorum.Warm)
+	s.noteRisks()
 	s.Metrics.publish(s)
 	return nil
+}
+
+// noteRisks has the nodes told of any change in what could keep the anchor from returning after a restart.
+func (s *server) noteRisks() {
+	var unreached []string
+	for _, p := range s.peers {
+		if p != nil && p.problem != "" && s.Runtime.Elapsed()-p.heard > 2*s.Timeout { // A peer's restart takes less.
+			unreached = append(unreached, s.state.Set.Anchors[p.place].Name)
+		}
+	}
+	memoryFailed := s.MemoryRefused || s.Memory != nil && !s.memory.works()
+	if memoryFailed != s.memoryFailed || !slices.Equal(unreached, s.unreached) {
+		s.unreached, s.memoryFailed = unreached, memoryFailed
+		s.edition++
+	}
 }
 
 // save writes the state to memory, and then to the disk. It waits while the disk is full, until the context ends.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
@@ -34,10 +35,19 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 	if err != nil {
 		_ = endMemory(base) // A disk of release 0.4 does not name its memory. If a later one does, a word tries again.
 		log.Warn("this anchor has no memory beyond its process, so each restart counts as a reboot", "reason", err, "variable", folder.MemoryVariable)
+		c.MemoryRefused = runtime.GOOS == "linux" // Elsewhere no admin could mend that.
 		return anchor.Serve(ctx, c)
 	}
-	defer lock.Close()
+	defer func() { _ = lock.Close() }()
 	c.Memory = &anchor.Memory{Dir: memory, Location: base, Uptime: folder.Uptime}
+	c.Memory.Remake = func() error {
+		_ = lock.Close() // The directory that it locks may be gone.
+		_, renewed, err := folder.OpenMemory(base, f.Credentials)
+		if err == nil {
+			lock = renewed
+		}
+		return err
+	}
 	c.EndMemory = func(other string) error {
 		if sameDirectory(base, other) {
 			return nil

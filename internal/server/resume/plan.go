@@ -77,15 +77,10 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 	if len(s.nodes)+len(v.strangersOf(s)) == 0 {
 		return
 	}
-	// A fill needs a majority. Half of an even set is enough for a life on its own disk, with auto_resume.
-	needed := len(s.Anchors) - s.majority() + 1
-	if len(copies)+len(empty) > 0 || slices.ContainsFunc(waiting, func(a *pb.ResumePlan_Anchor) bool { return !a.AutoResume }) {
-		needed = s.majority()
-	}
 	hasPast := !p.FirstStart
-	budget, spare := int(s.Budget), warm+len(waiting)-needed
+	budget, spare := int(s.Budget), warm+len(waiting)-s.majority()
 	switch {
-	case warm >= needed:
+	case warm >= s.majority():
 		return
 	case warm+len(waiting) < s.majority():
 		p.Obstacles = append(p.Obstacles, fmt.Sprintf("a set needs %d of its %d anchors, and has %d. %s", s.majority(), len(s.Anchors), warm+len(waiting), adviseOnSilent(silent)))
@@ -186,6 +181,9 @@ func describeAnchor(name string, r *pb.AnchorReport, failure error) *pb.ResumePl
 		if detail := diskDetails[r.Life.GetDisk()]; detail != "" {
 			details = append(details, detail)
 		}
+	}
+	if r.Objection != "" {
+		details = append(details, "A NODE HAS REPORTED that "+r.Objection)
 	}
 	for _, peer := range r.Peers {
 		if peer.Problem != "" {

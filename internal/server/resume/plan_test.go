@@ -184,6 +184,10 @@ func TestWhatShowsARollback(t *testing.T) {
 		"a later proof":                 {[]func(*survey){ahead}, "shard 1 has gone back: the client"},
 		"a proof of a later shard":      {[]func(*survey){shows(&pb.NodeEvidence_Position{Shard: 2, Index: 1})}, "shard 2 has gone back"},
 		"a proof of a dropped shard":    {[]func(*survey){shows(&pb.NodeEvidence_Position{Shard: 2, Index: 1}), func(v *survey) { v.LastShard = 2 }}, none},
+		"that, and a record of it": {[]func(*survey){shows(&pb.NodeEvidence_Position{Shard: 2, Index: 9}), func(v *survey) {
+			record := v.sets[0].reports[0].Nodes[0].Record
+			v.LastShard, record.Promises = 2, append(record.Promises, &pb.Promise{Shard: 2, LastIndex: 6})
+		}}, none},
 		"a child with its parent's log": {[]func(*survey){splitting}, none},
 		"a proof of a later epoch":      {[]func(*survey){shows(&pb.NodeEvidence_Position{Epoch: 1, Shard: 1, Index: 1})}, "the later epoch 1"},
 		"that, and an old map":          {[]func(*survey){shows(&pb.NodeEvidence_Position{Epoch: 1, Shard: 1, Index: 1}), func(v *survey) { v.Version-- }}, none},
@@ -292,4 +296,25 @@ func TestDisksOfLevel1NeedAnAdminAndCountAsCopiesAfterTheUpgrade(t *testing.T) {
 	v = surveyOf("lll")
 	v.sets[0].reports[0].Nodes, v.sets[0].reports[1].Nodes = nil, nil
 	expect(t, "installed again", v, new(pb.Resume), "a1, a2 is empty")
+}
+
+// Every node is wiped. Of two sets, one anchor has a past, and each other is wiped, installed again or silent.
+func TestNoWordStartsANewHistoryBesideAnAnchorWithAPast(t *testing.T) {
+	mixes := []string{"w", "c", "a"}
+	for range 7 {
+		var longer []string
+		for _, mix := range mixes {
+			longer = append(longer, mix+"e", mix+"u", mix+"-")
+		}
+		mixes = longer
+	}
+	for _, mix := range mixes {
+		for _, mix := range []string{mix, "-" + mix[1:]} { // The one with a past may be silent too.
+			v := surveyOf(mix[:5], mix[5:])
+			v.Version, v.evidence = 0, []*pb.NodeEvidence{{}, {}, {}}
+			if p := must.Get(v.plan(&pb.Resume{Moved: true})); p.Token != "" {
+				t.Fatalf("%s gets the word %s", mix, outcome(p))
+			}
+		}
+	}
 }

@@ -146,9 +146,11 @@ func (v *survey) judgeProof(all anchored, shown *pb.NodeEvidence_Position) strin
 func (v *survey) isBeyond(all anchored, shard uint32, index uint64) bool {
 	last, hosted := all.shards[shard]
 	info := v.Shard(shard)
-	if !hosted { // Either the shard has been dropped, or it was made after all that the anchors know.
-		dropped := info == nil && shard < control.NextShard(v.ClusterMap)
-		return index > 0 && !dropped && len(all.unknown) == 0 && shard >= all.nextShard
+	if info == nil && shard < control.NextShard(v.ClusterMap) { // It has been dropped, though a node that is down may still have it in its record.
+		return false
+	}
+	if !hosted { // It was made after all that the anchors know.
+		return index > 0 && len(all.unknown) == 0 && shard >= all.nextShard
 	}
 	if info == nil && len(all.unknown) > 0 || slices.ContainsFunc(info.GetMembers(), func(m *pb.Member) bool { return all.unknown[v.Node(m.Node).GetName()] }) {
 		return false

@@ -45,6 +45,9 @@ func New(c Config) *Service { return &Service{Config: c} }
 // Run notices when the node waits for the word, until the node stops.
 func (s *Service) Run() {
 	s.Goroutines.Go(s.reportSaved)
+	for _, old := range s.Map().OldAnchors() {
+		s.Goroutines.Go(func() { s.watchOldAnchor(old) })
+	}
 	for waits := uint64(0); s.Sleep(s.Election / 2); {
 		switch cold, waiting := s.Cold(), s.Waits(); {
 		case cold && !waiting:

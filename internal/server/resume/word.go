@@ -1,9 +1,6 @@
 package resume
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
@@ -45,58 +42,4 @@ func (s *Service) giveWord(found *survey, plan *pb.ResumePlan, author string) {
 			}
 		}
 	})
-}
-
-// clientsCallWithin is how many election time-outs the clients and the other machines get, to bring their evidence.
-const clientsCallWithin = 30
-
-// resumeUnattended gives the word for anchors whose folders give it in advance, for as long as one wait lasts.
-// It does only what an admin's plain confirmation would, so any evidence of a rollback still refuses it.
-// The nodes of a set take turns, so that a large cluster is not asked by all of them at once.
-func (s *Service) resumeUnattended(wait uint64) {
-	for told := ""; ; {
-		m := s.currentMap()
-		self := m.Node(s.ID)
-		if self == nil {
-			return
-		}
-		own := newSet(m, m.AnchorSetOf(self.Anchors[0]))
-		for range 1 + slices.Index(own.nodes, self.Name) {
-			if !s.Sleep(clientsCallWithin*s.Election) || s.wait.Load() != wait {
-				return
-			}
-		}
-		if s.inspect(own); !slices.ContainsFunc(own.reports, (*pb.AnchorReport).GetAutoResume) {
-			continue
-		}
-		found := s.survey()
-		plan, err := found.plan(new(pb.Resume))
-		if err != nil || found.hasNewerMap() {
-			continue
-		}
-		if refusal := found.whyNotUnattended(plan); refusal != "" && refusal != told {
-			s.Logger.Error("cannot resume without an admin: see ledgerlock resume", "reason", refusal)
-			told = refusal
-		} else if refusal == "" && plan.Token != "" {
-			s.Logger.Warn("resuming without an admin, since the anchors have auto_resume")
-			s.giveWord(found, plan, "")
-		}
-	}
-}
-
-func (v *survey) whyNotUnattended(plan *pb.ResumePlan) string {
-	if i := slices.IndexFunc(plan.Anchors, func(a *pb.ResumePlan_Anchor) bool { return a.NeedsWord && !a.AutoResume }); i >= 0 {
-		return plan.Anchors[i].Name + " does not have auto_resume"
-	}
-	switch {
-	case plan.FirstStart:
-		return "this looks like the cluster's first start"
-	case plan.Token == "":
-		return strings.Join(slices.Concat(plan.Vetoes, plan.Obstacles), "; ")
-	case v.anyAnchor(isLevel1):
-		return "an anchor's data is from before the upgrade"
-	case len(v.strangers()) > 0:
-		return "this node's map is too old to have " + strings.Join(v.strangers(), ", ")
-	}
-	return v.missingEvidence()
 }

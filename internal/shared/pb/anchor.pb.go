@@ -818,11 +818,13 @@ type AnchorLife struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rank          uint64                 `protobuf:"fixed64,1,opt,name=rank,proto3" json:"rank,omitempty"` // names the life, and orders the lives of one place
 	State         AnchorLifeState        `protobuf:"varint,2,opt,name=state,proto3,enum=ledgerlock.AnchorLifeState" json:"state,omitempty"`
-	Ranks         []uint64               `protobuf:"fixed64,3,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`                       // the highest that it knows for each place
-	Budget        uint32                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                             // if it is attested: so many of the attested lives may have been put back
-	Moves         uint32                 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`                               // the highest count of moves under which the anchor has been addressed
-	Disk          DiskEvidence           `protobuf:"varint,6,opt,name=disk,proto3,enum=ledgerlock.DiskEvidence" json:"disk,omitempty"`    // OWN once the life is warm
-	AutoResume    bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its configuration gives the word in advance
+	Ranks         []uint64               `protobuf:"fixed64,3,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`                             // the highest that it knows for each place
+	Budget        uint32                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                                   // if it is attested: so many of the attested lives may have been put back
+	Moves         uint32                 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`                                     // the highest count of moves under which the anchor has been addressed
+	Disk          DiskEvidence           `protobuf:"varint,6,opt,name=disk,proto3,enum=ledgerlock.DiskEvidence" json:"disk,omitempty"`          // OWN once the life is warm
+	AutoResume    bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"`       // its configuration gives the word in advance
+	Unreached     []string               `protobuf:"bytes,521,rep,name=unreached,proto3" json:"unreached,omitempty"`                            // the peers that have not answered it for some seconds
+	MemoryFailed  bool                   `protobuf:"varint,522,opt,name=memory_failed,json=memoryFailed,proto3" json:"memory_failed,omitempty"` // it can't use its memory directory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +904,20 @@ func (x *AnchorLife) GetDisk() DiskEvidence {
 func (x *AnchorLife) GetAutoResume() bool {
 	if x != nil {
 		return x.AutoResume
+	}
+	return false
+}
+
+func (x *AnchorLife) GetUnreached() []string {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+func (x *AnchorLife) GetMemoryFailed() bool {
+	if x != nil {
+		return x.MemoryFailed
 	}
 	return false
 }
@@ -1067,6 +1083,7 @@ type AnchorCall struct {
 	//
 	//	*AnchorCall_Attest_
 	//	*AnchorCall_Retire
+	//	*AnchorCall_Objection
 	//	*AnchorCall_Start
 	Action        isAnchorCall_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
@@ -1128,6 +1145,15 @@ func (x *AnchorCall) GetRetire() *Retirement {
 	return nil
 }
 
+func (x *AnchorCall) GetObjection() string {
+	if x != nil {
+		if x, ok := x.Action.(*AnchorCall_Objection); ok {
+			return x.Objection
+		}
+	}
+	return ""
+}
+
 func (x *AnchorCall) GetStart() *AnchorSet {
 	if x != nil {
 		if x, ok := x.Action.(*AnchorCall_Start); ok {
@@ -1149,6 +1175,10 @@ type AnchorCall_Retire struct {
 	Retire *Retirement `protobuf:"bytes,2,opt,name=retire,proto3,oneof"`
 }
 
+type AnchorCall_Objection struct {
+	Objection string `protobuf:"bytes,5,opt,name=objection,proto3,oneof"` // why no word may be given in advance
+}
+
 type AnchorCall_Start struct {
 	Start *AnchorSet `protobuf:"bytes,4,opt,name=start,proto3,oneof"` // tells the anchor its set
 }
@@ -1156,6 +1186,8 @@ type AnchorCall_Start struct {
 func (*AnchorCall_Attest_) isAnchorCall_Action() {}
 
 func (*AnchorCall_Retire) isAnchorCall_Action() {}
+
+func (*AnchorCall_Objection) isAnchorCall_Action() {}
 
 func (*AnchorCall_Start) isAnchorCall_Action() {}
 
@@ -1171,8 +1203,9 @@ type AnchorReport struct {
 	Nodes         []*AnchorState_Node    `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Peers         []*AnchorReport_Peer   `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
 	Remembers     bool                   `protobuf:"varint,9,opt,name=remembers,proto3" json:"remembers,omitempty"`                      // the life outlasts its process
-	AutoResume    bool                   `protobuf:"varint,10,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its configuration gives the word in advance
+	AutoResume    bool                   `protobuf:"varint,10,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its configuration gives the word in advance, and nobody has objected
 	Callers       []string               `protobuf:"bytes,11,rep,name=callers,proto3" json:"callers,omitempty"`                          // the nodes that it has heard from in the last seconds
+	Objection     string                 `protobuf:"bytes,12,opt,name=objection,proto3" json:"objection,omitempty"`                      // as in AnchorState
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1284,6 +1317,13 @@ func (x *AnchorReport) GetCallers() []string {
 	return nil
 }
 
+func (x *AnchorReport) GetObjection() string {
+	if x != nil {
+		return x.Objection
+	}
+	return ""
+}
+
 // AnchorState is an anchor's disk.
 type AnchorState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1296,6 +1336,7 @@ type AnchorState struct {
 	Retirement    *Retirement            `protobuf:"bytes,313,opt,name=retirement,proto3" json:"retirement,omitempty"`
 	FirstWord     bool                   `protobuf:"varint,314,opt,name=first_word,json=firstWord,proto3" json:"first_word,omitempty"` // lives are attested as they begin, until one has been warm
 	Memories      []string               `protobuf:"bytes,315,rep,name=memories,proto3" json:"memories,omitempty"`                     // the locations on its host at which a life on this disk may have left its memory
+	Objection     string                 `protobuf:"bytes,316,opt,name=objection,proto3" json:"objection,omitempty"`                   // why only an admin may give the word; it lasts until a life is warm
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1391,6 +1432,13 @@ func (x *AnchorState) GetMemories() []string {
 		return x.Memories
 	}
 	return nil
+}
+
+func (x *AnchorState) GetObjection() string {
+	if x != nil {
+		return x.Objection
+	}
+	return ""
 }
 
 // AnchorWitness is the file by which an anchor recognizes the directory that it left.
@@ -1723,7 +1771,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\aRETIRED\x10\xb7\x02J\x04\b\x04\x10\x05J\x04\bd\x10eJ\x04\be\x10f\"U\n" +
 	"\tAnchorSet\x120\n" +
 	"\aanchors\x18\x01 \x03(\v2\x16.ledgerlock.AnchorInfoR\aanchors\x12\x16\n" +
-	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xed\x01\n" +
+	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xb2\x02\n" +
 	"\n" +
 	"AnchorLife\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x06R\x04rank\x121\n" +
@@ -1733,7 +1781,9 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05moves\x18\x05 \x01(\rR\x05moves\x12,\n" +
 	"\x04disk\x18\x06 \x01(\x0e2\x18.ledgerlock.DiskEvidenceR\x04disk\x12 \n" +
 	"\vauto_resume\x18\x88\x04 \x01(\bR\n" +
-	"autoResumeJ\x04\b\a\x10\b\"s\n" +
+	"autoResume\x12\x1d\n" +
+	"\tunreached\x18\x89\x04 \x03(\tR\tunreached\x12$\n" +
+	"\rmemory_failed\x18\x8a\x04 \x01(\bR\fmemoryFailedJ\x04\b\a\x10\b\"s\n" +
 	"\n" +
 	"Retirement\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\tR\x05admin\x12\x17\n" +
@@ -1751,17 +1801,18 @@ const file_anchor_proto_rawDesc = "" +
 	"retirement\x12\x1f\n" +
 	"\vwants_nodes\x18\x05 \x01(\bR\n" +
 	"wantsNodes\x122\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\xa0\x02\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\xc0\x02\n" +
 	"\n" +
 	"AnchorCall\x127\n" +
 	"\x06attest\x18\x01 \x01(\v2\x1d.ledgerlock.AnchorCall.AttestH\x00R\x06attest\x120\n" +
-	"\x06retire\x18\x02 \x01(\v2\x16.ledgerlock.RetirementH\x00R\x06retire\x12-\n" +
+	"\x06retire\x18\x02 \x01(\v2\x16.ledgerlock.RetirementH\x00R\x06retire\x12\x1e\n" +
+	"\tobjection\x18\x05 \x01(\tH\x00R\tobjection\x12-\n" +
 	"\x05start\x18\x04 \x01(\v2\x15.ledgerlock.AnchorSetH\x00R\x05start\x1ah\n" +
 	"\x06Attest\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\rR\x06budget\x122\n" +
 	"\x05first\x18\x03 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05firstB\b\n" +
-	"\x06actionJ\x04\b\x03\x10\x04\"\xd3\x03\n" +
+	"\x06actionJ\x04\b\x03\x10\x04\"\xf1\x03\n" +
 	"\fAnchorReport\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12\x0e\n" +
@@ -1777,10 +1828,11 @@ const file_anchor_proto_rawDesc = "" +
 	"\vauto_resume\x18\n" +
 	" \x01(\bR\n" +
 	"autoResume\x12\x18\n" +
-	"\acallers\x18\v \x03(\tR\acallers\x1a4\n" +
+	"\acallers\x18\v \x03(\tR\acallers\x12\x1c\n" +
+	"\tobjection\x18\f \x01(\tR\tobjection\x1a4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xca\x04\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xe9\x04\n" +
 	"\vAnchorState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x12\x1c\n" +
@@ -1793,7 +1845,8 @@ const file_anchor_proto_rawDesc = "" +
 	"retirement\x12\x1e\n" +
 	"\n" +
 	"first_word\x18\xba\x02 \x01(\bR\tfirstWord\x12\x1b\n" +
-	"\bmemories\x18\xbb\x02 \x03(\tR\bmemories\x1a\xdc\x01\n" +
+	"\bmemories\x18\xbb\x02 \x03(\tR\bmemories\x12\x1d\n" +
+	"\tobjection\x18\xbc\x02 \x01(\tR\tobjection\x1a\xdc\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aclaimed\x18\x02 \x01(\x04R\aclaimed\x12\x14\n" +
@@ -1908,6 +1961,7 @@ func file_anchor_proto_init() {
 	file_anchor_proto_msgTypes[11].OneofWrappers = []any{
 		(*AnchorCall_Attest_)(nil),
 		(*AnchorCall_Retire)(nil),
+		(*AnchorCall_Objection)(nil),
 		(*AnchorCall_Start)(nil),
 	}
 	type x struct{}

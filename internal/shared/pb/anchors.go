@@ -31,3 +31,19 @@ func (s *ClusterStatus) ReviewAnchor(m *ClusterMap, name string) (r AnchorReview
 	}
 	return r
 }
+
+// AnchorRisk says what could keep an anchor that is OK from returning by itself after a restart, if anything.
+func (s *ClusterStatus) AnchorRisk(m *ClusterMap, name string) string {
+	for _, node := range s.GetNodes() {
+		report := first(node.GetAnchors(), func(a *AnchorStatus) bool { return a.Name == name })
+		if report.GetMemoryFailed() {
+			return "it can't use its memory directory, so a restart counts as a reboot: see its log"
+		}
+		for _, peer := range report.GetUnreached() {
+			if s.ReviewAnchor(m, peer).OK() {
+				return "it can't reach " + peer + ", which it needs after a reboot"
+			}
+		}
+	}
+	return ""
+}

@@ -2141,14 +2141,17 @@ func (x *NodeStatus) GetSlowness() *Slowness {
 }
 
 type AnchorStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`                              // empty if it stores this node's writes
-	Moves         *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"`                         // of the anchor, as this node knows it
-	Slowness      *Slowness              `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`                            // absent unless it is much slower than the node's other anchors
-	Life          AnchorLifeState        `protobuf:"varint,310,opt,name=life,proto3,enum=ledgerlock.AnchorLifeState" json:"life,omitempty"` // LIFE_NONE unless the node is connected to it
-	Retired       bool                   `protobuf:"varint,311,opt,name=retired,proto3" json:"retired,omitempty"`
-	AutoResume    bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // as in AnchorLife
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Problem  string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`                              // empty if it stores this node's writes
+	Moves    *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"`                         // of the anchor, as this node knows it
+	Slowness *Slowness              `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`                            // absent unless it is much slower than the node's other anchors
+	Life     AnchorLifeState        `protobuf:"varint,310,opt,name=life,proto3,enum=ledgerlock.AnchorLifeState" json:"life,omitempty"` // LIFE_NONE unless the node is connected to it
+	Retired  bool                   `protobuf:"varint,311,opt,name=retired,proto3" json:"retired,omitempty"`
+	// These are as in AnchorLife.
+	AutoResume    bool     `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"`
+	Unreached     []string `protobuf:"bytes,521,rep,name=unreached,proto3" json:"unreached,omitempty"`
+	MemoryFailed  bool     `protobuf:"varint,522,opt,name=memory_failed,json=memoryFailed,proto3" json:"memory_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2228,6 +2231,20 @@ func (x *AnchorStatus) GetRetired() bool {
 func (x *AnchorStatus) GetAutoResume() bool {
 	if x != nil {
 		return x.AutoResume
+	}
+	return false
+}
+
+func (x *AnchorStatus) GetUnreached() []string {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+func (x *AnchorStatus) GetMemoryFailed() bool {
+	if x != nil {
+		return x.MemoryFailed
 	}
 	return false
 }
@@ -2729,7 +2746,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
 	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
 	"\n" +
-	"_known_map\"\x90\x02\n" +
+	"_known_map\"\xd5\x02\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
@@ -2738,7 +2755,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04life\x18\xb6\x02 \x01(\x0e2\x1b.ledgerlock.AnchorLifeStateR\x04life\x12\x19\n" +
 	"\aretired\x18\xb7\x02 \x01(\bR\aretired\x12 \n" +
 	"\vauto_resume\x18\x88\x04 \x01(\bR\n" +
-	"autoResumeB\b\n" +
+	"autoResume\x12\x1d\n" +
+	"\tunreached\x18\x89\x04 \x03(\tR\tunreached\x12$\n" +
+	"\rmemory_failed\x18\x8a\x04 \x01(\bR\fmemoryFailedB\b\n" +
 	"\x06_movesJ\x04\be\x10fJ\x06\b\xb8\x02\x10\xb9\x02\"\xcf\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

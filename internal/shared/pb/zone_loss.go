@@ -58,15 +58,15 @@ func (r Remainder) with(works bool) Remainder {
 	return r
 }
 
-// ZoneLosses judges the loss of each zone. The machines in down are lost already, and the anchors in autoResume have that setting.
-func (m *ClusterMap) ZoneLosses(down, autoResume map[string]bool) (losses []ZoneLoss) {
+// ZoneLosses judges the loss of each zone. The machines in down are lost already.
+func (m *ClusterMap) ZoneLosses(down map[string]bool) (losses []ZoneLoss) {
 	for _, zone := range m.Zones() {
-		losses = append(losses, m.zoneLoss(zone, down, autoResume))
+		losses = append(losses, m.zoneLoss(zone, down))
 	}
 	return losses
 }
 
-func (m *ClusterMap) zoneLoss(zone string, down, autoResume map[string]bool) ZoneLoss {
+func (m *ClusterMap) zoneLoss(zone string, down map[string]bool) ZoneLoss {
 	l := ZoneLoss{Zone: zone, Loss: Serves, NodeRestart: Serves, AnchorRestart: Serves, AnchorReboot: Serves}
 	anchorLeft, nodeWorks := map[string]bool{}, map[uint32]bool{}
 	for _, a := range m.Anchors {
@@ -74,15 +74,14 @@ func (m *ClusterMap) zoneLoss(zone string, down, autoResume map[string]bool) Zon
 	}
 	for _, n := range m.Nodes {
 		var set Remainder
-		halfFills := len(n.Anchors)%2 == 0 // This is the rule of anchor/quorum for an even set.
 		for _, name := range n.Anchors {
-			set, halfFills = set.with(anchorLeft[name]), halfFills && (autoResume[name] || !anchorLeft[name])
+			set = set.with(anchorLeft[name])
 		}
 		if n.Zone == zone || down[n.Name] {
 			continue
 		}
 		nodeWorks[n.Id], l.Anchors = set.spare() >= 0, l.Anchors.orWorse(set)
-		if set.spare() == 0 && !halfFills {
+		if set.spare() == 0 {
 			l.AnchorReboot = NeedsAdmin
 		}
 	}
@@ -123,7 +122,7 @@ func (m *ClusterMap) allHaveZones() bool {
 
 // ZoneLosses judges the loss of each zone, beside the machines that don't work now.
 func (s *ClusterStatus) ZoneLosses() []ZoneLoss {
-	down, autoResume := map[string]bool{}, map[string]bool{}
+	down := map[string]bool{}
 	for _, a := range s.GetMap().GetAnchors() {
 		down[a.Name] = true
 	}
@@ -132,9 +131,9 @@ func (s *ClusterStatus) ZoneLosses() []ZoneLoss {
 		down[info.Name] = !slices.ContainsFunc(n.GetReplicas(), (*ReplicaStatus).GetJoined)
 		for _, a := range n.GetAnchors() {
 			if a.Problem == "" {
-				down[a.Name], autoResume[a.Name] = false, a.AutoResume
+				down[a.Name] = false
 			}
 		}
 	}
-	return s.GetMap().ZoneLosses(down, autoResume)
+	return s.GetMap().ZoneLosses(down)
 }

@@ -27,28 +27,23 @@ func zonedMap(nodes, anchors string) *pb.ClusterMap {
 func TestWhatTheLossOfAZoneWouldLeave(t *testing.T) {
 	for _, c := range []struct {
 		nodes, anchors, down string
-		autoResume           bool
 		want                 string
 	}{
-		{"abc", "abc", "", false, "{a {2 3} {2 3} serves pauses pauses needs_admin}"},
-		{"abc", "abcab", "", true, "{a {2 3} {3 5} serves pauses pauses needs_admin}"},
-		{"abc", "abcbc", "", false, "{a {2 3} {4 5} serves pauses serves serves}"},
-		{"abc", "abcabc", "", false, "{a {2 3} {4 6} serves pauses pauses needs_admin}"},
-		{"abc", "abcabc", "", true, "{a {2 3} {4 6} serves pauses pauses pauses}"},
-		{"abc", "abcabcabc", "", false, "{a {2 3} {6 9} serves pauses serves serves}"},
-		{"abcde", "abcde", "", false, "{a {4 5} {4 5} serves serves serves serves}"},
-		{"abc", "abcabcabc", "anchor-2", false, "{a {2 3} {5 9} serves pauses pauses needs_admin}"},
-		{"abc", "abcabcabc", "node-2", false, "{a {1 3} {6 9} stops stops stops stops}"},
-		{"aab", "abc", "", false, "{a {1 3} {2 3} stops stops stops stops}"},
-		{"abc", "aab", "", false, "{a {0 3} {1 3} stops stops stops stops}"},
-		{"abc", "---", "", false, "{a {2 3} {3 3} unknown unknown unknown unknown}"},
+		{"abc", "abc", "", "{a {2 3} {2 3} serves pauses pauses needs_admin}"},
+		{"abc", "abcab", "", "{a {2 3} {3 5} serves pauses pauses needs_admin}"},
+		{"abc", "abcbc", "", "{a {2 3} {4 5} serves pauses serves serves}"},
+		{"abc", "abcabc", "", "{a {2 3} {4 6} serves pauses pauses needs_admin}"},
+		{"abc", "abcabcabc", "", "{a {2 3} {6 9} serves pauses serves serves}"},
+		{"abcde", "abcde", "", "{a {4 5} {4 5} serves serves serves serves}"},
+		{"abc", "abcabcabc", "anchor-2", "{a {2 3} {5 9} serves pauses pauses needs_admin}"},
+		{"abc", "abcabcabc", "node-2", "{a {1 3} {6 9} stops stops stops stops}"},
+		{"aab", "abc", "", "{a {1 3} {2 3} stops stops stops stops}"},
+		{"abc", "aab", "", "{a {0 3} {1 3} stops stops stops stops}"},
+		{"abc", "---", "", "{a {2 3} {3 3} unknown unknown unknown unknown}"},
 	} {
 		t.Run(fmt.Sprint(c.nodes, " ", c.anchors, " ", c.down), func(t *testing.T) {
-			m, autoResume := zonedMap(c.nodes, c.anchors), map[string]bool{}
-			for _, a := range m.Anchors {
-				autoResume[a.Name] = c.autoResume
-			}
-			must.Equal(t, fmt.Sprint(m.ZoneLosses(map[string]bool{c.down: true}, autoResume)[0]), c.want)
+			m := zonedMap(c.nodes, c.anchors)
+			must.Equal(t, fmt.Sprint(m.ZoneLosses(map[string]bool{c.down: true})[0]), c.want)
 		})
 	}
 }

@@ -4,14 +4,12 @@ package quorum
 type Life struct {
 	Standing
 	Size, Place int
-	// Alone is set if an admin has said that no earlier life of the place can still run.
-	Alone  bool
-	copied Tally // These are the peers that know its rank. It has merged the state of those that vouch.
+	copied      Tally // These are the peers that know its rank. It has merged the state of those that vouch.
 }
 
 // Begin starts a cold life. Any rank that no other life has is safe, but one below the known rank of the place is outranked at once.
-func Begin(size, place int, rank Rank, known Ranks, alone bool) Life {
-	l := Life{Standing: Standing{Rank: rank, State: Cold}, Size: size, Place: place, Alone: alone}
+func Begin(size, place int, rank Rank, known Ranks) Life {
+	l := Life{Standing: Standing{Rank: rank, State: Cold}, Size: size, Place: place}
 	l.Ranks[place] = rank
 	l.Hear(&known)
 	return l
@@ -71,10 +69,5 @@ func (l *Life) judge() {
 }
 
 // needs is the number of intact lives that must be copied. In a set of even size, half of them share a place with every majority.
-// But two halves need not meet, so that is enough only if the life's predecessor is dead. No anchor can tell that by itself.
-func (l *Life) needs() int {
-	if !l.Alone {
-		return Majority(l.Size)
-	}
-	return l.Size - Majority(l.Size) + 1
-}
+// But two halves need not meet, and each could fill a copy of an anchor of the other.
+func (l *Life) needs() int { return Majority(l.Size) }

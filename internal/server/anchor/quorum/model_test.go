@@ -20,8 +20,6 @@ import (
 type bounds struct {
 	anchors, processes    int
 	reboots, twins, words int
-	// autoResume lets half of an even set fill a life. The admin has then said that no disk is copied, so a twin can only be a replacement.
-	autoResume bool
 	// replacement makes each twin an empty anchor that replaces its original. That runs on, but its peers allow it no new life.
 	replacement bool
 	// relays has the anchors tell a leader of each promise that they store. The leader counts for itself.
@@ -345,12 +343,13 @@ func (m *model) boot(w, to *world, i int) {
 			}
 			*to = *w
 			a := &to.anchors[i]
-			own := m.autoResume && (i < m.anchors || !m.replacement) || m.flaw == halfForAll
 			*a = found
-			if a.Life = Begin(m.anchors, place, rank, found.Ranks, own); m.flaw == noRanks {
-				a.Life = Begin(m.anchors, place, 0, Ranks{}, own)
+			if a.Life = Begin(m.anchors, place, rank, found.Ranks); m.flaw == noRanks {
+				a.Life = Begin(m.anchors, place, 0, Ranks{})
 			} else if m.flaw == fewerPeers {
 				a.Size -= 2
+			} else if m.flaw == halfForAll {
+				a.Size--
 			}
 			if d.putBack && m.words > 0 {
 				a.putBack, a.covered = true, false

@@ -21,9 +21,9 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 		{anchors: 3, processes: 2, reboots: 1},
 		{anchors: 3, processes: 1, reboots: 2, words: 1},
 		{anchors: 3, processes: 1, twins: 2},
-		{anchors: 4, processes: 1, reboots: 2, autoResume: true},
+		{anchors: 4, processes: 1, reboots: 2},
 		{anchors: 5, processes: 1, reboots: 1},
-		{anchors: 6, processes: 1, reboots: 1, autoResume: true},
+		{anchors: 6, processes: 1, reboots: 1},
 		{anchors: 9, processes: 1, reboots: 1},
 		{anchors: 3, processes: 2, relays: true},
 		{anchors: 3, processes: 1, reboots: 1, relays: true},
@@ -32,7 +32,7 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 		all = append(all, []bounds{
 			{anchors: 3, processes: 2, reboots: 2},
 			{anchors: 3, processes: 1, reboots: 1, twins: 1, words: 1},
-			{anchors: 4, processes: 1, reboots: 1, twins: 1, replacement: true, autoResume: true},
+			{anchors: 4, processes: 1, reboots: 1, twins: 1, replacement: true},
 			{anchors: 4, processes: 1, reboots: 1, twins: 1},
 			{anchors: 4, processes: 1, twins: 2},
 			{anchors: 5, processes: 1, reboots: 2},
@@ -55,13 +55,13 @@ func TestNoStateWithinTheBoundsLosesAPromise(t *testing.T) {
 			{anchors: 3, processes: 2, reboots: 1, twins: 1},
 			{anchors: 3, processes: 1, reboots: 1, twins: 2},
 			{anchors: 3, processes: 1, reboots: 2, twins: 1, words: 1},
-			{anchors: 4, processes: 2, reboots: 2, autoResume: true},
-			{anchors: 4, processes: 1, reboots: 2, words: 1, autoResume: true},
+			{anchors: 4, processes: 2, reboots: 2},
+			{anchors: 4, processes: 1, reboots: 2, words: 1},
 			{anchors: 5, processes: 2, reboots: 1},
 			{anchors: 5, processes: 1, reboots: 1, twins: 1},
-			{anchors: 6, processes: 2, reboots: 1, autoResume: true},
-			{anchors: 6, processes: 1, reboots: 2, autoResume: true},
-			{anchors: 6, processes: 1, reboots: 1, twins: 1, replacement: true, autoResume: true},
+			{anchors: 6, processes: 2, reboots: 1},
+			{anchors: 6, processes: 1, reboots: 2},
+			{anchors: 6, processes: 1, reboots: 1, twins: 1, replacement: true},
 		}...)
 	}
 	for _, b := range all {
@@ -85,7 +85,7 @@ func TestTheSearchBreaksEveryUnsafeVariant(t *testing.T) {
 		{anchors: 3, processes: 1, reboots: 1, twins: 1, flaw: ranklessFills},
 		{anchors: 3, processes: 2, reboots: 1, flaw: nodesRefill},
 		{anchors: 3, processes: 1, reboots: 1, flaw: fewerPeers},
-		{anchors: 4, processes: 1, reboots: 2, flaw: fewerPeers, autoResume: true},
+		{anchors: 5, processes: 1, reboots: 1, flaw: fewerPeers},
 		{anchors: 3, processes: 1, reboots: 2, words: 1, flaw: lateSync},
 		{anchors: 3, processes: 1, reboots: 2, words: 1, flaw: falseWord},
 		{anchors: 3, processes: 1, reboots: 3, words: 2, flaw: shortWord},
@@ -116,9 +116,6 @@ func (b bounds) String() string {
 		twins = "replacements"
 	}
 	anchors := "anchors"
-	if b.autoResume {
-		anchors += " with auto_resume"
-	}
 	if b.relays {
 		anchors += " that relay"
 	}
@@ -210,7 +207,7 @@ func (m *model) hash(w *world) uint64 {
 func (m *model) place(k key, w *world, place int) key {
 	for i := place; i < m.anchors+m.twins; i += m.anchors {
 		a := &w.anchors[i]
-		k = append(k, byte(a.State), byte(a.Rank), a.claimed).flags(a.Alone, a.putBack, a.covered).record(a.record).ranks(w, &a.Ranks).ranks(w, &a.copied.known)
+		k = append(k, byte(a.State), byte(a.Rank), a.claimed).flags(a.putBack, a.covered).record(a.record).ranks(w, &a.Ranks).ranks(w, &a.copied.known)
 	}
 	for i := range m.processes {
 		k = k.vote(w.processes[i].tally.votes[place]).vote(w.processes[i].relays.votes[place])
