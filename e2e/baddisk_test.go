@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -71,6 +72,19 @@ func TestNodeWithFullDiskRunsOnAndLosesNothing(t *testing.T) {
 	check(t, c.WaitHealthy(patient(t)))
 	check(t, c.Crashed())
 	load.finish(0)
+}
+
+func TestAWipedNodeWaitsForRoomToStart(t *testing.T) {
+	t.Parallel()
+	c, freed := start(t, local.Options{}), filepath.Join(t.TempDir(), "freed")
+	data := c.Path("node-3/data")
+	check(t, c.Kill("node-3"))
+	fill := `cat /dev/zero >"$0/filler"; (until [ -e '` + freed + `' ] || ! kill -0 $$; do sleep 0.1; done; rm "$0/filler") & exec "$@"`
+	check(t, c.Restart("node-3", append(onSmallDisk(t, data, "size=100m"), "sh", "-c", fill, data)...))
+	eventually(t, "it waits or ends", func() bool { return strings.Contains(c.Log("node-3"), "waiting for room") || !c.Running("node-3") })
+	check(t, os.WriteFile(freed, nil, 0o600))
+	check(t, c.Crashed())
+	check(t, c.WaitHealthy(patient(t)))
 }
 
 func TestClientWithFullDiskSendsNothing(t *testing.T) {

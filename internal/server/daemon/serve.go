@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,7 +38,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	share := setThreads(f)
 	self := f.Credentials.Identity
 	log := slog.With("machine", self.Name)
-	lock, err := folder.ClaimData(path, f.Credentials, log)
+	lock, err := withRoom(ctx, log, func() (io.Closer, error) { return folder.ClaimData(path, f.Credentials, log) })
 	if err != nil {
 		return err
 	}
@@ -86,14 +88,30 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	if salvage || folder.OnReadOnlyDisk(path) {
 		return offerReadOnly(ctx, path, config, salvage)
 	}
-	if config.LogDir, err = host.OpenDir(filepath.Join(path, folder.DataDir, folder.LogDir)); err != nil {
+	if config.LogDir, err = openDir(ctx, log, filepath.Join(path, folder.DataDir, folder.LogDir)); err != nil {
 		return err
 	}
-	if _, err = host.OpenDir(config.StoreDir); err != nil {
+	if _, err = openDir(ctx, log, config.StoreDir); err != nil {
 		return err
 	}
 	go watched.LogChanges(ctx, log)
 	return node.Run(ctx, config)
+}
+
+// withRoom repeats a step of the start for as long as it finds the disk full.
+func withRoom[T any](ctx context.Context, log *slog.Logger, step func() (T, error)) (T, error) {
+	result, err := step()
+	if host.NoRoom(err) {
+		log.Error("waiting for room on the disk", "error", err)
+	}
+	for host.NoRoom(err) && host.Sleep(ctx, host.Real, time.Second) {
+		result, err = step()
+	}
+	return result, err
+}
+
+func openDir(ctx context.Context, log *slog.Logger, path string) (host.Dir, error) {
+	return withRoom(ctx, log, func() (host.Dir, error) { return host.OpenDir(path) })
 }
 
 // explainListen adds the cure for a folder that runs on the wrong host, or behind NAT.
