@@ -216,3 +216,17 @@ func TestRetirementWaitsForAChildThatTheMapDoesNotShow(t *testing.T) {
 		must.Equal(t, asked, retired)
 	}
 }
+
+func TestARemovalWaitsForASilentNodeThatKeepsTheZonesApart(t *testing.T) {
+	for _, health := range [][2]control.Health{{control.Alive, control.Silent}, {control.Silent, control.Silent}, {control.Alive, control.Gone}} {
+		c := newCluster(6, 6, 3)
+		must.Do(c.change(&pb.MapChange{RemoveNode: "node-1"}))
+		c.health[1], c.health[4] = health[0], health[1]
+		c.converge(t)
+		c.mustSpanZones(t)
+		c.health[4] = control.Alive
+		c.converge(t)
+		c.mustSpanZones(t)
+		must.Equal(t, c.Removed("node-1"), true)
+	}
+}
