@@ -432,3 +432,22 @@ func TestUpAsksForTheWordAfterAReboot(t *testing.T) {
 	sh.holds("object", "v1")
 	running.terminate()
 }
+
+func TestACopyOfANewDevelopmentClusterDoesNotStartByItself(t *testing.T) {
+	t.Parallel()
+	dir, kept := initOnLoopback(t, true), t.TempDir()
+	check(t, local.CopyDir(dir, kept))
+	c := launch(t, dir)
+	v := c.admin().put("object", "v1")
+	c.each(c.Machines(), c.PowerOff)
+	c.each(c.Machines(), func(name string) error { return c.RestoreData(name, filepath.Join(kept, name, folder.DataDir)) })
+	c.each(c.Machines(), c.restart)
+	c.allAnswer()
+	c.answersNothing("object", v.ID)
+
+	c.each(c.Machines(), c.PowerOff)
+	whole := launchWaiting(t, kept)
+	whole.allAnswer()
+	whole.answersNothing("object", v.ID)
+	whole.admin().run(failed, "resume").says("--confirm first-start-")
+}

@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** Their disks are those of a new cluster, and nothing outside the disks knew that it had started.
 
-**Fix.** A production cluster's first start takes an admin's word, which [`ca.register/` allows once](../resume.md#the-first-start). A development cluster has a one-use word in its anchors' data,
-so a copy from before its first start can still be started after a reboot.
+**Fix.** A production cluster's first start takes an admin's word, which [`ca.register/` allows once](../resume.md#the-first-start). A development cluster had a one-use word in its anchors' data,
+so a copy from before its first start could still be started after a reboot, as a review of the journal found. That word now also needs the file `first-start` in the anchor's folder, which names its own inode and is deleted by the first start.
+Tying it to the data's files would have stopped anyone from moving `data/` to its own disk first. The cost is that a copied development folder needs `resume`. A block snapshot of a development cluster that has never run can't be told from the original.
 
-**Test.** `e2e.TestAFirstStartTakesTheWordOnce` and `e2e.TestARestoredProductionClusterStartsOnce`. The first fails if the start is not recorded.
+**Test.** `e2e.TestACopyOfANewDevelopmentClusterDoesNotStartByItself`, `e2e.TestAFirstStartTakesTheWordOnce` and `e2e.TestARestoredProductionClusterStartsOnce`. The first fails if the start is not recorded.

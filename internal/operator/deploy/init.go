@@ -185,6 +185,11 @@ func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine
 	if err != nil || c.replacesAnchor {
 		return err
 	}
+	if c.clusterMap.Settings.Development {
+		if err := folder.AllowFirstStart(path); err != nil {
+			return err
+		}
+	}
 	return anchor.Register(records, c.clusterMap, m.Name, c.clusterMap.Settings.Development)
 }
 

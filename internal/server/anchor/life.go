@@ -110,7 +110,7 @@ func (s *server) beginLife() {
 		known = standingOf(s.state.Life).Ranks
 	}
 	s.life = quorum.Begin(len(s.state.Set.Anchors), place, nextRank(known[place], s.Runtime.Now()), known)
-	if s.state.FirstWord && s.evidence == pb.DiskEvidence_DISK_UNUSED {
+	if s.state.FirstWord && !s.MayHaveRun && s.evidence == pb.DiskEvidence_DISK_UNUSED {
 		s.life.Attest(uint8(s.state.Set.Budget))
 	}
 }

@@ -35,6 +35,8 @@ type Config struct {
 	EndMemory func(location string) error
 	// Set is from the anchor's folder. One that a release before 0.4 has written lacks it, and the anchor learns it from a node or a peer.
 	Set *pb.AnchorSet
+	// MayHaveRun voids the word that init leaves in Dir. It is set unless the folder is known never to have run, even as a copy.
+	MayHaveRun bool
 	// AutoResume is the admin's word that Dir is never snapshotted. Nodes act on it.
 	AutoResume bool
 	Logger     *slog.Logger

@@ -26,7 +26,7 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 	}
 	endMemory := func(base string) error { return folder.EndMemory(base, f.Credentials.CA, f.Credentials.Identity.Name) }
 	c := anchor.Config{
-		Name: f.Credentials.Identity.Name, Set: f.Set, AutoResume: f.AutoResume,
+		Name: f.Credentials.Identity.Name, Set: f.Set, AutoResume: f.AutoResume, MayHaveRun: !folder.SpendFirstStart(path),
 		Runtime: host.Real, Network: transport.TLS{Credentials: f.Credentials}, Listener: listener, NewPoller: transport.NewSystemPoller,
 		Dir: records, Identify: identify, Logger: log, Metrics: metrics,
 		EndMemory: endMemory,
