@@ -77,6 +77,7 @@ func TestAReplicaRejoinsOnlyWithTheContentsThatARestoreHasTaken(t *testing.T) {
 // Node b has the last copies only as entries of its log, and can't apply them without a leader.
 func TestContentsThatARestoreHasTakenComeFromAPeersEntries(t *testing.T) {
 	c, _ := versionsInLogs(t, 11)
+	c.RunFor(patience / 2) // The control group's new leader sends its keys, in an entry that node b must have too.
 	c.c.kill()
 	c.ends(c.newClient().put(strings.Repeat("x", 30<<10)), "v12")
 	c.b.kill()
