@@ -19,7 +19,11 @@ func TestTheOldCAIsNotRetiredWhileAJoinedApplianceThatIsOffNeedsIt(t *testing.T)
 	first.enroll("alice", "--role", "admin").run(ok, "keys", "ca", "status").says("3, such as off, scrapped, visited")
 	first.run(ok, "revoke", "scrapped")
 	visited := first.enroll("visited", "--joined", "--write", "fleet/visited/", "--read", "fleet/shared/")
-	first.run(ok, "keys", "ca", "status", "--json").says(`"joined_with_old_ca":["off"]`)
+	first.run(ok, "keys", "ca", "status", "--json").says(`"joined_with_old_ca":["off","visited"]`)
+	visited.commits("fleet/visited/x")
+	eventually(t, "the new profile is known to have arrived", func() bool {
+		return first.run(ok, "keys", "ca", "status", "--json").said(`"joined_with_old_ca":["off"]`)
+	})
 
 	off.commits("fleet/off/x")
 	first.run(ok, "keys", "ca", "retire")

@@ -46,6 +46,7 @@ func rotationCommand(cmd *cobra.Command, run func(*rotation) error) *cobra.Comma
 		defer cancel(nil)
 		timer := time.AfterFunc(f.Timeout, func() { cancel(link.Timeoutf("timed out after %s", f.Timeout)) })
 		defer timer.Stop()
+		r.Progress = func() { timer.Reset(f.Timeout) }
 		return run(&rotation{r, f, cmd, ctx, timer})
 	}
 	return cmd
@@ -80,7 +81,8 @@ Until the old CA has been retired, running this again only repeats step 2, and l
 	return rotationCommand(cmd, func(r *rotation) error {
 		made, err := r.Rotate(r.ctx, o)
 		if errors.Is(err, deploy.ErrUnlisted) {
-			return cli.CodeUnconfirmed.Errorf("%w. Give your copies of their profiles with --clients, or the tokens that are yours with --token. To shut them out, add --force", err)
+			return cli.CodeUnconfirmed.Errorf("%w. Give your copies of their profiles with --clients, or the tokens that are yours with --token. "+
+				"If an appliance that has joined is meant to have more rights than its token gave, repeat enroll --joined. Revoke those that are gone. To shut them out, add --force", err)
 		} else if err != nil {
 			return err
 		}
@@ -96,9 +98,19 @@ Until the old CA has been retired, running this again only repeats step 2, and l
 				return errors.New("no new CA was made, since some machine did not answer at first, and the last replacement seemed unfinished: run this again")
 			}
 			cli.Note(cmd, "the CA has been replaced already, and the former one has yet to be retired")
-			if err := r.ListMoreClients(r.ctx, o); err != nil {
-				return err
-			}
+		}
+		shutOut, err := r.ListMoreClients(r.ctx, o)
+		if err != nil {
+			return fmt.Errorf("to finish, run this again: %w", err)
+		}
+		if len(shutOut) > 0 {
+			cli.Note(cmd, "the new CA does not list %s. To let them back in, run this again with --token or --clients", cli.SomeOf(shutOut))
+		}
+		if len(r.LeftBehind) > 0 {
+			cli.Note(cmd, "an earlier replacement has shut out %s. Enroll or revoke them", cli.SomeOf(r.LeftBehind))
+		}
+		if err := r.noteAccess(); err != nil {
+			return err
 		}
 		var signers []string
 		for _, h := range r.Admin.Credentials.CA.Listed {
@@ -132,6 +144,9 @@ With --force, each of those needs a new profile from enroll.`,
 		if err == nil {
 			err = checkRetirable(survey, *force)
 		}
+		if err == nil && !*force && len(survey.In(deploy.ServesFormer)) > 0 { // The rotation may have been interrupted before it did this.
+			_, err = r.ListMoreClients(r.ctx, deploy.RotateOptions{})
+		}
 		if err == nil && !*force {
 			err = r.checkStragglers(survey)
 		}
@@ -147,16 +162,22 @@ With --force, each of those needs a new profile from enroll.`,
 		if err == nil {
 			err = r.ReportRetired(r.ctx)
 		}
-		if err == nil { // Only the access log says that the joined appliances have taken the new CA, and a restore must know.
-			err = r.WithClient(cmd, func(c *cli.Invocation) error {
-				c.NoteAccess()
-				return nil
-			})
+		if err == nil {
+			err = r.noteAccess()
 		}
 		if err != nil {
 			return err
 		}
 		return r.Print(cmd, map[string]any{"retired": true, "machines": survey}, "The old CA is retired on every machine.")
+	})
+}
+
+// noteAccess brings the admin's copy of the access log up to date. Only that log has the new CA's list, and says which joined appliances
+// have taken the new CA. Both renew and restore must know.
+func (r *rotation) noteAccess() error {
+	return r.WithClient(r.cmd, func(c *cli.Invocation) error {
+		c.NoteAccess()
+		return nil
 	})
 }
 

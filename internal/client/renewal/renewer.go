@@ -256,7 +256,7 @@ func (r *Renewer) try(ctx context.Context, old *pki.Credentials) error {
 	addresses := r.Pool.Addresses()
 	renewed, err := a.applyAtAny(ctx, addresses, &pb.Application{Certificate: old.Certificate.Raw}, r.failures)
 	if isFinal(err) && old.Enrolled != nil {
-		if again, failure := a.applyAtAny(ctx, addresses, &pb.Application{Certificate: old.Enrolled.Raw}, r.failures); !isFinal(failure) {
+		if again, failure := a.applyAtAny(ctx, addresses, &pb.Application{Certificate: old.Enrolled.Raw, Refused: old.Certificate.Raw}, r.failures); !isFinal(failure) {
 			renewed, err = again, failure
 		}
 	}
@@ -271,6 +271,10 @@ func (r *Renewer) try(ctx context.Context, old *pki.Credentials) error {
 	}
 	err = keep(r.Profile, r.State, stored, renewed)
 	r.Pool.Reconnect()
+	if err == nil && !renewed.CA.Key().Equal(old.CA.Key()) {
+		// Renewing the new certificate shows the cluster that it has been saved. After a failure, the next node to see it asks for that.
+		_ = r.try(ctx, r.Current())
+	}
 	return err
 }
 

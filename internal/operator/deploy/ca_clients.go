@@ -21,29 +21,54 @@ import (
 // ErrUnlisted means that a rotation would shut out clients of which the admin has no certificate.
 var ErrUnlisted = errors.New("the admin has no copy of their certificates")
 
-// ownClients returns the clients that the admin has noted or names, and the tokens. It refuses to shut others out, unless it is forced to.
-func (r *CARotation) ownClients(ctx context.Context, pool *link.Pool, o RotateOptions) (own []enrolment.Issued, tokens []string, _ error) {
+// takeCensus reads the admin's notes, the certificates that some options name, and the whole access log, for the admin's CA or the former one.
+// It also returns the admin's tokens.
+func (r *CARotation) takeCensus(ctx context.Context, pool *link.Pool, o RotateOptions, former bool) (_ *clientCensus, tokens []string, _ error) {
 	ca := r.Admin.Credentials.CA
+	key, signed := ca.Key(), ca.Issued
+	if former {
+		key, signed = ca.Former, ca.FormerIssued
+	}
 	registrar, err := enrolment.OpenRegistrar(r.Admin, func(string, ...any) {})
 	if err != nil {
 		return nil, nil, err
 	}
-	noted, tokens, err := registrar.Issued()
+	noted, tokens, err := registrar.Issued(key)
 	if err != nil {
 		return nil, nil, err
 	}
-	given, err := enrolment.IssuedIn(ctx, o.Clients, ca, func(c *pki.Credentials) bool { return ca.Issued(c.Certificate) })
+	others, err := registrar.IssuedByOthers(key)
 	if err != nil {
 		return nil, nil, err
 	}
-	online, err := readOnlineClients(ctx, pool, ca.Key(), tokens, o.Tokens)
+	given, err := enrolment.IssuedIn(ctx, o.Clients, ca, func(c *pki.Credentials) bool { return signed(c.Certificate) })
 	if err != nil {
 		return nil, nil, err
 	}
-	if own = slices.Concat(noted, given, online.joined()); !o.Force {
-		err = checkListed(ctx, pool, own, online.newest)
+	named, err := registrar.Tokens() // The rotation has noted those that it was given.
+	if err != nil {
+		return nil, nil, err
 	}
-	return own, append(tokens, o.Tokens...), err
+	tokens = slices.Compact(slices.Sorted(slices.Values(slices.Concat(tokens, named, o.Tokens))))
+	c := newClientCensus(key, tokens)
+	c.own, c.others, c.hasNotes = issuedByName(append(noted, given...)), issuedByName(others), registrar.HasNotes()
+	if c.table.InBulk(func() { err = readAccessLog(ctx, pool, func(change *pb.AccessChange) { c.add(change); r.Progress() }) }); err != nil {
+		return nil, nil, err
+	}
+	if i := slices.IndexFunc(o.Tokens, func(id string) bool { return c.tokens[id] == nil }); i >= 0 { // It may be misspelt.
+		return nil, nil, fmt.Errorf("nothing has changed, since the cluster has no token %.20q", o.Tokens[i])
+	}
+	return c, tokens, nil
+}
+
+// syncRegister gives the cluster what was issued offline, so that the log has it before the new CA's list.
+func (r *CARotation) syncRegister(ctx context.Context) error {
+	registrar, err := enrolment.OpenRegistrar(r.Admin, func(string, ...any) {})
+	if err != nil {
+		return err
+	}
+	defer registrar.Close()
+	return registrar.Connect(ctx, time.Minute)
 }
 
 // noteTokens keeps the admin's word for some tokens under its present CA, for the next rotation.
@@ -55,46 +80,21 @@ func (r *CARotation) noteTokens(ctx context.Context, tokens []string) error {
 	return err
 }
 
-// checkListed refuses to shut out the clients that the register has, unless they are revoked or have expired.
-// A copy of a certificate that has been revoked, or has fewer rights, is not the one that its client uses.
-// Unlisted has the keys that the online issuer has last recorded, and loses those that are listed.
-func checkListed(ctx context.Context, pool *link.Pool, own []enrolment.Issued, unlisted map[string]pki.ClientKey) error {
-	listed := make(map[string][]*pki.Identity, len(own))
-	for _, issued := range own {
-		listed[issued.Name] = append(listed[issued.Name], issued.Terms)
-		if unlisted[issued.Name] == issued.Key {
-			delete(unlisted, issued.Name)
-		}
+// checkListed refuses to shut out any client.
+func (l clientList) checkListed() error {
+	if len(l.unlisted) == 0 {
+		return nil
 	}
-	count, example, now := 0, "", time.Now()
-	for e, err := range pool.Entries(ctx, "", false) {
-		if err != nil {
-			return err
-		}
-		served := e.Role == pki.Client && e.Revoked <= e.Enrolled && (e.Renews || e.Expires.After(now)) || e.Role == "" && e.Connected && (e.Revoked == 0 || e.Unsure)
-		current := func(id *pki.Identity) bool {
-			return id == nil || e.Role == "" || id.Enrolled >= e.Revoked && id.Covers(e.Identity)
-		}
-		if _, other := unlisted[e.Name]; served && (other && e.Renews || !slices.ContainsFunc(listed[e.Name], current)) {
-			if count++; count == 1 {
-				if example = strconv.Quote(e.Name); e.Token != "" {
-					example += ", which has joined with token " + e.Token
-				}
-			}
-		}
+	e := l.unlisted[0]
+	example := strconv.Quote(e.Name)
+	if e.Token != "" {
+		example += ", which has joined with token " + e.Token + " and may " + e.Rights()
 	}
-	if count > 0 {
-		return fmt.Errorf("nothing has changed, since this would shut out %d of the register's clients, such as %s: %w", count, example, ErrUnlisted)
-	}
-	return nil
+	return fmt.Errorf("nothing has changed, since this would shut out %d of the register's clients, such as %s: %w", len(l.unlisted), example, ErrUnlisted)
 }
 
 // listClients has the cluster keep a new CA's list of some clients.
-func listClients(ctx context.Context, pool *link.Pool, issuer *pki.Issuer, clients []enrolment.Issued) error {
-	keys := make([]pki.ClientKey, len(clients))
-	for i, issued := range clients {
-		keys[i] = issued.Key
-	}
+func listClients(ctx context.Context, pool *link.Pool, issuer *pki.Issuer, keys []pki.ClientKey) error {
 	for _, change := range register.ListClients(issuer, keys) {
 		if _, err := pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}}); err != nil {
 			return fmt.Errorf("cannot store the list of the old CA's clients: %w", err)
@@ -103,21 +103,39 @@ func listClients(ctx context.Context, pool *link.Pool, issuer *pki.Issuer, clien
 	return nil
 }
 
-// ListMoreClients adds the former CA's clients that some options name to the list, after the rotation.
-func (r *CARotation) ListMoreClients(ctx context.Context, o RotateOptions) error {
-	issuer, err := r.Admin.Issuer()
-	if err != nil {
-		return err
-	}
-	clients, err := enrolment.IssuedIn(ctx, o.Clients, issuer.CA, func(c *pki.Credentials) bool { return issuer.CA.FormerIssued(c.Certificate) })
-	if err != nil || len(clients)+len(o.Tokens) == 0 {
-		return err
+// ListMoreClients completes the list after the rotation: with the former CA's clients that some options name, and with those
+// that a node has recorded while it lacked the new CA. It returns the names of the clients that are shut out all the same.
+func (r *CARotation) ListMoreClients(ctx context.Context, o RotateOptions) (shutOut []string, _ error) {
+	if !r.Admin.Credentials.CA.ListsClients {
+		return nil, nil
 	}
 	pool := connect(r.Admin)
 	defer pool.Close()
-	online, err := readOnlineClients(ctx, pool, issuer.CA.Former, nil, o.Tokens)
+	census, _, err := r.takeCensus(ctx, pool, o, true)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(listClients(ctx, pool, issuer, append(clients, online.joined()...)), r.noteTokens(ctx, o.Tokens))
+	ca, l := r.Admin.Credentials.CA.Key(), census.list(time.Now())
+	for _, e := range l.unlisted {
+		if slices.ContainsFunc(census.recorded[e.Name], func(k claim) bool {
+			listed, _ := census.table.FormerClient(ca, k.key)
+			return !listed && k.terms.Enrolled >= e.Revoked
+		}) {
+			shutOut = append(shutOut, e.Name)
+		}
+	}
+	more := slices.DeleteFunc(l.keys, func(key pki.ClientKey) bool {
+		listed, _ := census.table.FormerClient(ca, key)
+		return listed
+	})
+	if len(more) > 0 {
+		issuer, err := r.Admin.Issuer()
+		if err == nil {
+			err = listClients(ctx, pool, issuer, more)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return shutOut, r.noteTokens(ctx, o.Tokens)
 }

@@ -2,7 +2,6 @@ package deploy
 
 import (
 	"context"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,8 +24,8 @@ type onlineClients struct {
 	// consents has what each join with those tokens has recorded. A name has several only if some are forged, or it has joined again after a restore.
 	consents map[joiner][][]byte
 	claims   []claim
-	// newest has the last key of each name, which is the one that its client is likely to use.
-	newest map[string]pki.ClientKey
+	// recorded has all the keys of each name, with their terms. Any of them may be in use.
+	recorded map[string][]claim
 }
 
 type joiner struct {
@@ -34,7 +33,7 @@ type joiner struct {
 	token *pb.Token
 }
 
-// claim is a key that the log says has joined with one of the admin's tokens.
+// claim is a key that the log has. Its token is nil, unless the log says that it has joined with one of the admin's.
 type claim struct {
 	joiner
 	terms *pb.Enrolment
@@ -42,23 +41,11 @@ type claim struct {
 }
 
 func newOnlineClients(ca []byte, tokens []string) *onlineClients {
-	o := &onlineClients{ca: ca, tokens: map[string]*pb.Token{}, consents: map[joiner][][]byte{}, newest: map[string]pki.ClientKey{}}
+	o := &onlineClients{ca: ca, tokens: map[string]*pb.Token{}, consents: map[joiner][][]byte{}, recorded: map[string][]claim{}}
 	for _, id := range tokens {
 		o.tokens[id] = nil
 	}
 	return o
-}
-
-// readOnlineClients reads the whole log. It fails if that lacks one of the named tokens, which may be misspelt.
-func readOnlineClients(ctx context.Context, pool *link.Pool, ca []byte, noted, named []string) (*onlineClients, error) {
-	found := newOnlineClients(ca, slices.Concat(noted, named))
-	if err := readAccessLog(ctx, pool, found.add); err != nil {
-		return nil, err
-	}
-	if i := slices.IndexFunc(named, func(id string) bool { return found.tokens[id] == nil }); i >= 0 {
-		return nil, fmt.Errorf("nothing has changed, since the cluster has no token %.20q", named[i])
-	}
-	return found, nil
 }
 
 // readAccessLog visits every change of the cluster's access log, in order.
@@ -92,33 +79,42 @@ func (o *onlineClients) add(change *pb.AccessChange) {
 			if !slices.Equal(c.Ca, o.ca) {
 				continue
 			}
-			if o.newest[name] = key; who.token != nil {
+			if o.recorded[name] = append(o.recorded[name], claim{who, c.Terms, key}); who.token != nil {
 				o.claims = append(o.claims, claim{who, c.Terms, key})
 			}
 		}
 	}
 }
 
+// provenJoin is a key, with the token that has signed for it.
+type provenJoin struct {
+	enrolment.Issued
+	token *pb.Token
+}
+
 // joined returns the keys for which the admin's own tokens have signed.
-func (o *onlineClients) joined() []enrolment.Issued {
-	all, workers := make([]enrolment.Issued, len(o.claims)), runtime.GOMAXPROCS(0)
+func (o *onlineClients) joined() []provenJoin {
+	all, workers := make([]provenJoin, len(o.claims)), runtime.GOMAXPROCS(0)
 	var checking sync.WaitGroup
 	for first := range workers {
 		checking.Go(func() {
 			for i := first; i < len(all); i += workers {
-				if c := o.claims[i]; slices.ContainsFunc(o.consents[c.joiner], c.isProvenBy) {
-					all[i] = enrolment.Issued{Name: c.name, Key: c.key}
-				}
+				c := o.claims[i]
+				all[i] = provenJoin{c.provenBy(o.consents[c.joiner]), c.token}
 			}
 		})
 	}
 	checking.Wait()
-	return slices.DeleteFunc(all, func(issued enrolment.Issued) bool { return issued.Name == "" })
+	return slices.DeleteFunc(all, func(j provenJoin) bool { return j.Name == "" })
 }
 
-func (c claim) isProvenBy(consent []byte) bool {
-	id, rights := register.Joining(c.token, c.name), register.IdentityIn(c.terms, c.name)
-	id.Read, id.Write, id.Follow = rights.Read, rights.Write, rights.Follow
-	public := pki.ConsentedKey(consent, c.token.Key, c.token.Ca, c.name)
-	return public != nil && pki.ClientKeyFor(public, id) == c.key
+// provenBy returns the key, if one of the token's signatures is for it.
+func (c claim) provenBy(consents [][]byte) enrolment.Issued {
+	id := register.Joining(c.token, c.name).WithRights(register.IdentityIn(c.terms, c.name))
+	for _, consent := range consents {
+		if public := pki.ConsentedKey(consent, c.token.Key, c.token.Ca, c.name); public != nil && pki.ClientKeyFor(public, id) == c.key {
+			return enrolment.Issued{Name: c.name, Key: c.key, Subject: pki.SubjectOf(public, id)}
+		}
+	}
+	return enrolment.Issued{}
 }

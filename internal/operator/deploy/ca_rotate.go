@@ -37,7 +37,12 @@ type CARotation struct {
 	// Admin is the first admin's profile. Rotate replaces it.
 	Admin *profile.Profile
 	// Dir holds the machines' folders that are at hand, and gets the files for the others.
-	Dir  string
+	Dir string
+	// Progress is called for each change of the access log that is read.
+	Progress func()
+	// LeftBehind is set by Rotate. It has the register's clients that have had no certificate since an earlier replacement.
+	LeftBehind []string
+
 	lock io.Closer
 }
 
@@ -53,7 +58,7 @@ func OpenCARotation(admin *profile.Profile, dir string) (*CARotation, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &CARotation{Admin: admin, Dir: cmp.Or(dir, filepath.Dir(admin.Path)), lock: lock}
+	r := &CARotation{Admin: admin, Dir: cmp.Or(dir, filepath.Dir(admin.Path)), Progress: func() {}, lock: lock}
 	if err := r.finishKey(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -123,13 +128,21 @@ func (r *CARotation) Rotate(ctx context.Context, o RotateOptions) (made bool, er
 	if err := m.RequireLevel(register.Level); err != nil {
 		return false, err
 	}
-	clients, tokens, err := r.ownClients(ctx, pool, o)
+	if err := r.syncRegister(ctx); err != nil {
+		return false, err
+	}
+	census, tokens, err := r.takeCensus(ctx, pool, o, false)
 	if err != nil {
 		return false, err
 	}
+	clients := census.list(time.Now())
+	if err := clients.checkListed(); err != nil && !o.Force {
+		return false, err
+	}
+	r.LeftBehind = clients.leftBehind
 	issuer, err := r.Admin.Credentials.CA.Successor(holders, time.Now(), drop...)
 	if err == nil {
-		err = listClients(ctx, pool, issuer, clients)
+		err = listClients(ctx, pool, issuer, clients.keys)
 	}
 	if err != nil {
 		return false, err

@@ -53,3 +53,13 @@ func BenchmarkStragglersAmongAMillion(b *testing.B) {
 		stragglersAmong(1_000_000)
 	}
 }
+
+func TestAnApplianceThatHasNotShownItsNewCertificateIsAwaited(t *testing.T) {
+	joined := newJoinedKeys([]byte("new"))
+	for _, inTransit := range []bool{true, false, true, false} { // The third is after it has gone back to a snapshot.
+		joined.add(&pb.AccessChange{Certified: []*pb.Certified{{
+			Terms: &pb.Enrolment{Names: []string{"a"}}, Keys: [][]byte{make([]byte, 16)}, Ca: []byte("new"), Token: "token", InTransit: inTransit,
+		}}})
+		must.Equal(t, len(joined.listedAsFormer()) == 1, inTransit)
+	}
+}

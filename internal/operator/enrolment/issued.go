@@ -22,27 +22,55 @@ import (
 
 // If the CA's key is stolen, nothing in the cluster can tell the owner's certificates from the thief's. So the first admin notes the key
 // of each client that it enrolls or renews, in a file for that CA which only grows. A line has a pki.ClientKey in hex, and the client's name.
+// The next has subjectMark and the key's pki.Subject, unless release 0.4 or an earlier one wrote it.
 // For each token that it makes, a line has tokenMark and the token's ID.
 
-const tokenMark = "token"
+const tokenMark, subjectMark = "token", "subject"
 
 // Issued is a client's certificate, as far as a replacement of the CA needs it. The zero value stands for none.
 type Issued struct {
 	Name string
 	Key  pki.ClientKey
-	// Terms is set only for a certificate that was read from a file, which may be an older one of its name.
-	Terms *pki.Identity
+	// Subject is empty if only the key has been noted.
+	Subject pki.Subject
 }
 
 func issuedOf(c *pki.Credentials) Issued {
 	if c.Identity.Role != pki.Client {
 		return Issued{}
 	}
-	return Issued{Name: c.Identity.Name, Key: pki.ClientKeyOf(c.Certificate, c.Identity)}
+	return Issued{Name: c.Identity.Name, Key: pki.ClientKeyOf(c.Certificate, c.Identity), Subject: pki.SubjectOf(c.Certificate.PublicKey, c.Identity)}
 }
 
-func (r *Registrar) issuedName() string {
-	return fmt.Sprintf("%s.issued-%x", filepath.Base(r.copyPath()), []byte(r.admin.Credentials.CA.Key()[:8]))
+const issuedInfix = ".issued-"
+
+func (r *Registrar) issuedName(ca []byte) string {
+	return fmt.Sprintf("%s%s%x", filepath.Base(r.copyPath()), issuedInfix, ca[:8])
+}
+
+// issuedNames returns the files of all the cluster's CAs.
+func (r *Registrar) issuedNames() ([]string, error) {
+	names, err := folder.ReadOnly(filepath.Dir(r.copyPath())).List()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return slices.DeleteFunc(names, func(name string) bool {
+		ca, found := strings.CutPrefix(name, filepath.Base(r.copyPath())+issuedInfix)
+		return !found || strings.Contains(ca, ".")
+	}), err
+}
+
+// handOnNotes copies those files into another directory.
+func (r *Registrar) handOnNotes(to host.Dir) error {
+	names, err := r.issuedNames()
+	for _, name := range names {
+		notes, failure := host.ReadFile(folder.ReadOnly(filepath.Dir(r.copyPath())), name)
+		if failure == nil {
+			failure = host.WriteUsersFile(to, name, name+".tmp", notes)
+		}
+		err = errors.Join(err, failure)
+	}
+	return err
 }
 
 // noteIssued tells of a failure, which need not stop the command: the profiles themselves will do too.
@@ -50,7 +78,7 @@ func (r *Registrar) noteIssued(ctx context.Context, all ...Issued) {
 	var lines bytes.Buffer
 	for _, issued := range all {
 		if issued.Name != "" {
-			fmt.Fprintf(&lines, "\n%x %s", issued.Key, issued.Name) // A line that was cut short then spoils no other.
+			fmt.Fprintf(&lines, "\n%x %s\n%s %s", issued.Key, issued.Name, subjectMark, issued.Subject) // A line that was cut short then spoils no other.
 		}
 	}
 	if err := r.appendIssued(ctx, &lines); err != nil {
@@ -74,9 +102,10 @@ func (r *Registrar) appendIssued(ctx context.Context, lines *bytes.Buffer) error
 		return nil
 	}
 	return r.withCopy(ctx, func(dir host.Dir) error {
-		f, err := dir.Open(r.issuedName())
+		name := r.issuedName(r.admin.Credentials.CA.Key())
+		f, err := dir.Open(name)
 		if errors.Is(err, fs.ErrNotExist) {
-			return host.WriteUsersFile(dir, r.issuedName(), r.issuedName()+".tmp", lines.Bytes())
+			return host.WriteUsersFile(dir, name, name+".tmp", lines.Bytes())
 		} else if err != nil {
 			return err
 		}
@@ -88,9 +117,37 @@ func (r *Registrar) appendIssued(ctx context.Context, lines *bytes.Buffer) error
 	})
 }
 
-// Issued returns the clients' certificates and the tokens that the admin has noted under its present CA.
-func (r *Registrar) Issued() (all []Issued, tokens []string, _ error) {
-	f, err := folder.ReadOnly(filepath.Dir(r.copyPath())).Open(r.issuedName())
+// Issued returns the clients' certificates and the tokens that the admin has noted under the CA with a key.
+func (r *Registrar) Issued(ca []byte) (all []Issued, tokens []string, _ error) {
+	return r.readIssued(r.issuedName(ca))
+}
+
+// Tokens returns those that it has noted under its present CA.
+func (r *Registrar) Tokens() ([]string, error) {
+	_, tokens, err := r.Issued(r.admin.Credentials.CA.Key())
+	return tokens, err
+}
+
+// IssuedByOthers returns the certificates that it has noted under the cluster's earlier CAs, but for the one with a key.
+func (r *Registrar) IssuedByOthers(ca []byte) (all []Issued, _ error) {
+	names, err := r.issuedNames()
+	for _, name := range names {
+		if name != r.issuedName(ca) && name != r.issuedName(r.admin.Credentials.CA.Key()) {
+			some, _, failure := r.readIssued(name)
+			all, err = append(all, some...), errors.Join(err, failure)
+		}
+	}
+	return all, err
+}
+
+// HasNotes reports whether the admin has noted anything in this directory.
+func (r *Registrar) HasNotes() bool {
+	names, _ := r.issuedNames() // A directory that can't be read has none.
+	return len(names) > 0
+}
+
+func (r *Registrar) readIssued(file string) (all []Issued, tokens []string, _ error) {
+	f, err := folder.ReadOnly(filepath.Dir(r.copyPath())).Open(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil
 	} else if err != nil {
@@ -105,6 +162,11 @@ func (r *Registrar) Issued() (all []Issued, tokens []string, _ error) {
 			all = append(all, Issued{Name: name, Key: pki.ClientKey(key)})
 		} else if text == tokenMark && name != "" {
 			tokens = append(tokens, name)
+		} else if text == subjectMark && len(all) > 0 {
+			// A subject that was cut short may have wider prefixes, so it must agree with its key.
+			if public, id, ok := pki.Subject(name).Parse(); ok && pki.ClientKeyFor(public, id) == all[len(all)-1].Key {
+				all[len(all)-1].Subject = pki.Subject(name)
+			}
 		}
 	}
 	return all, tokens, lines.Err()
@@ -121,7 +183,6 @@ func IssuedIn(ctx context.Context, paths []string, ca *pki.CA, accept func(*pki.
 		c, err := CertificateIn(files[i], ca)
 		if err == nil && accept(c) {
 			all[i] = issuedOf(c)
-			all[i].Terms = &c.Identity
 		}
 		return err
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // A name belongs to the key that joins with it. So that key is durable before it is sent, and a repeat finds it:
@@ -37,8 +38,8 @@ func (j Joining) Save(token renewal.Token, join func(crypto.Signer) (*profile.Pr
 	if old == nil {
 		joined, err = j.saveNew(join)
 	} else if joined, err = join(old.Credentials.Key); err == nil {
-		if stored := old.Renewal().Stored(); stored.Identity.Expires.After(joined.Credentials.Identity.Expires) && stored.Identity.Online.Key == joined.Credentials.Identity.Online.Key {
-			joined = old // It has been renewed since.
+		if stored := old.Renewal().Stored(); descends(stored, joined.Credentials) {
+			joined = old
 		} else {
 			err = old.Renewal().Write(stored, joined.Credentials)
 		}
@@ -50,6 +51,12 @@ func (j Joining) Save(token renewal.Token, join func(crypto.Signer) (*profile.Pr
 		return nil, err
 	}
 	return joined, nil
+}
+
+// descends reports whether a stored certificate is the one that a join gives, or a renewal of that, which may have brought more rights.
+func descends(stored, joined *pki.Credentials) bool {
+	has, given := stored.Identity, joined.Identity
+	return !has.Expires.Before(given.Expires) && has.Covers(given) && pki.ClientKeyOf(stored.Certificate, has.WithRights(given)) == given.Online.Key
 }
 
 // earlier returns the profile that an earlier join of this name and cluster has written, or nil if nothing is there. Anything else is an error.

@@ -103,5 +103,5 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 
 // record enters certificates in the register, before any of them is written to a file.
 func (e *Enrolment) record(ctx context.Context, certificates []pki.Identity) error {
-	return e.Registrar.record(ctx, slices.DeleteFunc(certificates, e.revoked))
+	return e.Registrar.record(ctx, slices.DeleteFunc(certificates, e.revoked), e.Joined)
 }

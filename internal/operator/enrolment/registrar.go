@@ -58,7 +58,7 @@ func OpenRegistrar(admin *profile.Profile, note func(format string, args ...any)
 func (r *Registrar) Connect(ctx context.Context, timeout time.Duration) error {
 	p := r.admin
 	r.pool, r.timeout = link.New(host.Real, transport.ClientTLS(p.Credentials), p.Addresses, proof.NewVerifier(p.Credentials.CA)), timeout
-	return r.record(ctx, nil)
+	return r.record(ctx, nil, false)
 }
 
 // Close ends its connections.
@@ -123,13 +123,16 @@ func (r *Registrar) cutBy(ctx context.Context, prefix string) (other string, err
 }
 
 // record adds certificates, whose names have been looked up, to both copies.
-func (r *Registrar) record(ctx context.Context, certificates []pki.Identity) error {
-	certificates = slices.DeleteFunc(certificates, func(id pki.Identity) bool { return r.inLog.Lookup(id.Name).Includes(register.Entry{Identity: id}) })
+// Joined is the admin's word that the appliances which have joined under those names are to get the same rights.
+func (r *Registrar) record(ctx context.Context, certificates []pki.Identity, joined bool) error {
+	certificates = slices.DeleteFunc(certificates, func(id pki.Identity) bool {
+		return !joined && r.inLog.Lookup(id.Name).Includes(register.Entry{Identity: id})
+	})
 	if r.hasLog() {
 		entries := make([]register.Entry, len(certificates))
 		for i, id := range certificates {
 			entries[i].Identity = id
-			if known := r.entry(id.Name); known.Enrolled == id.Enrolled { // Enrolment.Joined has vouched for any token.
+			if known := r.entry(id.Name); joined && known.Enrolled == id.Enrolled {
 				entries[i].Token = known.Token
 			}
 		}
@@ -235,14 +238,14 @@ func (r *Registrar) writeCopy(ctx context.Context) error {
 }
 
 // HandOn puts a restored cluster's access log beside its profile, which may be used for the next restore.
-// The machines that were last seen go with it, since they must not run beside that either.
+// The machines that were last seen go with it, since they must not run beside that either. So do the notes that a replacement of the CA needs.
 func (r *Registrar) HandOn(ctx context.Context, adminPath string, changes [][]byte) (err error) {
 	heir := Registrar{admin: &profile.Profile{Path: adminPath, Credentials: r.admin.Credentials}}
 	if heir.settings, err = r.readSettings(); err != nil {
 		return err
 	}
 	return heir.withCopy(ctx, func(dir host.Dir) error {
-		return errors.Join(register.WriteFile(dir, heir.logName(), changes), heir.writeSettings(dir))
+		return errors.Join(register.WriteFile(dir, heir.logName(), changes), heir.writeSettings(dir), r.handOnNotes(dir))
 	})
 }
 
@@ -262,5 +265,5 @@ func (r *Registrar) renewed(ctx context.Context, certificates []pki.Identity) er
 	return r.record(ctx, slices.DeleteFunc(certificates, func(id pki.Identity) bool {
 		entry := r.entry(id.Name)
 		return entry.Role == "" || id.Enrolled != entry.Enrolled || !entry.Covers(id)
-	}))
+	}), false)
 }

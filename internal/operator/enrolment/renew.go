@@ -81,10 +81,13 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 	issued := make([]Issued, len(files))
 	err = writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
 		data, err := profile.ParseFile(files[i], func(text []byte) ([]byte, error) {
+			var inUse pki.Identity
 			if filepath.Ext(files[i]) != filepath.Ext(folder.CertificateFile) {
-				if _, err := profile.Inspect(files[i]); err != nil {
+				p, err := profile.Inspect(files[i])
+				if err != nil {
 					return nil, errors.Unwrap(err)
 				}
+				inUse = p.Credentials.Identity
 			}
 			return profile.ReplaceCertificate(profile.ReplaceCA(profile.Text(text), issuer.CA), func(der []byte) (*pki.Credentials, error) {
 				if isOnline(der) {
@@ -94,9 +97,11 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 				if err != nil {
 					return nil, err
 				}
-				renewed[i], issued[i] = old.Identity, issuedOf(old)
-				renewed[i].Expires = now.Add(cmp.Or(term, old.Term()))
-				return issuer.Renew(old, now, renewed[i].Expires)
+				c, err := r.renewWithGains(issuer, old, inUse, now, now.Add(cmp.Or(term, old.Term())))
+				if err == nil {
+					renewed[i], issued[i] = c.Identity, issuedOf(c)
+				}
+				return c, err
 			})
 		})
 		if errors.Is(err, errJoined) {

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -13,30 +14,43 @@ import (
 
 // The register lacks the names that the first release enrolled, and those that were enrolled offline elsewhere. So a node records
 // each such name that connects, and a revocation can then tell it from a misspelling. The record grants and ends nothing.
+// It also records each enrolled client that connects with a certificate of a new CA, since only that shows that its new profile has reached it.
 
 // maxUnregistered bounds the names that wait to be recorded. Any other is recorded when it connects again.
 const maxUnregistered = 1 << 18
 
-// unregistered is the names that have connected, and that the register lacked then.
+// unregistered is the connections of which the register lacked a record when they were made.
 type unregistered struct {
 	added host.Signal
 
 	mu    sync.Mutex
 	names map[string]bool
+	// arrivals has the names that have connected under a new CA, each with that CA's key.
+	arrivals map[string]string
 }
 
-// noteName remembers a new connection's name, unless the register has it.
+// noteName remembers a new connection's name and CA, unless the register has them.
 func (s *Clients) noteName(who *pki.Identity) {
-	if !who.Revocable() || s.Access.View().Lookup(who.Name).Issued() {
+	v := s.Access.View()
+	unknown := who.Revocable() && !v.Lookup(who.Name).Issued()
+	arrives := who.NewCA != nil && who.Role == pki.Client && who.Online == nil &&
+		s.Map().LevelInUse() >= register.ArrivalLevel && !v.Table.ConnectedUnder(who.NewCA, who.Name)
+	if !unknown && !arrives {
 		return
 	}
 	u := &s.unregistered
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if len(u.names) < maxUnregistered {
+	if unknown && len(u.names) < maxUnregistered {
 		u.names[who.Name] = true
-		u.added.Notify()
 	}
+	if u.arrivals == nil {
+		u.arrivals = map[string]string{}
+	}
+	if arrives && len(u.arrivals) < maxUnregistered {
+		u.arrivals[who.Name] = string(who.NewCA)
+	}
+	u.added.Notify()
 }
 
 // RecordNames has the control group record those names, until the node stops. Change is cluster.Cluster.Change.
@@ -59,21 +73,20 @@ func (s *Clients) RecordNames(change func(*pb.ControlCall, func(*pb.Reply))) {
 func (s *Clients) recordWaitingNames(change func(*pb.ControlCall, func(*pb.Reply))) bool {
 	u, v := &s.unregistered, s.Access.View()
 	u.mu.Lock()
-	names := slices.Collect(maps.Keys(u.names))
+	names, arrivals := slices.Collect(maps.Keys(u.names)), maps.Clone(u.arrivals)
 	u.mu.Unlock()
 	slices.Sort(names)
-	lacking := v.Table.Lacking(func(yield func(register.Entry) bool) {
-		for _, name := range names {
-			if !yield(register.Entry{Identity: pki.Identity{Name: name}, Connected: true}) {
-				return
-			}
+	if !s.recordConnected(change, v.Table.Lacking(connected(names)), nil) {
+		return false
+	}
+	byCA := map[string][]string{}
+	for _, name := range slices.Sorted(maps.Keys(arrivals)) {
+		if ca := arrivals[name]; !v.Table.ConnectedUnder([]byte(ca), name) {
+			byCA[ca] = append(byCA[ca], name)
 		}
-	})
-	for batch := range register.Batches(lacking, register.MaxChange) {
-		record, _ := batch.MarshalVT() // The message has no field that can fail to encode.
-		replies := host.NewMailbox[*pb.Reply](s.Runtime)
-		change(&pb.ControlCall{Record: record, Author: s.Map().Node(s.ID).GetName()}, func(reply *pb.Reply) { replies.Put(reply) })
-		if !replies.Wait(s.Ctx, host.Forever) || replies.Take()[0].Status != pb.Reply_OK {
+	}
+	for _, ca := range slices.Sorted(maps.Keys(byCA)) {
+		if !s.recordConnected(change, connected(byCA[ca]), []byte(ca)) {
 			return false
 		}
 	}
@@ -81,6 +94,32 @@ func (s *Clients) recordWaitingNames(change func(*pb.ControlCall, func(*pb.Reply
 	defer u.mu.Unlock()
 	for _, name := range names {
 		delete(u.names, name)
+	}
+	maps.DeleteFunc(u.arrivals, func(name, ca string) bool { return arrivals[name] == ca })
+	return true
+}
+
+// connected yields the entries which say that some names have connected.
+func connected(names []string) iter.Seq[register.Entry] {
+	return func(yield func(register.Entry) bool) {
+		for _, name := range names {
+			if !yield(register.Entry{Identity: pki.Identity{Name: name}, Connected: true}) {
+				return
+			}
+		}
+	}
+}
+
+// recordConnected reports whether the control group has taken all such entries. The CA may be nil.
+func (s *Clients) recordConnected(change func(*pb.ControlCall, func(*pb.Reply)), entries iter.Seq[register.Entry], ca []byte) bool {
+	for batch := range register.Batches(entries, register.MaxChange) {
+		batch.ConnectedCa = ca
+		record, _ := batch.MarshalVT() // The message has no field that can fail to encode.
+		replies := host.NewMailbox[*pb.Reply](s.Runtime)
+		change(&pb.ControlCall{Record: record, Author: s.Map().Node(s.ID).GetName()}, func(reply *pb.Reply) { replies.Put(reply) })
+		if !replies.Wait(s.Ctx, host.Forever) || replies.Take()[0].Status != pb.Reply_OK {
+			return false
+		}
 	}
 	return true
 }

@@ -91,7 +91,7 @@ func requestedChange(call *pb.ControlCall, access *pb.AccessState) (*pb.AccessCh
 	change := &pb.AccessChange{Enrolments: given.Enrolments, Revocations: given.Revocations, Connected: given.Connected, FormerClients: given.FormerClients}
 	change.ReportedActs = given.ReportedActs
 	change.Token, change.RevokedTokens, change.RetiredIssuers, change.Grace = given.Token, given.RevokedTokens, given.RetiredIssuers, given.Grace
-	change.Renewers = given.Renewers
+	change.Renewers, change.ConnectedCa = given.Renewers, given.ConnectedCa
 	if call.Confirm != nil && access.GetUnconfirmed() {
 		if *call.Confirm != access.Number {
 			return change, fmt.Errorf("the last change of access has the number %d, not %d", access.Number, *call.Confirm)

@@ -1,6 +1,6 @@
 // Package issuer is a node's part of the online issuer, which certifies the clients that join by a token or renew.
 //
-// An applicant has a connection for one request (serve.go). The rules that decide it are in rules.go. They are applied in rounds,
+// An applicant has a connection for one request (serve.go). The rules that decide it are in rules.go and restored.go. They are applied in rounds,
 // to all the applications that wait, so a crowd costs the control group only a few calls a second. The certificates count
 // on any node that finds their keys in its copy of the access log (vouch.go).
 //
@@ -65,6 +65,9 @@ type facts struct {
 	now      time.Time
 	// key signs. It is nil if the cluster has no online issuer.
 	key ed25519.PrivateKey
+	// mark ties that key to one of the roots.
+	mark  []byte
+	roots seal.RootKeys
 }
 
 // New returns a Service that decides nothing until it is run.
@@ -145,7 +148,7 @@ func (s *Service) learnFacts(change *pb.IssuerChange) (f *facts, number uint64, 
 		return nil, 0, errors.New("this node has yet to get the last changes of the access log")
 	}
 	v := s.Access.View()
-	f = &facts{Table: v.Table, machines: state.Map, own: s.Credentials.Current()}
+	f = &facts{Table: v.Table, machines: state.Map, own: s.Credentials.Current(), roots: s.RootKeys.Current()}
 	switch {
 	case v.State.GetUnconfirmed():
 		err = errors.New(access.Unconfirmed)
@@ -154,7 +157,8 @@ func (s *Service) learnFacts(change *pb.IssuerChange) (f *facts, number uint64, 
 	case !s.KnowsTime():
 		err = errors.New(cluster.UnknownTime)
 	case state.Issuer != nil:
-		f.key, err = s.RootKeys.Current().UnwrapIssuerKey(state.Issuer.Wrapped)
+		f.key, err = f.roots.UnwrapIssuerKey(state.Issuer.Wrapped)
+		f.mark = f.roots.IssuerMark(seal.RootOf(state.Issuer.Wrapped), state.Issuer.Public)
 	case change.GetKey() != nil:
 		err = errors.New("the root key is being changed")
 	case f.NewestIssuer() != nil: // The key has gone with a restore, or with its root key.

@@ -33,7 +33,7 @@ func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.Publ
 		return decision{}, fmt.Errorf("the cluster has no token %s", id)
 	case state.Revoked:
 		return decision{}, fmt.Errorf("token %s has been revoked", id)
-	case !slices.Equal(token.Ca, f.own.CA.Key()):
+	case !slices.Equal(token.Ca, f.own.CA.Key()), f.EndedByRotation(id):
 		return decision{}, fmt.Errorf("token %s has ended with the CA under which it was made", id)
 	}
 	d := decision{id: register.Joining(token, name), ca: token.Ca, term: time.Duration(token.TermMs) * time.Millisecond}
@@ -50,6 +50,13 @@ func (f *facts) join(name string, public crypto.PublicKey, tokenKey ed25519.Publ
 		return decision{}, fmt.Errorf("token %s expired at %s", id, date(end))
 	case f.isReserved(name):
 		return decision{}, fmt.Errorf("the name %q is the first admin's, or a machine's", name)
+	}
+	// A join whose reply was lost before the CA was replaced is finished with a new token. Its name belongs to the listed key.
+	if listed, _ := f.FormerClient(d.ca, key); listed && f.own.ServesFormer() && !f.Ends(&d.id) {
+		if grant, _ := f.Grant(f.own.CA.Former, key); grant.Token != "" {
+			d.record = register.Certifying(d.id, key, d.ca, grant, grant.Token)
+			return d, nil
+		}
 	}
 	if err := f.CheckVacant(name, token.Rights); err != nil {
 		return decision{}, err
@@ -78,6 +85,8 @@ type held struct {
 	public crypto.PublicKey
 	ca     ed25519.PublicKey
 	term   time.Duration
+	// later is from an online issuer's certificate for the same key, if the applicant has shown one beside the CA's.
+	later pki.Identity
 }
 
 // renew decides an application for a new certificate in place of one.
@@ -89,13 +98,17 @@ func (f *facts) renew(old held) (decision, error) {
 	}
 	entry, grant := f.Lookup(old.Name), register.Grant{Term: old.term}
 	if online := old.Online; online != nil {
-		var found bool
-		if grant, found = f.Grant(online.CA, online.Key); !found {
+		record, found := f.recordOf(old)
+		if !found {
 			return decision{}, errNoRecord(old.Identity)
 		}
-		if old.Online = nil; !f.ListsIssuer(online.Issuer) { // Its dates may be forged, so only the register's count.
-			old.Expires = f.RecordedExpiry(online.CA, online.Key)
+		grant, _ = f.Grant(record.ca, record.key)
+		old.Identity = record.id
+		if old.Online = nil; !f.believes(online) { // Its dates may be forged, so only the register's count.
+			old.Expires = f.RecordedExpiry(record.ca, record.key)
 		}
+	} else if later := old.later; f.MayLackJoins() && later.Name == old.Name && later.Expires.After(old.Expires) && f.believes(later.Online) {
+		old.Expires = later.Expires // The restore has lost the key's first renewal.
 	}
 	switch {
 	case old.Role != pki.Client || entry.Role != "" && entry.Role != pki.Client:
@@ -104,7 +117,7 @@ func (f *facts) renew(old held) (decision, error) {
 		return decision{}, fmt.Errorf("%s has been revoked", old.Identity)
 	case old.NoRenewal:
 		return decision{}, fmt.Errorf("%s was enrolled with --no-renewal", old.Identity)
-	case grant.Token == "" && !f.LetsRenew(old.Name):
+	case grant.Token == "" && !f.LetsRenew(&old.Identity):
 		return decision{}, fmt.Errorf("%s was enrolled, and renews by itself only once an admin has named it in ledgerlock issuer allow", old.Identity)
 	case entry.Role == "" && !old.Recorded: // Recording its rights could end a wider certificate of the name.
 		return decision{}, fmt.Errorf("the register has no rights for %s: enroll the name again", old.Identity)
@@ -115,17 +128,18 @@ func (f *facts) renew(old held) (decision, error) {
 	d := decision{id: old.Identity, ca: old.ca, term: grant.Term}
 	d.id.Expires = f.expiry(d.term)
 	// An enrolled key may have been stolen with the former CA's, so only the admin moves it to the new CA.
-	if grant.Token != "" {
-		d.ca = f.own.CA.Key()
+	rights := entry.Identity
+	if grant.Token != "" { // An appliance that has joined gets no rights that were meant for another.
+		d.ca, rights = f.own.CA.Key(), entry.Joiner()
+		grant.InTransit = !d.ca.Equal(old.ca) && f.machines.LevelInUse() >= register.ArrivalLevel
 	}
-	// The former CA's clients are listed with their rights. And a name that has joined gets none that were meant for another.
-	if d.ca.Equal(f.own.CA.Key()) && (grant.Token == "" || grant.Token == entry.Token) &&
-		entry.Enrolled == old.Enrolled && entry.Covers(old.Identity) && !old.Covers(entry.Identity) {
-		d.id.Read, d.id.Write, d.id.Follow = entry.Read, entry.Write, entry.Follow
+	// The former CA's clients are listed with their rights.
+	if d.ca.Equal(f.own.CA.Key()) && widens(rights, old.Identity) {
+		d.id = d.id.WithRights(rights)
 	}
 	key := pki.ClientKeyFor(old.public, d.id)
 	if recorded, found := f.Grant(d.ca, key); !found || recorded != grant {
-		if !entry.Covers(d.id) { // It was enrolled offline, in ignorance of any join.
+		if !entry.Joiner().Covers(d.id) { // It was enrolled offline, in ignorance of any join.
 			entry.Token = ""
 		}
 		d.record = register.Certifying(d.id, key, d.ca, grant, entry.Token)
@@ -134,6 +148,11 @@ func (f *facts) renew(old held) (decision, error) {
 		return decision{}, fmt.Errorf("the register has more prefixes for %s than fit in a certificate", old.Identity)
 	}
 	return d, nil
+}
+
+// widens reports whether a name's rights add to those of one of its certificates.
+func widens(rights, old pki.Identity) bool {
+	return rights.Role == pki.Client && rights.Enrolled == old.Enrolled && rights.Covers(old) && !old.Covers(rights)
 }
 
 func errNoRecord(who pki.Identity) error {

@@ -15,8 +15,8 @@ import (
 // Anyone can be an applicant. So its connection reaches no event loop, carries one small request, and soon ends.
 
 const (
-	// maxApplication holds the largest certificate.
-	maxApplication = 36 << 10
+	// maxApplication holds two of the largest certificates.
+	maxApplication = 72 << 10
 	// patience is how long an applicant may take to send its request, and again to take the reply.
 	patience = 15 * time.Second
 )
@@ -73,6 +73,7 @@ func (s *Service) apply(own *pki.Credentials, public crypto.PublicKey, a *pb.App
 	case by.key == nil:
 		return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: "the online issuer has no key"}
 	}
+	d.id.Online = &pki.Online{Mark: by.mark}
 	issued, err := pki.CertifyOnline(by.key, own.CA, d.ca, d.id, public, d.term)
 	if err != nil {
 		return &pb.Reply{Status: pb.Reply_INVALID, Detail: err.Error()}
@@ -102,5 +103,8 @@ func ruleFor(own *pki.Credentials, public crypto.PublicKey, a *pb.Application) (
 	}
 	old := held{public: public, term: (&pki.Credentials{Certificate: cert}).Term()}
 	old.Identity, old.ca, err = own.CheckCaller(cert)
+	if later, malformed := x509.ParseCertificate(a.Refused); malformed == nil && pki.SameKey(later.PublicKey, public) {
+		old.later, _ = pki.OnlineIdentity(later) // It is empty unless its signature holds.
+	}
 	return func(f *facts) (decision, error) { return f.renew(old) }, err
 }

@@ -40,17 +40,22 @@ func checkIssued(t *register.Table, who pki.Identity) error {
 
 // Renews reports whether it is worth a client's while to ask for a renewal.
 func (s *Service) Renews(who *pki.Identity) bool {
-	return who.Online != nil || s.Access.View().Table.LetsRenew(who.Name)
+	return who.Online != nil || s.Access.View().Table.LetsRenew(who)
 }
 
-// Outdated reports whether a client should renew early, because that would give it a newer issuer or CA.
+// Outdated reports whether a client should renew early. That would give it a newer issuer or CA, or show that it has got the new CA.
+// It would also give back the rights that a client has lost with its renewed certificate, when it was given an admin's copy of its profile.
 func (s *Service) Outdated(who *pki.Identity) bool {
-	if who.Online == nil {
-		return false
-	}
 	t := s.Access.View().Table
-	if !who.Online.CA.Equal(s.Credentials.Current().CA.Key()) {
-		if grant, _ := t.Grant(who.Online.CA, who.Online.Key); grant.Token != "" {
+	if who.Online == nil {
+		if !t.LetsRenew(who) {
+			return false
+		}
+		entry := t.Lookup(who.Name)
+		return entry.Renews && widens(entry.Identity, *who)
+	}
+	if ca := s.Credentials.Current().CA; ca.Former != nil {
+		if grant, _ := t.Grant(who.Online.CA, who.Online.Key); grant.InTransit || grant.Token != "" && !who.Online.CA.Equal(ca.Key()) {
 			return true
 		}
 	}

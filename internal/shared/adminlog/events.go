@@ -111,7 +111,8 @@ var descriptions = map[string]func(*Reader, *pb.AccessChange){
 	"certified":      (*Reader).describeCertified,
 	"acts":           func(r *Reader, c *pb.AccessChange) { r.addActs(c.Acts, false) },
 	"reported_acts":  func(r *Reader, c *pb.AccessChange) { r.addActs(c.ReportedActs, true) },
-	"connected":      func(r *Reader, c *pb.AccessChange) { r.addEach("saw_unregistered", c.Connected) },
+	"connected":      (*Reader).describeConnected,
+	"connected_ca":   nil,
 	"revoked_tokens": func(r *Reader, c *pb.AccessChange) { r.addEach("revoked_token", c.RevokedTokens) },
 	"issuer":         func(r *Reader, c *pb.AccessChange) { r.add("made_issuer", pki.KeyID(c.Issuer)) },
 	"grace":          func(r *Reader, c *pb.AccessChange) { r.add("set_grace", "", "grace", span(c.Grace.Ms)) },
@@ -182,13 +183,19 @@ func (r *Reader) describeRevocations(c *pb.AccessChange) {
 	}
 }
 
+func (r *Reader) describeConnected(c *pb.AccessChange) {
+	if len(c.ConnectedCa) == 0 {
+		r.addEach("saw_unregistered", c.Connected)
+	}
+}
+
 func (r *Reader) describeCertified(c *pb.AccessChange) {
 	for _, certified := range c.Certified {
 		for _, name := range certified.Terms.GetNames() {
 			r.noteEnrolment(name, certified.Terms)
 			if rights := register.IdentityIn(certified.Terms, name).Rights(); certified.Joins {
 				r.add("joined", name, "rights", rights, "token", certified.Token)
-			} else {
+			} else if !certified.InTransit { // Another record follows once the client has the certificate.
 				r.add("renewed", name, "rights", rights)
 			}
 		}

@@ -103,8 +103,10 @@ type AccessChange struct {
 	RetiredIssuers [][]byte                    `protobuf:"bytes,664,rep,name=retired_issuers,json=retiredIssuers,proto3" json:"retired_issuers,omitempty"`
 	Grace          *Grace                      `protobuf:"bytes,665,opt,name=grace,proto3" json:"grace,omitempty"`
 	Renewers       *Renewers                   `protobuf:"bytes,666,opt,name=renewers,proto3" json:"renewers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From level 3 on: the names in connected have shown certificates of the CA with this key, which has replaced another.
+	ConnectedCa   []byte `protobuf:"bytes,667,opt,name=connected_ca,json=connectedCa,proto3" json:"connected_ca,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessChange) Reset() {
@@ -287,6 +289,13 @@ func (x *AccessChange) GetGrace() *Grace {
 func (x *AccessChange) GetRenewers() *Renewers {
 	if x != nil {
 		return x.Renewers
+	}
+	return nil
+}
+
+func (x *AccessChange) GetConnectedCa() []byte {
+	if x != nil {
+		return x.ConnectedCa
 	}
 	return nil
 }
@@ -1054,7 +1063,7 @@ const file_access_proto_rawDesc = "" +
 	"\n" +
 	"\faccess.proto\x12\n" +
 	"ledgerlock\x1a\rcluster.proto\x1a\n" +
-	"join.proto\x1a\x0eregister.proto\"\xb6\n" +
+	"join.proto\x1a\x0eregister.proto\"\xda\n" +
 	"\n" +
 	"\fAccessChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
@@ -1083,7 +1092,8 @@ const file_access_proto_rawDesc = "" +
 	"\x06issuer\x18\x97\x05 \x01(\fR\x06issuer\x12(\n" +
 	"\x0fretired_issuers\x18\x98\x05 \x03(\fR\x0eretiredIssuers\x12(\n" +
 	"\x05grace\x18\x99\x05 \x01(\v2\x11.ledgerlock.GraceR\x05grace\x121\n" +
-	"\brenewers\x18\x9a\x05 \x01(\v2\x14.ledgerlock.RenewersR\brenewers\x1aR\n" +
+	"\brenewers\x18\x9a\x05 \x01(\v2\x14.ledgerlock.RenewersR\brenewers\x12\"\n" +
+	"\fconnected_ca\x18\x9b\x05 \x01(\fR\vconnectedCa\x1aR\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +

@@ -180,6 +180,11 @@ func (m *AccessChange) CloneVT() *AccessChange {
 		}
 		r.RetiredIssuers = tmpContainer
 	}
+	if rhs := m.ConnectedCa; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ConnectedCa = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -713,6 +718,9 @@ func (this *AccessChange) EqualVT(that *AccessChange) bool {
 		return false
 	}
 	if !this.Renewers.EqualVT(that.Renewers) {
+		return false
+	}
+	if string(this.ConnectedCa) != string(that.ConnectedCa) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1392,6 +1400,15 @@ func (m *AccessChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ConnectedCa) > 0 {
+		i -= len(m.ConnectedCa)
+		copy(dAtA[i:], m.ConnectedCa)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConnectedCa)))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.Renewers != nil {
 		size, err := m.Renewers.MarshalToSizedBufferVT(dAtA[:i])
@@ -2408,6 +2425,10 @@ func (m *AccessChange) SizeVT() (n int) {
 	}
 	if m.Renewers != nil {
 		l = m.Renewers.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ConnectedCa)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3823,6 +3844,40 @@ func (m *AccessChange) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Renewers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 667:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConnectedCa", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConnectedCa = append(m.ConnectedCa[:0], dAtA[iNdEx:postIndex]...)
+			if m.ConnectedCa == nil {
+				m.ConnectedCa = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -6268,6 +6323,37 @@ func (m *AccessChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Renewers.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 667:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConnectedCa", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConnectedCa = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -270,9 +270,10 @@ type Certified struct {
 	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"` // one for each name; see pki.ClientKey
 	Ca            []byte                 `protobuf:"bytes,3,opt,name=ca,proto3" json:"ca,omitempty"`     // They count as clients of the CA with this key.
 	TermMs        int64                  `protobuf:"varint,4,opt,name=term_ms,json=termMs,proto3" json:"term_ms,omitempty"`
-	Token         string                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`       // the ID of the one with which these keys have joined, now or earlier
-	Joins         bool                   `protobuf:"varint,6,opt,name=joins,proto3" json:"joins,omitempty"`      // Each name joins here, and takes a use of that token. Otherwise it renews.
-	Consents      [][]byte               `protobuf:"bytes,7,rep,name=consents,proto3" json:"consents,omitempty"` // with joins, one for each name: the token's signature, and then the key in DER
+	Token         string                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`                           // the ID of the one with which these keys have joined, now or earlier
+	Joins         bool                   `protobuf:"varint,6,opt,name=joins,proto3" json:"joins,omitempty"`                          // Each name joins here, and takes a use of that token. Otherwise it renews.
+	Consents      [][]byte               `protobuf:"bytes,7,rep,name=consents,proto3" json:"consents,omitempty"`                     // with joins, one for each name: the token's signature, and then the key in DER
+	InTransit     bool                   `protobuf:"varint,8,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"` // From level 3 on: the keys come from the former CA, and their holders may not have the new certificates.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +355,13 @@ func (x *Certified) GetConsents() [][]byte {
 		return x.Consents
 	}
 	return nil
+}
+
+func (x *Certified) GetInTransit() bool {
+	if x != nil {
+		return x.InTransit
+	}
+	return false
 }
 
 // Grace is how long after its expiry a certificate may be renewed.
@@ -662,6 +670,7 @@ type Application struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"` // by that key; see pki.SignJoin
 	// To renew:
 	Certificate   []byte `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Refused       []byte `protobuf:"bytes,5,opt,name=refused,proto3" json:"refused,omitempty"` // With a certificate from the CA: the online issuer's later one for its key, which a restored cluster has refused.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +733,13 @@ func (x *Application) GetCertificate() []byte {
 	return nil
 }
 
+func (x *Application) GetRefused() []byte {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
 var File_join_proto protoreflect.FileDescriptor
 
 const file_join_proto_rawDesc = "" +
@@ -753,7 +769,7 @@ const file_join_proto_rawDesc = "" +
 	"TokenState\x12'\n" +
 	"\x05token\x18\x01 \x01(\v2\x11.ledgerlock.TokenR\x05token\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x04R\x04used\x12\x18\n" +
-	"\arevoked\x18\x03 \x01(\bR\arevoked\"\xbd\x01\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\"\xdc\x01\n" +
 	"\tCertified\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.ledgerlock.EnrolmentR\x05terms\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x0e\n" +
@@ -761,7 +777,9 @@ const file_join_proto_rawDesc = "" +
 	"\aterm_ms\x18\x04 \x01(\x03R\x06termMs\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\tR\x05token\x12\x14\n" +
 	"\x05joins\x18\x06 \x01(\bR\x05joins\x12\x1a\n" +
-	"\bconsents\x18\a \x03(\fR\bconsents\"3\n" +
+	"\bconsents\x18\a \x03(\fR\bconsents\x12\x1d\n" +
+	"\n" +
+	"in_transit\x18\b \x01(\bR\tinTransit\"3\n" +
 	"\x05Grace\x12\x0e\n" +
 	"\x02ms\x18\x01 \x01(\x03R\x02ms\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"B\n" +
@@ -780,12 +798,13 @@ const file_join_proto_rawDesc = "" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x1b\n" +
 	"\tuses_left\x18\x03 \x03(\x04R\busesLeft\x12'\n" +
 	"\x03key\x18\x04 \x01(\v2\x15.ledgerlock.IssuerKeyR\x03key\x12\x1a\n" +
-	"\breplaces\x18\x05 \x01(\fR\breplaces\"w\n" +
+	"\breplaces\x18\x05 \x01(\fR\breplaces\"\x91\x01\n" +
 	"\vApplication\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\fR\x05token\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x04 \x01(\fR\vcertificateB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\vcertificate\x18\x04 \x01(\fR\vcertificate\x12\x18\n" +
+	"\arefused\x18\x05 \x01(\fR\arefusedB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_join_proto_rawDescOnce sync.Once

@@ -51,6 +51,8 @@ type Identity struct {
 	NoRenewal bool
 	// Online is set if the certificate is from an online issuer.
 	Online *Online
+	// NewCA is the key of the CA by which a caller counts, if that is the listener's own, and has replaced another. No certificate has this field.
+	NewCA []byte
 	// ApplicantKey is the public key of an Applicant.
 	ApplicantKey crypto.PublicKey
 }

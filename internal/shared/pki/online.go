@@ -24,6 +24,8 @@ import (
 type Online struct {
 	Issuer, CA ed25519.PublicKey
 	Key        ClientKey
+	// Mark ties the issuer to a root key; see seal.RootKeys.IssuerMark. Release 0.4 made none.
+	Mark []byte
 }
 
 // onlineName starts the issuer's common name in such a certificate. The key follows, and the CA's key is the organization.
@@ -49,7 +51,8 @@ func onlineOf(cert *x509.Certificate, id Identity) (*Online, error) {
 	if staff := id.Role != Client; staff {
 		return nil, fmt.Errorf("an online issuer certifies only clients, and not %s", id)
 	}
-	return &Online{Issuer: issuer, CA: ca, Key: ClientKeyOf(cert, id)}, nil
+	mark, _ := base64.RawURLEncoding.DecodeString(strings.Join(cert.Issuer.Locality, "")) // A malformed mark matches no key.
+	return &Online{Issuer: issuer, CA: ca, Key: ClientKeyOf(cert, id), Mark: mark}, nil
 }
 
 // OnlineIdentity returns the identity in a certificate that has the signature of the online issuer that it names. Anyone can make one.
@@ -70,10 +73,14 @@ func (ca *CA) checkOwn(cert *x509.Certificate) (Identity, error) {
 }
 
 // CertifyOnline makes an online issuer's certificate, in DER, for a client of a CA or of the one that this has replaced.
+// Of the identity's Online, which may be nil, it takes only the mark.
 func CertifyOnline(issuer ed25519.PrivateKey, ca *CA, under ed25519.PublicKey, id Identity, public crypto.PublicKey, term time.Duration) ([]byte, error) {
 	name := pkix.Name{
 		CommonName:   onlineName + base64.RawURLEncoding.EncodeToString(issuer.Public().(ed25519.PublicKey)),
 		Organization: []string{base64.RawURLEncoding.EncodeToString(under)}, SerialNumber: ca.Cluster.String(),
+	}
+	if id.Online != nil && len(id.Online.Mark) > 0 {
+		name.Locality = []string{base64.RawURLEncoding.EncodeToString(id.Online.Mark)}
 	}
 	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		Subject: pkix.Name{CommonName: id.Name}, URIs: []*url.URL{id.uri()},

@@ -28,6 +28,12 @@ func (id Identity) SameRights(other Identity) bool {
 	return id.Role == other.Role && slices.Equal(id.Read, other.Read) && slices.Equal(id.Write, other.Write) && slices.Equal(id.Follow, other.Follow)
 }
 
+// WithRights returns the identity with another's role and prefixes.
+func (id Identity) WithRights(other Identity) Identity {
+	id.Role, id.Read, id.Write, id.Follow = other.Role, other.Read, other.Write, other.Follow
+	return id
+}
+
 // Covers reports whether the holder may do all that another may.
 func (id Identity) Covers(other Identity) bool {
 	return id.Role == Admin || id.Role == other.Role &&

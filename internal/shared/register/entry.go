@@ -30,8 +30,10 @@ type Entry struct {
 	Unsure bool
 	// Connected says that a certificate with the name has connected while the register lacked it.
 	Connected bool
-	// Token is the ID of the one with which the name has joined. It is empty again if the name was then enrolled in ignorance of that.
+	// Token is the ID of the one with which the name has joined. Only a readmission clears it.
 	Token string
+	// joiner has the rights of the appliance that has joined, if the name was given more in ignorance of that. Otherwise it is nil.
+	joiner *pki.Identity
 	// Renews says that the name renews by itself, so that its certificate may last beyond Expires.
 	Renews bool
 }
@@ -59,7 +61,19 @@ func (e Entry) Revoking(unixSeconds int64) Entry {
 
 // Includes reports whether another entry of the name would add nothing.
 func (e Entry) Includes(other Entry) bool {
-	return other.Revoked <= e.Revoked && (!other.Connected || e.Issued()) && (other.Role == "" || e.Role != "" && includes(e.Identity, other.Identity))
+	return other.Revoked <= e.Revoked && (!other.Connected || e.Issued()) && (other.Role == "" || e.Role != "" && includes(e.Identity, other.Identity)) &&
+		(other.Token == "" || other.Enrolled < e.Enrolled || e.Joiner().Covers(other.Joiner()))
+}
+
+// Joiner returns the rights that are meant for the appliance which has joined under the name. Their role is empty if none has.
+func (e Entry) Joiner() pki.Identity {
+	switch {
+	case e.Token == "":
+		return pki.Identity{Name: e.Name}
+	case e.joiner != nil:
+		return e.WithRights(*e.joiner)
+	}
+	return e.Identity
 }
 
 // Join returns the entry that includes both.
@@ -67,17 +81,21 @@ func (e Entry) Join(other Entry) Entry {
 	if other.Revoked > e.Revoked {
 		e.Revoked, e.Unsure = other.Revoked, other.Unsure
 	}
+	joiner := e.Joiner()
 	switch {
 	case other.Role == "":
 	case e.Role == "" || other.Enrolled > e.Enrolled:
-		e.Token, e.Renews = other.Token, other.Renews
+		e.Token, e.Renews, joiner = other.Token, other.Renews, other.Joiner()
 	case other.Enrolled == e.Enrolled:
-		if e.Renews = e.Renews || other.Renews; other.Token != e.Token {
-			e.Token = ""
+		if e.Renews = e.Renews || other.Renews; other.Token != "" {
+			e.Token, joiner = max(e.Token, other.Token), join(joiner, other.Joiner())
 		}
 	}
 	if other.Role != "" && (e.Role == "" || !includes(e.Identity, other.Identity)) {
 		e.Identity = join(e.Identity, other.Identity)
+	}
+	if e.joiner = nil; e.Token != "" && !joiner.Covers(e.Identity) {
+		e.joiner = new(joiner)
 	}
 	e.Connected = e.Connected || other.Connected
 	return e

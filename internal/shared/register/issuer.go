@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/RaduBerinde/btreemap"
+
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -23,13 +25,20 @@ type Grant struct {
 	Term time.Duration
 	// Token is the ID of the one with which the key has joined. It is empty for a key that was enrolled.
 	Token string
+	// InTransit says that the key has been moved to this CA, and its holder has yet to show that it has the new certificate.
+	InTransit bool
 }
+
+// ArrivalLevel is the feature level from which the log records that a client has shown a certificate of a new CA.
+const ArrivalLevel = 3
 
 // issuance is the part of a Table that is about the online issuer. A snapshot shares its slices, so none is changed in place.
 type issuance struct {
 	issuers, retired [][]byte
 	grace            *pb.Grace
 	renewers         *pb.Renewers
+	// mayLackIssuers is set by a restore that may have lost changes, until the earlier issuers are retired.
+	mayLackIssuers bool
 	// The table's keys have indexes into these two, since they are many.
 	cas    []string
 	grants []Grant
@@ -49,11 +58,21 @@ func compareKeys(a, b keyUnderCA) int {
 	return cmp.Or(bytes.Compare(a.key[:], b.key[:]), cmp.Compare(a.ca, b.ca))
 }
 
-// Certifying returns the record of one key, which joins or renews. Label is the token that its name's entry has, or gets.
+// nameWithRights has an index into a table's rights.
+type nameWithRights struct {
+	name   string
+	rights uint32
+}
+
+func compareRights(a, b nameWithRights) int {
+	return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.rights, b.rights))
+}
+
+// Certifying returns the record of one key, which joins or renews. Label is the name's token, if these rights are meant for the appliance that has joined.
 func Certifying(id pki.Identity, key pki.ClientKey, ca ed25519.PublicKey, g Grant, label string) *pb.Certified {
 	terms := termsOf(id)
 	terms.Names, terms.Token, terms.Renews = []string{id.Name}, label, true
-	return &pb.Certified{Terms: terms, Keys: [][]byte{key[:]}, Ca: ca, TermMs: g.Term.Milliseconds(), Token: g.Token}
+	return &pb.Certified{Terms: terms, Keys: [][]byte{key[:]}, Ca: ca, TermMs: g.Term.Milliseconds(), Token: g.Token, InTransit: g.InTransit}
 }
 
 // Merge returns the same keys in few records. It changes none of those that it is given.
@@ -78,6 +97,7 @@ func (t *Table) applyIssuance(change *pb.AccessChange) {
 		t.issuers = append(t.issuers, key)
 	}
 	t.retired = append(t.retired, change.GetRetiredIssuers()...)
+	t.mayLackIssuers = change.GetEvent() == pb.AccessChange_UNPROVEN_RESTORE || t.mayLackIssuers && len(change.GetRetiredIssuers()) == 0
 	if change.GetGrace().GetRevision() > t.grace.GetRevision() {
 		t.grace = change.Grace
 	}
@@ -86,10 +106,8 @@ func (t *Table) applyIssuance(change *pb.AccessChange) {
 	}
 	for _, c := range change.GetCertified() {
 		t.enroll(c.Terms)
-		if !slices.Contains(t.cas, string(c.Ca)) {
-			t.cas = append(t.cas, string(c.Ca))
-		}
-		g := Grant{time.Duration(c.TermMs) * time.Millisecond, c.Token}
+		t.internCA(c.Ca)
+		g := Grant{time.Duration(c.TermMs) * time.Millisecond, c.Token, c.InTransit}
 		if _, ok := t.knownGrants[g]; !ok {
 			t.knownGrants[g], t.grants = int32(len(t.grants)), append(t.grants, g)
 		}
@@ -98,8 +116,27 @@ func (t *Table) applyIssuance(change *pb.AccessChange) {
 		}
 		if c.Joins {
 			t.updateToken(c.Token, func(r *tokenRow) { r.used += uint64(len(c.Keys)) })
+			continue
+		}
+		rights := t.intern(c.Terms)
+		for _, name := range c.Terms.Names {
+			t.renewedWith.ReplaceOrInsert(nameWithRights{name, rights}, struct{}{})
 		}
 	}
+}
+
+func (t *Table) internCA(ca []byte) (index int) {
+	if !slices.Contains(t.cas, string(ca)) {
+		t.cas = append(t.cas, string(ca))
+	}
+	return slices.Index(t.cas, string(ca))
+}
+
+// ConnectedUnder reports whether a name is recorded to have connected with a certificate that a CA has signed.
+// Nodes record that only for a CA that has replaced another.
+func (t *Table) ConnectedUnder(ca []byte, name string) bool {
+	r, _ := t.get(name)
+	return r.ca != 0 && t.cas[r.ca-1] == string(ca)
 }
 
 func (t *Table) under(ca []byte, key pki.ClientKey) keyUnderCA {
@@ -113,6 +150,20 @@ func (t *Table) Grant(ca ed25519.PublicKey, key pki.ClientKey) (_ Grant, found b
 	}
 	return Grant{}, false
 }
+
+// CertifiedRights returns all the rights with which any key of a name has joined or renewed.
+func (t *Table) CertifiedRights(name string) (all []pki.Identity) {
+	if state := t.Token(t.Lookup(name).Token); state != nil {
+		all = append(all, Joining(state.Token, name))
+	}
+	for key := range t.renewedWith.Ascend(btreemap.GE(nameWithRights{name: name}), btreemap.LT(nameWithRights{name: name + "\x00"})) {
+		all = append(all, identity(t.rights[key.rights], name))
+	}
+	return all
+}
+
+// MayHaveLostIssuer reports whether a restore may have lost the record of an issuer's key, which has not been retired since.
+func (t *Table) MayHaveLostIssuer(key []byte) bool { return t.mayLackIssuers && !has(t.issuers, key) && !has(t.retired, key) }
 
 // RecordedExpiry is that of the certificate with which a key was recorded. Its name's entry may have a later one, of another key.
 func (t *Table) RecordedExpiry(ca ed25519.PublicKey, key pki.ClientKey) time.Time {
@@ -145,10 +196,11 @@ func (t *Table) Issuer() *pb.IssuerState {
 // Grace is how long after its expiry a certificate may be renewed.
 func (t *Table) Grace() time.Duration { return time.Duration(t.grace.GetMs()) * time.Millisecond }
 
-// LetsRenew reports whether a name's certificates from the CA may be renewed by their holders. That is so if it has joined, or an admin has allowed it.
-func (t *Table) LetsRenew(name string) bool {
-	r, _ := t.get(name)
-	return t.rights[r.rights].GetToken() != "" || IsRenewer(t.renewers.GetPatterns(), name)
+// LetsRenew reports whether a certificate from the CA may be renewed by its holder. That is so if an admin has allowed it,
+// or if its rights are meant for an appliance that has joined.
+func (t *Table) LetsRenew(who *pki.Identity) bool {
+	r, _ := t.get(who.Name)
+	return IsRenewer(t.renewers.GetPatterns(), who.Name) || t.rights[r.rights].GetToken() != "" && t.entry(who.Name, r).Joiner().Covers(*who)
 }
 
 // IsRenewer reports whether a name matches any of the patterns that an admin has allowed to renew.
@@ -178,9 +230,10 @@ func CheckRenewers(patterns []string) error {
 func (t *Table) WithoutJoins() *Table {
 	kept := NewTable()
 	for e := range t.Entries("", "") {
-		if e.Token != "" {
+		if e.Token != "" && e.joiner == nil {
 			e = Entry{Identity: pki.Identity{Name: e.Name}, Revoked: e.Revoked}
 		}
+		e.Token = ""
 		if e.Issued() || e.Revoked != 0 {
 			kept.Add(e)
 		}
@@ -198,7 +251,7 @@ func (t *Table) EndedIn(other *Table) *pb.AccessChange {
 			change.RevokedTokens = append(change.RevokedTokens, id)
 		}
 	}
-	change.RetiredIssuers = slices.DeleteFunc(t.Issuer().Keys, func(key []byte) bool { return !has(other.retired, key) })
+	change.RetiredIssuers = slices.DeleteFunc(slices.Clone(other.retired), func(key []byte) bool { return has(t.retired, key) })
 	return change
 }
 

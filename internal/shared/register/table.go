@@ -30,6 +30,7 @@ type Table struct {
 
 	issuance
 	keys        *btreemap.BTreeMap[keyUnderCA, keyRow]
+	renewedWith *btreemap.BTreeMap[nameWithRights, struct{}]
 	knownGrants map[Grant]int32 // This finds a grant's index. A snapshot has none.
 }
 
@@ -37,7 +38,9 @@ type Table struct {
 type row struct {
 	revoked, enrolled uint64
 	expires           int64
-	rights            uint32
+	rights, joiner    uint32
+	// ca is 1 more than the index of the last CA under which the name is recorded to have connected, or 0.
+	ca uint32
 	unsure, connected bool
 }
 
@@ -48,6 +51,7 @@ func NewTable() *Table {
 		rows: btreemap.New[string, row](degree, strings.Compare), rights: []*pb.Enrolment{nil}, known: map[string]uint32{},
 		stems: btreemap.New[string, struct{}](degree, strings.Compare), tokens: btreemap.New[string, tokenRow](degree, strings.Compare),
 		keys: btreemap.New[keyUnderCA, keyRow](degree, compareKeys), knownGrants: map[Grant]int32{},
+		renewedWith: btreemap.New[nameWithRights, struct{}](degree, compareRights),
 	}
 }
 
@@ -55,7 +59,7 @@ func NewTable() *Table {
 func (t *Table) Snapshot() *Table {
 	return &Table{
 		rows: t.rows.Clone(), rights: t.rights, former: t.former, stems: t.stems.Clone(), tokens: t.tokens.Clone(), unproven: t.unproven,
-		issuance: t.issuance, keys: t.keys.Clone(),
+		issuance: t.issuance, keys: t.keys.Clone(), renewedWith: t.renewedWith.Clone(),
 	}
 }
 
@@ -103,6 +107,9 @@ func (t *Table) entry(name string, r row) Entry {
 		e.Identity = identity(t.rights[r.rights], name)
 		e.Enrolled, e.Expires = r.enrolled, unixTime(r.expires)
 		e.Token, e.Renews = t.rights[r.rights].Token, t.rights[r.rights].Renews
+	}
+	if r.joiner != 0 {
+		e.joiner = new(identity(t.rights[r.joiner], name))
 	}
 	return e
 }
@@ -158,8 +165,12 @@ func (t *Table) CutBy(prefix string) string {
 
 // Add joins an entry with the one that its name has.
 func (t *Table) Add(e Entry) {
-	e = t.Lookup(e.Name).Join(e)
-	r := row{revoked: e.Revoked, unsure: e.Unsure, connected: e.Connected}
+	old, _ := t.get(e.Name)
+	e = t.entry(e.Name, old).Join(e)
+	r := row{revoked: e.Revoked, unsure: e.Unsure, connected: e.Connected, ca: old.ca}
+	if e.joiner != nil {
+		r.joiner = t.intern(termsOf(*e.joiner))
+	}
 	if e.Role != "" {
 		r.rights, r.enrolled, r.expires = t.intern(e.terms()), e.Enrolled, e.Expires.Unix()
 	}
@@ -185,6 +196,10 @@ func (t *Table) Apply(change *pb.AccessChange) {
 	}
 	for _, name := range change.GetConnected() {
 		t.Add(Entry{Identity: pki.Identity{Name: name}, Connected: true})
+		if r, _ := t.get(name); len(change.ConnectedCa) > 0 {
+			r.ca = uint32(t.internCA(change.ConnectedCa)) + 1
+			t.set(name, r)
+		}
 	}
 }
 
@@ -201,7 +216,7 @@ func (t *Table) enroll(terms *pb.Enrolment) {
 			old.expires = max(old.expires, fresh.expires)
 			t.set(name, old)
 		default:
-			t.set(name, fresh)
+			t.set(name, row{rights: fresh.rights, enrolled: fresh.enrolled, expires: fresh.expires, ca: old.ca})
 			t.Add(t.entry(name, old))
 		}
 	}

@@ -96,6 +96,8 @@ type tokenRow struct {
 	token   *pb.Token
 	used    uint64
 	revoked bool
+	// lists is how many parts of the CAs' lists the log had before the token.
+	lists int
 }
 
 func (t *Table) updateToken(id string, update func(*tokenRow)) {
@@ -106,7 +108,7 @@ func (t *Table) updateToken(id string, update func(*tokenRow)) {
 
 func (t *Table) applyTokens(change *pb.AccessChange) {
 	if token := change.GetToken(); token != nil && t.Token(pki.KeyID(token.Key)) == nil {
-		t.updateToken(pki.KeyID(token.Key), func(r *tokenRow) { r.token = token })
+		t.updateToken(pki.KeyID(token.Key), func(r *tokenRow) { r.token, r.lists = token, len(t.former) })
 		t.notePrefixes(token.Rights)
 	}
 	for _, id := range change.GetRevokedTokens() {
@@ -122,6 +124,12 @@ func (t *Table) Token(id string) *pb.TokenState {
 	}
 	admin, _ := t.get(r.token.Admin)
 	return &pb.TokenState{Token: r.token, Used: r.used, Revoked: r.revoked || r.token.Admin != "" && admin.revoked > r.token.AdminEnrolled}
+}
+
+// EndedByRotation reports whether another CA has listed its predecessor's clients since a token was made. A later join would not be on that list.
+func (t *Table) EndedByRotation(id string) bool {
+	_, r, _ := t.tokens.Get(id)
+	return slices.ContainsFunc(t.former[r.lists:], func(part *pb.AccessChange_FormerClients) bool { return !slices.Equal(part.Ca, r.token.GetCa()) })
 }
 
 // Tokens yields those whose IDs come after one, in order.

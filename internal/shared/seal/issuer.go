@@ -2,7 +2,10 @@ package seal
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"math"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -33,4 +36,22 @@ func (roots RootKeys) UnwrapIssuerKey(wrapped []byte) (ed25519.PrivateKey, error
 		return nil, err
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// IssuerMark returns what shows that a holder of the root key with an ID has made an issuer's key, or nil without that root key.
+// A cluster that was restored from before the issuer's key was made has no other way to tell.
+func (roots RootKeys) IssuerMark(id string, public []byte) []byte {
+	const size = 16
+	root := roots.Named(id)
+	if root == nil {
+		return nil
+	}
+	mac := hmac.New(sha256.New, root[0][:])
+	mac.Write(append([]byte("ledgerlock/1/issuer-mark\x00"), public...))
+	return mac.Sum(nil)[:size]
+}
+
+// MarkedIssuer reports whether any of the root keys gives an issuer's key this mark.
+func (roots RootKeys) MarkedIssuer(public, mark []byte) bool {
+	return slices.ContainsFunc(roots, func(root RootKey) bool { return hmac.Equal(mark, roots.IssuerMark(root.ID(), public)) })
 }

@@ -28,12 +28,16 @@ func (l *tlsListener) identify(s *tlsStream, before *pki.Credentials) (err error
 		s.peer = applicant
 		return nil
 	}
-	if now := l.own.Current(); now != before || now.ServesFormer() {
+	now := l.own.Current()
+	if now != before || now.ServesFormer() {
 		s.peer, s.issuer, err = now.CheckCaller(cert)
-		return err
+	} else {
+		s.issuer = before.CA.Key()
+		s.peer, err = pki.IdentityOf(cert)
 	}
-	s.issuer = before.CA.Key()
-	s.peer, err = pki.IdentityOf(cert)
+	if now.CA.Former != nil && s.issuer.Equal(now.CA.Key()) {
+		s.peer.NewCA = s.issuer
+	}
 	return err
 }
 
