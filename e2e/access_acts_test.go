@@ -148,3 +148,25 @@ func TestARestoredClustersAdminKeepsItsNotesForANewCA(t *testing.T) {
 	c.each(c.Machines(), c.Kill)
 	c.admin().restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1").admin().run(ok, "keys", "ca", "rotate")
 }
+
+func TestOtherProgramsUseTheAgentsRenewalOfAProfileThatCannotBeWritten(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, site := c.admin(), c.appliance("fleet/a1/config")
+	text := string(read(admin.makesToken().joins("a1").profile))
+	site.profile = "/dev/stdin"
+	site.shell = site.with(text)
+	site.commit("one")
+	admin.run(ok, "keys", "ca", "rotate")
+	agent := site.agent("")
+	eventually(t, "the agent has taken the new CA", func() bool { return admin.spawn("keys", "ca", "retire").code() == ok })
+	agent.terminate()
+	site.with(text).run(ok, "get", site.object).says("one")
+
+	// This is where release 0.4 kept it.
+	saved := must(filepath.Glob(filepath.Join(site.state, "renewed-*")))[0]
+	check(t, os.Rename(saved, filepath.Join(must(filepath.Glob(filepath.Join(site.state, "agent/*/proofs")))[0], filepath.Base(saved))))
+	site.shell = site.with(text)
+	site.agent("")
+	eventually(t, "the agent has moved it", func() bool { return site.with(text).spawn("get", site.object).code() == ok })
+}

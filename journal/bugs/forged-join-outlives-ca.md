@@ -24,4 +24,4 @@ The log keeps the token's signature for each join, and the rotation lists only t
 
 ## Cost
 
-A join adds about 150 bytes to the log, in place of 40. The thief can still widen the rights of a genuine appliance, whose key it lacks.
+A join adds about 150 bytes to the log, in place of 40. The thief could still widen the rights of a genuine appliance, until the rotation [checked rights too](new-ca-misses-clients.md).

@@ -59,7 +59,7 @@ func (f *follower) newClient() error {
 		s.OnState = func(d *intent.Directory) { f.state.Store(d) }
 		s.Told, s.Intents = f.toldOf, noIntents{}
 		s.Compressed = f.Compressed
-		s.OnRenewal = f.noteRenewal
+		s.OnRenewal, s.RenewalDir = f.noteRenewal, f.StateDir
 		if f.Report != "" {
 			s.Agent = fleet.ReportMarker(f.Report, f.Object)
 		}

@@ -40,6 +40,16 @@ func keep(p *profile.Renewal, state StateDir, stored, renewed *pki.Credentials) 
 	return nil
 }
 
+// Move keeps in one state directory the certificate that another has for a profile, unless it has one that is as late.
+func Move(p *profile.Renewal, from, to StateDir) {
+	before := p.Credentials.Current()
+	Recall(p, from)
+	found := p.Credentials.Current()
+	if Recall(p, to); found != before && p.Credentials.Current() == found {
+		_ = keep(p, to, p.Stored(), found) // This process has it all the same, and the next tries again.
+	}
+}
+
 // Recall takes up the certificate that the state directory has for a profile, unless this process has a later one.
 // A file that can't be read counts as none, and the next renewal replaces it.
 func Recall(p *profile.Renewal, state StateDir) {

@@ -35,6 +35,11 @@ func (s *Client) PrepareRenewal(p *profile.Profile) *renewal.Config {
 		return nil
 	}
 	c := &renewal.Config{Runtime: s.Runtime, Profile: p.Renewal(), Network: s.Applicant, Report: s.OnRenewal, State: s.stateDirOf(own)}
+	if s.RenewalDir != "" {
+		shared := func(create bool) (host.Dir, error) { return dirAt(s.RenewalDir, create) }
+		renewal.Move(c.Profile, c.State, shared) // Release 0.4 kept it in the client's own directory.
+		c.State = shared
+	}
 	renewal.Recall(c.Profile, c.State)
 	return c
 }

@@ -25,6 +25,8 @@ type Client struct {
 	Applicant func(crypto.Signer) transport.Network
 	// OnRenewal is told of each try to renew.
 	OnRenewal func(expires time.Time, err error)
+	// RenewalDir is where a renewed certificate goes in place of the state directory, if the profile is read-only.
+	RenewalDir string
 	// Dir replaces the directory at StateDir.
 	Dir      host.Dir
 	StateDir string

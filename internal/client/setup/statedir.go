@@ -40,11 +40,15 @@ func (s *Client) stateDirOf(own *pki.Credentials) renewal.StateDir {
 				return nil, err
 			}
 		}
-		if !create {
-			return host.DirAt(path), nil
-		}
-		return host.OpenUsersDir(path)
+		return dirAt(path, create)
 	}
+}
+
+func dirAt(path string, create bool) (host.Dir, error) {
+	if !create {
+		return host.DirAt(path), nil
+	}
+	return host.OpenUsersDir(path)
 }
 
 // DefaultStateDir is the state directory of an identity that names none.
