@@ -163,7 +163,9 @@ func (t *Table) CertifiedRights(name string) (all []pki.Identity) {
 }
 
 // MayHaveLostIssuer reports whether a restore may have lost the record of an issuer's key, which has not been retired since.
-func (t *Table) MayHaveLostIssuer(key []byte) bool { return t.mayLackIssuers && !has(t.issuers, key) && !has(t.retired, key) }
+func (t *Table) MayHaveLostIssuer(key []byte) bool {
+	return t.mayLackIssuers && !has(t.issuers, key) && !has(t.retired, key)
+}
 
 // RecordedExpiry is that of the certificate with which a key was recorded. Its name's entry may have a later one, of another key.
 func (t *Table) RecordedExpiry(ca ed25519.PublicKey, key pki.ClientKey) time.Time {

@@ -40,7 +40,7 @@ type row struct {
 	expires           int64
 	rights, joiner    uint32
 	// ca is 1 more than the index of the last CA under which the name is recorded to have connected, or 0.
-	ca uint32
+	ca                uint32
 	unsure, connected bool
 }
 
