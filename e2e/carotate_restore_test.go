@@ -47,3 +47,10 @@ func TestAClientLearnsOfALossFromBeforeTheCAWasReplaced(t *testing.T) {
 	}
 	admin.holds("config", "last")
 }
+
+func TestARestoredClusterKnowsWhichCertificatesItsAdminHasIssued(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	c.admin().enroll("app", "--write", "config").put("config", "kept")
+	c.restoreWithout(func() {}).admin().run(ok, "keys", "ca", "rotate")
+}

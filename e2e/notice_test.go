@@ -48,7 +48,6 @@ func TestEveryNameIsToldOfARestoreUntilItAcknowledges(t *testing.T) {
 	putBack.run(failed, "get", "site/0").says(told...)
 	putBack.run(ok, "reconcile", "site/0", "--acknowledge-loss").says("acknowledged", "at version 1")
 
-	admin.enroll("newcomer", "--read", "site/").holds("site/0", "kept")
 	admin.enroll("listed", "--write", "site/").run(failed, "get", "site/0").says(told...)
 	admin.with("listed\nlistde\n").run(failed, "acknowledge", "--list", "-").says("never heard of", "listde")
 	names["listed"].at(restored).holds("site/0", "kept")
@@ -151,11 +150,21 @@ func TestEnrollingANameThatARestoreHasLostDoesNotHideTheLossFromIt(t *testing.T)
 	admin := restored.admin()
 	repeated := admin.enroll("early", "--write", "site/")
 	restored.confirmAccess()
-	admin.enroll("late", "--write", "site/")
+	again := admin.enroll("late", "--write", "site/")
 	admin.run(ok, "enroll", "replaced", "--write", "site/", "--out", replaced.profile)
-	for _, holder := range []shell{early, repeated, late, replaced} {
+	for _, holder := range []shell{early, repeated, late, again, replaced} {
 		holder.at(restored).run(failed, "get", "site/0").says("may have taken versions of any object")
 	}
+}
+
+func TestANameThatIsNewAfterAProvenRestoreIsNotTold(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	c.admin().put("site/0", "kept")
+	restore := c.restoreArgs()
+	c.each(c.Nodes(), c.Kill)
+	c.admin().run(ok, append(restore, "--confirm", c.admin().token(restore...))...)
+	admin := launch(t, restore[len(restore)-1]).admin()
 	newcomer := admin.enroll("newcomer", "--read", "site/")
 	admin.run(ok, "renew", newcomer.profile)
 	newcomer.holds("site/0", "kept")

@@ -79,3 +79,14 @@ func (c cluster) giveRootKey(nodes ...string) string {
 	})
 	return key.ID()
 }
+
+func TestARestoredClusterCanFinishARemovalThatItHasInherited(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 4})
+	c.resize(ok, "node", "remove", "node-2")
+	admin := c.restoreWithout(func() {}).admin()
+	admin.run(failed, "status", "--strict").says("node remove node-2 --folder-destroyed")
+	admin.run(failed, "node", "remove", "node-2").says("did you mean")
+	admin.run(ok, "node", "remove", "node-2", "--folder-destroyed", "--json").says(`"finished":true`)
+	admin.run(ok, "status", "--strict", "--wait", patience.String())
+}

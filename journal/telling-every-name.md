@@ -60,7 +60,7 @@ An epoch may not be acknowledged while an earlier loss has not been released. Th
 
 At first `enroll` acknowledged for each name that the register lacked, which saved the field in the certificate. That inferred that a name is new, from a register that a restore can shorten.
 A test enrolled a name after the backup, restored, and repeated the enrolment as `restore` asks. The name's old profile then read the older history in silence.
-Now only the new certificate is exempt. Even that is not, while a restored cluster's access is unconfirmed, or if it replaces a profile.
+Now only the new certificate is exempt. Even that is not, after a restore whose access was not proven, or if it replaces a profile.
 
 `bench --fleet` makes its names offline, so it failed on any restored cluster. Each of its names now acknowledges when it is told.
 
@@ -81,4 +81,4 @@ An empty file is replaced all the same, since users make one to set its mode. So
 
 Nobody can say which versions a name had seen. Machines that share a name are told once between them. A name that is enrolled offline after the loss is told too, since nothing shows when it was made.
 So is a second certificate of a new name, and one that a repeat of an interrupted `enroll` makes.
-If a restore has lost a name, and an admin enrolls it only after confirming access and into a new file, that one certificate is taken for a newcomer's.
+And so is [every name after a restore that may have lost some](bugs/lost-name-counts-as-new.md).

@@ -8,8 +8,8 @@ Status: fixed, before any release
 
 **Cause.** A parent's store keeps its child's rows until a value says that the split has ended. The absence of that value was taken for proof that the rows are there. An archive has no such values, and each of its parts has only its own range.
 
-**Fix.** The census of an archive's part says that it has only its own range. The command refuses, and offers a restore of the whole cluster, or the last segment before the split.
+**Fix.** The census of an archive's part says that it has only its own range. If the map has the split, the command ends it, and the two halves are accepted one after the other. At first it refused there too, which a review of the journal raised. If the cluster has forgotten the split, it refuses, and offers a restore of the whole cluster, or the last segment before the split.
 
-**An option that we rejected.** The two halves can't go into one store, since their logs use the same positions after the split. Replacing one shard with two would keep everything, and was not built.
+**An option that we rejected.** The two halves can't go into one store, since their logs use the same positions after the split.
 
-**Test.** `scenario.TestALossIsNotAcceptedFromHalfOfAnArchivedRange`.
+**Test.** `scenario.TestALossIsNotAcceptedFromHalfOfAnArchivedRange` and `TestAParentAndItsUnbornChildBothGoOnFromAnArchive`.

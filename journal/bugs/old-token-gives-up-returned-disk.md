@@ -21,9 +21,11 @@ The plan now lists former replicas as well. A plan that is made again because th
 
 Two cases would have made every token stale. The log of a halted or unreleased shard grows with each look, though it decides nothing, so there only counts whether a copy is beyond the source. And once the loss is in the map, nothing more is given up, so the first half of the token is enough for a repeat.
 
+A restore's token had the same flaw: it was only the source's time, which a salvage shares with its combination. It now has a digest of the parts, and a rehearsal's confirms no real restore.
+
 ## Test
 
-`scenario.TestATokenDoesNotGiveUpADiskThatHasReturnedSinceItsPlan` and `TestTheTokenOfAHaltedShardStaysGoodWhileItsLogGrows`.
+`scenario.TestATokenDoesNotGiveUpADiskThatHasReturnedSinceItsPlan` and `TestTheTokenOfAHaltedShardStaysGoodWhileItsLogGrows`, and `recoverycmd.TestARestoresTokenConfirmsOnlyItsOwnSource`.
 
 ## Cost
 

@@ -19,11 +19,11 @@ The change that drops the shard leaves those nodes with no replica, so it comple
 For a removed node the command tries every set of anchors at once (`deleteFor` in `internal/operator/rescue/loss.go`). Only the node's own set has its record, and lets it join.
 That also frees a cluster that is stuck already. Keeping such nodes in the map would have made two releases apply one entry differently, and taking a removed node for deleted is wrong if it is only cut off.
 
-The node's set of anchors must still be in the cluster. Don't remove it until the new shard serves.
+The node's set of anchors must still be in the cluster. A review of the journal found that nothing ensured that, so from feature level 3 no set can be removed until such a loss has been released.
 
 ## Test
 
-`scenario.TestALossIsAcceptedAfterItsNodesWereRemoved`, which failed before.
+`scenario.TestALossIsAcceptedAfterItsNodesWereRemoved`, which failed before, and `control.TestTheAnchorsOfARemovedNodeStayUntilItsShardsLossIsReleased`.
 
 ## Cost
 

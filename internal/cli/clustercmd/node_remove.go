@@ -37,7 +37,7 @@ until you have changed the root key, or have destroyed the folder and said so wi
 		if err != nil {
 			return err
 		}
-		if err := topology.CheckRenamed(before, name); err != nil {
+		if err := topology.CheckRenamed(before, name); err != nil && (!*destroyed || !before.Removed(name)) { // A restore inherits unfinished removals.
 			return err
 		}
 		if *cancel {

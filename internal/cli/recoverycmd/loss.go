@@ -61,8 +61,8 @@ If the command is interrupted, run it again.`,
 				return fmt.Errorf("%w\nTo go on, run the command again", err)
 			}
 			c.NoteAccess()
-			return f.Print(cmd, map[string]uint32{"lost": plan.Shard, "shard": next.Id, "epoch": next.Loss.Epoch},
-				fmt.Sprintf("Shard %d serves in place of shard %d, in epoch %d.", next.Id, plan.Shard, next.Loss.Epoch))
+			return f.Print(cmd, map[string]uint32{"lost": plan.Shard, "shard": next.Id, "epoch": next.Loss.Epoch, "spared_child": plan.SparedChild},
+				fmt.Sprintf("Shard %d serves in place of shard %d, in epoch %d.", next.Id, plan.Shard, next.Loss.Epoch)+describeSpared(plan))
 		})
 	}
 	return advisingOnDamage(cmd)
@@ -72,7 +72,8 @@ func planJSON(p *rescue.Plan) any {
 	return map[string]any{
 		"shard": p.Shard, "problem": p.Problem, "replicas": p.Replicas, "backup_taken": time.UnixMilli(p.Backup.TakenMs).UTC(),
 		"backup_shard": p.Part.LogOf().Id, "backup_index": p.Part.Log.LastIndex, "promised_index": p.Promised,
-		"parts": []partReport{reportPart(p.Part, p.Census)}, "lost_child": p.Child, "unborn": p.Unborn, "begun": p.Begun, "confirm": p.Token(),
+		"parts": []partReport{reportPart(p.Part, p.Census)}, "lost_child": p.Child, "spared_child": p.SparedChild,
+		"unborn": p.Unborn, "begun": p.Begun, "confirm": p.Token(),
 	}
 }
 
@@ -122,5 +123,12 @@ func describePlan(p *rescue.Plan) string {
 	if ofParent := (p.Unborn || p.Parent != 0) && !ownLog; best.Committed > kept || ofParent && best.Committed > 0 {
 		fmt.Fprintf(&b, "%s STILL HAS entries up to %d. To keep them, go on from: ledgerlock backup create DIR --shard %d --salvage\n", best.Node, best.Committed, p.Shard)
 	}
-	return cli.Harmless(b.String()) + "\n" + shardLossConsequences
+	return cli.Harmless(b.String()) + "\n" + shardLossConsequences + describeSpared(p)
+}
+
+func describeSpared(p *rescue.Plan) string {
+	if p.SparedChild == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\nShard %[1]d has been split from shard %[2]d, and does not serve either. Next, run accept-loss %[1]d with the same source.", p.SparedChild, p.Shard)
 }

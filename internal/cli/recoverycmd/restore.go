@@ -20,9 +20,6 @@ import (
 const rehearsalConsequences = `This is a rehearsal, and changes nothing in the real cluster. It has a CA of its own, so the real profiles don't work with it,
 and its proofs count nowhere else. Enroll test clients with its admin.toml. It holds the real root keys and data, so guard it as well.`
 
-// restoreToken is the layout of the time by which an admin confirms what is missing.
-const restoreToken = "after-20060102T150405Z"
-
 type restoreFlags struct {
 	*sourceFlags
 	layout        *cli.LayoutFlags
@@ -96,7 +93,7 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 		return err
 	}
 	taken := time.UnixMilli(manifest.TakenMs)
-	confirmed := f.confirms(source, taken)
+	confirmed := confirmsRestore(f.confirm, manifest, reportArchive(source) != nil, f.options.Rehearsal)
 	if confirmed {
 		f.options.Dir = f.layout.Dir
 	}
@@ -132,19 +129,9 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	return f.layout.Report(cmd, f.ClientFlags, t)
 }
 
-// confirms reports whether --confirm has the token of a source that is whole until a time.
-func (f *restoreFlags) confirms(source rescue.Source, taken time.Time) bool {
-	if f.confirm == taken.UTC().Format(restoreToken) {
-		return true
-	}
-	// An archive goes on growing beside a rehearsal.
-	shownAt, malformed := time.Parse(restoreToken, f.confirm)
-	return f.options.Rehearsal && reportArchive(source) != nil && malformed == nil && shownAt.Before(taken)
-}
-
 // preview prints what is missing, and returns the error that asks for the token. Unended is why the old cluster can't be ended, or nil.
 func (f *restoreFlags) preview(cmd *cobra.Command, r *deploy.Restore, source rescue.Source, taken time.Time, unended error) error {
-	token, consequences := taken.UTC().Format(restoreToken), rehearsalConsequences
+	token, consequences := restoreToken(r.Backup, f.options.Rehearsal), rehearsalConsequences
 	if !f.options.Rehearsal {
 		consequences = lossConsequences + "\n" + describeEnding(r) + " If this is only practice, add --rehearsal."
 	}

@@ -5,23 +5,24 @@ import (
 	"os"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // A new name has seen nothing that was lost, so its certificate says which losses came before it, and it is not told of those.
 // The register can lack a name that is not new. So nothing is acknowledged for the name, and any earlier certificate is still told.
+// After a restore that may have lost names, none counts as new.
 
 // lookUp learns what the certificates of some names depend on.
 func (e *Enrolment) lookUp(ctx context.Context, names []string) error {
 	r := e.Registrar
-	// Until a restored cluster's access has been confirmed, its admin is repeating enrolments that were lost.
-	if err := r.lookUp(ctx, names); err != nil || !r.hasLog() || r.cluster.GetAccess().GetUnconfirmed() || !slices.ContainsFunc(names, r.isNew) {
+	if err := r.lookUp(ctx, names); err != nil || !r.hasLog() || !slices.ContainsFunc(names, r.isNew) {
 		return err
 	}
 	return r.bounded(ctx, func(ctx context.Context) error {
-		epoch, err := r.pool.LatestLoss(ctx)
-		if epoch > 0 {
-			e.latestLoss = pki.Loss{Restore: r.cluster.RestoreTag(), Epoch: epoch}
+		losses, err := r.pool.Acknowledge(ctx, new(pb.Acknowledge))
+		if losses.GetLatest() > 0 && (losses.RegisterWhole || r.admin.Credentials.CA.Rehearsal() != "") {
+			e.latestLoss = pki.Loss{Restore: r.cluster.RestoreTag(), Epoch: losses.Latest}
 		}
 		return err
 	})

@@ -38,7 +38,7 @@ func (a *Archive) rewind(ctx context.Context, b *pb.Backup, shard *pb.ShardInfo)
 }
 
 func (a *Archive) errUncovered(ctx context.Context, shard *pb.ShardInfo) error {
-	split := fmt.Errorf("the archive has a split of shard %d that the cluster has not finished, or has forgotten, and one shard can't go on from two logs. "+
+	split := fmt.Errorf("the archive has a split of shard %d that the cluster has forgotten, and one shard can't go on from two logs. "+
 		"To keep all that the archive has, restore the whole cluster", shard.Id)
 	name, err := a.LastBeforeSplit(ctx, shard.First, shard.Last)
 	if name == "" {

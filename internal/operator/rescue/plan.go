@@ -22,6 +22,8 @@ type Plan struct {
 	Backup   *pb.Backup
 	Part     *pb.Part // The new epoch starts from this part.
 	Census   Census
+	// SparedChild is being split from it too, but the source has its log. Its split is ended, and its own loss is left to be accepted next.
+	SparedChild uint32
 	// Promised is the last entry that any replica is known to have acknowledged.
 	Promised uint64
 	// Unborn is set if the shard's split has not ended. A part of its parent then counts entries that are not its own.
@@ -35,7 +37,7 @@ type Plan struct {
 	source  Source
 	planned *pb.ClusterMap // The changes are made for this map.
 	change  *pb.MapChange
-	// endSplit has to come before that change if the map still calls the shard unborn (unborn.go). Otherwise it is nil.
+	// endSplit has to come before that change if the map still calls the shard or a spared child unborn (unborn.go). Otherwise it is nil.
 	endSplit *pb.MapChange
 	copied   map[uint32]uint64 // This holds the bytes that each new replica last had.
 }
@@ -81,6 +83,11 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		}
 	}
 	p := &Plan{Shard: shard, Problem: v.shard(shard).GetProblem(), Child: v.Map.UninitializedChild(shard).GetId(), Parent: lost.GetParent(), Backup: b, Begun: lost == nil, source: earlier.source, planned: v.Map, copied: map[uint32]uint64{}}
+	ending := []uint32{shard}
+	if p.Child != 0 {
+		ending = append(ending, p.Child)
+		lost = p.spareChild(v.Map, lost)
+	}
 	target := cmp.Or(lost, newShard)
 	p.Part = partFor(b, target)
 	if err = checkDescent(b, cmp.Or(p.Part, b.Parts[0]), a.CA.Cluster[:], a.CA.Rehearsal() != "", v.Map, target); p.Part == nil && !errors.Is(err, errForeign) {
@@ -106,10 +113,7 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	if err = v.checkRootKeys(&p.Census); err != nil || p.Begun {
 		return p, err
 	}
-	offers, ending := a.offers(ctx, v.Map, lost), []uint32{shard}
-	if p.Child != 0 {
-		ending = append(ending, p.Child)
-	}
+	offers := a.offers(ctx, v.Map, lost)
 	if err := a.mustNotServe(ctx, offers, ending...); err != nil {
 		return nil, err
 	}
@@ -117,8 +121,7 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		if err := a.checkUnborn(ctx, v, lost, p); err != nil {
 			return nil, err
 		}
-		p.Unborn = true
-		p.endSplit = &pb.MapChange{IfVersion: &v.Map.Version, Settle: &pb.MapChange_Settle{Shard: shard, Version: lost.Version}}
+		p.Unborn, p.endSplit = true, endOfSplit(v.Map, lost)
 	}
 	p.describeReplicas(v, lost, a.withPredecessors(ctx, v, lost, a.withAsides(ctx, v, lost, offers)))
 	if p.Part.NeedsLevel2() {

@@ -14,6 +14,23 @@ import (
 // that loss ends the split instead. From then on the parent may drop its rows of the child's range, which can be
 // the last copy. The backup therefore has to have all of them.
 
+func endOfSplit(m *pb.ClusterMap, child *pb.ShardInfo) *pb.MapChange {
+	return &pb.MapChange{IfVersion: &m.Version, Settle: &pb.MapChange_Settle{Shard: child.Id, Version: child.Version}}
+}
+
+// spareChild keeps a child from being lost with its parent, if the plan's source has its log. That shows that it had been given its range.
+// It returns the parent as the plan will replace it.
+func (p *Plan) spareChild(m *pb.ClusterMap, parent *pb.ShardInfo) *pb.ShardInfo {
+	child := m.Shard(p.Child)
+	if own := partFor(p.Backup, child); own == nil || own.LogOf().Id != child.Id || own.Log.LastIndex == 0 {
+		return parent
+	}
+	p.Child, p.SparedChild, p.endSplit = 0, child.Id, endOfSplit(m, child)
+	parent = parent.CloneVT()
+	parent.Origin, parent.Last = parent.AsMade(), child.First-1
+	return parent
+}
+
 // checkUnborn makes sure that a shard's parent has given it its range, and has nothing of that which a plan's part lacks.
 func (a *Admin) checkUnborn(ctx context.Context, v view, child *pb.ShardInfo, p *Plan) error {
 	parent := v.Map.Shard(child.Parent)

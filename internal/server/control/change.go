@@ -29,7 +29,7 @@ func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
 		checkSettings(d.Settings), d.setValues(c.Values), d.setAnchors(c.Anchors), d.addNode(c.AddNode), d.removeNode(c), d.keepNode(c.KeepNode),
 		d.removeAnchors(c.RemoveAnchors), d.dropShards(c.DropShards), d.putShards(c.Shards), d.split(c.Split), d.readdress(c.Readdress),
 	)
-	err = errors.Join(err, d.setZones(c), d.excuseEarlierLosses(old), checkSeeds(old, c))
+	err = errors.Join(err, d.setZones(c), d.excuseEarlierLosses(old), checkSeeds(old, c), checkAnchorsStay(old, c))
 	Redate(d.ClusterMap, c.Redate)
 	d.Settings.Provisional = d.Settings.Provisional && !c.FinalDate
 	d.Settings.SpareRoom = d.Settings.SpareRoom && d.LevelInUse() < register.Level

@@ -75,3 +75,16 @@ func TestOnlyAReleasedLossIsExcusedAndNoExcuseIsTakenBack(t *testing.T) {
 		must.Equal(t, m.AcknowledgedByAll(), 2)
 	}
 }
+
+func TestTheAnchorsOfARemovedNodeStayUntilItsShardsLossIsReleased(t *testing.T) {
+	m := &pb.ClusterMap{
+		Settings: &pb.Settings{RotateEveryMs: 1, ElectionTimeoutMs: 1}, Values: pb.LevelValues(pb.Level),
+		Anchors: []*pb.AnchorInfo{{Name: "anchor-4"}}, FormerNodes: []*pb.NodeInfo{{Id: 4}},
+		Shards: []*pb.ShardInfo{{}, {Id: 2, Last: math.MaxUint64, Loss: &pb.Loss{Epoch: 1, Lost: 1, OldNodes: []uint32{4}}}},
+	}
+	removal := &pb.MapChange{RemoveAnchors: []string{"anchor-4"}}
+	_, err := control.Changed(m, removal)
+	must.Fail(t, err, "run accept-loss again")
+	m = must.Get(control.Changed(m, &pb.MapChange{Values: []*pb.Value{control.ReleaseValue(2, &pb.Release{Epoch: 1})}}))
+	must.Equal(t, len(must.Get(control.Changed(m, removal)).Anchors), 0)
+}

@@ -164,7 +164,7 @@ func (n *Names) Acknowledge(c *frontend.Call) {
 			c.Unavailable("%s", answer.Pending)
 		default:
 			own := max(c.Request.Told, n.Excused(), n.knownBy(c.Request))
-			n.report(c, &pb.Acknowledged{Latest: answer.Latest, Own: own, Unknown: n.unregistered(call.Names)})
+			n.report(c, &pb.Acknowledged{Latest: answer.Latest, Own: own, RegisterWhole: !n.Access.View().Table.MayLackJoins(), Unknown: n.unregistered(call.Names)})
 		}
 	}})
 }

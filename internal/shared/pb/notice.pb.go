@@ -132,10 +132,11 @@ func (x *Acknowledgements) GetEpochs() []uint32 {
 
 // Acknowledged answers either.
 type Acknowledged struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Latest  uint32                 `protobuf:"varint,1,opt,name=latest,proto3" json:"latest,omitempty"`  // the epoch of the last loss that can be acknowledged; 0 if no name has to be told of any
-	Unknown []string               `protobuf:"bytes,2,rep,name=unknown,proto3" json:"unknown,omitempty"` // to an admin: those of the names that the register lacks
-	Own     uint32                 `protobuf:"varint,5,opt,name=own,proto3" json:"own,omitempty"`        // the epoch up to which the caller itself has to be told of no loss
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Latest        uint32                 `protobuf:"varint,1,opt,name=latest,proto3" json:"latest,omitempty"`                                    // the epoch of the last loss that can be acknowledged; 0 if no name has to be told of any
+	Unknown       []string               `protobuf:"bytes,2,rep,name=unknown,proto3" json:"unknown,omitempty"`                                   // to an admin: those of the names that the register lacks
+	Own           uint32                 `protobuf:"varint,5,opt,name=own,proto3" json:"own,omitempty"`                                          // the epoch up to which the caller itself has to be told of no loss
+	RegisterWhole bool                   `protobuf:"varint,6,opt,name=register_whole,json=registerWhole,proto3" json:"register_whole,omitempty"` // no restore can have lost a name, so one that the register lacks has seen nothing
 	// Between nodes:
 	Epochs        []uint32 `protobuf:"varint,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"` // what each name has acknowledged by now
 	Pending       string   `protobuf:"bytes,4,opt,name=pending,proto3" json:"pending,omitempty"`       // why a later loss can't be acknowledged yet, if there is one
@@ -194,6 +195,13 @@ func (x *Acknowledged) GetOwn() uint32 {
 	return 0
 }
 
+func (x *Acknowledged) GetRegisterWhole() bool {
+	if x != nil {
+		return x.RegisterWhole
+	}
+	return false
+}
+
 func (x *Acknowledged) GetEpochs() []uint32 {
 	if x != nil {
 		return x.Epochs
@@ -219,11 +227,12 @@ const file_notice_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"@\n" +
 	"\x10Acknowledgements\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
-	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\x84\x01\n" +
+	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\xab\x01\n" +
 	"\fAcknowledged\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\rR\x06latest\x12\x18\n" +
 	"\aunknown\x18\x02 \x03(\tR\aunknown\x12\x10\n" +
-	"\x03own\x18\x05 \x01(\rR\x03own\x12\x16\n" +
+	"\x03own\x18\x05 \x01(\rR\x03own\x12%\n" +
+	"\x0eregister_whole\x18\x06 \x01(\bR\rregisterWhole\x12\x16\n" +
 	"\x06epochs\x18\x03 \x03(\rR\x06epochs\x12\x18\n" +
 	"\apending\x18\x04 \x01(\tR\apendingB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 

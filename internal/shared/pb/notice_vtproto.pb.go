@@ -75,6 +75,7 @@ func (m *Acknowledged) CloneVT() *Acknowledged {
 	r := new(Acknowledged)
 	r.Latest = m.Latest
 	r.Own = m.Own
+	r.RegisterWhole = m.RegisterWhole
 	r.Pending = m.Pending
 	if rhs := m.Unknown; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -190,6 +191,9 @@ func (this *Acknowledged) EqualVT(that *Acknowledged) bool {
 		return false
 	}
 	if this.Own != that.Own {
+		return false
+	}
+	if this.RegisterWhole != that.RegisterWhole {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -341,6 +345,16 @@ func (m *Acknowledged) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RegisterWhole {
+		i--
+		if m.RegisterWhole {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Own != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Own))
 		i--
@@ -460,6 +474,9 @@ func (m *Acknowledged) SizeVT() (n int) {
 	}
 	if m.Own != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Own))
+	}
+	if m.RegisterWhole {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -933,6 +950,26 @@ func (m *Acknowledged) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisterWhole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RegisterWhole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1439,6 +1476,26 @@ func (m *Acknowledged) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisterWhole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RegisterWhole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

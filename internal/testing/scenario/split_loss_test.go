@@ -108,3 +108,24 @@ func TestAChildThatHasNotBeenGivenItsRangeIsNotLost(t *testing.T) {
 	c.RunFor(time.Minute)
 	must.Equal(t, c.ends(c.newClient().put("v2"), "v2").Receipt.Shard, 3)
 }
+
+// The archive has followed the child, though the map never heard of its start.
+func TestAParentAndItsUnbornChildBothGoOnFromAnArchive(t *testing.T) {
+	c := newCluster(t, inUpperHalf, controlOnA)
+	c.fill(1, 1)
+	v := c.newVault()
+	archiver := v.follow(keepAll)
+	c.RunFor(shortLag)
+	c.splitUnrecorded()
+	must.Equal(t, c.ends(c.newClient().put("v2"), "v2").Receipt.Shard, 3)
+	c.RunFor(time.Minute)
+	archiver.Kill()
+	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
+	c.a.start()
+	c.RunFor(time.Minute)
+	must.Equal(t, c.currentMap().Shard(3).Unborn, true)
+	for _, shard := range []uint32{1, 3} {
+		must.Do(v.acceptLossOf(shard, v.read().Name))
+	}
+	c.holds(2)
+}
