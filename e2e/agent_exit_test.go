@@ -16,16 +16,29 @@ func TestAnAgentExitsForAProfileOrStateThatCanNeverWork(t *testing.T) {
 	a.commit("one")
 	right, elsewhere := c.AdminProfile().Addresses[0], other.AdminProfile().Addresses[0]
 	misdirected := file(t, []byte(strings.ReplaceAll(textOf(c.Path("admin.toml")), right, elsewhere)))
-	a.agent("", "--profile", misdirected).exits(failed).says("wrong certificate")
+	a.agent("", "--profile", misdirected).willSay("will keep trying").says("wrong certificate").terminate() // A captive portal looks the same.
+	a.agent("", "--profile", misdirected, "--timeout", "8s").exits(failed).says("wrong certificate")
 
 	agent := a.agent("")
 	a.ran("1=one")
 	agent.terminate()
 	a.agent("", "--profile", other.Path("admin.toml")).exits(failed).says("belongs to cluster")
 
-	// Once it has a file to keep, the same error may pass.
 	check(t, os.RemoveAll(must(filepath.Glob(filepath.Join(a.state, "agent", "*", "proofs")))[0]))
 	a.agent("", "--profile", misdirected).willSay("will keep trying").terminate()
+}
+
+func TestANewAgentTakesUpTheRenewalOfAProfileThatHadExpired(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	a := c.appliance("config")
+	a.commit("one")
+	shelved := c.admin().enroll("shelved", "--read", "config", "--valid-for", "2s")
+	outlive(shelved.ownCredentials().Identity.Expires)
+	a.profile = shelved.profile
+	a.agent("").willSay("will keep trying")
+	c.admin().run(ok, "renew", a.profile)
+	a.ran("1=one")
 }
 
 // Without --timeout, each would first seek the cluster for 5 s.

@@ -58,7 +58,8 @@ A report, whose name may have up to 480 bytes, has format, object, version, id, 
   step, error           what failed (check, write, hook or confirm), and why
   rolled_back, back_to  the version is rejected, and the file holds that earlier one
   earlier               the same for up to seven earlier versions
-  last_applied          the last version that has succeeded, if no other field shows it`
+  last_applied          the last version that has succeeded, if no other field shows it
+  none_applied          true if the appliance no longer has any version that has succeeded, as after a restore`
 
 	AdminLogFormat = `
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -19,10 +20,9 @@ func (a *agent) admit(ctx context.Context) error {
 	switch {
 	case head == nil || r.rejects(head.Version):
 		return nil
-	case head.Head == r.Head:
-		if a.contents == nil {
-			a.adopt(head, *r, a.good)
-		}
+	case head.Head == r.Head && a.contents == nil:
+		return a.install(head, *r, a.good)
+	case head.Head == r.Head || head != a.cleared:
 		return nil
 	case r.awaitsLink() || a.isPostponed(head) && time.Now().Before(a.nextTry):
 		return nil
@@ -35,40 +35,72 @@ func (a *agent) admit(ctx context.Context) error {
 	}
 	next := entry{head.Version, sha256.Sum256(head.contents)}
 	good, contents, err := a.chooseGood(ctx, next)
+	if a.skips(head) {
+		return errInterrupted
+	}
 	if err == nil && a.ConfirmWithin > 0 {
 		err = a.testLink(ctx, head, good)
 	}
-	if err != nil {
+	if a.skips(head) {
+		return errInterrupted
+	} else if err != nil {
 		return fmt.Errorf("%s was not installed: %w", head.name(), err)
 	}
-	a.adopt(head, r.try(next, good, a.ConfirmWithin), contents)
-	a.checked, a.trial = nil, trial{vouched: head.withdrawals}
-	return nil
+	if err = a.install(head, r.try(next, good, a.ConfirmWithin), contents); r.Head == head.Head {
+		a.checked, a.announced, a.skipped, a.trial = nil, nil, 0, trial{vouched: head.withdrawals}
+	}
+	return err
+}
+
+// maxSkips bounds the versions in a row that are dropped after their checks, so that a busy object can't starve a slow check.
+const maxSkips = 3
+
+// skips reports whether a newer version has come during an offer's admission, and takes its place.
+// One that asks for the contents that the file has, as a revert does, always takes it.
+func (a *agent) skips(o *offer) bool {
+	select {
+	case newer := <-a.newest:
+		a.receive(newer)
+	default:
+	}
+	if a.head == o || a.skipped >= maxSkips && a.head != nil && sha256.Sum256(a.head.contents) != a.record.Contents {
+		return false
+	}
+	a.skipped++
+	return true
 }
 
 func (a *agent) isPostponed(o *offer) bool {
 	return a.record.State == postponed && a.record.Left.Head == o.Head
 }
 
-func (a *agent) adopt(o *offer, r record, good []byte) {
-	if a.unwritten == nil {
-		a.before = a.kept
+// install makes an offer the version to keep, but only if the file takes it now. Otherwise the last version goes on, and so does its trial.
+func (a *agent) install(o *offer, r record, good []byte) error {
+	if o.withdrawals != a.source.withdrawn() {
+		return errInterrupted
 	}
-	a.unwritten = o
-	a.keep(kept{record: r, contents: o.contents, good: good})
+	before := a.kept
+	a.kept = kept{record: r, contents: o.contents, good: good, inChain: o.withdrawals}
+	err := a.write()
+	if a.written {
+		a.keep(a.kept)
+		return a.failed(o.Version, "write", err)
+	}
+	if before.record.Head == o.Head {
+		before.record.Runs = a.record.Runs
+	}
+	if a.kept = before; a.record.isSound() {
+		_ = a.save() // The next agent can also tell from the file that the version was not written.
+	}
+	return a.failed(o.Version, "write", cmp.Or(err, errInterrupted))
 }
 
 func (a *agent) keep(k kept) { a.kept, a.writes, a.steps, a.rerun = k, retry{}, retry{}, false }
 
-// dropWithdrawn gives up each version that the cluster may have lost, unless the file already has it.
+// dropWithdrawn gives up a head that the cluster may have lost.
 func (a *agent) dropWithdrawn() {
 	if a.head != nil && a.head.withdrawals != a.source.withdrawn() {
 		a.head = nil
-	}
-	if a.unwritten != nil && a.unwritten.withdrawals != a.source.withdrawn() {
-		a.keep(a.before)
-		a.before, a.unwritten = kept{}, nil
-		a.target.seen = nil // A write that failed may have come as far as the file.
 	}
 }
 
@@ -85,10 +117,10 @@ func (a *agent) testLink(ctx context.Context, o *offer, good *entry) error {
 		return err
 	})
 	switch {
-	case err == nil && a.isPostponed(o) && head != o.Head:
+	case err == nil && head != o.Head && (a.isPostponed(o) || a.skipped < maxSkips):
 		return errors.New("it is no longer the head")
 	case err == nil:
-		if good != nil {
+		if good != nil && !slices.Contains(a.connectedWith, good.Contents) {
 			a.connectedWith = append(a.connectedWith[max(len(a.connectedWith)+1-maxReverts, 0):], good.Contents)
 		}
 	case errors.Is(err, errInterrupted) || a.isPostponed(o) || !slices.Contains(a.connectedWith, sha256.Sum256(o.contents)):
@@ -96,7 +128,10 @@ func (a *agent) testLink(ctx context.Context, o *offer, good *entry) error {
 	default:
 		a.Note("a new connection does not reach the cluster, but one did with the contents of %s, so that is tried", o.name())
 	}
-	a.reporter.tell(outcome(o.Version, fleet.Confirming))
+	if a.announced != o { // A write that keeps failing is reported once.
+		a.announced = o
+		a.tell(outcome(o.Version, fleet.Confirming))
+	}
 	if err := a.await(ctx, contactTimeout, a.reporter.flush); errors.Is(err, errInterrupted) { // A report that fails holds up no version.
 		return err
 	}

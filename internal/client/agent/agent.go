@@ -10,7 +10,8 @@
 //
 // So the file is given only what the record names. The hook's last run is always after the file's last change, and is
 // repeated only if step 4 was not reached. A new version is on trial until it has succeeded (states.go). If it fails,
-// the agent goes back to the last good one, by the same four steps (trial.go). No other older version is ever written.
+// the agent goes back to the last good one, by the same four steps (trial.go). A folder beside the file has what it needs for that (copy.go).
+// No other older version is written over the file, not even after a loss (loss.go).
 // What became of each version is committed to the report, if there is one (reporter.go).
 package agent
 
@@ -88,17 +89,21 @@ type agent struct {
 
 	checkRunner, hookRunner commands
 
-	head        *offer // This is the newest version. It is nil if that is unknown, withdrawn or a deletion.
-	checked     *offer // This has passed the check.
-	recalledFor *offer // While this is the head, it is no use to fetch the record's version again.
+	newest      <-chan offer
+	head        *offer    // This is the newest version. It is nil if that is unknown, withdrawn, held back or a deletion.
+	headDue     time.Time // A cluster that is in reach has named the head by then.
+	cleared     *offer    // No lost version in the file stands in the way of this.
+	checked     *offer    // This has passed the check.
+	announced   *offer    // This has been reported as about to be tried.
+	skipped     int       // So many versions in a row have been dropped after their checks.
+	recalledFor *offer    // While this is the head, it is no use to fetch the record's version again.
 	kept
-	unwritten *offer // This is the record's version, from when it is admitted until the file has it.
-	before    kept   // This takes its place if that one is withdrawn.
 	trial
 	// connectedWith has the SHA-256 of the latest good contents with which this process has made a new connection, before it replaced them.
 	connectedWith []ledgerlock.Hash
 
 	requests   retry // This paces the taking of a request for another try.
+	clearings  retry // This paces the question whether the file holds a lost version.
 	admissions retry // This paces the head's checks, and the rest of its admission.
 	recalls    retry // This paces the fetches of the record's version.
 	writes     retry // This paces its writes.
@@ -106,8 +111,9 @@ type agent struct {
 
 	held      bool // A technician held the file when the agent last looked.
 	released  bool // The reporter has been told since the start, and since the last hold, that the file is not held.
+	edited    bool // The file may have been changed during a hold, or while no agent ran, and has not been written since.
 	rewritten bool // The file has been written since the hook last began.
-	rerun     bool // The hook's last run succeeded, but the file was put back during it.
+	rerun     bool // The hook's last run exited 0, but the file was changed during it.
 	hookEdits bool // The hook's last run left the file changed, so putting that right is no reason to hurry the next.
 }
 
@@ -116,7 +122,9 @@ type kept struct {
 	record   record
 	contents []byte // These are the contents of the record's version, or nil until they are known to be right for the file.
 	good     []byte // These are the contents of record.copied, or nil.
-	placed   bool   // The file has held the contents during this process.
+	inChain  int64  // This was the count of withdrawals when the cluster last had the record's version.
+	written  bool   // This process has given the file the contents.
+	placed   bool   // The file held the contents, durably, when the agent last looked.
 	hooked   bool   // The hook has run on them during this process.
 }
 
@@ -132,7 +140,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	a.File = a.target.path
-	if a.records, err = openRecords(c.StateDir, a.target); err != nil {
+	if a.records, err = openRecords(c.StateDir, &a.target); err != nil {
 		return err
 	}
 	defer a.records.close()
@@ -144,8 +152,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer a.claim.release()
-	unexplained, err := a.resume(c.Profile.Credentials.CA.Cluster.String())
-	if err != nil {
+	if err := a.resume(c.Profile.Credentials.CA.Cluster.String()); err != nil {
 		return err
 	}
 	if err := a.target.checkReplaceable(); err != nil {
@@ -157,9 +164,9 @@ func Run(ctx context.Context, c Config) (err error) {
 		Config: a.Config, proofs: a.records.proofs(),
 		had: a.record.Version, base: a.contents, lacksContents: a.contents == nil, newest: make(chan offer, 1),
 	}
-	f.recorded, f.unexplained = f.had.Epoch, unexplained
+	f.recorded = f.had.Epoch
 	if a.record.wentBack() {
-		f.reached, f.left = true, a.record.Left.Head
+		f.left = a.record.Left.Head
 	}
 	if err := f.newClient(); err != nil {
 		return err
@@ -171,20 +178,19 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer following.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	a.source = f
+	a.source, a.newest = f, f.newest
 	a.reporter = &reporter{Config: a.Config, follower: f, wake: make(chan struct{}, 1)}
-	f.reporter = a.reporter
 	following.Go(func() { end(f.run(ctx)) })
 	following.Go(func() { a.reporter.run(ctx) })
 
 	childEnded := make(chan os.Signal, 1)
 	notifyOfChildren(childEnded)
 	defer signal.Stop(childEnded)
-	a.loop(ctx, f.newest, childEnded)
+	a.loop(ctx, childEnded)
 	return context.Cause(ctx)
 }
 
-func (a *agent) loop(ctx context.Context, newest <-chan offer, childEnded <-chan os.Signal) {
+func (a *agent) loop(ctx context.Context, childEnded <-chan os.Signal) {
 	for looks := 0; ctx.Err() == nil; looks++ {
 		if looks == idleLooks && a.Idle != nil {
 			a.Idle()
@@ -193,14 +199,17 @@ func (a *agent) loop(ctx context.Context, newest <-chan offer, childEnded <-chan
 		if a.advance(ctx); a.record.State != was {
 			pause, looks = 0, 0
 		}
-		switch o, found := awaitValue(ctx, newest, childEnded, pause); {
-		case !found:
-		case o.deleted:
-			a.head = nil
-			a.Note("%q was deleted, in version %d: %s stays as it is until a new version is committed", a.Object, o.Version.Version, a.File)
-		default:
-			a.head, a.admissions, looks = &o, retry{}, 0
+		if o, found := awaitValue(ctx, a.newest, childEnded, pause); found {
+			a.receive(o)
+			looks = 0
 		}
+	}
+}
+
+func (a *agent) receive(o offer) {
+	if a.head, a.clearings, a.admissions = &o, (retry{}), (retry{}); o.deleted {
+		a.head = nil
+		a.Note("%q was deleted, in version %d: %s stays as it is until a new version is committed", a.Object, o.Version.Version, a.File)
 	}
 }
 
@@ -209,6 +218,7 @@ func (a *agent) advance(ctx context.Context) {
 	a.isHeld()
 	for _, step := range []func(){
 		func() { a.attempt(&a.requests, a.takeRetry) },
+		func() { a.attempt(&a.clearings, func() error { return a.clearHead(ctx) }) },
 		func() { a.announceRelease(ctx) },
 		func() { a.attempt(&a.admissions, func() error { return a.admit(ctx) }) },
 		func() { a.attempt(&a.recalls, func() error { return a.recallKept(ctx) }) },

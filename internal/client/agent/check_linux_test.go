@@ -19,7 +19,7 @@ func TestWhatRootsCheckLeavesStopsNoCheckOfTheUser(t *testing.T) {
 	a := offline(t, "")
 	a.records.close()
 	t.Chdir(home) // The user may not enter the directories above.
-	a.records = must.Get(openRecords("state", a.target))
+	a.records = must.Get(openRecords("state", &a.target))
 
 	t.Run("the folder is the user's", func(t *testing.T) {
 		a.Check = `test "$(stat -c %u "$(dirname "$1")")" = 4711`

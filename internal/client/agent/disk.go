@@ -10,9 +10,11 @@ import (
 )
 
 // disk makes every change that must outlast a power cut, so that a test can cut the power during each.
-// Each is atomic, and is durable once it returns.
+// Each is durable once it returns, and each but overwrite is atomic.
 type disk interface {
 	replace(dir host.Dir, name, temporary string, fill func(host.File) error) error
+	// overwrite changes a regular file in place.
+	overwrite(dir host.Dir, name string, data []byte) error
 	// remove succeeds if there is no such file.
 	remove(dir host.Dir, name string) error
 	// move gives a file of another directory a name in this one.
@@ -26,6 +28,21 @@ func (realDisk) sync(dir host.Dir) error { return dir.SyncDir() }
 
 func (realDisk) replace(dir host.Dir, name, temporary string, fill func(host.File) error) error {
 	return host.Replace(dir, name, temporary, fill)
+}
+
+// overwrite opens the file within its directory, so that a link which takes its place can't lead the write elsewhere.
+func (realDisk) overwrite(dir host.Dir, name string, data []byte) error {
+	root, err := os.OpenRoot(dir.String())
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	f, err := root.OpenFile(name, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 func (d realDisk) move(from string, dir host.Dir, name string) error {

@@ -19,6 +19,7 @@ import (
 type target struct {
 	named  string // This is the absolute path that the user gave, which may go through links.
 	path   string
+	former string // A link led here before, so this may still have a recovery folder. It is usually empty.
 	disk   disk
 	seen   fs.FileInfo  // This is the file as it was last read or written. It is nil if the file has never existed.
 	access *host.Access // This is the file's last known access. It is nil if the file has never existed.
@@ -31,6 +32,13 @@ func findTarget(path string) (t target, err error) {
 		t.path, err = resolveLinks(t.named)
 	}
 	return t, err
+}
+
+// at returns the same file at another path.
+func (t *target) at(path string) *target {
+	other := *t
+	other.path = path
+	return &other
 }
 
 func resolveLinks(path string) (string, error) {
@@ -59,7 +67,7 @@ func resolveLinks(path string) (string, error) {
 func (t *target) followLinks() (moved bool) {
 	path, err := resolveLinks(t.named)
 	if moved = err == nil && path != t.path; moved {
-		t.path = path
+		t.former, t.path = t.path, path
 	}
 	return moved
 }
@@ -142,6 +150,15 @@ func (t *target) noteAccess() {
 	}
 }
 
+// takeAccess makes a regular file's access the one that the file will be given.
+func (t *target) takeAccess(path string) {
+	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
+		if access, err := host.ReadAccess(path, info); err == nil {
+			t.seen, t.access = info, access
+		}
+	}
+}
+
 func unchanged(path string, seen fs.FileInfo) bool {
 	now, err := os.Stat(path)
 	return err == nil && os.SameFile(now, seen) && now.Size() == seen.Size() && now.ModTime().Equal(seen.ModTime())
@@ -174,9 +191,14 @@ func (t *target) replace(contents []byte, reached func(step string)) error {
 	return err
 }
 
-// replaceWith is replace for a disk that is full. It moves another file of that disk into place.
-func (t *target) replaceWith(path string) error {
-	f, err := host.DirAt(filepath.Dir(path)).Open(filepath.Base(path))
+// replaceWithCopy is replace for a disk that is full. It moves a copy into place, from a folder in which no other user can exchange it.
+func (t *target) replaceWithCopy(sum ledgerlock.Hash) error {
+	path := t.copyFile(sum)
+	dir, err := t.openFolder(os.Geteuid())
+	if err != nil || t.loadCopy(sum) == nil {
+		return errors.Join(syscall.ENOSPC, err)
+	}
+	f, err := dir.Open(copyName(sum))
 	if err != nil {
 		return err
 	}

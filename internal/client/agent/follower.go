@@ -31,7 +31,6 @@ type follower struct {
 	left          ledgerlock.Head                      // The record at the start had gone back from this version.
 	lacksContents bool                                 // The agent may lack that version's contents.
 	state         atomic.Pointer[intent.Directory]     // This is that client's state.
-	reached       bool                                 // The cluster has answered this process, or an earlier one that then went back.
 	lostAt        time.Time                            // The follower has been unable to follow the object since then, unless this is zero.
 	trouble       error                                // This is the trouble that was last reported.
 	losses
@@ -84,7 +83,7 @@ func (f *follower) run(ctx context.Context) error {
 	for pause := time.Second; ; pause *= 2 {
 		tried := f.certificate()
 		err := f.follow(ctx)
-		if ctx.Err() != nil || f.Patience > 0 && errors.As(err, new(link.Timeout)) || f.isMistake(err) {
+		if ctx.Err() != nil || f.Patience > 0 && errors.As(err, new(link.Timeout)) {
 			return err
 		}
 		if isRefusal(err) { // Only a new connection shows a profile that has been replaced.
@@ -137,7 +136,7 @@ func (f *follower) report(cause error) {
 
 func (f *follower) follow(ctx context.Context) error {
 	head, err := f.head(ctx)
-	if f.reached = f.reached || err == nil; err == nil && f.trouble == nil {
+	if err == nil && f.trouble == nil {
 		f.lostAt = time.Time{}
 	}
 	after := f.had.Head
@@ -158,7 +157,7 @@ func (f *follower) follow(ctx context.Context) error {
 	if head == after { // Otherwise the next value shows that all is well.
 		f.report(nil)
 	}
-	if err = f.watch(ctx, after, 0); errors.Is(err, ledgerlock.ErrNotFound) {
+	if err = f.watch(ctx, after); errors.Is(err, ledgerlock.ErrNotFound) {
 		return f.outlastLoss(ctx)
 	}
 	return err
@@ -171,16 +170,17 @@ func (f *follower) head(ctx context.Context) (ledgerlock.Head, error) {
 	return f.headPastLoss(ctx, f.client.Load(), f.Object)
 }
 
-// outlastLoss is for a chain that lacks the file's version. Only a later epoch's versions are sure to be newer than that.
+// outlastLoss starts over on a chain that lacks the last version. Whether the file may be given its head is up to clearHead.
 func (f *follower) outlastLoss(ctx context.Context) error {
+	f.Note("the cluster has lost version %d of %q", f.had.Version, f.Object)
+	f.had, f.base = Version{}, nil
 	f.withdraw()
-	f.report(fmt.Errorf("the cluster has lost version %d of %q: %s stays as it is until an admin has accepted that, and a new version is committed",
-		f.had.Version, f.Object, f.File))
-	return f.watch(ctx, ledgerlock.Head{}, f.had.Epoch+1)
+	f.report(nil)
+	return f.watch(ctx, ledgerlock.Head{})
 }
 
-// watch passes on each newest version that was committed in an epoch or later.
-func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint32) error {
+// watch passes on each newest version.
+func (f *follower) watch(ctx context.Context, after ledgerlock.Head) error {
 	options := []ledgerlock.WatchOption{ledgerlock.OnlyNewest(), ledgerlock.WithHeartbeat(f.Heartbeat), ledgerlock.OnTrouble(f.report), ledgerlock.GiveUpAfter(f.Patience)}
 	var base []byte
 	if after == f.had.Head {
@@ -190,11 +190,8 @@ func (f *follower) watch(ctx context.Context, after ledgerlock.Head, epoch uint3
 		if err != nil && !errors.Is(err, ledgerlock.ErrDeleted) {
 			return err
 		}
-		if value.Verdict.Receipt.Epoch < epoch || f.holdsBack(value) {
-			continue
-		}
 		f.report(nil)
-		f.had, f.base, f.lacksContents, f.unexplained = f.versionOf(value), value.Contents, false, ledgerlock.Hash{}
+		f.had, f.base, f.lacksContents = f.versionOf(value), value.Contents, false
 		select {
 		case <-f.newest:
 		default:

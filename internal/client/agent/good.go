@@ -99,9 +99,6 @@ func (a *agent) recall(ctx context.Context, inFile ledgerlock.Hash, last ledgerl
 	if later, err := a.laterInFile(ctx, inFile, last); err != nil || later > 0 {
 		return nil, fmt.Sprintf("it may hold version %d", later), err
 	}
-	if a.record.wentBack() && a.good != nil {
-		return a.good, "", nil
-	}
 	v := a.record.Version
 	if err := a.await(ctx, fetchTimeout, func(ctx context.Context) error {
 		if o, err := a.source.fetch(ctx, v.Version); err == nil && o.Head == v.Head {

@@ -26,15 +26,34 @@ type runner struct {
 	survivor int // This is the process ID of the last run, if it could not be killed. No other run starts until it has ended.
 }
 
-func (a *agent) runHook(v Version) error {
+// runHook succeeds only if the hook did so on the record's version. A run during which the file was changed or held
+// may owe its success to a repair, so it ends with errInterrupted. If the next one also leaves the file changed, that has failed.
+func (a *agent) runHook() error {
 	if a.Hook == "" {
 		return nil
 	}
-	meanwhile := a.lookAfterFile
-	if a.rerun { // The hook itself may be what changes the file, and each put-back would then call for another run.
-		meanwhile = func() {}
+	given, repeated, meanwhile := a.target.seen, a.rerun, a.lookAfterFile
+	if repeated { // The hook itself may be what changes the file, and each put-back would then call for another run.
+		meanwhile = func() { a.isHeld() }
 	}
-	return a.runCommand(a.hookRunner, shell(a.Hook), v, meanwhile)
+	a.rewritten, a.rerun = false, false
+	if err := a.runCommand(a.hookRunner, shell(a.Hook), a.record.Version, meanwhile); err != nil {
+		a.hookEdits = a.target.touched()
+		return err
+	}
+	// The very file that the hook was given may be there again, if it was only moved aside.
+	replaced := a.rewritten && !unchanged(a.target.path, given)
+	switch found, err := a.target.read(io.Discard); {
+	case a.isHeld() && a.record.onTrial() || !a.placed:
+		return errInterrupted
+	case err != nil || found == a.record.Contents && !replaced:
+		return err
+	case repeated && !a.held:
+		a.hookEdits, a.rerun = true, true
+		return errors.New("the file was changed while it ran")
+	}
+	a.rerun = true
+	return errInterrupted
 }
 
 // commandError is the failure of a check or a hook, with the end of its output.

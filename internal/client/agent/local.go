@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -22,6 +23,7 @@ const (
 const holdPoll, holdPatience = 10 * time.Millisecond, time.Minute
 
 // Hold makes the agent leave a file alone until Release. It returns once the agent has ended any step that it began before the hold.
+// It leaves a copy of the file, for an agent that starts after the edit.
 func Hold(path string) error {
 	t, err := findTarget(path)
 	if err == nil {
@@ -31,6 +33,9 @@ func Hold(path string) error {
 		if time.Now().After(end) {
 			return fmt.Errorf("%s is held, but its agent has not finished writing it in %s: run this again before you edit it", t.path, holdPatience)
 		}
+	}
+	if contents, sum, unread := t.contents(); err == nil && unread == nil && len(contents) <= ledgerlock.MaxContents {
+		_ = t.saveCopy(sum, contents) // A full disk must not prevent a hold. The agent can also fetch the contents.
 	}
 	return err
 }
@@ -114,12 +119,28 @@ func (a *agent) isHeld() bool {
 	held := a.target.isMarked(holdSuffix)
 	if held && !a.held {
 		a.Note("%s is held, and stays as it is until \"ledgerlock local release\"", a.File)
+		a.beginHold()
 	} else if a.held && !held {
 		a.Note("%s is no longer held", a.File)
 		a.admissions, a.writes, a.steps = retry{}, retry{}, retry{}
 	}
 	a.held, a.released = held, a.released && !held
 	return held
+}
+
+// beginHold keeps what the release will need. A trial starts over from its hook, since whatever works during a hold may be the technician's doing.
+func (a *agent) beginHold() {
+	if a.contents == nil || !a.written && !a.placed {
+		return
+	}
+	if err := a.target.saveCopy(a.record.Contents, a.contents); err != nil {
+		a.Note("cannot keep a copy of %s for the release: %v", a.record.name(), err)
+	}
+	if a.record.onTrial() {
+		a.placed, a.edited = false, true
+		a.record.fileChanged()
+		a.saveOrNote()
+	}
 }
 
 // takeRetry records a request for another try, and only then removes it.

@@ -17,9 +17,6 @@ type losses struct {
 	told atomic.Uint32 // This is the epoch of the object's last loss that this process has been told of, or 0.
 	// recorded is the epoch of the record's version at the start. An earlier agent had passed every loss up to it.
 	recorded uint32
-	// unexplained is the SHA-256 of a file that the record does not account for, until the agent is offered a version. Otherwise it is zero.
-	unexplained ledgerlock.Hash
-	reporter    *reporter // It is told of a version that is held back.
 }
 
 // toldOf is setup.Client.Told. The report and its marker need no notice, since the reporter compares them with what it has told.
@@ -48,15 +45,63 @@ func (f *follower) headPastLoss(ctx context.Context, client *ledgerlock.Client, 
 	}
 }
 
-// holdsBack reports whether a version is from before a loss, while the file may hold a later one that was lost.
-func (f *follower) holdsBack(value ledgerlock.Value) bool {
-	if f.unexplained == (ledgerlock.Hash{}) || value.Verdict.Receipt.Epoch >= f.told.Load() ||
-		value.Verdict.Receipt.Deleted || sha256.Sum256(value.Contents) == f.unexplained {
-		return false
+// clearHead lets the head be admitted, unless the file may hold a later version that the cluster has lost. Then it drops the head.
+// Only the file counts: a version that was offered, and never written, protects nothing.
+func (a *agent) clearHead(ctx context.Context) error {
+	a.dropWithdrawn()
+	head := a.head
+	if head == nil || head == a.cleared {
+		return nil
 	}
-	err := fmt.Errorf("%s may hold a version of %q that was lost, so it stays as it is until a new version is committed. "+
-		"To take version %d, empty the file and start the agent again", f.File, f.Object, value.Head().Version)
-	f.report(err)
-	f.reporter.tell(failure(f.versionOf(value), "write", describe(err)))
-	return true
+	lost, err := a.mayHoldLost(ctx, head)
+	switch {
+	case err != nil:
+		return err
+	case !lost:
+		a.cleared = head
+	case a.contents != nil:
+		a.head = nil
+		a.Note("%s keeps %s until an admin has accepted its loss, and a new version is committed", a.File, a.record.name())
+	default:
+		a.head = nil
+		a.Note("%v", a.failed(head.Version, "write", fmt.Errorf("%s may hold a version of %q that was lost, so it stays as it is until a new version is committed. "+
+			"To take version %d once an admin has accepted the loss, empty the file and start the agent again", a.File, a.Object, head.Version.Version)))
+	}
+	return nil
+}
+
+// mayHoldLost reports whether the file may hold a lost version that is later than the head.
+// A loss that no admin has accepted may yet be undone, so until then the record's version counts even if the file is gone.
+func (a *agent) mayHoldLost(ctx context.Context, head *offer) (bool, error) {
+	r := &a.record
+	own, inChain := r.Version, a.inChain == head.withdrawals
+	if a.contents == nil && head.Epoch < a.source.lastLoss() {
+		switch found, sum, err := a.target.contents(); {
+		case err != nil || len(found) == 0 || sum == sha256.Sum256(head.contents):
+			return false, a.failed(head.Version, "write", err)
+		case r.Good == nil || r.Good.Version.Version == 0 || sum != r.Good.Contents:
+			return true, nil
+		}
+		own, inChain = r.Good.Version, false
+	}
+	if inChain || own.Version == 0 || own.Head == head.Head || own.Hash == head.Previous || own.Epoch < head.Epoch {
+		return false, nil
+	} else if !head.isAfter(own) {
+		return true, nil
+	}
+	err := a.await(ctx, askTimeout, func(ctx context.Context) (err error) {
+		inChain, err = a.source.has(ctx, own.Head)
+		return err
+	})
+	if errors.Is(err, errCannotTell) { // The head is a later version of the same epoch.
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("cannot learn whether the cluster still has %s: %w", own.name(), err)
+	}
+	return !inChain, nil
+}
+
+// isAfter orders versions across losses, after which numbers repeat.
+func (v Version) isAfter(other Version) bool {
+	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.Version > other.Version
 }

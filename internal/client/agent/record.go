@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -19,25 +20,32 @@ import (
 // format numbers the record's format.
 const format = 1
 
-const recordName = "record.json"
+const (
+	recordName = "record.json"
+	// Release 0.4 kept the copy of the good contents under this name, beside the record.
+	oldCopyName = "good"
+)
 
 var errDamaged = errors.New("the agent's record is damaged")
 
 // records is the folder, within a state directory, for one file's record. One agent at a time has it.
 type records struct {
-	path  string
-	disk  disk
-	lock  io.Closer
-	saved record
-	seen  fs.FileInfo // This is the record's file as it was when saved. It is nil until then.
+	path   string
+	kept   *target // Its recovery folder has the copy and the mirror.
+	serial uint64  // This is the highest that has been read or written.
+	disk   disk
+	lock   io.Closer
+	saved  record
+	seen   fs.FileInfo // This is the record's file as it was when saved. It is nil until then.
 }
 
 // openRecords names the folder after the path that the user gave, which stays the same when a link on it changes.
-func openRecords(stateDir string, t target) (*records, error) {
+func openRecords(stateDir string, t *target) (*records, error) {
 	r, err := lockRecords(filepath.Join(stateDir, "agent", fmt.Sprintf("%.12x", sha256.Sum256([]byte(t.named)))), t.path)
 	if err != nil {
 		return nil, err
 	}
+	r.kept = t
 	folders, err := os.ReadDir(filepath.Dir(r.path))
 	for i := 0; err == nil && i < len(folders); i++ {
 		err = r.takeOver(filepath.Join(filepath.Dir(r.path), folders[i].Name()), t.path)
@@ -64,7 +72,7 @@ func lockRecords(path, file string) (*records, error) {
 // takeOver moves another folder's record, copy and proofs here, if they are the file's newest.
 // The file may have been named by another path before, and earlier releases named the folder after a link's target.
 func (r *records) takeOver(path, file string) error {
-	if found, _ := (&records{path: path}).load(); path == r.path || found.File != file { // What can't be read is another file's.
+	if found, _ := readRecord(filepath.Join(path, recordName)); path == r.path || found.File != file { // What can't be read is another file's.
 		return nil
 	}
 	other, err := lockRecords(path, file)
@@ -81,7 +89,7 @@ func (r *records) takeOver(path, file string) error {
 			return err
 		}
 	}
-	if err := os.Rename(other.copyFile(), r.copyFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Rename(other.oldCopy(), r.oldCopy()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return os.Rename(other.file(), r.file())
@@ -94,9 +102,23 @@ func (r *records) close() { _ = r.lock.Close() }
 
 func (r *records) file() string { return filepath.Join(r.path, recordName) }
 
-// load returns the zero record if there is none.
-func (r *records) load() (loaded record, err error) {
-	data, err := os.ReadFile(r.file())
+func (r *records) oldCopy() string { return filepath.Join(r.path, oldCopyName) }
+
+// load returns the newer of the record and its mirror, or the zero record if there is neither.
+// A record with no serial is from an earlier release, which knew nothing of a mirror that it may have left behind.
+func (r *records) load() (record, error) {
+	loaded, err := readRecord(r.file())
+	mirror := r.kept.loadMirror()
+	r.serial = max(r.serial, loaded.Serial, mirror.Serial)
+	if mirror.Serial > loaded.Serial && (loaded.Serial > 0 || loaded.State == "") && (err == nil || errors.Is(err, errDamaged)) {
+		return mirror, nil
+	}
+	return loaded, err
+}
+
+// readRecord returns the zero record if there is no such file.
+func readRecord(path string) (loaded record, err error) {
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return record{}, nil
 	} else if err != nil {
@@ -109,11 +131,11 @@ func (r *records) load() (loaded record, err error) {
 	}
 	switch body, _, hasChecksum := bytes.Cut(data, []byte(checksumField)); {
 	case hasChecksum && !bytes.Equal(bytes.TrimSpace(data), withChecksum(body)):
-		return record{}, fmt.Errorf("%w: %s", errDamaged, r.file())
+		return record{}, fmt.Errorf("%w: %s", errDamaged, path)
 	case loaded.Format > format:
-		return record{}, fmt.Errorf("%s has format %d, and this release reads format %d", r.file(), loaded.Format, format)
+		return record{}, fmt.Errorf("%s has format %d, and this release reads format %d", path, loaded.Format, format)
 	case err != nil || !loaded.isSound():
-		return record{}, fmt.Errorf("%w: %s", errDamaged, r.file())
+		return record{}, fmt.Errorf("%w: %s", errDamaged, path)
 	}
 	return loaded, nil
 }
@@ -126,6 +148,11 @@ func withChecksum(body []byte) []byte {
 	return fmt.Appendf(nil, "%s%s%d}", body, checksumField, crc32.ChecksumIEEE(body))
 }
 
+func (r *record) encode() []byte {
+	data, _ := json.Marshal(r) // The record has no field that can fail to encode.
+	return append(withChecksum(data[:len(data)-1]), '\n')
+}
+
 // touched reports whether something else has changed the record since it was saved. The next save then writes it.
 func (r *records) touched() bool {
 	if r.seen == nil || unchanged(r.file(), r.seen) {
@@ -136,31 +163,42 @@ func (r *records) touched() bool {
 }
 
 // save returns once the record is durable, with the good contents that it names. Those are nil if they are not known.
-// It writes nothing that is there already.
-func (r *records) save(next record, good []byte) error {
-	next.Format = format
-	if reflect.DeepEqual(next, r.saved) && r.seen != nil {
+// It writes nothing that is there already. No trial is recorded without its copy, but any other record goes wherever there is room.
+func (r *records) save(next record, good []byte) (err error) {
+	next.Format, next.Serial = format, r.saved.Serial
+	t, copied := r.kept, next.copied()
+	if reflect.DeepEqual(next, r.saved) && r.seen != nil && (copied == nil || t.mirrorSize() > 0) {
 		return nil
 	}
-	r.seen = nil
-	dir, err := host.OpenUsersDir(r.path) // The directory is opened afresh, since a restore may have replaced it.
-	if err == nil && next.copied() != nil && good != nil {
-		err = r.saveCopy(dir, *next.copied(), good)
+	r.serial++
+	next.Serial, r.seen = r.serial, nil
+	if copied != nil && good != nil {
+		err = t.saveCopy(copied.Contents, good)
 	}
-	if err == nil {
-		data, _ := json.Marshal(next) // The record has no field that can fail to encode.
-		err = r.disk.replace(dir, recordName, recordName+".tmp", func(f host.File) error {
-			host.LeaveToOwner(dir, f, ".")
-			_, err := f.WriteAt(append(withChecksum(data[:len(data)-1]), '\n'), 0)
-			return err
-		})
+	if (err == nil || next.Good == nil) && (copied != nil || t.mirrorSize() > 0) {
+		err = cmp.Or(err, t.saveMirror(next))
 	}
-	if err == nil && next.copied() == nil {
-		err = r.removeCopy(dir)
+	if err == nil || next.Good == nil {
+		err = cmp.Or(err, r.write(next))
+	}
+	if err == nil && exists(r.oldCopy()) {
+		err = r.disk.remove(host.DirAt(r.path), oldCopyName)
 	}
 	if err == nil {
 		r.saved = next
 		r.seen, err = os.Stat(r.file())
 	}
 	return err
+}
+
+func (r *records) write(next record) error {
+	dir, err := host.OpenUsersDir(r.path) // The directory is opened afresh, since a restore may have replaced it.
+	if err != nil {
+		return err
+	}
+	return r.disk.replace(dir, recordName, recordName+".tmp", func(f host.File) error {
+		host.LeaveToOwner(dir, f, ".")
+		_, err := f.WriteAt(next.encode(), 0)
+		return err
+	})
 }

@@ -17,7 +17,7 @@ func TestRootsAgentLeavesItsRecordsToTheUserAbove(t *testing.T) {
 		t.Skip("only root can give a file away")
 	}
 	state := filepath.Join(home, "state")
-	r := must.Get(openRecords(state, target{named: "file", path: "file"}))
+	r := must.Get(openRecords(state, &target{named: "file", path: "file"}))
 	defer r.close()
 	for range 2 { // The second save follows a removal of the directory.
 		must.Do(r.save(record{}, nil))
@@ -35,14 +35,15 @@ func TestRootsCopyIsNotTheStateDirectorysUsers(t *testing.T) {
 	if os.Geteuid() != 0 || os.Chown(home, user, user) != nil {
 		t.Skip("only root can give a file away")
 	}
-	r := must.Get(openRecords(filepath.Join(home, "state"), target{named: "file", path: "file"}))
+	file := must.Get(findTarget(filepath.Join(home, "file")))
+	r := must.Get(openRecords(filepath.Join(home, "state"), &file))
 	defer r.close()
 	good := entry{Contents: sha256.Sum256([]byte("secret"))}
 	must.Do(r.save(record{State: trying, Good: &good}, []byte("secret")))
-	info := must.Get(os.Stat(r.copyFile()))
+	info := must.Get(os.Stat(file.copyFile(good.Contents)))
 	must.Equal(t, host.OwnerOf(info), 0)
 	must.Equal(t, info.Mode(), 0o600)
-	must.Equal(t, string(r.loadCopy(good, nil)), "secret")
-	must.Do(os.Chown(r.copyFile(), user, user))
-	must.Equal(t, r.loadCopy(good, nil) == nil, true)
+	must.Equal(t, string(file.loadCopy(good.Contents)), "secret")
+	must.Do(os.Chown(file.copyFile(good.Contents), user, user))
+	must.Equal(t, file.loadCopy(good.Contents) == nil, true)
 }

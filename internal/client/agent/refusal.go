@@ -30,12 +30,6 @@ func (c *Config) longestPause(err error) time.Duration {
 	return c.Heartbeat
 }
 
-// isMistake reports whether the profile does not fit whatever answers at its addresses, and has never given this file a version.
-// An agent that has a version to keep goes on, since a renewed profile, or the end of a captive portal, may mend the same error.
-func (f *follower) isMistake(err error) bool {
-	return !f.reached && f.had.Version == 0 && (errors.Is(err, transport.ErrCertificate) || errors.Is(err, transport.ErrProtocol))
-}
-
 // certificate returns the one that a new connection would show.
 func (c *Config) certificate() *x509.Certificate { return c.Profile.Credentials.Current().Certificate }
 

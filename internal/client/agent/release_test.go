@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -34,5 +35,9 @@ func TestAHoldDoesNotEraseAFailure(t *testing.T) {
 		s.byHand(Hold(s.path()))
 		s.run(time.Minute)
 		s.ends("fails", fiveFailures, "1 failed hook")
+		s.expect("the report shows the hold", bytes.Contains(s.report, []byte(`"status":"held"`)), true)
+		s.release()
+		s.run(time.Minute)
+		s.expect("the report shows the hold", bytes.Contains(s.report, []byte(`"status":"held"`)), false)
 	})
 }

@@ -30,6 +30,15 @@ type reporter struct {
 	mu   sync.Mutex
 	told []fleet.Outcome // These are the latest outcomes, oldest first.
 	owed []fleet.Outcome // These are the ones that the report may lack.
+	// standing is what the agent last said of itself, or nil. While owesStanding is set, the report may give another.
+	standing     *fleet.Standing
+	owesStanding bool
+}
+
+// news is what one commit adds to the report.
+type news struct {
+	outcomes []fleet.Outcome
+	standing *fleet.Standing
 }
 
 // checkReport refuses a report that could never be committed, or that would replace the configuration.
@@ -60,11 +69,26 @@ func failure(v Version, step, why string) fleet.Outcome {
 	return o
 }
 
-// tell passes a version's outcome on, unless it has done so already. It never waits.
-func (r *reporter) tell(o fleet.Outcome) {
+// tell passes on the agent's standing and some outcomes, unless it has done so already. It never waits.
+func (r *reporter) tell(standing fleet.Standing, outcomes ...fleet.Outcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.Report == "" || o.Version == 0 || slices.Contains(r.told, o) || slices.ContainsFunc(r.told, o.YieldsTo) {
+	if r.Report == "" {
+		return
+	}
+	if r.standing == nil || *r.standing != standing {
+		r.standing, r.owesStanding = &standing, true
+		r.notify()
+	}
+	for _, o := range outcomes {
+		r.owe(o)
+	}
+}
+
+func (r *reporter) owes() bool { return len(r.owed) > 0 || r.owesStanding }
+
+func (r *reporter) owe(o fleet.Outcome) {
+	if o.Version == 0 || slices.Contains(r.told, o) || slices.ContainsFunc(r.told, o.YieldsTo) {
 		return
 	}
 	add := func(all []fleet.Outcome) []fleet.Outcome {
@@ -86,9 +110,9 @@ func (r *reporter) notify() {
 func (r *reporter) flush(ctx context.Context) error {
 	for {
 		r.mu.Lock()
-		owed := len(r.owed)
+		owes := r.owes()
 		r.mu.Unlock()
-		if owed == 0 || !sleep(ctx, 20*time.Millisecond) {
+		if !owes || !sleep(ctx, 20*time.Millisecond) {
 			return ctx.Err()
 		}
 	}
@@ -120,7 +144,7 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 		return err
 	}
 	r.mu.Lock()
-	r.owed = slices.Clone(r.told)
+	r.owed, r.owesStanding = slices.Clone(r.told), r.standing != nil
 	r.mu.Unlock()
 
 	var watching sync.WaitGroup
@@ -189,9 +213,9 @@ var errNoNews = errors.New("the report has all of that")
 // commit adds the owed outcomes to the report. It waits for the verdict, so reports never overtake each other.
 func (r *reporter) commit(ctx context.Context, client *ledgerlock.Client) error {
 	r.mu.Lock()
-	owed := slices.Clone(r.owed)
+	owed, owes := news{slices.Clone(r.owed), r.standing}, r.owes()
 	r.mu.Unlock()
-	if len(owed) == 0 {
+	if !owes {
 		return nil
 	}
 	if err := r.add(ctx, client, owed); err != nil && !errors.Is(err, errNoNews) {
@@ -199,15 +223,16 @@ func (r *reporter) commit(ctx context.Context, client *ledgerlock.Client) error 
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.owed = slices.DeleteFunc(r.owed, func(o fleet.Outcome) bool { return slices.Contains(owed, o) })
+	r.owed = slices.DeleteFunc(r.owed, func(o fleet.Outcome) bool { return slices.Contains(owed.outcomes, o) })
+	r.owesStanding = r.standing != owed.standing
 	return nil
 }
 
 // add commits outcomes on the report as it was last seen, which spares the link a read.
 // It reads the report only if another writer has closed that commit, or if the outcomes seem to be no news.
-func (r *reporter) add(ctx context.Context, client *ledgerlock.Client, outcomes []fleet.Outcome) error {
+func (r *reporter) add(ctx context.Context, client *ledgerlock.Client, n news) error {
 	var v ledgerlock.Verdict
-	contents, err := r.extend(r.last.Contents, outcomes)
+	contents, err := r.extend(r.last.Contents, n)
 	blind := err == nil && r.last.Contents != nil
 	if blind {
 		v, err = client.Commit(ctx, r.Report, r.last.Head(), contents)
@@ -218,7 +243,7 @@ func (r *reporter) add(ctx context.Context, client *ledgerlock.Client, outcomes 
 				r.Note("replacing the report on %.200q in %q, so rollouts will count that object as silent: give each agent a --report of its own", other, r.Report)
 			}
 			r.last = current
-			contents, err = r.extend(current.Contents, outcomes)
+			contents, err = r.extend(current.Contents, n)
 			return contents, err
 		})
 	}
@@ -232,11 +257,16 @@ func (r *reporter) add(ctx context.Context, client *ledgerlock.Client, outcomes 
 }
 
 // extend returns a report's contents with more outcomes, or errNoNews.
-func (r *reporter) extend(contents []byte, outcomes []fleet.Outcome) (_ []byte, err error) {
+func (r *reporter) extend(contents []byte, n news) (_ []byte, err error) {
 	err = errNoNews
-	for _, o := range outcomes {
+	for _, o := range n.outcomes {
 		o.NamesWatches = true
 		if next := fleet.AddToReport(contents, r.Object, o); next != nil {
+			contents, err = next, nil
+		}
+	}
+	if n.standing != nil {
+		if next := fleet.SetStanding(contents, r.Object, *n.standing); next != nil {
 			contents, err = next, nil
 		}
 	}

@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -29,19 +30,23 @@ const (
 
 // site runs the agent's loop on real files, with a stand-in for the cluster and for the hook. It needs a synctest bubble.
 // The hook goes by words in the contents: "fails", "hangs", "reboots" the machine, "restarts" it once, or "cuts" the link, at once or "soon".
+// It takes 3 s if they say "slow". Then it goes by the file as it is at its end, as one does that waits for an application's health.
+// The check, if there is one, refuses "invalid" contents.
 type site struct {
 	t             *testing.T
 	root          string
 	disk          volatileDisk
 	confirmWithin time.Duration
-	log           []string // This tells what happened, for a failure's message.
+	checkTakes    time.Duration // This is 0 for no check.
+	log           []string      // This tells what happened, for a failure's message.
 
-	moments  int
-	cuts     map[int]cut
-	onCut    func()
-	onHook   func()
-	onMoment func() // This may be nil.
-	wanted   func() bool
+	moments   int
+	cuts      map[int]cut
+	onCut     func()
+	onHook    func()
+	onMoment  func() // This may be nil.
+	wanted    func() bool
+	onInstall func(Version)
 
 	hooks   []string       // These are the contents that each run of the hook has found.
 	runs    map[string]int // This counts them by their version's variable.
@@ -60,8 +65,9 @@ type site struct {
 	dialsFail   bool      // Only the connection that is open works, until the hook runs on contents that don't say "blocks".
 	sparedUntil time.Time // A link that is cut works until then.
 	downUntil   time.Time
-	offered     bool    // The running agent has had an offer.
-	had         Version // This is that offer's version, or else the record's.
+	offered     bool    // The running agent has had an offer, which has not been withdrawn.
+	had         Version // This is that offer's version.
+	recorded    uint32  // This is the epoch of the record's version at the agent's start.
 }
 
 // cut is a way to stop an agent.
@@ -75,7 +81,7 @@ const (
 )
 
 func newSite(t *testing.T) *site {
-	s := &site{t: t, root: must.Get(filepath.EvalSymlinks(t.TempDir())), epoch: 1, runs: map[string]int{}, onCut: func() {}, onHook: func() {}}
+	s := &site{t: t, root: must.Get(filepath.EvalSymlinks(t.TempDir())), epoch: 1, runs: map[string]int{}, onCut: func() {}, onHook: func() {}, onInstall: func(Version) {}}
 	s.disk = volatileDisk{dirs: map[string]*volatileDir{}, moment: s.moment}
 	must.Do(os.Mkdir(s.root+"/etc", 0o700))
 	must.Do(os.MkdirAll(fmt.Sprintf("%s/state/agent/%.12x", s.root, sha256.Sum256([]byte(s.path()))), 0o700))
@@ -141,16 +147,19 @@ func (s *site) runUntilQuiet(wanted func() bool) {
 }
 
 func (s *site) boot(d time.Duration) (lasted bool) {
-	a := &agent{source: s, hookRunner: hookOf{s}, target: must.Get(findTarget(s.path())), Config: Config{
+	a := &agent{source: s, hookRunner: hookOf{s}, checkRunner: checkOf{s}, target: must.Get(findTarget(s.path())), Config: Config{
 		Object: "config", File: s.path(), Hook: "hook", HookTimeout: 2 * time.Second, ConfirmWithin: s.confirmWithin, Report: "status",
-		Installed: func(Version) {}, Note: s.note,
+		Installed: s.onInstall, Note: s.note,
 		reached: func(step string) {
 			if !strings.HasPrefix(step, "done") { // That one comes every second.
 				s.moment(step)
 			}
 		},
 	}}
-	a.records, a.reporter = must.Get(openRecords(s.root+"/state", a.target)), &reporter{Config: a.Config}
+	if s.checkTakes > 0 {
+		a.Check = "check"
+	}
+	a.records, a.reporter = must.Get(openRecords(s.root+"/state", &a.target)), &reporter{Config: a.Config}
 	a.records.disk, a.target.disk = &s.disk, &s.disk
 	s.agent, s.newest, s.offered, s.withdrawals, s.told = a, make(chan offer, 1), false, 0, 0
 	ctx, cancel := context.WithTimeout(context.Background(), d)
@@ -171,8 +180,8 @@ func (s *site) boot(d time.Duration) (lasted bool) {
 			panic(how)
 		}
 	}()
-	must.Get(a.resume("cluster"))
-	s.had = a.record.Version
+	must.Do(a.resume("cluster"))
+	s.recorded = a.record.Epoch
 	following.Go(func() {
 		for time.Sleep(time.Millisecond); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			if s.exchange(); s.wanted != nil && s.wanted() {
@@ -181,7 +190,8 @@ func (s *site) boot(d time.Duration) (lasted bool) {
 			}
 		}
 	})
-	a.loop(ctx, s.newest, nil)
+	a.newest = s.newest
+	a.loop(ctx, nil)
 	return true
 }
 
@@ -190,7 +200,7 @@ func (s *site) checkDisk() {
 	r, err := s.agent.records.load()
 	s.expect("the record's error", err, nil)
 	if r.copied() != nil {
-		s.expect("the record's copy is there", s.agent.records.loadCopy(*r.copied(), nil) != nil, true)
+		s.expect("the record's copy is there", s.agent.target.loadCopy(r.copied().Contents) != nil, true)
 	}
 	if sum := must.Get(s.agent.target.read(io.Discard)); r.State != "" {
 		s.expect("the record accounts for the file", sum == r.Contents || !r.Done && sum == r.Replaces, true)
@@ -215,6 +225,10 @@ func (s hookOf) run(cmd *exec.Cmd, _ io.Writer, timeout time.Duration, started, 
 		}
 	})
 	s.onHook()
+	if strings.Contains(contents, "slow") {
+		takes(3*time.Second, meanwhile)
+		contents = s.file()
+	}
 	s.moment("end the hook")
 	switch {
 	case strings.Contains(contents, "reboots"), strings.Contains(contents, "restarts") && !again:
@@ -224,6 +238,26 @@ func (s hookOf) run(cmd *exec.Cmd, _ io.Writer, timeout time.Duration, started, 
 		meanwhile()
 		return errors.New("it was killed")
 	case strings.Contains(contents, "fails"):
+		return errors.New("exit status 1")
+	}
+	return nil
+}
+
+// takes stands for a command that runs for so long.
+func takes(d time.Duration, meanwhile func()) {
+	for ; d > lookEvery; d -= lookEvery {
+		time.Sleep(lookEvery)
+		meanwhile()
+	}
+	time.Sleep(d)
+}
+
+type checkOf struct{ *site }
+
+func (s checkOf) run(cmd *exec.Cmd, _ io.Writer, _ time.Duration, started, meanwhile func()) error {
+	started()
+	contents := string(must.Get(io.ReadAll(cmd.Stdin)))
+	if takes(s.checkTakes, meanwhile); strings.Contains(contents, "invalid") {
 		return errors.New("exit status 1")
 	}
 	return nil
@@ -257,8 +291,18 @@ func (s *site) apply(versions ...string) {
 // lose accepts the loss of all but the first versions.
 func (s *site) lose(kept int) {
 	s.locked(func() {
-		s.chain, s.epoch, s.told, s.halted, s.withdrawals = s.chain[:kept], s.epoch+1, s.epoch+1, false, s.withdrawals+1
+		s.chain, s.epoch, s.halted = s.chain[:kept], s.epoch+1, false
+		if s.reachable() {
+			s.tellOfLoss()
+		}
 	})
+}
+
+// tellOfLoss withdraws every offer, unless the agent has heard of the last loss.
+func (s *site) tellOfLoss() {
+	if s.epoch > max(s.recorded, s.told, 1) {
+		s.told, s.withdrawals, s.offered = s.epoch, s.withdrawals+1, false
+	}
 }
 
 func (s *site) outage(d time.Duration) { s.locked(func() { s.downUntil = time.Now().Add(d) }) }
@@ -274,7 +318,8 @@ func (s *site) exchange() {
 	if !s.reachable() || s.halted || len(s.chain) == 0 {
 		return
 	}
-	if head := s.chain[len(s.chain)-1]; !s.offered && head.Head == s.had.Head || head.Epoch > s.had.Epoch || head.Version.Version > s.had.Version {
+	s.tellOfLoss()
+	if head := s.chain[len(s.chain)-1]; !s.offered || head.Head != s.had.Head {
 		select {
 		case <-s.newest:
 		default:
@@ -285,12 +330,13 @@ func (s *site) exchange() {
 	r := s.agent.reporter
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, o := range r.owed {
-		if next := fleet.AddToReport(s.report, "config", o); next != nil {
-			s.report, s.outcome = next, fleet.ParseReport(next, "config")[0]
-		}
+	if !r.owes() {
+		return
 	}
-	r.owed = nil
+	if next, err := r.extend(s.report, news{r.owed, r.standing}); err == nil {
+		s.report, s.outcome = next, fleet.ParseReport(next, "config")[0]
+	}
+	r.owed, r.owesStanding = nil, false
 }
 
 // reported is the newest outcome in the report.
@@ -302,6 +348,8 @@ func (s *site) reported() string {
 	}
 	return text
 }
+
+func (s *site) applied() int { return int(fleet.LastApplied(fleet.ParseReport(s.report, "config"))) }
 
 // ask waits until the cluster can be reached.
 func (s *site) ask(ctx context.Context, answer func()) (err error) {
@@ -346,8 +394,13 @@ func (s *site) has(ctx context.Context, head ledgerlock.Head) (has bool, err err
 }
 
 func (s *site) fetch(ctx context.Context, version ledgerlock.Version) (o offer, err error) {
-	err = s.ask(ctx, func() { o = s.chain[version-1] })
-	return o, err
+	missing := ledgerlock.ErrNotFound
+	err = s.ask(ctx, func() {
+		if int(version) <= len(s.chain) {
+			o, missing = s.chain[version-1], nil
+		}
+	})
+	return o, cmp.Or(err, missing)
 }
 
 // ends checks the file, the hook's runs since the last call, and the report.

@@ -13,7 +13,7 @@ import (
 //	trying ────── the hook succeeds ──▶ confirming, or keeping if no link is asked for
 //	       ────── three runs have not ─────────────────────────▶ rejected
 //	confirming ── a new connection reaches the cluster ────────▶ keeping
-//	           ── the file is changed behind the agent's back ─▶ trying
+//	           ── the file is edited or held ──────────────────▶ trying
 //	           ── no connection does in time ──────────────────▶ returning
 //	returning ─── a new connection reaches the cluster ────────▶ rejected
 //	          ─── no connection does in time ──────────────────▶ postponed
@@ -59,6 +59,7 @@ type record struct {
 	Replaces ledgerlock.Hash `json:"replaces_sha256"` // This is the hash of what the file held before.
 	Done     bool            `json:"done"`            // The file holds the contents, and the hook has succeeded since.
 
+	Serial   uint64            `json:"serial,omitzero"` // This grows with each save, so it tells whether the record or its mirror is the newer.
 	State    state             `json:"state"`
 	Within   time.Duration     `json:"confirm_within_ns,omitzero"` // This was ConfirmWithin when the latest trial began.
 	Runs     int               `json:"runs,omitzero"`              // These runs of the trial's hook have begun, and not succeeded.
@@ -92,7 +93,7 @@ func (r *record) isSound() bool {
 	return r.wentBack() && r.Left != nil || (r.onTrial() || r.State == keeping) && r.Version.Version > 0
 }
 
-// copied returns the entry whose contents are kept in the state directory, or nil.
+// copied returns the entry whose contents are kept in the recovery folder, or nil.
 func (r *record) copied() *entry {
 	if r.wentBack() {
 		return &r.entry

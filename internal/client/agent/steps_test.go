@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -21,7 +22,7 @@ func offline(t *testing.T, hook string) *agent {
 		source: new(follower), reporter: new(reporter), checkRunner: new(runner), hookRunner: new(runner),
 		target: must.Get(findTarget(filepath.Join(t.TempDir(), "config"))),
 	}
-	a.records, a.contents = must.Get(openRecords(t.TempDir(), a.target)), []byte("one")
+	a.records, a.contents = must.Get(openRecords(t.TempDir(), &a.target)), []byte("one")
 	a.record.Version.Version, a.record.Contents, a.record.State = 1, sha256.Sum256(a.contents), trying
 	t.Cleanup(func() { a.records.close(); a.claim.release() })
 	return a
@@ -46,10 +47,12 @@ func TestAVersionThatIsWithdrawnWhileItsWriteFailsIsNeverWritten(t *testing.T) {
 	a := offline(t, "")
 	a.lookAfterFile()
 	must.Do(a.finish())
-	a.before, a.unwritten = a.kept, new(offer)
-	a.kept = kept{record: record{entry: entry{Contents: sha256.Sum256([]byte("lost"))}}, contents: []byte("lost")}
+	a.head, a.target.disk = &offer{Version: Version{Head: ledgerlock.Head{Version: 2}}, contents: []byte("lost")}, &volatileDisk{full: true}
+	a.advance(t.Context())
+	must.Equal(t, a.admissions.pause, lookEvery)
+	a.target.disk, a.admissions = realDisk{}, retry{}
 	a.source.(*follower).withdraw()
-	a.lookAfterFile()
+	a.advance(t.Context())
 	must.Equal(t, string(must.Get(os.ReadFile(a.File))), "one")
 	must.Equal(t, a.record.Done, true)
 }

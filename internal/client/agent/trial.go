@@ -39,7 +39,7 @@ func (a *agent) runCountedHook() error {
 			return a.hookFailure
 		}
 	}
-	err := a.runHook(r.Version)
+	err := a.runHook()
 	if errors.Is(err, errInterrupted) {
 		r.Runs = before
 		a.saveOrNote()
@@ -88,20 +88,30 @@ func (a *agent) awaitLink(ctx context.Context) {
 
 func (a *agent) confirm(ctx context.Context, limit time.Duration) {
 	r := &a.record
-	if r.Waits >= maxTries && a.goBack("confirm", fmt.Errorf("the cluster was not reached after %s, in %d waits that were cut short", r.name(), maxTries)) {
-		return
-	}
+	cutShort := r.Waits
 	r.Waits++
 	a.saveOrNote()
-	err := a.reach(ctx, settleTime, limit) // An earlier process may have run the hook a moment ago.
-	if a.lookAfterFile(); a.held {         // The file must still be the one on trial.
+	var err error
+	hurried := cutShort >= maxTries && r.Good != nil
+	if hurried { // A watchdog may keep restarting a machine that is cut off, so the link must now work at once.
+		limit = min(limit, settleTime+contactTimeout)
+		err = a.reach(ctx, 0, max(contactTimeout>>(2*(cutShort-maxTries)), lookEvery))
+	}
+	if err == nil {
+		err = a.reach(ctx, settleTime, limit) // An earlier process may have run the hook a moment ago.
+	}
+	if a.lookAfterFile(); a.held { // The file must still be the one on trial.
 		r.Waits--
 		return
 	}
 	switch {
 	case errors.Is(err, errInterrupted):
 	case err != nil:
-		err = fmt.Errorf("no new connection reached the cluster within %s after %s: %w", limit, r.name(), err)
+		when := fmt.Sprint("within ", limit)
+		if hurried {
+			when = fmt.Sprintf("in %d starts of the agent", r.Waits)
+		}
+		err = fmt.Errorf("no new connection reached the cluster %s after %s: %w", when, r.name(), err)
 		if !a.goBack("confirm", err) {
 			a.Note("%v; it stays, since there is nothing to go back to", err)
 		}
@@ -122,8 +132,6 @@ func (a *agent) judgeReturn(ctx context.Context, limit time.Duration) {
 	}
 	switch err := a.reach(ctx, 0, limit); {
 	case errors.Is(err, errInterrupted):
-	case err != nil && a.contents == nil && a.good != nil: // Whatever the file holds, the link does not work with it.
-		a.contents = a.good
 	case err == nil:
 		r.reject()
 		a.saveOrNote()
@@ -171,8 +179,8 @@ func (a *agent) goBack(step string, cause error) bool {
 	}
 	a.Note("%v; going back to %s", cause, r.Good.name())
 	r.goBack(step, describe(cause))
-	a.keep(kept{record: r, contents: a.good, good: a.good})
-	a.unwritten, a.before, a.hookEdits = nil, kept{}, false
+	a.keep(kept{record: r, contents: a.good, good: a.good, inChain: a.vouched})
+	a.hookEdits = false
 	return true
 }
 
@@ -202,7 +210,7 @@ func (a *agent) askAboutGood(ctx context.Context, limit time.Duration) error {
 		r.Good = nil
 		return a.save()
 	}
-	if a.good == nil && r.Good.Version.Version > 0 {
+	if a.good == nil && a.contents != nil && r.Good.Version.Version > 0 { // A record that the file does not fit may be from a snapshot.
 		fetching, cancel := context.WithTimeout(ctx, fetchTimeout)
 		defer cancel()
 		if o, err := a.source.fetch(fetching, r.Good.Version.Version); err == nil && o.Head == r.Good.Head {

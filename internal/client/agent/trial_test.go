@@ -38,15 +38,17 @@ func TestAFirstVersionWithNoFileBeforeItIsTriedForEver(t *testing.T) {
 	})
 }
 
-func TestTheFactorysFileIsNotKeptAgainstEdits(t *testing.T) {
+func TestTheFactorysFileIsKeptAgainstEditsOnceAFirstVersionHasFailed(t *testing.T) {
 	atSite(t, 0, func(s *site) {
 		s.edit("factory")
 		s.apply("fails")
 		s.hooks = nil
 		s.edit("edited")
+		s.after(10*time.Second, func() { s.holdAndEdit("edited again") })
+		s.after(20*time.Second, s.release)
 		s.run(time.Minute)
 		s.apply("fails")
-		s.ends("edited", "fails, fails, fails, edited", "2 failed hook, back to 0")
+		s.ends("factory", "factory, factory, fails, fails, fails, factory", "2 failed hook, back to 0")
 	})
 }
 
@@ -133,7 +135,7 @@ func TestRestartsCannotPutOffGoingBack(t *testing.T) {
 	atSite(t, time.Hour, func(s *site) {
 		s.apply("good")
 		s.commit("cuts")
-		for range maxTries + 1 {
+		for range maxTries + 2 { // The last two test the link at once, for less long each time.
 			s.run(2 * time.Second)
 		}
 		s.ends("good", "good, cuts, good", "2 failed confirm, back to 1")
@@ -205,7 +207,7 @@ func TestGoingBackAfterARestore(t *testing.T) {
 	for _, test := range []struct{ restored, file, report string }{
 		{"etc state", "one", "3 failed hook, back to 1"},
 		{"etc", "two", "3 failed hook, back to 2"},
-		{"state", "two", "3 failed hook, back to 0"},
+		{"state", "two", "3 failed hook, back to 2"},
 	} {
 		atSite(t, 0, func(s *site) {
 			s.apply("one")
@@ -242,7 +244,7 @@ func TestADamagedCopyIsNeverInstalled(t *testing.T) {
 		s.apply("good")
 		s.commit("fails")
 		s.run(2 * time.Second)
-		s.byHand(os.WriteFile(s.agent.records.copyFile(), []byte("goad"), 0o600))
+		s.byHand(os.WriteFile(s.agent.target.copyFile(s.agent.record.Good.Contents), []byte("goad"), 0o600))
 		s.run(time.Minute)
 		s.ends("good", "good, fails, fails, fails, good", "2 failed hook, back to 1")
 	})
@@ -313,7 +315,6 @@ func TestAVersionThatFillsTheDiskIsTakenBack(t *testing.T) {
 				s.duringHook(func() { s.disk.full = true })
 				if s.commit(bad); restarts {
 					s.run(500 * time.Millisecond)
-					report = "2 failed hook, back to 1" // Its success could not be recorded.
 				}
 				s.run(time.Minute)
 				s.ends("good", "good, "+bad+", good", report)

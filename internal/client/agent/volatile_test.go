@@ -3,9 +3,11 @@
 package agent
 
 import (
+	"bytes"
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -17,6 +19,7 @@ type volatileDisk struct {
 	dirs   map[string]*volatileDir
 	moment func(name string) // This is called before each operation, and after each sync.
 	full   bool
+	roomy  string // A directory with this prefix has room even then, unless this is empty.
 }
 
 type volatileDir struct {
@@ -44,7 +47,7 @@ func (d *volatileDisk) track(dir host.Dir) *volatileDir {
 }
 
 func (d *volatileDisk) replace(dir host.Dir, name, temporary string, fill func(host.File) error) error {
-	if d.full {
+	if d.full && (d.roomy == "" || !strings.HasPrefix(dir.String(), d.roomy)) {
 		return syscall.ENOSPC
 	}
 	var open host.File
@@ -58,6 +61,17 @@ func (d *volatileDisk) replace(dir host.Dir, name, temporary string, fill func(h
 		d.moment("write " + temporary)
 		return fill(open)
 	})
+}
+
+// overwrite leaves a torn file if the power is cut before its sync.
+func (d *volatileDisk) overwrite(dir host.Dir, name string, data []byte) error {
+	synced := d.track(dir).names[name]
+	d.moment("overwrite " + name)
+	copy(*synced, data[:len(bytes.TrimSpace(data))-20])
+	err := os.WriteFile(filepath.Join(dir.String(), name), data, 0o600)
+	d.moment("sync")
+	*synced = data
+	return err
 }
 
 func (d *volatileDisk) move(from string, dir host.Dir, name string) error {
@@ -77,6 +91,9 @@ func (d *volatileDisk) sync(dir host.Dir) error { return realDisk{}.sync(d.track
 // losePower drops all bytes that were not synced. The directories that are chosen also lose such changes to their names.
 func (d *volatileDisk) losePower(losesNames func(path string) bool) {
 	for path, dir := range d.dirs {
+		if !exists(path) {
+			continue
+		}
 		for _, name := range must.Get(dir.List()) {
 			must.Do(dir.Dir.Remove(name))
 		}

@@ -35,7 +35,7 @@ const (
 	// or whose hold has ended. Applied or Failed replaces it.
 	Confirming State = "confirming"
 	// Held means that a technician holds the file. It is reported for the newest version that the agent knows.
-	// It replaces no failure, so that holding a failed appliance does not let its rollout go on.
+	// It replaces no failure, so that holding a failed appliance does not let its rollout go on. The report's JSON then says "held", and keeps the failed step.
 	Held State = "held"
 	// Released is never stored. It is news only to a report that says Held, where it becomes Confirming.
 	Released State = "released"
@@ -60,12 +60,14 @@ type Outcome struct {
 	// LastApplied is the last version that has succeeded. A report has it only in its own Outcome, and only if no outcome shows that version,
 	// as when it is now Held, or eight later ones have failed their checks.
 	LastApplied proof.Version `json:"last_applied,omitzero"`
+	// NoneApplied takes LastApplied's place if the appliance no longer has any version that has succeeded, as after a restore of its disk.
+	NoneApplied bool `json:"none_applied,omitzero"`
 	// NamesWatches means that the agent names itself in each watch, so that it gets no version unseen. Only a report's own Outcome has it.
 	NamesWatches bool `json:"names_watches,omitzero"`
 }
 
 func (o Outcome) repeats(earlier Outcome) bool {
-	return o.Hash == earlier.Hash && o.Status == earlier.Status && o.Step == earlier.Step && o.RolledBack == earlier.RolledBack
+	return o.Hash == earlier.Hash && o.Status == earlier.Status && o.Step == earlier.Step && o.RolledBack == earlier.RolledBack && o.BackTo == earlier.BackTo
 }
 
 // YieldsTo reports whether an earlier outcome stands in spite of this one.
@@ -89,6 +91,9 @@ func ParseReport(contents []byte, object string) []Outcome {
 	if json.Unmarshal(contents, &r) != nil || r.Format != reportFormat || r.Object != object || len(r.Earlier) >= maxOutcomes {
 		return nil
 	}
+	if r.Status == Held && r.Step != "" {
+		r.Status = Failed
+	}
 	return append([]Outcome{r.Outcome}, r.Earlier...)
 }
 
@@ -96,7 +101,7 @@ func ParseReport(contents []byte, object string) []Outcome {
 func LastApplied(outcomes []Outcome) proof.Version {
 	for _, o := range outcomes {
 		switch {
-		case o.LastApplied != 0:
+		case o.LastApplied != 0 || o.NoneApplied:
 			return o.LastApplied
 		case o.Status == Applied:
 			return o.Version
@@ -130,7 +135,7 @@ func AddToReport(contents []byte, object string, news Outcome) []byte {
 	}
 	applied, namesWatches := cmp.Or(news.LastApplied, LastApplied(all)), news.NamesWatches
 	if news.LastApplied, news.NamesWatches = 0, false; len(all) > 0 {
-		all[0].LastApplied, all[0].NamesWatches = 0, false
+		all[0].LastApplied, all[0].NoneApplied, all[0].NamesWatches = 0, false, false
 	}
 	all = slices.Insert(slices.DeleteFunc(all, func(o Outcome) bool { return o.Hash == news.Hash }), 0, news)
 	slices.SortStableFunc(all, func(a, b Outcome) int {
@@ -143,10 +148,43 @@ func AddToReport(contents []byte, object string, news Outcome) []byte {
 		}
 		all = slices.Delete(all, oldest, oldest+1)
 	}
-	if news.Status != Applied && !news.RolledBack && LastApplied(all) != applied {
-		all[0].LastApplied = applied
+	if news.Status != Applied && !news.RolledBack {
+		stateApplied(all, applied)
 	}
 	all[0].NamesWatches = namesWatches
+	return encodeReport(object, all)
+}
+
+// Standing is what holds for an appliance now, whatever has become of each version.
+type Standing struct {
+	Applied proof.Version // This is 0 for none.
+	Held    bool
+}
+
+// SetStanding returns a report's next contents, or nil if the standing is no news, or if there is no report.
+func SetStanding(contents []byte, object string, s Standing) []byte {
+	var stored AgentReport
+	all := ParseReport(contents, object)
+	if len(all) == 0 || json.Unmarshal(contents, &stored) != nil {
+		return nil
+	}
+	if stateApplied(all, s.Applied); s.Held && all[0].Status == Failed && !all[0].RolledBack {
+		all[0].Status = Held
+	}
+	if all[0] == stored.Outcome {
+		return nil
+	}
+	return encodeReport(object, all)
+}
+
+// stateApplied names the last applied version in a report's own outcome, unless the outcomes show it.
+func stateApplied(all []Outcome, applied proof.Version) {
+	if all[0].LastApplied, all[0].NoneApplied = 0, false; LastApplied(all) != applied {
+		all[0].LastApplied, all[0].NoneApplied = applied, applied == 0
+	}
+}
+
+func encodeReport(object string, all []Outcome) []byte {
 	next, _ := json.Marshal(AgentReport{reportFormat, object, all[0], all[1:]}) // It has no field that can fail.
 	return append(next, '\n')
 }

@@ -1,0 +1,207 @@
+//go:build unix
+
+package agent
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// In each test of this file, one event comes in the middle of another.
+
+// after does something in a while, at a moment when the agent waits.
+func (s *site) after(d time.Duration, do func()) {
+	time.AfterFunc(d+time.Microsecond, func() { synctest.Wait(); do() })
+}
+
+func (s *site) holdAndEdit(contents string) { must.Do(Hold(s.path())); s.edit(contents) }
+func (s *site) release()                    { must.Get(Release(s.path())) }
+
+func TestTheReportGivesTheVersionThatARestoredApplianceHas(t *testing.T) {
+	for _, head := range []string{"invalid", "fails"} {
+		for applied, file := range []string{"factory", "one"} {
+			atSite(t, 0, func(s *site) {
+				s.checkTakes = time.Second
+				s.edit("factory")
+				restores := []func(){s.snapshot("etc"), s.snapshot("state")}
+				if s.apply("one"); applied == 1 {
+					restores = []func(){s.snapshot("etc"), s.snapshot("state")}
+				}
+				s.apply("two", head)
+				s.expect("the applied version", s.applied(), 2)
+				for _, restore := range restores {
+					restore()
+				}
+				s.run(time.Minute)
+				s.expect("the file", s.file(), file)
+				s.expect("the applied version", s.applied(), applied)
+			})
+		}
+	}
+}
+
+func TestARejectionOnAFullDiskOutlastsAPowerCut(t *testing.T) {
+	for _, bad := range []string{"fails", "cuts"} {
+		atSite(t, within, func(s *site) {
+			s.apply("good")
+			s.duringHook(func() { s.disk.full = true })
+			s.apply(bad)
+			s.disk.losePower(func(string) bool { return true })
+			s.disk.full = false
+			s.run(time.Minute)
+			s.expect("the hook's runs", strings.Join(s.hooks, ", "), "good, "+bad+", good")
+		})
+	}
+}
+
+func TestARevertThatCannotBeWrittenDoesNotEndGoingBack(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("good")
+		s.duringHook(func() { s.disk.full = true; s.commit("good") })
+		s.apply("slow, fails")
+		s.ends("good", "good, slow, fails, good", "3 failed write")
+		s.disk.full = false
+		s.run(time.Minute)
+		s.ends("good", "good", "3 applied")
+	})
+}
+
+func TestAReleaseUndoesTheEditWheneverTheAgentWasStopped(t *testing.T) {
+	for _, edit := range []string{"cuts", "invalid"} {
+		for _, running := range []bool{false, true} {
+			atSite(t, 0, func(s *site) {
+				s.checkTakes = time.Second
+				if s.apply("good", "invalid"); running { // The agent alone can make the copy, since the edit comes first.
+					s.after(2500*time.Millisecond, func() { s.edit(edit); s.holdAndEdit(edit) })
+				} else {
+					s.holdAndEdit(edit)
+				}
+				s.run(10 * time.Second)
+				s.linkCut = edit == "cuts"
+				s.after(2*time.Second, s.release)
+				s.run(time.Minute)
+				s.ends("good", "good, good", "2 failed check")
+				s.expect("the folder is left", exists(s.agent.target.folder()), false)
+			})
+		}
+	}
+}
+
+func TestAReleaseSkipsToTheFixOfTheVersionOnTrial(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		atSite(t, time.Minute, func(s *site) {
+			s.apply("good")
+			s.checkTakes = 3 * time.Second
+			s.commit("cuts")
+			s.after(10*time.Second, func() {
+				s.holdAndEdit("repair")
+				s.locked(func() { s.linkCut = false })
+				s.commit("fix")
+				s.onMoment = func() { s.expect("the bad version is back", s.file() == "cuts", false) }
+			})
+			if restarts {
+				s.run(20 * time.Second)
+				s.release()
+			} else {
+				s.after(20*time.Second, s.release)
+			}
+			s.run(time.Minute)
+			s.ends("fix", "good, cuts, fix", "3 applied")
+		})
+	}
+}
+
+func TestAHookThatSucceedsOnARepairMakesNoVersionGood(t *testing.T) {
+	for _, holds := range []bool{true, false} {
+		atSite(t, 0, func(s *site) {
+			s.apply("good")
+			if holds {
+				s.after(time.Second, func() { s.holdAndEdit("repair") })
+				s.after(10*time.Second, s.release)
+			} else {
+				s.after(2500*time.Millisecond, func() { s.edit("repair") })
+			}
+			s.apply("slow, fails")
+			s.expect("the file", s.file(), "good")
+			s.expect("the report", s.reported(), "2 failed hook, back to 1")
+		})
+	}
+}
+
+func TestAVersionThatIsReplacedDuringItsCheckIsSkipped(t *testing.T) {
+	for _, confirmWithin := range []time.Duration{0, within} {
+		atSite(t, confirmWithin, func(s *site) {
+			s.apply("good")
+			s.checkTakes = 8 * time.Second
+			s.after(4*time.Second, func() { s.commit("good") })
+			s.apply("cuts")
+			s.ends("good", "good, good", "3 applied")
+		})
+	}
+}
+
+func TestABusyObjectDoesNotStarveASlowCheck(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("good")
+		s.checkTakes = 8 * time.Second
+		for i := range 59 {
+			s.after(time.Duration(i)*time.Second, func() { s.commit(fmt.Sprint("busy ", i)) })
+		}
+		s.run(time.Minute)
+		s.expect("a version was installed", s.file() != "good", true)
+	})
+}
+
+func TestRestartsDoNotRejectAVersionWhoseLinkWorks(t *testing.T) {
+	atSite(t, 2*time.Minute, func(s *site) {
+		s.apply("good")
+		s.commit("new")
+		for range 2 * maxTries {
+			s.run(3 * time.Second)
+		}
+		s.run(time.Minute)
+		s.ends("new", "good, new", "2 applied")
+	})
+}
+
+func TestAfterALossOnlyAFileThatMayHoldTheLostVersionStays(t *testing.T) {
+	for _, test := range []struct{ found, file, hooks, report string }{
+		{noFile, "kept", "kept", "1 applied"},
+		{"", "kept", "kept", "1 applied"},
+		{"edited", "edited", "", "1 failed write"},
+		{"lost", "lost", "", "2 applied"},
+	} {
+		atSite(t, 0, func(s *site) {
+			s.apply("kept")
+			report, outcome := s.report, s.outcome
+			s.apply("lost")
+			s.lose(1)
+			s.report, s.outcome, s.hooks = report, outcome, nil
+			if s.edit(test.found); test.found == noFile {
+				s.byHand(os.Remove(s.path()))
+			}
+			s.run(time.Minute)
+			s.ends(test.file, test.hooks, test.report)
+		})
+	}
+}
+
+func TestALostVersionThatTheFileNeverHadDoesNotBlockTheHead(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("one")
+		s.holdAndEdit("edited")
+		s.commit("two")
+		s.commit("three")
+		s.after(5*time.Second, func() { s.lose(3) })
+		s.after(10*time.Second, s.release)
+		s.apply("lost")
+		s.expect("the file", s.file(), "three")
+		s.expect("the applied version", s.applied(), 3)
+	})
+}
