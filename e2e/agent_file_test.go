@@ -27,6 +27,13 @@ func (a *appliance) record() (path string) {
 	return path
 }
 
+// loseRecoveryFolder removes the folder that an agent leaves beside its file if it is killed during a trial. That has its record too.
+func (a *appliance) loseRecoveryFolder() {
+	for _, folder := range must(filepath.Glob(filepath.Join(a.disk, ".ledgerlock-*-recovery"))) {
+		check(a.t, os.RemoveAll(folder))
+	}
+}
+
 func TestAgentWritesTheMissingTargetOfALink(t *testing.T) {
 	t.Parallel()
 	a := start(t, local.Options{Nodes: 1}).appliance("config")

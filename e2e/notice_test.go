@@ -100,6 +100,7 @@ func TestAnAgentKeepsAFileThatMayHoldALostVersionWhateverBecameOfItsState(t *tes
 				check(t, agent.Kill())
 			})
 			a.state = earlier
+			a.loseRecoveryFolder()
 			a.agent("", "--report", "status").willSay("may hold a version")
 			eventually(t, "its report says so", func() bool {
 				report, _ := a.operator.Get(patient(t), "status")
