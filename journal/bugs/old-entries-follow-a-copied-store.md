@@ -16,12 +16,14 @@ A start does not know the term of the entry before the first that it finds, and 
 
 ## Fix
 
-Entries of an earlier term than the store's are not taken to follow it, so the replica is stale and repairs itself. A replaced log whose next entry has a later term is still not recognised.
+Entries follow a store only if the log shows that it had the store's entry: by an entry of the same term, by its commit index, or by the promise that stood when the first of them was written, which each segment repeats. Otherwise the replica is stale, and repairs itself.
+
+A first fix refused only entries of an earlier term than the store's. A review of the journal pointed out that a replaced log can go on in a later term too, and the test showed three such logs.
 
 ## Test
 
-`replica.TestEntriesOfAnEarlierTermDoNotFollowAStore`.
+`replica.TestEntriesFollowAStoreOnlyIfTheirLogHadItsEntry`.
 
 ## Cost
 
-None.
+An intact replica asks a peer for its log if two later leaders in turn wrote the entry after its store's, just at the start of its oldest segment, and it stopped before it wrote a higher commit index.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // tail is the end of a replica's log, in memory. It has all that Raft needs, except for a follower that is far behind (history.go).
@@ -32,12 +33,21 @@ func (t *tail) load(disk *wal.Record, stored store.Point) {
 	base := store.Point{Index: p.LastIndex, Term: p.LastTerm}
 	switch {
 	case len(entries) == 0:
-	case entries[0].GetIndex() == stored.Index+1 && entries[0].GetTerm() >= stored.Term: // An earlier term is of a log that the store has replaced.
+	case entries[0].GetIndex() == stored.Index+1 && follows(disk, stored):
 		base = stored
 	default: // The term of the entry before the first is not known.
 		base, entries = pointOf(entries[0]), entries[1:]
 	}
 	t.reset(hardState{p.Term, p.Vote, p.Commit}, base, entries)
+}
+
+// follows reports whether a log that starts just after a store's last entry is known to have had that entry.
+// The store may have been copied from a peer since, or be from another time. Two entries of one term are of one leader's log.
+func follows(disk *wal.Record, stored store.Point) bool {
+	hadEntry := func(p *pb.Promise) bool {
+		return p.Commit >= stored.Index || p.LastTerm == stored.Term && p.LastIndex >= stored.Index
+	}
+	return disk.Entries[0].GetTerm() == stored.Term || hadEntry(disk.Promise) || slices.ContainsFunc(disk.Preceding, hadEntry)
 }
 
 func (t *tail) reset(state hardState, base store.Point, entries []*raftpb.Entry) {

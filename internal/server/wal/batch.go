@@ -49,6 +49,8 @@ type Record struct {
 	Places []Place
 	// PreviousTerm is, in a fragment, the term of the entry before the first, or 0 if that is not known.
 	PreviousTerm uint64
+	// Preceding are, after a replay, earlier promises whose logs had the same entries as this one before its first.
+	Preceding []*pb.Promise
 	// Ends are, in a fragment, those of the writes that it is made of.
 	Ends Ends
 }

@@ -86,10 +86,16 @@ func (l *Log) live(ids []SegmentID) ([]SegmentID, error) {
 // replay applies a record to a replica's log so far.
 func replay(log, r *Record) *Record {
 	keep := kept(log, r)
-	if keep == 0 {
-		return &Record{Promise: r.Promise, Entries: slices.Clone(r.Entries), Places: slices.Clone(r.Places)}
+	if keep > 0 {
+		return &Record{
+			Promise: r.Promise, Entries: append(log.Entries[:keep], r.Entries...), Places: append(log.Places[:keep], r.Places...), Preceding: log.Preceding,
+		}
 	}
-	return &Record{Promise: r.Promise, Entries: append(log.Entries[:keep], r.Entries...), Places: append(log.Places[:keep], r.Places...)}
+	next := &Record{Promise: r.Promise, Entries: slices.Clone(r.Entries), Places: slices.Clone(r.Places)}
+	if log != nil && r.Kind == Append && len(r.Entries) > 0 && r.Entries[0].GetIndex() <= log.Promise.LastIndex+1 {
+		next.Preceding = append(slices.Clip(log.Preceding), log.Promise)
+	}
+	return next
 }
 
 // kept counts the entries of a log so far that a record is known to leave in place, and to follow.
