@@ -58,4 +58,4 @@ Another such machine saturated three nodes at 212,000/s, and not 169,000, so tha
 - A leader that had just restarted kept no segments for a follower from which it had never heard.
 - The simulator found the leader opening segments that its log had deleted. The read failed safely, but now the log is asked first.
 - With more handovers, one scripted salvage met a crash in the middle of one, and left out the last commit, whose index no disk had recorded. The successor is now told the commit index before it votes.
-- `sim.TestAMoveThatStallsCostsNoRedundancy` failed in 8 of 500 seeds, while the shard kept its leader and its voters. Its client had the paused node in its profile, and waits longer for a handshake than the test allows. Without that address, all 500 pass.
+- `sim.TestAMoveThatStallsCostsNoRedundancy` failed in 8 of 500 seeds, while the shard kept its leader and its voters. Its client had the paused node in its profile, and waits longer for a handshake than the test allows. Taking that address out only hid [a bug of the client](bugs/refused-dial-lengthens-first-wait.md).

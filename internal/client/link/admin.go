@@ -76,7 +76,7 @@ func (p *Pool) moveOn(ctx context.Context, asked *[]string) bool {
 		return false
 	}
 	*asked = append(*asked, p.main.node)
-	signal, timeout := p.rt.NewSignal(), 2*p.timing.handshake(0)
+	signal, timeout := p.rt.NewSignal(), 2*p.timing.handshake(false)
 	w := &Call{wake: signal}
 	p.search.moves++ // The search then tries the addresses that it has learned, too.
 	if p.distrust(p.main, errCutOff); p.lacksMain() {

@@ -28,7 +28,7 @@ type attempt struct {
 
 func (s *search) dial(address string, at time.Duration) *attempt {
 	if address == s.leaving { // If it is the nearest, it would otherwise win every search.
-		at += s.timing.stagger(s.dials)
+		at += s.timing.stagger(!s.hasWaited)
 	}
 	a := &attempt{
 		address: address, startAt: at, timeout: s.timing.dial(s.dials),
@@ -47,7 +47,7 @@ func (s *search) reached(now time.Duration, a *attempt) (wanted bool) {
 	if s.speculates() {
 		s.budget.spend(now)
 	}
-	s.nextDial = now + s.timing.handshake(s.dials)
+	s.nextDial = now + s.timing.handshake(!s.hasWaited)
 	a.reached = true
 	alone := s.inOutage()
 	s.abandon(func(other *attempt) bool { return !other.reached && (alone || other.round != a.round) })

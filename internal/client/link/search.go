@@ -26,6 +26,7 @@ type search struct {
 	leaving           string   // The client is still connected to this node, which answers but is of no use.
 	home              string   // This remembered address is dialed first. It is kept until some node greets this client.
 	triedHome         bool
+	hasWaited         bool // Some dial has taken until the next round. One that is refused at once does not count.
 
 	silent bool // The client still has a connection, whose node may only be busy.
 	budget dialBudget
@@ -109,11 +110,12 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 	if s.dials++; isLongDial(s.dials) && s.inOutage() { // Otherwise it might fall to the same dead address each time.
 		s.next, s.nextLearned = int(host.Random()>>48), int(host.Random()>>48)
 	}
+	s.hasWaited = s.hasWaited || len(s.attempts) > 0
 	s.abandon(func(a *attempt) bool { return !a.reached && now > a.reachBy })
 	if isLongDial(s.dials) {
 		s.thinLongDials()
 	}
-	s.nextDial = now + s.timing.stagger(s.dials)
+	s.nextDial = now + s.timing.stagger(!s.hasWaited)
 	if s.dialHome(now) {
 		return
 	}

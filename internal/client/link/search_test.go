@@ -130,6 +130,17 @@ func TestFirstDialThatHasReachedAMachineGetsMostOfASecond(t *testing.T) {
 	must.Equal(t, s.nextDial > 800*time.Millisecond && s.nextDial < 900*time.Millisecond, true)
 }
 
+// One node is down and the next hangs. The third must still be tried within a second.
+func TestARefusedDialDoesNotLengthenTheFirstWait(t *testing.T) {
+	s := newScript("a", "b", "c")
+	s.timing.roundTrip = 0
+	_, _ = s.ended(0, s.round()[0], syscall.ECONNREFUSED)
+	second := s.round()[0]
+	must.Equal(t, s.nextDial, 400*time.Millisecond)
+	s.reached(0, second)
+	must.Equal(t, s.nextDial, 850*time.Millisecond)
+}
+
 func TestTheNodeThatIsBeingLeftIsDialedLast(t *testing.T) {
 	s := newScript("gone")
 	s.learned, s.moves, s.avoid, s.leaving = []string{"useless", "far"}, 1, "useless", "useless"

@@ -117,18 +117,18 @@ func (t *timing) pong(size int) time.Duration {
 func (t *timing) overdue(size int) time.Duration { return 2*time.Second + 4*t.pong(size) }
 
 // stagger is how long a dial runs before the next starts beside it. So it bounds the wait after a partition
-// heals. A client's very first address gets less, since nothing says that its node is alive.
-func (t *timing) stagger(dials int) time.Duration {
-	if t.roundTrip == 0 && dials == 1 {
+// heals. A client's very first wait is shorter, since nothing says that its node is alive.
+func (t *timing) stagger(first bool) time.Duration {
+	if t.roundTrip == 0 && first {
 		return 400 * time.Millisecond
 	}
 	return 500*time.Millisecond + host.Jitter(600*time.Millisecond) + 4*t.roundTrip
 }
 
 // handshake is stagger for a dial that has reached a machine. If that has a queue, its sign of life comes well within this time.
-// A client's very first dial still leaves time to try another node within a second.
-func (t *timing) handshake(dials int) time.Duration {
-	return max(t.stagger(dials), 850*time.Millisecond)
+// A client's very first wait still leaves time to try another node within a second.
+func (t *timing) handshake(first bool) time.Duration {
+	return max(t.stagger(first), 850*time.Millisecond)
 }
 
 // headStart is how long a dial to the node that was lost has to itself, in each round of an outage.

@@ -25,9 +25,7 @@ type caller struct {
 func (s *sim) newCaller(process *machine.Process, credentials *pki.Credentials, disk *machine.Disk) *caller {
 	profile := &ledgerlock.Profile{Credentials: credentials}
 	for _, m := range s.nodes {
-		if m != s.unlisted {
-			profile.Addresses = append(profile.Addresses, m.Name)
-		}
+		profile.Addresses = append(profile.Addresses, m.Name)
 	}
 	library, err := ledgerlock.New(profile, func(c *setup.Client) {
 		c.Runtime, c.Network, c.Dir, c.EagerMoves = process, process, process.Dir(disk), true

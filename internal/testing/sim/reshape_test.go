@@ -125,9 +125,7 @@ func TestAMoveThatStallsCostsNoRedundancy(t *testing.T) {
 		s.until(time.Hour, s.nodes[3].programs[0].process.Pause())
 		s.RunFor(5 * s.election)
 		s.kill(s.nodes[1].programs[0])
-		s.unlisted = s.nodes[3] // A client waits longer for a paused node's handshake than the ten short time-outs that it has here.
 		s.mustServe()
-		s.unlisted = nil
 	})
 }
 

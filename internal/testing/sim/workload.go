@@ -25,8 +25,6 @@ type workload struct {
 	heads   map[string]ledgerlock.Head // the last that anyone heard of
 	applied map[application]ledgerlock.Head
 	callers uint32
-	// unlisted is a node that new callers' profiles leave out, or nil.
-	unlisted *member
 	// template is what contents are edited from. It is nil if they are random.
 	template []byte
 	// values are the last that anyone got. They serve as bases for differences.
