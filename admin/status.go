@@ -113,6 +113,8 @@ type ReplicaStatus struct {
 	DamagedVersions uint64 `json:"damaged_versions,omitempty"`
 	// Seeking is set while it has damaged contents, and some node that may have the last copy has yet to be asked.
 	Seeking bool `json:"seeking,omitempty"`
+	// Unread is set if CheckStores has ended before the replica had read all of its store.
+	Unread bool `json:"unread,omitempty"`
 }
 
 // Healthy reports whether every shard serves and every replica has joined.
@@ -148,6 +150,7 @@ func (s *Status) Problems() (problems []string) {
 			add(!r.Joined, name+" on "+r.Node, cmp.Or(r.Problem, "not joined"))
 			add(r.Joined && r.Damage != "", name+" on "+r.Node, "its store is damaged, and waits to be rebuilt: "+r.Damage)
 			add(r.Joined && r.Seeking, name+" on "+r.Node, "it has damaged contents, and has yet to hear from a node that may have the last copy")
+			add(r.Unread, name+" on "+r.Node, "it has not finished reading its store for damage: wait longer")
 		}
 	}
 	return problems
@@ -163,10 +166,14 @@ func (s ShardStatus) Name() string {
 
 // Status describes the cluster.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	m, err := c.pool.TestedStatus(ctx)
+	m, err := c.pool.TestedStatus(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
+	return c.statusOf(m), nil
+}
+
+func (c *Client) statusOf(m *pb.ClusterStatus) *Status {
 	s := &Status{Cluster: c.cluster.String(), Keys: KeyStatus{
 		Active: KeyGeneration(m.GetKeyGeneration()), RetiredBelow: KeyGeneration(m.GetRetiredBelow()),
 		RotateEvery: time.Duration(m.GetMap().GetSettings().GetRotateEveryMs()) * time.Millisecond,
@@ -188,7 +195,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	for _, info := range m.GetMap().GetShards() {
 		s.Shards = append(s.Shards, shardStatus(m, info))
 	}
-	return s, nil
+	return s
 }
 
 func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {

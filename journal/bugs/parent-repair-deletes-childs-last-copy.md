@@ -8,8 +8,11 @@ Status: fixed
 
 **Cause.** A copy of a parent leaves out the rows that were split off, so it had no placeholder for which the old store would have been searched.
 
-**Fix.** A child also searches its ancestors' stores that are aside. While one of its replicas says that it is still looking, the parent's repair waits before it deletes such a store, for up to 40 election time-outs. Damage that the child has not found yet is not covered.
+**Fix.** A child also searches its ancestors' old stores. A parent's damaged store is kept as `shard-N.replaced`, with its segments. The node deletes it once a replica of each shard that was split off has read all of its own store since, and none lacks anything.
+The store of a parent's replica that has moved had the same bug, and now waits in the same way. So does that of any replica that was removed out of reach, for which a scrub of any age had been enough.
 
-**Test.** `scenario.TestARepairOfAParentWaitsUntilItsChildHasTakenTheLastCopies`.
+A first fix had the repair wait for up to 40 election time-outs while a child said that it was searching. A review of the journal noted that this missed damage which the child had not found yet, and any longer search. That wait is gone.
 
-**Cost.** In that case the parent's replica rejoins up to 40 election time-outs later.
+**Test.** `scenario.TestAParentsDamagedStoreStaysUntilItsChildHasReadItsOwn` and `scenario.TestAParentsStoreThatHasMovedStaysUntilItsChildHasReadItsOwn`.
+
+**Cost.** The space of such a store comes back about 20 election time-outs and one reading later. A node that is removed keeps the stores of shards that have been split.

@@ -20,14 +20,34 @@ func StatusCommand() *cobra.Command {
 		Short: "Show nodes, anchors, shards and keys",
 		Long: `Show nodes, anchors, shards and keys, with the reason for anything unhealthy.
 With zones, it also says what the loss of each would leave, and how to replace machines that don't answer.
-It exits 0 only if every shard serves and every replica has joined.`,
+It exits 0 only if every shard serves and every replica has joined.
+
+With --strict, every node also reads all of its stores, so that no unseen damage can make one disk the last copy.
+A large cluster needs --wait for that. Add --quick to leave it out, if you will only restart a machine and keep its disk.`,
 		Args: cli.Arguments(),
 	}
 	f := cli.AddClientFlags(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait this long, in place of --timeout, for the cluster to be healthy")
 	strict := cmd.Flags().Bool("strict", false, "fail on any problem, a lost anchor or a broken link included: use it before stopping a machine")
+	quick := cmd.Flags().Bool("quick", false, "with --strict, don't have the nodes read their stores")
 	good := func(s *admin.Status) bool {
 		return s.Healthy() && (!*strict || len(s.Problems()) == 0 && !s.AccessUnconfirmed)
+	}
+	await := func(c *cli.Invocation) (checked *admin.Status, _ error) {
+		final := func(s *admin.Status) bool { return *wait <= 0 || good(s) }
+		for {
+			status, err := local.AwaitStatus(c.Ctx, c.Client, final)
+			if err == nil && *strict && !*quick && good(status) {
+				status, err = c.Client.Admin().CheckStores(c.Ctx)
+			}
+			switch {
+			case err != nil && checked != nil: // The time has run out while that problem was being repaired.
+				return checked, nil
+			case err != nil, final(status), c.Ctx.Err() != nil:
+				return status, err
+			}
+			checked = status
+		}
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *wait > 0 {
@@ -35,7 +55,7 @@ It exits 0 only if every shard serves and every replica has joined.`,
 			f.AwaitProfile(cmd)
 		}
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
-			status, err := local.AwaitStatus(c.Ctx, c.Client, func(s *admin.Status) bool { return *wait <= 0 || good(s) })
+			status, err := await(c)
 			if err != nil {
 				return err
 			}

@@ -26,10 +26,10 @@ func (p *Pool) ClusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 	return p.fullestStatus(ctx, new(pb.ClusterStatusCall))
 }
 
-// TestedStatus is ClusterStatus, for which every node first tests its links.
+// TestedStatus is ClusterStatus, for which every node first tests its links. Unless check is 0, each also begins that check of its stores.
 // A node that has stretched its time-outs still answers in half of the caller's time, with what it has by then.
-func (p *Pool) TestedStatus(ctx context.Context) (*pb.ClusterStatus, error) {
-	call := &pb.ClusterStatusCall{TestLinks: true}
+func (p *Pool) TestedStatus(ctx context.Context, check uint64) (*pb.ClusterStatus, error) {
+	call := &pb.ClusterStatusCall{TestLinks: true, Check: check}
 	if deadline, limited := ctx.Deadline(); limited {
 		call.WithinMs = uint32(min(max(deadline.Sub(p.rt.Now())/2, time.Millisecond), time.Hour).Milliseconds())
 	}

@@ -36,6 +36,8 @@ type Local interface {
 	Status() *pb.NodeStatus
 	Links() *reach.Links
 	Sightings(*pb.SightingsCall) *pb.Sightings
+	// BeginCheck has the node read all of its stores in the background, unless it has been asked for that check already.
+	BeginCheck(check uint64)
 	// Usable reports whether the node can anchor its writes.
 	Usable() bool
 	// AnchoredMap is the version of the newest map that the node has acted on, even before a restart.

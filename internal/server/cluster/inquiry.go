@@ -39,10 +39,13 @@ func (i *inquiry) keep(l *statusLink) {
 func (c *Cluster) AnswerStatus(call *pb.NodeStatusCall) *pb.Reply {
 	switch p := c.member(call.GetOfNode()); {
 	case p != nil && p.Id != c.ID:
-		return p.ask(&pb.NodeStatusCall{TestLinks: call.TestLinks, Sightings: call.Sightings}, c.statusTimeout(call))
+		return p.ask(&pb.NodeStatusCall{TestLinks: call.TestLinks, Sightings: call.Sightings, Check: call.Check}, c.statusTimeout(call))
 	case call.GetSightings() != nil:
 		return &pb.Reply{NodeStatus: &pb.NodeStatus{Id: c.ID, Sightings: c.local.Sightings(call.Sightings)}}
 	case call.GetTestLinks():
+		if call.Check != 0 {
+			c.local.BeginCheck(call.Check)
+		}
 		return &pb.Reply{NodeStatus: &pb.NodeStatus{Id: c.ID, Links: c.local.Links().TestAll()}}
 	}
 	return &pb.Reply{NodeStatus: c.local.Status()}

@@ -49,7 +49,7 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	limit, asking := timeout+writes+c.Election+min(c.Dialer.Allowance(), maxAllowance), host.NewGroup(c.Runtime)
 	for i, p := range roster.members {
 		pace(i)
-		asking.Go(func() { nodes[i] = p.describe(min(c.Runtime.Elapsed()+limit, end), end, call.GetTestLinks()) })
+		asking.Go(func() { nodes[i] = p.describe(min(c.Runtime.Elapsed()+limit, end), end, call) })
 	}
 	arrived.Wait(c.Ctx, max(min(limit, end-c.Runtime.Elapsed()), 0))
 	asking.Wait()
@@ -78,12 +78,12 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 }
 
 // describe gets a node's status by a deadline. It may then have the node test its links, which may take until the end.
-func (p *member) describe(deadline, end time.Duration, testLinks bool) *pb.Reply {
+func (p *member) describe(deadline, end time.Duration, asked *pb.ClusterStatusCall) *pb.Reply {
 	c, a := p.cluster, p.askAnyWay(deadline, nil)
-	if !testLinks || a.NodeStatus.GetLinks() == nil {
+	if !asked.GetTestLinks() || a.NodeStatus.GetLinks() == nil {
 		return a.Reply
 	}
-	call, replies := &pb.NodeStatusCall{OfNode: p.Id, TestLinks: true}, host.NewMailbox[*pb.Reply](c.Runtime)
+	call, replies := &pb.NodeStatusCall{OfNode: p.Id, TestLinks: true, Check: asked.Check}, host.NewMailbox[*pb.Reply](c.Runtime)
 	c.Runtime.Go(func() { replies.Put(a.from.ask(call, c.statusTimeout(call))) })
 	replies.Wait(c.Ctx, max(end-c.Runtime.Elapsed(), 0))
 	switch tested := replies.Take(); {

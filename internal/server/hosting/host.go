@@ -65,6 +65,7 @@ type Host struct {
 	background *background.Share
 	planting   *host.Semaphore
 	learned    host.Signal  // This says that there is a newer map.
+	checkAsked host.Signal  // This says that some replica has a check to do.
 	joined     atomic.Bool  // This is set once the node has joined its anchors and started its replicas.
 	shares     atomic.Int64 // The node's memory is divided among this many replicas.
 	seeding    atomic.Bool  // This is set while an admin sends a backup.
@@ -87,7 +88,7 @@ type Host struct {
 func New(c Config) *Host {
 	return &Host{
 		Config: c, background: background.NewShare(c.Runtime, c.Election, c.Log.WriteTime), planting: host.NewSemaphore(c.Runtime, storesAtOnce),
-		learned: c.Runtime.NewSignal(), salvage: salvage{sought: c.Runtime.NewSignal()},
+		learned: c.Runtime.NewSignal(), checkAsked: c.Runtime.NewSignal(), salvage: salvage{sought: c.Runtime.NewSignal()},
 	}
 }
 
@@ -148,6 +149,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 	h.joined.Store(true)
 	h.evidence.Store(&pb.NodeEvidence{Incarnation: record.Version.Incarnation})
 	h.Goroutines.Go(h.reviewLeftovers)
+	h.Goroutines.Go(h.runChecks)
 	h.Goroutines.Go(h.repeatHeartbeats)
 
 	for saved, anchored := h.FolderMap, record.MapVersion; h.Ctx.Err() == nil; h.awaitMap() {
@@ -163,7 +165,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 				return err
 			}
 			anchored = m.Version
-		} else if h.undecided || h.leftovers.anyFree() {
+		} else if h.undecided || h.leftovers.needSorting() {
 			h.discardStores(h.promises())
 			if err := h.WAL.Collect(); err != nil {
 				return err
@@ -276,6 +278,7 @@ func (h *Host) replicaConfig(g *shard.Shard, promise *pb.Promise) replica.Config
 func (h *Host) diskConfig(promise *pb.Promise) replica.Config {
 	stores := h.Stores
 	stores.Dir, stores.Logger, stores.Log = h.StoreFS.PathJoin(h.StoreDir, storeName(promise)), h.Logger.With("shard", promise.Shard), h.WAL.Pins(promise.Shard)
+	stores.Shard, stores.KeepReplaced = promise.Shard, h.keepReplaced
 	stores.Authentic = func(name string, data []byte) [][]byte { return ledger.AuthenticKeys(h.RootKeys.Current(), name, data) }
 	if h.Runtime == host.Real { // Compactions and flushes run in Pebble's own goroutines, which a simulated runtime can't suspend.
 		compactions := h.background.NewJob()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -37,6 +38,8 @@ func (h *Host) discardStores(promises []*pb.Promise) {
 }
 
 func (h *Host) sortStores(promises []*pb.Promise) error {
+	h.leftovers.sorting.Lock()
+	defer h.leftovers.sorting.Unlock()
 	m, pins := h.Map(), h.WAL.Pins(keeper)
 	pins.PinAll() // They stay until it is known which may go.
 	names, err := h.StoreFS.List(h.StoreDir)
@@ -51,10 +54,11 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		stem, _, damaged := strings.Cut(name, ".")
 		shard, isStore := shardOfStore(stem)
+		_, replaced := store.ReplacedStem(name)
 		path := h.StoreFS.PathJoin(h.StoreDir, name)
 		switch {
-		case !isStore, slices.ContainsFunc(promises, func(p *pb.Promise) bool { return storeName(p) == stem }):
-		case m.Version < h.anchoredAtStart.Load():
+		case !isStore, !replaced && slices.ContainsFunc(promises, func(p *pb.Promise) bool { return storeName(p) == stem }):
+		case !replaced && m.Version < h.anchoredAtStart.Load():
 			h.undecided, unused = true, append(unused, stem)
 		case free[name]:
 			h.Logger.Info("deleting the store of a replica that has moved", "dir", path)
@@ -62,7 +66,7 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 				failure = errors.Join(failure, err)
 			}
 		default:
-			if m.Shard(shard) != nil && !damaged {
+			if m.Shard(shard) != nil && (!damaged || replaced) {
 				doubted[name] = shard
 			}
 			newest = slices.MaxFunc([]wal.SegmentID{newest, h.keep(path)}, wal.SegmentID.Compare)
@@ -72,6 +76,15 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 	h.unused.Store(&unused)
 	pins.UnpinAllBut(func(id wal.SegmentID) bool { return h.undecided || id.Compare(newest) <= 0 })
 	return failure
+}
+
+// keepReplaced pins the segments of a store that a replica has just replaced and kept, until sortStores has seen that store.
+func (h *Host) keepReplaced() {
+	h.leftovers.sorting.Lock()
+	defer h.leftovers.sorting.Unlock()
+	h.WAL.Pins(keeper).PinAll()
+	h.leftovers.noteUnsorted()
+	h.learned.Notify()
 }
 
 // keep returns the newest segment that an unused store may point into. Failing to note that only keeps more.

@@ -44,6 +44,10 @@ func (h *Host) ServeTransfer(conn *transport.Conn) error {
 	if r == nil {
 		return nil // It has not started yet, and the asker tries again.
 	}
+	if request.Check != 0 {
+		h.beginCheckOf(r, request.Check)
+		return nil
+	}
 	if request.Pieces && conn.Peer().Role == pki.Admin {
 		return r.ServeSurvivingLog(h.Ctx, conn, request)
 	}

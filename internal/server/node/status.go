@@ -100,3 +100,6 @@ func (n *node) describeMetrics() *pb.NodeFigures {
 
 // Sightings implements cluster.Local.
 func (n *node) Sightings(call *pb.SightingsCall) *pb.Sightings { return n.agents.Sightings(call) }
+
+// BeginCheck implements cluster.Local.
+func (n *node) BeginCheck(check uint64) { n.hosting.BeginCheck(check) }

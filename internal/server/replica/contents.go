@@ -29,6 +29,16 @@ func (s scrubbed) KeepsQuorum() bool      { return s.r.keepsQuorum() }
 func (s scrubbed) ReportDamage(err error) { s.r.put(event{damaged: err}) }
 func (s scrubbed) ConfirmRetention()      { s.r.confirmWithPeers() }
 
+// Flush does without a checkpoint on a disk that is short of space, since a check may be what frees some.
+func (s scrubbed) Flush(ctx context.Context) bool {
+	for applied := s.r.applied.Load(); s.Store().Stored().Index < applied && !s.r.Log.Disk().Short; s.r.flush(ctx) {
+		if !s.Joined() || ctx.Err() != nil {
+			return false
+		}
+	}
+	return s.Joined()
+}
+
 func (scrubbed) RequestsIn(e *raftpb.Entry) ([]store.Request, error) {
 	return RequestsIn(toTransfer(e))
 }

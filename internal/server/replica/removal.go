@@ -1,13 +1,10 @@
 package replica
 
 import (
-	"context"
+	"math"
 	"slices"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/scrub"
-	"github.com/ledgerlock/ledgerlock/internal/server/store"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -35,62 +32,67 @@ func (m *member) noteGroup() {
 }
 
 // Succeeded reports whether the replica, which has stopped, was lately in its group with all the settled members of a shard,
-// and none of those has been asking it for contents.
+// and none of those has been asking it for contents. Its successor has then read all of a copy, unless a range has been split off.
 func (r *Replica) Succeeded(by *pb.ShardInfo) bool {
 	now := r.Runtime.Elapsed()
 	unseen := func(m *pb.Member) bool { return !m.Joining && !m.Leaving && !slices.Contains(r.group, m.Replica) }
-	return by != nil && now-r.groupAt < groupKnownFor*r.Timeout() && now >= r.Scrubber.NeededUntil() && !slices.ContainsFunc(by.Members, unseen)
+	return by != nil && by.Last == by.AsMade().Last && now-r.groupAt < groupKnownFor*r.Timeout() &&
+		now >= r.Scrubber.NeededUntil() && !slices.ContainsFunc(by.Members, unseen)
 }
 
-// Superfluous reports whether nobody needs an old store of a shard. That may also hold the ranges that have been split off since.
-// If one of those has had a loss accepted, it may be the last copy of what was lost.
-func Superfluous(m *pb.ClusterMap, id uint32, statusOf func(node uint32) *pb.NodeStatus) bool {
+// Witness is a replica that can show by a check (scrub/check.go) that its shard needs no other store.
+type Witness struct {
+	Node uint32
+	*pb.ReplicaStatus
+}
+
+// CheckRequest asks the witness for a check. A node that does not know checks answers it with an offer alone.
+func (w Witness) CheckRequest(check uint64) *pb.TransferRequest {
+	return &pb.TransferRequest{Promise: unkeepable(w.Shard), Applied: math.MaxUint64, Check: check}
+}
+
+// Witnesses returns one for each shard that may need an old store of a shard, or nil if any lacks something or can't tell.
+// That store may also hold the ranges that have been split off since. If one of those has had a loss accepted, it may be the last copy of what was lost.
+// Replaced says that the shard's own range has just been copied, and so needs no witness.
+func Witnesses(m *pb.ClusterMap, id uint32, replaced bool, statusOf func(node uint32) *pb.NodeStatus) (all []Witness) {
 	shard := m.Shard(id)
-	return shard != nil && whole(shard, statusOf) && !slices.ContainsFunc(m.Shards, func(s *pb.ShardInfo) bool {
-		return splitOff(s, shard) && (s.Loss != nil || !whole(s, statusOf))
-	})
+	if shard == nil || m.UninitializedChild(id) != nil {
+		return nil
+	}
+	for _, s := range m.Shards {
+		if own := s.Id == id && !replaced; !own && !splitOff(s, shard) {
+			continue
+		}
+		w, whole := witnessOf(s, m.Version, statusOf)
+		if !whole || s.Id != id && s.Loss != nil {
+			return nil
+		}
+		all = append(all, w)
+	}
+	return all
 }
 
 func splitOff(child, from *pb.ShardInfo) bool {
 	return from.Last < child.First && child.First <= from.AsMade().Last
 }
 
-// awaitedFor is how long a repair waits for the shards that were split off, in election time-outs. Each asks several times meanwhile.
-const awaitedFor = 4 * scrub.MendAgainAfter
-
-// awaitChildren lets those shards search a store that is quarantined, before it is deleted. Its replacement lacks their rows.
-func (r *Replica) awaitChildren(ctx context.Context) {
-	seeks := func(child *pb.ShardInfo) bool {
-		return splitOff(child, r.Shard()) && slices.ContainsFunc(child.Members, func(m *pb.Member) bool {
-			return replicaIn(r.StatusOf(m.Node), child.Id).GetStore().GetSeeking()
-		})
-	}
-	if quarantined, _ := store.Quarantined(r.Store); len(quarantined) == 0 { // Deleting them meets any error again.
-		return
-	}
-	for end := r.elections(awaitedFor); r.Runtime.Elapsed() < end && slices.ContainsFunc(r.Map().Shards, seeks); {
-		r.setProblem("waiting for a shard that was split from it to search its damaged store")
-		if !host.Sleep(ctx, r.Runtime, r.ElectionTimeout) {
-			return
-		}
-	}
-}
-
-// whole reports whether the statuses of a shard's nodes show that it needs no other store: it has a leader and most of its members,
-// none lacks any contents, and one has read all of its store without finding damage.
-func whole(shard *pb.ShardInfo, statusOf func(node uint32) *pb.NodeStatus) bool {
-	joined, led, scrubbed := 0, false, false
+// witnessOf returns a member whose store is not known to be damaged, if the shard has a leader and most of its members, and none lacks any contents.
+// A member with a newer map may know of another split.
+func witnessOf(shard *pb.ShardInfo, mapVersion uint64, statusOf func(node uint32) *pb.NodeStatus) (w Witness, whole bool) {
+	joined, led := 0, false
 	for _, m := range shard.Members {
-		s := replicaIn(statusOf(m.Node), shard.Id)
-		if s.GetStore().GetUnmended() > 0 || s.GetStore().GetMending() {
-			return false
+		node := statusOf(m.Node)
+		s := replicaIn(node, shard.Id)
+		if node.GetMapVersion() > mapVersion || s.GetStore().GetUnmended() > 0 || s.GetStore().GetMending() {
+			return w, false
 		}
 		if s.GetJoined() {
-			joined, led = joined+1, led || s.Leader
-			scrubbed = scrubbed || s.Store.GetScrubs() > 0 && s.Store.GetDamage() == ""
+			if joined, led = joined+1, led || s.Leader; s.Store.GetDamage() == "" {
+				w = Witness{m.Node, s}
+			}
 		}
 	}
-	return 2*joined > len(shard.Members) && led && scrubbed
+	return w, 2*joined > len(shard.Members) && led && w.Node != 0
 }
 
 // Led reports whether one of a shard's nodes says that it leads it.

@@ -48,6 +48,8 @@ type Replica interface {
 	Joined() bool
 	// KeepsQuorum reports whether the group would lose its majority without the replica.
 	KeepsQuorum() bool
+	// Flush asks for a checkpoint, and reports whether the store now has all that the replica had applied.
+	Flush(context.Context) bool
 	// ReportDamage asks the replica to replace its store.
 	ReportDamage(error)
 	// ConfirmRetention lets the replica ask its peers which retention is in force.
@@ -91,6 +93,7 @@ type Scrubber struct {
 	neededUntil   time.Duration     // A peer has asked for contents, and may ask again until this time.
 	nextScrub     time.Duration     // This is 0 at first.
 	nextComplaint time.Duration     // No failed read is logged before this time.
+	checks        checks
 	counts        struct{ scrubs, mended uint64 }
 }
 
@@ -135,8 +138,8 @@ func (sc *Scrubber) NeededUntil() time.Duration {
 	return sc.neededUntil
 }
 
-// toMend puts a chunk first in line, since a caller may be waiting for it.
-func (sc *Scrubber) toMend(u unmended) {
+// toMend puts a chunk first in line, since a caller may be waiting for it. It reports whether the line has room for more.
+func (sc *Scrubber) toMend(u unmended) (room bool) {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	if i := slices.IndexFunc(sc.unmended, func(other unmended) bool { return other.chunk == u.chunk }); i >= 0 {
@@ -144,6 +147,7 @@ func (sc *Scrubber) toMend(u unmended) {
 		sc.unmended = slices.Delete(sc.unmended, i, i+1)
 	}
 	sc.unmended = slices.Insert(sc.unmended[:min(len(sc.unmended), maxUnmended-1)], 0, u)
+	return len(sc.unmended) < maxUnmended
 }
 
 // Opened looks, in a store that has just been opened, for the damage that should not wait for a scrub.
@@ -154,7 +158,7 @@ func (sc *Scrubber) Opened(s *store.Store) error {
 	}
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
-	sc.unmended = nil
+	sc.unmended, sc.checks.done = nil, nil
 	for _, chunk := range damaged[:min(len(damaged), maxUnmended)] {
 		sc.unmended = append(sc.unmended, unmended{chunk: chunk})
 	}
@@ -240,6 +244,7 @@ func (sc *Scrubber) DescribeStore(status *pb.StoreStatus) {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	status.Scrubs, status.Mended, status.Mending = sc.counts.scrubs, sc.counts.mended, len(sc.unmended) > 0
+	status.Checks = sc.checks.done // The slice is replaced, and never changed.
 	if sc.found != nil && sc.foundIn == sc.Replica.Store() {
 		status.Damage = sc.found.Error()
 	}

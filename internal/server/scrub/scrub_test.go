@@ -10,16 +10,16 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-// A scrub has ended, and the replica has yet to ask its peers for the contents that it found damaged.
+// A check has ended, and the replica has yet to ask its peers for the contents that it found damaged.
 func TestDamageThatIsNotCountedYetKeepsAnOldStore(t *testing.T) {
 	m := &pb.ClusterMap{Shards: []*pb.ShardInfo{{}, {Id: 1, Members: []*pb.Member{{Node: 1}}}}}
-	sc := scrub.AfterOneScrub()
+	sc := new(scrub.Scrubber)
 	statusOf := func(uint32) *pb.NodeStatus {
 		status := new(pb.StoreStatus)
 		sc.DescribeStore(status)
 		return &pb.NodeStatus{Replicas: []*pb.ReplicaStatus{{Shard: 1, Joined: true, Leader: true, Store: status}}}
 	}
-	must.Equal(t, replica.Superfluous(m, 1, statusOf), true)
+	must.Equal(t, len(replica.Witnesses(m, 1, false, statusOf)), 1)
 	sc.TakesOn(new(store.ContentsError))
-	must.Equal(t, replica.Superfluous(m, 1, statusOf), false)
+	must.Equal(t, len(replica.Witnesses(m, 1, false, statusOf)), 0)
 }

@@ -53,6 +53,7 @@ func IsDamage(err error) bool {
 type Config struct {
 	FS      vfs.FS
 	Dir     string
+	Shard   uint32
 	Cache   *pebble.Cache
 	Files   *pebble.FileCache
 	Tune    func(*pebble.Options) // This may be nil.
@@ -65,6 +66,8 @@ type Config struct {
 	Rest func(busy time.Duration)
 	// Authentic returns the parts of a value that authenticated encryption vouches for. It may be nil.
 	Authentic func(name string, data []byte) [][]byte
+	// KeepReplaced is told when a store has been kept for the shards that were split off. It must pin the segments.
+	KeepReplaced func()
 	// Uncompacted is for a store whose compactions have met damage. It makes none, and takes checkpoints until its tables are too many.
 	Uncompacted bool
 }

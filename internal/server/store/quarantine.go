@@ -23,7 +23,11 @@ const quarantineSuffix = ".damaged"
 // unreadableSuffix takes its place once a store has been replaced, if that is kept for what it may still hold.
 const unreadableSuffix = ".unreadable"
 
-// quarantineNumber is what may follow it. A directory with any other name is an operator's.
+// replacedSuffix takes its place if the store may hold rows that were split off, which its replacement lacks.
+// The node deletes such a store once the other shards have been checked.
+const replacedSuffix = ".replaced"
+
+// quarantineNumber is what may follow any of these. A directory with any other name is an operator's.
 var quarantineNumber = regexp.MustCompile(`^(-[0-9]+)?$`)
 
 func (c Config) quarantined() string { return c.Dir + quarantineSuffix }
@@ -36,10 +40,20 @@ func Stem(name string) string {
 	return name
 }
 
-// UnreadableStem returns the name that a store had before it was kept as unreadable, if it was.
+// UnreadableStem returns the name that a damaged store had before it was replaced and kept, if it was.
 func UnreadableStem(name string) (stem string, ok bool) {
-	stem, suffix, found := strings.Cut(name, unreadableSuffix)
-	return stem, found && quarantineNumber.MatchString(suffix)
+	if stem, ok = ReplacedStem(name); ok {
+		return stem, true
+	}
+	return stemBefore(name, unreadableSuffix)
+}
+
+// ReplacedStem is UnreadableStem for a store that is kept only for the shards that were split off.
+func ReplacedStem(name string) (stem string, ok bool) { return stemBefore(name, replacedSuffix) }
+
+func stemBefore(name, suffix string) (stem string, ok bool) {
+	stem, number, found := strings.Cut(name, suffix)
+	return stem, found && quarantineNumber.MatchString(number)
 }
 
 // Quarantined returns the places of the stores that have been quarantined. The first is the one that Reinstate takes.
@@ -120,9 +134,13 @@ func KeepQuarantined(damaged Config) error {
 	return errors.Join(f.Close(), syncDir(damaged.FS, damaged.Dir))
 }
 
-// dropOrKeep deletes one of the Quarantined, or renames it if it is marked. A file with a damaged inode can't be deleted, so that is renamed too.
-func dropOrKeep(damaged Config) error {
+// dropOrKeep deletes one of the Quarantined, or renames it if it is marked or its shard has been split.
+// A file with a damaged inode can't be deleted, so that is renamed too.
+func dropOrKeep(damaged Config, split bool) error {
+	suffix := unreadableSuffix
 	switch _, err := damaged.FS.Stat(damaged.FS.PathJoin(damaged.Dir, wantedFile)); {
+	case errors.Is(err, fs.ErrNotExist) && split:
+		suffix = replacedSuffix
 	case errors.Is(err, fs.ErrNotExist):
 		if err := damaged.FS.RemoveAll(damaged.Dir); !host.Damaged(err) {
 			return err
@@ -131,18 +149,22 @@ func dropOrKeep(damaged Config) error {
 		return err
 	}
 	stem, _, _ := strings.Cut(damaged.FS.PathBase(damaged.Dir), quarantineSuffix)
-	return moveToNew(damaged, stem+unreadableSuffix)
+	return moveToNew(damaged, stem+suffix)
 }
 
 // DropQuarantined deletes the stores that this one has replaced, if any, and lets go of all segments but its own.
 // One that was put back has replaced nothing, since it is damaged itself. No checkpoint may be under way.
-func (s *pinSet) DropQuarantined(c Config) error {
+func (s *Store) DropQuarantined(c Config) error {
 	quarantined, err := Quarantined(c)
 	if len(quarantined) > 0 && quarantined[0].Dir != c.quarantined() {
 		return err
 	}
+	split := len(quarantined) > 0 && s.mayBeSplit(c.Shard)
 	for _, damaged := range quarantined {
-		err = errors.Join(err, dropOrKeep(damaged))
+		err = errors.Join(err, dropOrKeep(damaged, split))
+	}
+	if split {
+		c.KeepReplaced()
 	}
 	if err == nil && len(quarantined) > 0 { // Otherwise a loss of power could bring one back without its segments.
 		err = syncDir(c.FS, c.FS.PathDir(c.Dir))

@@ -97,6 +97,18 @@ func (d *db) readRanges() error {
 
 // readTable reads one table alone. Its rows include deletions.
 func (d *db) readTable(name string, read func(sstable.Iterator) error) error {
+	return d.withTable(name, func(table *sstable.Reader) error {
+		rows, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+		if err != nil {
+			return err
+		}
+		defer rows.Close()
+		return read(rows)
+	})
+}
+
+// withTable opens a table without Pebble's cache.
+func (d *db) withTable(name string, use func(*sstable.Reader) error) error {
 	file, err := d.options.FS.Open(d.options.FS.PathJoin(d.dir, name))
 	if err != nil {
 		return err
@@ -110,10 +122,5 @@ func (d *db) readTable(name string, read func(sstable.Iterator) error) error {
 		return errors.Join(err, readable.Close())
 	}
 	defer table.Close()
-	rows, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return err
-	}
-	defer rows.Close()
-	return read(rows)
+	return use(table)
 }

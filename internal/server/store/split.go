@@ -133,6 +133,16 @@ func lastKeptBy(name string, data []byte, ended []uint32) uint64 {
 	return math.MaxUint64
 }
 
+// mayBeSplit is false only if a shard's store is known to have given no range to a child. A child that is older than the shard is
+// that of an earlier epoch. It is for the replica's goroutine.
+func (s *valueSet) mayBeSplit(shard uint32) bool {
+	names, err := s.valueNames(splitSnapshotPrefix)
+	return err != nil || slices.ContainsFunc(names, func(name string) bool {
+		child, err := strconv.ParseUint(strings.TrimPrefix(name, splitSnapshotPrefix), 10, 32)
+		return err != nil || child > uint64(shard)
+	})
+}
+
 // HasSplitSnapshot reports whether the split that makes a child has been applied.
 func (s *valueSet) HasSplitSnapshot(child uint32) bool {
 	data, _ := s.Value(splitSnapshotName(child)) // Whoever reads the value for a transfer finds any error.

@@ -1658,6 +1658,7 @@ func (x *RotateKeys) GetEmergency() bool {
 type ClusterStatusCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TestLinks     bool                   `protobuf:"varint,410,opt,name=test_links,json=testLinks,proto3" json:"test_links,omitempty"` // every node first tests its links; otherwise it reports its latest tests
+	Check         uint64                 `protobuf:"fixed64,581,opt,name=check,proto3" json:"check,omitempty"`                         // unless 0, every node that tests its links also begins this check of its stores
 	WithinMs      uint32                 `protobuf:"varint,580,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"`    // unless 0, the node answers with what it has after so long, or 12 election time-outs if that is more
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1700,6 +1701,13 @@ func (x *ClusterStatusCall) GetTestLinks() bool {
 	return false
 }
 
+func (x *ClusterStatusCall) GetCheck() uint64 {
+	if x != nil {
+		return x.Check
+	}
+	return 0
+}
+
 func (x *ClusterStatusCall) GetWithinMs() uint32 {
 	if x != nil {
 		return x.WithinMs
@@ -1711,6 +1719,7 @@ type NodeStatusCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OfNode        uint32                 `protobuf:"varint,410,opt,name=of_node,json=ofNode,proto3" json:"of_node,omitempty"`          // if this is another node, the call is passed on to it
 	TestLinks     bool                   `protobuf:"varint,411,opt,name=test_links,json=testLinks,proto3" json:"test_links,omitempty"` // the answer has only the ID and the links, once they have been tested
+	Check         uint64                 `protobuf:"fixed64,581,opt,name=check,proto3" json:"check,omitempty"`                         // with test_links, and unless 0, the node begins this check of its stores
 	Sightings     *SightingsCall         `protobuf:"bytes,710,opt,name=sightings,proto3" json:"sightings,omitempty"`                   // the answer has only the ID and the sightings
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1758,6 +1767,13 @@ func (x *NodeStatusCall) GetTestLinks() bool {
 		return x.TestLinks
 	}
 	return false
+}
+
+func (x *NodeStatusCall) GetCheck() uint64 {
+	if x != nil {
+		return x.Check
+	}
+	return 0
 }
 
 func (x *NodeStatusCall) GetSightings() *SightingsCall {
@@ -2696,15 +2712,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"RotateKeys\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1c\n" +
-	"\temergency\x18\x02 \x01(\bR\temergency\"Q\n" +
+	"\temergency\x18\x02 \x01(\bR\temergency\"h\n" +
 	"\x11ClusterStatusCall\x12\x1e\n" +
 	"\n" +
-	"test_links\x18\x9a\x03 \x01(\bR\ttestLinks\x12\x1c\n" +
-	"\twithin_ms\x18\xc4\x04 \x01(\rR\bwithinMs\"\x84\x01\n" +
+	"test_links\x18\x9a\x03 \x01(\bR\ttestLinks\x12\x15\n" +
+	"\x05check\x18\xc5\x04 \x01(\x06R\x05check\x12\x1c\n" +
+	"\twithin_ms\x18\xc4\x04 \x01(\rR\bwithinMs\"\x9b\x01\n" +
 	"\x0eNodeStatusCall\x12\x18\n" +
 	"\aof_node\x18\x9a\x03 \x01(\rR\x06ofNode\x12\x1e\n" +
 	"\n" +
-	"test_links\x18\x9b\x03 \x01(\bR\ttestLinks\x128\n" +
+	"test_links\x18\x9b\x03 \x01(\bR\ttestLinks\x12\x15\n" +
+	"\x05check\x18\xc5\x04 \x01(\x06R\x05check\x128\n" +
 	"\tsightings\x18\xc6\x05 \x01(\v2\x19.ledgerlock.SightingsCallR\tsightings\"\xe7\x02\n" +
 	"\rClusterStatus\x12(\n" +
 	"\x03map\x18\x01 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12,\n" +

@@ -596,6 +596,7 @@ func (m *ClusterStatusCall) CloneVT() *ClusterStatusCall {
 	}
 	r := new(ClusterStatusCall)
 	r.TestLinks = m.TestLinks
+	r.Check = m.Check
 	r.WithinMs = m.WithinMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -615,6 +616,7 @@ func (m *NodeStatusCall) CloneVT() *NodeStatusCall {
 	r := new(NodeStatusCall)
 	r.OfNode = m.OfNode
 	r.TestLinks = m.TestLinks
+	r.Check = m.Check
 	r.Sightings = m.Sightings.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1709,6 +1711,9 @@ func (this *ClusterStatusCall) EqualVT(that *ClusterStatusCall) bool {
 	if this.WithinMs != that.WithinMs {
 		return false
 	}
+	if this.Check != that.Check {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1729,6 +1734,9 @@ func (this *NodeStatusCall) EqualVT(that *NodeStatusCall) bool {
 		return false
 	}
 	if this.TestLinks != that.TestLinks {
+		return false
+	}
+	if this.Check != that.Check {
 		return false
 	}
 	if !this.Sightings.EqualVT(that.Sightings) {
@@ -3798,6 +3806,14 @@ func (m *ClusterStatusCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Check != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Check))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.WithinMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithinMs))
 		i--
@@ -3861,6 +3877,14 @@ func (m *NodeStatusCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2c
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Check != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Check))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.TestLinks {
 		i--
@@ -5168,6 +5192,9 @@ func (m *ClusterStatusCall) SizeVT() (n int) {
 	if m.WithinMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithinMs))
 	}
+	if m.Check != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5183,6 +5210,9 @@ func (m *NodeStatusCall) SizeVT() (n int) {
 	}
 	if m.TestLinks {
 		n += 3
+	}
+	if m.Check != 0 {
+		n += 10
 	}
 	if m.Sightings != nil {
 		l = m.Sightings.SizeVT()
@@ -9877,6 +9907,16 @@ func (m *ClusterStatusCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 581:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Check", wireType)
+			}
+			m.Check = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Check = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9967,6 +10007,16 @@ func (m *NodeStatusCall) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TestLinks = bool(v != 0)
+		case 581:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Check", wireType)
+			}
+			m.Check = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Check = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 710:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sightings", wireType)
@@ -16113,6 +16163,16 @@ func (m *ClusterStatusCall) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 581:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Check", wireType)
+			}
+			m.Check = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Check = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16203,6 +16263,16 @@ func (m *NodeStatusCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TestLinks = bool(v != 0)
+		case 581:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Check", wireType)
+			}
+			m.Check = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Check = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 710:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sightings", wireType)

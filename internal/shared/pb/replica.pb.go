@@ -461,6 +461,7 @@ type TransferRequest struct {
 	Pieces        bool       `protobuf:"varint,111,opt,name=pieces,proto3" json:"pieces,omitempty"`                           // only the offer is wanted, and every entry after applied that the source has, as pieces
 	Aside         uint32     `protobuf:"varint,112,opt,name=aside,proto3" json:"aside,omitempty"`                             // if set, the store is the one that the source has put aside with this number, from 1
 	OwnRate       bool       `protobuf:"varint,540,opt,name=own_rate,json=ownRate,proto3" json:"own_rate,omitempty"`          // the asker, a backup, limits its rate by how fast it reads
+	Check         uint64     `protobuf:"fixed64,581,opt,name=check,proto3" json:"check,omitempty"`                            // unless 0, the replica only begins this check of its store
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +578,13 @@ func (x *TransferRequest) GetOwnRate() bool {
 		return x.OwnRate
 	}
 	return false
+}
+
+func (x *TransferRequest) GetCheck() uint64 {
+	if x != nil {
+		return x.Check
+	}
+	return 0
 }
 
 // Offer describes one cut of a replica's store and log.
@@ -1168,7 +1176,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
 	"\x06values\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\x06values\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x14\n" +
-	"\x05first\x18\x05 \x01(\x06R\x05first\"\x89\x03\n" +
+	"\x05first\x18\x05 \x01(\x06R\x05first\"\xa0\x03\n" +
 	"\x0fTransferRequest\x12-\n" +
 	"\apromise\x18\x01 \x01(\v2\x13.ledgerlock.PromiseR\apromise\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
@@ -1182,7 +1190,8 @@ const file_replica_proto_rawDesc = "" +
 	"\bscavenge\x18\xf2\x02 \x01(\bR\bscavenge\x12\x16\n" +
 	"\x06pieces\x18o \x01(\bR\x06pieces\x12\x14\n" +
 	"\x05aside\x18p \x01(\rR\x05aside\x12\x1a\n" +
-	"\bown_rate\x18\x9c\x04 \x01(\bR\aownRate\"\xbd\x03\n" +
+	"\bown_rate\x18\x9c\x04 \x01(\bR\aownRate\x12\x15\n" +
+	"\x05check\x18\xc5\x04 \x01(\x06R\x05check\"\xbd\x03\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\x04R\x06commit\x12\x1d\n" +

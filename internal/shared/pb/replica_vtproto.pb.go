@@ -158,6 +158,7 @@ func (m *TransferRequest) CloneVT() *TransferRequest {
 	r.Pieces = m.Pieces
 	r.Aside = m.Aside
 	r.OwnRate = m.OwnRate
+	r.Check = m.Check
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -596,6 +597,9 @@ func (this *TransferRequest) EqualVT(that *TransferRequest) bool {
 		return false
 	}
 	if this.OwnRate != that.OwnRate {
+		return false
+	}
+	if this.Check != that.Check {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1344,6 +1348,14 @@ func (m *TransferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Check != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Check))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.OwnRate {
 		i--
@@ -2236,6 +2248,9 @@ func (m *TransferRequest) SizeVT() (n int) {
 	}
 	if m.OwnRate {
 		n += 3
+	}
+	if m.Check != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3783,6 +3798,16 @@ func (m *TransferRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OwnRate = bool(v != 0)
+		case 581:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Check", wireType)
+			}
+			m.Check = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Check = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6559,6 +6584,16 @@ func (m *TransferRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OwnRate = bool(v != 0)
+		case 581:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Check", wireType)
+			}
+			m.Check = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Check = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

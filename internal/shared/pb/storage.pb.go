@@ -124,14 +124,15 @@ type StoreStatus struct {
 	Retention     *Retention             `protobuf:"bytes,1,opt,name=retention,proto3" json:"retention,omitempty"`             // without marks
 	FloorMs       int64                  `protobuf:"varint,2,opt,name=floor_ms,json=floorMs,proto3" json:"floor_ms,omitempty"` // 0 if there is none
 	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Scrubs        uint64                 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`     // that reached the end
-	Mended        uint64                 `protobuf:"varint,6,opt,name=mended,proto3" json:"mended,omitempty"`     // versions whose contents were damaged, and came from a peer
-	Unmended      uint64                 `protobuf:"varint,7,opt,name=unmended,proto3" json:"unmended,omitempty"` // versions whose contents are damaged now, and that no peer could supply
-	Damage        string                 `protobuf:"bytes,140,opt,name=damage,proto3" json:"damage,omitempty"`    // what has been found that only a new store can repair
-	Mending       bool                   `protobuf:"varint,141,opt,name=mending,proto3" json:"mending,omitempty"` // some contents are damaged, though the replica may not have counted them yet
-	Seeking       bool                   `protobuf:"varint,142,opt,name=seeking,proto3" json:"seeking,omitempty"` // and some node that may have a copy of them has yet to answer
-	Alarm         string                 `protobuf:"bytes,160,opt,name=alarm,proto3" json:"alarm,omitempty"`      // why the shard has halted; it names an object, so it is for admins only
-	Halt          *Halt                  `protobuf:"bytes,161,opt,name=halt,proto3" json:"halt,omitempty"`        // for admins only too
+	Scrubs        uint64                 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`           // that reached the end
+	Mended        uint64                 `protobuf:"varint,6,opt,name=mended,proto3" json:"mended,omitempty"`           // versions whose contents were damaged, and came from a peer
+	Unmended      uint64                 `protobuf:"varint,7,opt,name=unmended,proto3" json:"unmended,omitempty"`       // versions whose contents are damaged now, and that no peer could supply
+	Damage        string                 `protobuf:"bytes,140,opt,name=damage,proto3" json:"damage,omitempty"`          // what has been found that only a new store can repair
+	Mending       bool                   `protobuf:"varint,141,opt,name=mending,proto3" json:"mending,omitempty"`       // some contents are damaged, though the replica may not have counted them yet
+	Seeking       bool                   `protobuf:"varint,142,opt,name=seeking,proto3" json:"seeking,omitempty"`       // and some node that may have a copy of them has yet to answer
+	Checks        []uint64               `protobuf:"fixed64,143,rep,packed,name=checks,proto3" json:"checks,omitempty"` // the latest for which it has read all of its store
+	Alarm         string                 `protobuf:"bytes,160,opt,name=alarm,proto3" json:"alarm,omitempty"`            // why the shard has halted; it names an object, so it is for admins only
+	Halt          *Halt                  `protobuf:"bytes,161,opt,name=halt,proto3" json:"halt,omitempty"`              // for admins only too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +228,13 @@ func (x *StoreStatus) GetSeeking() bool {
 		return x.Seeking
 	}
 	return false
+}
+
+func (x *StoreStatus) GetChecks() []uint64 {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
 }
 
 func (x *StoreStatus) GetAlarm() string {
@@ -973,7 +981,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\xcc\x02\n" +
+	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\xe5\x02\n" +
 	"\vStoreStatus\x123\n" +
 	"\tretention\x18\x01 \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12\x14\n" +
@@ -983,7 +991,8 @@ const file_storage_proto_rawDesc = "" +
 	"\bunmended\x18\a \x01(\x04R\bunmended\x12\x17\n" +
 	"\x06damage\x18\x8c\x01 \x01(\tR\x06damage\x12\x19\n" +
 	"\amending\x18\x8d\x01 \x01(\bR\amending\x12\x19\n" +
-	"\aseeking\x18\x8e\x01 \x01(\bR\aseeking\x12\x15\n" +
+	"\aseeking\x18\x8e\x01 \x01(\bR\aseeking\x12\x17\n" +
+	"\x06checks\x18\x8f\x01 \x03(\x06R\x06checks\x12\x15\n" +
 	"\x05alarm\x18\xa0\x01 \x01(\tR\x05alarm\x12%\n" +
 	"\x04halt\x18\xa1\x01 \x01(\v2\x10.ledgerlock.HaltR\x04halt\"\x89\x01\n" +
 	"\x04Halt\x12\x14\n" +

@@ -15,14 +15,19 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-// awaitStrictStatus returns as soon as status --strict would pass.
-func (c *cluster) awaitStrictStatus() {
-	c.t.Helper()
+// strictProblems returns those for which status --strict would fail.
+func (c *cluster) strictProblems() []string {
 	operator := c.newClientOn(adminID, c.NewDisk("state"))
 	defer operator.process.Kill()
+	return get(operator, func(ctx context.Context) (*admin.Status, error) { return operator.Admin().CheckStores(ctx) }).Problems()
+}
+
+// awaitStrictStatus returns as soon as it would pass.
+func (c *cluster) awaitStrictStatus() {
+	c.t.Helper()
 	var problems []string
 	if !c.eventually(func() bool {
-		problems = get(operator, func(ctx context.Context) (*admin.Status, error) { return operator.Admin().Status(ctx) }).Problems()
+		problems = c.strictProblems()
 		return len(problems) == 0
 	}) {
 		c.t.Fatal(problems)
