@@ -108,3 +108,20 @@ func TestAParentsStoreThatHasMovedStaysUntilItsChildHasReadItsOwn(t *testing.T) 
 	c.RunFor(time.Minute)
 	must.Equal(t, c.unreadable(12), 0)
 }
+
+func TestAStoreThatWasMovedOutOfReachStaysUntilAnotherHasBeenReadAgain(t *testing.T) {
+	c := newChangingCluster(t)
+	pieces := c.sealedVersions(12, 14<<10)
+	c.c.kill()
+	c.moveFromCToD()
+	c.RunFor(time.Minute)
+	d := c.nodes[3]
+	each(c.nodes[:2], func(s *server) { s.rotInLog(pieces[3]) })
+	d.rotUnderPebble("store/"+d.storesNamed("shard-1"), pieces[3])
+	c.c.start()
+	c.RunFor(3 * time.Minute)
+	must.Equal(t, slices.Contains(strings.Fields(c.c.storesNamed("shard-")), "shard-1"), false)
+	each(c.nodes, (*server).restart)
+	c.RunFor(time.Minute)
+	must.Equal(t, c.unreadable(12), 0)
+}
