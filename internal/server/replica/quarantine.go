@@ -35,6 +35,8 @@ type damage struct {
 	// quarantinedUntil is the time before which no store is reinstated. One that fails again at once is of more use as a source.
 	quarantinedUntil  time.Duration
 	quarantineReaders atomic.Int32 // This many transfers are reading a store that is quarantined.
+	// salvagedUntil is the time before which none is reinstated, since a salvage reads it over many connections.
+	salvagedUntil atomic.Int64
 }
 
 func (d *damage) retains() retained { return d.retained }
@@ -67,7 +69,8 @@ func (r *Replica) leaderless() bool {
 
 // reinstateIfBetter puts the quarantined store back if it is of more use there, once nothing has replaced it.
 func (r *Replica) reinstateIfBetter() error {
-	if r.retained == retainsFallback && r.store.Load().Stored().Index == 0 && r.Runtime.Elapsed() >= r.quarantinedUntil && r.quarantineReaders.Load() == 0 {
+	due := r.Runtime.Elapsed() >= max(r.quarantinedUntil, time.Duration(r.salvagedUntil.Load()))
+	if r.retained == retainsFallback && r.store.Load().Stored().Index == 0 && due && r.quarantineReaders.Load() == 0 {
 		return r.reinstate()
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/scrub"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -33,6 +34,9 @@ func (r *Replica) Serve(ctx context.Context, conn *transport.Conn, request *pb.T
 		progress(sourceTimeout)
 		r.quarantineReaders.Add(1)
 		defer r.quarantineReaders.Add(-1)
+		if conn.Peer().Role == pki.Admin {
+			defer func() { r.salvagedUntil.Store(int64(r.elections(scrub.ServingGrace))) }()
+		}
 		return r.serveQuarantined(ctx, conn, request, pacer, send)
 	case request.Chunk != 0 && request.Unhurried: // The asker is of a later shard, and needs nothing that waits for a checkpoint.
 		return r.sendContents(conn, r.store.Load(), store.Chunk(request.Chunk))
