@@ -43,6 +43,8 @@ Otherwise, and whenever the copy is urgent, it takes 1 MiB as before. Rests are 
 
 The gain was not measured on a real disk that is slow. A step ends only between chunks, so one over large contents stays long.
 
+Later one try in about 180 still made only 25 commits. Eight copies had each seen quick writes, and all took long steps at once, so a commit waited 545 ms. Steps are now long only while a node has at most two jobs. The same 30 tries then made 41 to 58 commits, in place of 25 to 57.
+
 **Test.** `TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork` in `internal/testing/scenario`. No test covers the shorter reading ahead.
 
 **Cost.** Many backups at once end later, since commits get the time.

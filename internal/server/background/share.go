@@ -33,6 +33,8 @@ const (
 	quickWrites = 15
 	// by up to these.
 	maxRoutineDivisor, maxRepairDivisor = 4, 2
+	// maxQuickJobs is how many jobs may take long steps side by side. A write may have to wait behind a step of each.
+	maxQuickJobs = 2
 )
 
 // Share is a node's allowance for background work.
@@ -90,14 +92,14 @@ func (j *Job) Charge(priority Priority, busy time.Duration) (rest time.Duration)
 		total += job.priority
 	}
 	divisor := s.divisor(priority, now, write)
-	if j.leftQuick = divisor == 1; priority != Awaited {
+	if j.leftQuick = divisor == 1 && len(s.active) <= maxQuickJobs; priority != Awaited {
 		rest = min(time.Duration(float64(busy)*divisor*float64(total)/float64(priority))-busy, max(s.maxRest, busy))
 	}
 	j.activeUntil = now + rest + min(2*busy, s.maxRest) + s.maxRest/4
 	return rest
 }
 
-// LeftWritesQuick reports whether the node's writes were quick at the end of the job's last step. It is false before the first.
+// LeftWritesQuick reports whether the node's writes were quick at the end of the job's last step, with few other jobs. It is false before the first.
 func (j *Job) LeftWritesQuick() bool {
 	j.share.mu.Lock()
 	defer j.share.mu.Unlock()
