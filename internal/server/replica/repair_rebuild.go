@@ -83,6 +83,7 @@ func (r *repairer) rebuildFrom(ctx context.Context, c store.Config) error {
 			return ctx.Err()
 		case own.AtNamed():
 			if frame.Rows, frame.End = named.rows, true; named.complete {
+				r.Logger.Info("remaking the heads of a damaged store")
 				err = rows.RemakeHeads(ctx, at, named.lastKept)
 			}
 		default:

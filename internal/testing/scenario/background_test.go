@@ -138,6 +138,22 @@ func TestARepairThatAQuorumWaitsForGoesFirst(t *testing.T) {
 	}
 }
 
+// Beside writes as slow as these, any other repair would rest for half of its time.
+func TestARepairThatAQuorumWaitsForDoesNotRestForSlowWrites(t *testing.T) {
+	c := newFullCluster(t)
+	each(c.nodes, func(s *server) { s.disk.SyncTime, s.disk.Steady = 40*time.Millisecond, true })
+	c.ends(c.newClient().put("v1"), "v1")
+	c.b.kill()
+	c.c.kill()
+	c.RunFor(wholeRead)
+	c.c.restore(c.empty())
+	began := c.Now()
+	must.Equal(t, c.eventually(func() bool { return c.c.hasJoined(1) }), true)
+	if took := c.Now() - began; took > wholeRead*3/2 {
+		t.Errorf("the replica was back after %v, and its copy needs the disk for %v", took, wholeRead)
+	}
+}
+
 func TestCallersWaitLittleAfterAPowerCutAmidARepairASplitAndABackup(t *testing.T) {
 	c := newFullCluster(t)
 	l := c.startLoad(4, 100, 10*time.Millisecond)

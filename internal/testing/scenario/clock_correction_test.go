@@ -48,6 +48,18 @@ func TestNodesFollowWhenMostClocksAreSetSlightly(t *testing.T) {
 	}
 }
 
+// Each step comes when the next survey is seconds away, and a node would hold to the old time until then.
+func TestNodesFollowEachSmallStepOfAllClocksAtOnce(t *testing.T) {
+	c := newCluster(t)
+	for range 5 {
+		each(c.nodes, func(s *server) { s.Skew = time.Second })
+		c.RunFor(time.Minute)
+		each(c.nodes, func(s *server) { s.Skew = 0 })
+		c.RunFor(time.Second / 4)
+		each(c.nodes, func(s *server) { c.greetsWithin(0, s) })
+	}
+}
+
 func TestSlowAnswersMoveNoRightClock(t *testing.T) {
 	for _, slow := range []func(*cluster){
 		func(c *cluster) { c.b.Delay, c.c.Delay = 4*moment, 4*moment },

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
@@ -67,4 +69,37 @@ func (r storeRows) forgetDropped() {
 			delete(r.state, key)
 		}
 	}
+}
+
+// remadeHeads reports whether a shard's stores may have heads that a rebuild has made from records. Copies and splits pass those on.
+func (s *sim) remadeHeads(shard *pb.ShardInfo) bool {
+	return shard != nil && (slices.Contains(s.rebuilt, shard.Id) || shard.Parent != 0 && s.remadeHeads(s.current.Shard(shard.Parent)))
+}
+
+// rebuildWatcher reads a node's log messages, since a rebuild that needs no peer sends no frame.
+type rebuildWatcher struct {
+	slog.Handler
+	sim   *sim
+	shard uint32
+}
+
+func (w rebuildWatcher) Enabled(ctx context.Context, level slog.Level) bool {
+	return level == slog.LevelInfo || w.Handler.Enabled(ctx, level)
+}
+
+func (w rebuildWatcher) WithAttrs(attrs []slog.Attr) slog.Handler {
+	for _, a := range attrs {
+		if a.Key == "shard" {
+			w.shard = uint32(a.Value.Uint64())
+		}
+	}
+	w.Handler = w.Handler.WithAttrs(attrs)
+	return w
+}
+
+func (w rebuildWatcher) Handle(ctx context.Context, r slog.Record) error {
+	if r.Message == "remaking the heads of a damaged store" {
+		w.sim.rebuilt = append(w.sim.rebuilt, w.shard)
+	}
+	return w.Handler.Handle(ctx, r)
 }

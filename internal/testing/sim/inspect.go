@@ -38,7 +38,7 @@ func (s *sim) compareStores() *machine.Process {
 				index, rows := s.fetchStore(p, s.nodes[member.Node-1], shard)
 				s.checkHeads(shard.Id, member.Node, rows)
 				for _, otherIndex := range slices.Sorted(maps.Keys(stores)) {
-					if !s.agree(index, rows, otherIndex, stores[otherIndex], false) {
+					if !s.agree(index, rows, otherIndex, stores[otherIndex], s.remadeHeads(shard)) {
 						s.failf("the store of shard %d on node %d, at entry %d, disagrees with a peer's at entry %d", shard.Id, member.Node, index, otherIndex)
 					}
 					s.counts["stores compared"]++

@@ -63,7 +63,7 @@ func readRows(rows []*pb.Transfer_Row) storeRows {
 // but for those that one of them had a right to drop. At one index their states must be the same too.
 func (s *sim) agree(aIndex uint64, aRows []*pb.Transfer_Row, bIndex uint64, bRows []*pb.Transfer_Row, remadeHeads bool) bool {
 	a, b := readRows(aRows), readRows(bRows)
-	if remadeHeads || s.storesDecay || s.rotting != nil && s.rotting.rotted { // Either may have remade its heads.
+	if remadeHeads {
 		a.forgetDropped()
 		b.forgetDropped()
 	}

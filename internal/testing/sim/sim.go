@@ -62,6 +62,7 @@ type sim struct {
 	lastCopies
 	watchers
 
+	rebuilt        []uint32   // A store of each of these shards has been rebuilt.
 	blockedWatches []follower // These have ended on damaged contents.
 }
 
