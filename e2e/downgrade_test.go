@@ -22,6 +22,7 @@ func TestThePreviousReleaseOpensWhatThisBuildHasWritten(t *testing.T) {
 	oldAdmin.run(ok, "init", "--dir", dir)
 	install(t, must(local.Binary()), installed)
 	c := launchBinary(t, dir, installed)
+	c.admin().resume() // Nothing shows that an earlier release's folders are no copies.
 	oldAdmin.run(ok, "status", "--wait", patience.String(), "--strict")
 
 	const versions = 40 // The store then has milestones.

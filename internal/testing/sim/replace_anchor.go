@@ -73,14 +73,13 @@ func (a reshaper) moveAnchor(m *member) bool {
 // putInPlace makes a program its anchor's newest, and returns once the map has its address.
 func (a reshaper) putInPlace(p *program) {
 	s, m := a.sim, p.member
-	if m.returnedUnder = nil; s.current.LevelInUse() >= pb.LivesLevel {
-		next := s.current.AnchorSetOf(m.Name)
-		next.Anchors[next.Place(m.Name)] = &pb.AnchorInfo{Name: m.Name, Address: p.listensAt(), Moves: s.current.Anchor(m.Name).Moves + 1}
-		if p.process == nil {
-			p.folderSet = next
-		} else {
-			m.returnedUnder = next
-		}
+	m.returnedUnder = nil
+	next := s.current.AnchorSetOf(m.Name)
+	next.Anchors[next.Place(m.Name)] = &pb.AnchorInfo{Name: m.Name, Address: p.listensAt(), Moves: s.current.Anchor(m.Name).Moves + 1}
+	if p.process == nil {
+		p.folderSet = next
+	} else {
+		m.returnedUnder = next
 	}
 	m.newest, m.unfilled = p, slices.Clone(m.set.nodes)
 	s.forgets(p)
