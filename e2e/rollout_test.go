@@ -124,14 +124,19 @@ func TestRolloutCountsClosedReusedAndUnknown(t *testing.T) {
 	}
 
 	sh.run(closed, "resolve", site(150), id)
-	running := sh.with("two").spawn(append(rollout, "--rate", "10", "--timeout", "5s")...)
-	eventually(t, "more sites have changed", func() bool { return c.sitesAt(client, 2) > 2 })
-	c.each(c.Nodes(), c.Pause)
-	n := running.exits(unknown).says("to finish", "--id "+id, "no answer for 5s").counts()
-	c.each(c.Nodes(), c.Resume)
-	if changed := c.sitesAt(client, 2); n.Closed != 1 || n.Unknown == n.Unsent || changed < n.Committed || changed > n.Committed+n.Unknown-n.Unsent {
-		t.Fatalf("%+v, and %d sites have changed", n, changed)
-	}
+	// The pause may find the run waiting to learn of any abort, with no commit under way. Its counts must be right either way.
+	eventually(t, "a run ends with commits in doubt", func() bool {
+		before := c.sitesAt(client, 2)
+		running := sh.with("two").spawn(append(rollout, "--rate", "10", "--timeout", "5s")...)
+		eventually(t, "more sites have changed", func() bool { return c.sitesAt(client, 2) > before+1 })
+		c.each(c.Nodes(), c.Pause)
+		n := running.exits(unknown).says("to finish", "--id "+id, "no answer for 5s").counts()
+		c.each(c.Nodes(), c.Resume)
+		if changed := c.sitesAt(client, 2); n.Closed != 1 || changed < n.Committed || changed > n.Committed+n.Unknown-n.Unsent {
+			t.Fatalf("%+v, and %d sites have changed", n, changed)
+		}
+		return n.Unknown > n.Unsent
+	})
 
 	if n := sh.with("two").run(closed, rollout...).says(site(150)).counts(); n.Closed != 1 || n.Committed != sites-1 || c.sitesAt(client, 2) != sites-1 {
 		t.Fatalf("%+v", n)

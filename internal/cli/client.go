@@ -25,6 +25,7 @@ type ClientFlags struct {
 	compress, noCompress bool
 	DeletesOnce          bool                // The client never deletes what is not there.
 	ServesPrograms       bool                // The client is told of a loss as a program is, even if another process has acknowledged it.
+	NoIntents            bool                // The command can be repeated without intents, so it need not wait for the state directory.
 	Piped                *ledgerlock.Profile // This is the profile, once it has been read from something other than a plain file.
 }
 
@@ -136,6 +137,9 @@ func (f *ClientFlags) WithClient(cmd *cobra.Command, talk func(*Invocation) erro
 func (f *ClientFlags) newClient(profile *ledgerlock.Profile) (client *ledgerlock.Client, directory *intent.Directory, err error) {
 	client, err = ledgerlock.New(profile, ledgerlock.WithStateDir(f.State), func(s *setup.Client) {
 		s.DeletesOnce, s.Compressed = f.DeletesOnce, f.Compresses()
+		if f.NoIntents {
+			s.Intents = intent.None{}
+		}
 		s.OnState = func(d *intent.Directory) {
 			if directory = d; !f.ServesPrograms {
 				d.UseForCommand()

@@ -17,6 +17,7 @@ A report keeps one outcome for each version, whoever wrote it, and the waves nev
 ## Fix
 
 A wave counts a success or a hold as silence while two processes keep that report. An agent also states its failure again when another writer has replaced it, so the failure outlasts the clone.
+Random lives, with seed 27, showed that the first rule is not enough: after a node's fault, a clone takes two heartbeats to show again. Agents before release 0.5 have only that rule. In their reports, a clone's success looks just like a second try that succeeded.
 
 ## Test
 

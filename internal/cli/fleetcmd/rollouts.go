@@ -127,6 +127,7 @@ Exit codes: 0 the rollout's version is the head nowhere. Otherwise the first tha
 contents, 4 some object has no proof yet, 3 some object could not be put back, and is named, or the plan is lost.` + cli.RevertFormat,
 	}
 	r := addReportFlags(cmd, revertStates)
+	r.NoIntents = true // A rollout that has been suspended may hold the state directory's lock.
 	r.AddCompressFlag(cmd)
 	var rate float64
 	addRateFlag(cmd, &rate)

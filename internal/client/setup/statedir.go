@@ -27,7 +27,7 @@ func (s *Client) OpenState(cluster pki.ClusterID, own *pki.Credentials) *intent.
 // stateDirOf returns the way to a client's state directory, or nil if it has none.
 func (s *Client) stateDirOf(own *pki.Credentials) renewal.StateDir {
 	dir, named := s.Dir, s.StateDir
-	if dir == nil && named == "" && s.Intents != nil {
+	if dir == nil && named == "" && s.Intents != nil && s.Intents != (intent.None{}) {
 		return nil
 	}
 	return func(create bool) (_ host.Dir, err error) {

@@ -45,15 +45,20 @@ func TestAWaveWaitsForAnAgentThatLastReportedALostVersion(t *testing.T) {
 	}
 }
 
+// secondShardOnA gives the hashes from a border on to a shard that has only the first node.
+func secondShardOnA(border uint64) func(*pb.ClusterMap) {
+	return func(m *pb.ClusterMap) {
+		m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: border, Last: m.Shards[1].Last, Members: m.Shards[1].Members[:1]})
+		m.Shards[1].Last = border - 1
+	}
+}
+
 // loneCanaryBorder ends a first shard that holds the canary, and so little else that the plan is on the second.
 const loneCanaryBorder = math.MaxUint64 >> 12
 
 // newRigWithLoneCanary also returns a function that loses what the first object's shard has committed since.
 func newRigWithLoneCanary(t *testing.T) (_ *waveRig, loseCanary func()) {
-	c := newCluster(t, controlOnA, func(m *pb.ClusterMap) {
-		m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: loneCanaryBorder, Last: m.Shards[1].Last, Members: m.Shards[1].Members[:1]})
-		m.Shards[1].Last = loneCanaryBorder - 1
-	})
+	c := newCluster(t, controlOnA, secondShardOnA(loneCanaryBorder))
 	w := &waveRig{cluster: c, plan: c.rolloutPlan(3), agents: c.newClient()}
 	for i := 0; proof.Locate(w.plan.Objects[0]) >= loneCanaryBorder; i++ {
 		w.plan.Objects[0] = fmt.Sprint(object, "-canary-", i)
