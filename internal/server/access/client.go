@@ -219,7 +219,7 @@ func (c *Client) Deliver(tag uint64, news *frontend.News) {
 // push sends a reply that answers no call.
 func (c *Client) push(reply *pb.Reply, news *frontend.News) {
 	if reply.Tag == 0 {
-		c.Origin.noticed.Store(int64(c.all.Runtime.Elapsed()))
+		c.noteNotice()
 	}
 	c.served.Load().Push(reply, news)
 }

@@ -13,7 +13,7 @@ import (
 // Origin is where a connection comes from, and when it was opened. It lies apart from its Client, since no call reads it.
 type Origin struct {
 	Arrival
-	noticed atomic.Int64
+	noticed, silence atomic.Int64
 	// Overlaps is as in a pb.Sighting. It belongs to the node's contact.Book, whose lock guards it.
 	Overlaps []uint64
 }
@@ -34,8 +34,21 @@ func originOf(stream transport.Stream, hello *pb.Hello, now time.Duration) *Orig
 	return o
 }
 
-// Noticed is when the connection was last sent a notice. A client that gets one puts its next heartbeat off.
-func (o *Origin) Noticed() time.Duration { return time.Duration(o.noticed.Load()) }
+// Noticed returns when the connection was last sent a notice, for which a client puts its next heartbeat off.
+// It also returns the longest time without a notice between the client's last request before that one, and that one.
+func (o *Origin) Noticed() (at, silence time.Duration) {
+	return time.Duration(o.noticed.Load()), time.Duration(o.silence.Load())
+}
+
+func (c *Client) noteNotice() {
+	now := c.all.Runtime.Elapsed()
+	since, silence := c.Origin.Noticed()
+	if heard := c.Heard(); heard > since {
+		since, silence = heard, 0
+	}
+	c.Origin.silence.Store(int64(max(silence, now-since)))
+	c.Origin.noticed.Store(int64(now))
+}
 
 // Heard is when the connection's last request came. A heartbeat is a request too.
 func (c *Client) Heard() time.Duration { return time.Duration(c.heard.Load()) }

@@ -154,9 +154,13 @@ func (b *Book) NoteClosed(c *access.Client) {
 func (b *Book) departure(key agentKey) *visit { return cmp.Or(b.departed[key], b.departedEarlier[key]) }
 
 func (b *Book) visitOf(c *access.Client) visit {
+	noticed, silence := c.Origin.Noticed()
+	if silence > overdueAfter(b.conns[c].heartbeat) { // A notice puts off no heartbeat that is overdue already.
+		noticed = 0
+	}
 	return visit{
 		Arrival: c.Origin.Arrival, name: c.Who.Name,
-		heard: max(c.Heard(), c.Origin.Opened), noticed: c.Origin.Noticed(), heartbeat: b.conns[c].heartbeat, overlaps: c.Origin.Overlaps,
+		heard: max(c.Heard(), c.Origin.Opened), noticed: noticed, heartbeat: b.conns[c].heartbeat, overlaps: c.Origin.Overlaps,
 		watchedReport: b.conns[c].watchedReport,
 	}
 }

@@ -124,3 +124,14 @@ func TestACloneThatHasBeenShownOutlastsAPauseOfTheNodes(t *testing.T) {
 		f.contactsAre("online:cloned")
 	}
 }
+
+func TestANoticeToADeadConnectionBringsNobodyOnline(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies, rollouts.IsCutOff)
+	f.admin.putTo(configOf(1), "new")
+	f.RunFor(overdue)
+	f.rotate(false)
+	for range 100 {
+		f.contactsAre("online off")
+		f.RunFor(time.Second)
+	}
+}
