@@ -56,7 +56,8 @@ func (f *follower) newClient() error {
 	client, err := ledgerlock.New(f.Profile, ledgerlock.WithStateDir(f.proofs), func(s *setup.Client) {
 		s.OnMarkers = func(m setup.MarkerContents) { marker = m }
 		s.OnState = func(d *intent.Directory) { f.state.Store(d) }
-		s.Told, s.Intents = f.toldOf, noIntents{}
+		// Without intents the agent can report from a full disk. The reporter never repeats an ID, and fences whatever is left in doubt.
+		s.Told, s.Intents = f.toldOf, intent.None{}
 		s.Compressed = f.Compressed
 		s.OnRenewal, s.RenewalDir = f.noteRenewal, f.StateDir
 		if f.Report != "" {

@@ -317,11 +317,3 @@ func (r *reporter) renewMarker(ctx context.Context, client *ledgerlock.Client, m
 	}
 	return renewed
 }
-
-// noIntents lets the agent report from a full disk. The reporter never repeats an ID, and prepare fences whatever is left in doubt.
-type noIntents struct{}
-
-func (noIntents) Save(context.Context, string, proof.ID, []byte) error   { return nil }
-func (noIntents) Load(context.Context, string, proof.ID) ([]byte, error) { return nil, nil }
-func (noIntents) Unsettled(context.Context, string) ([]proof.ID, error)  { return nil, nil }
-func (noIntents) Settle(string, proof.ID)                                {}
