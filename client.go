@@ -156,11 +156,15 @@ func (c *Client) Close() error {
 }
 
 // NewID mints an ID from the authority's time, since this machine's clock may have gone back with its disk.
-// It connects if the client never has. One client's IDs rise.
+// It connects if the client never has, and tries that for a second if the connection is lost. One client's IDs rise.
 func (c *Client) NewID(ctx context.Context) (ID, error) {
 	now, known := c.pool.Now()
+	if known && !c.pool.IsConnected() { // A loss may have raised the floor since, and the ID would be too old.
+		_, _ = c.pool.CallWithin(ctx, newPing(), time.Second)
+		now, _ = c.pool.Now()
+	}
 	if !known {
-		if _, err := c.pool.Call(ctx, &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{}}}); err != nil {
+		if _, err := c.pool.Call(ctx, newPing()); err != nil {
 			return ID{}, err
 		}
 		if now, known = c.pool.Now(); !known {
@@ -169,6 +173,8 @@ func (c *Client) NewID(ctx context.Context) (ID, error) {
 	}
 	return c.ids.next(now), nil
 }
+
+func newPing() *pb.Request { return &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{}}} }
 
 // idClock makes IDs rise within a millisecond, with a counter in the 12 bits after the time (RFC 9562).
 type idClock struct {

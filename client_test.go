@@ -150,3 +150,21 @@ func TestOnlyAnIsolatedClientHasItsOwnVerifier(t *testing.T) {
 		t.Error("an isolated client shares its verifier")
 	}
 }
+
+func TestANewIDIsAboveAFloorThatRoseWhileTheClientHadNoConnection(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.client()
+		s.put(c, "a")
+		floor := s.now().Add(11 * time.Minute).UnixMilli()
+		s.script = func(_ string, _ *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			reply := decide()
+			reply.EarliestMs = floor
+			return reply
+		}
+		for _, conn := range s.conns {
+			conn.Close()
+		}
+		s.sleep(10 * time.Millisecond)
+		s.equal("the ID's date", must.Get(c.NewID(s.ctx)).Time().UnixMilli(), floor)
+	})
+}

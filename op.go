@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
@@ -426,7 +427,7 @@ func (w *op) isEarlier(f *fact) bool {
 	case f.Kind == proof.Receipt && !w.hinted: // It was just made, which spares the usual commit a hash of its contents.
 		return false
 	}
-	return f.Binding != w.sent.binding() && f.Binding != w.provisional.replaced
+	return f.Binding != w.sent.binding() && !slices.Contains(w.provisional.replaced, f.Binding)
 }
 
 func (w *op) fail(err error) action {

@@ -110,6 +110,7 @@ func (w *op) startRead(refreshed result) action {
 		return w.endRead(refreshed)
 	}
 	r := w.reading
+	w.turn.AskForRead(w.known.getRace())
 	rand.Read(r.nonce[:])
 	r.read.Nonce, r.call.Read, r.request.Call = r.nonce[:], &r.read, &r.call
 	return action{do: doRead, then: (*op).readAnswered}

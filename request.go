@@ -179,7 +179,8 @@ func (w *op) identify(secret seal.ObjectSecret) contents {
 // provisional is what a write knows of such a request.
 type provisional struct {
 	under    proof.KeyGeneration // The attempt that is being built is sealed under this generation, unless it is 0.
-	replaced Hash                // This is the binding of the request that was turned back.
+	replaced []Hash              // These are the bindings of the requests that were turned back.
+	resealed bool                // One of those had retired keys.
 }
 
 // maySealProvisionally reports whether the key that was announced is now the active one.
@@ -227,16 +228,16 @@ func (w *op) rewrap(t *pb.Transaction) action {
 
 // replace sends another copy of the request that was turned back.
 func (w *op) replace(r *Request) action {
-	w.provisional.replaced = w.sent.binding()
+	w.provisional.replaced = append(w.provisional.replaced, w.sent.binding())
 	return w.send(r)
 }
 
 // A node that is cut off announces no rotations, so keys that seem fresh may be retired. That would close a Commit, which has
-// only one attempt. So its first copy asks to be turned back in that case too, and the write then seals its contents again.
+// only one attempt. So it asks to be turned back in that case too, and the write then seals its contents again, once.
 
-// wouldReseal reports whether the write's request is such a first copy. One from the store may have other contents than this call.
+// wouldReseal reports whether the write's request asks for that. One from the store may have other contents than this call.
 func (w *op) wouldReseal() bool {
-	return (w.kind == kindCommit || w.kind == kindSession) && w.made > 0 && w.provisional.replaced.IsZero()
+	return (w.kind == kindCommit || w.kind == kindSession) && w.made > 0 && !w.provisional.resealed
 }
 
 // mustReseal reports whether that copy's keys have turned out to be retired.
@@ -246,7 +247,7 @@ func (w *op) mustReseal(t *pb.Transaction) bool {
 
 // reseal returns a transaction's request under the newest keys. It keeps the writer, so whatever has fenced the first copy fences this one.
 func (w *op) reseal(t *pb.Transaction) *Request {
-	w.provisional.under = 0
+	w.provisional.under, w.provisional.resealed = 0, true
 	return w.sealRequest(&pb.Transaction{Id: t.Id, Expected: t.Expected, Writer: t.Writer, Replaces: t.Replaces}, w.plain)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -23,8 +24,10 @@ const (
 const (
 	// contactTimeout is how long a watch seeks the cluster before it reports trouble, and pauses. It outlasts a failover.
 	contactTimeout = 5 * time.Second
-	// pageTimeout is the same for a read that may bring megabytes over a slow link.
+	// pageTimeout bounds a read that may bring megabytes over a slow link, while the cluster is in touch.
 	pageTimeout = 5 * time.Minute
+	// probeAfter is how long such a read may be silent before the watch tests whether the cluster still answers.
+	probeAfter = time.Second
 	// maxCrowdPause bounds how long a watch waits to ask again, while its node answers the rest of a crowd.
 	maxCrowdPause = time.Second
 )
@@ -108,7 +111,8 @@ type watch struct {
 	failures int  // This counts the failures since the watch last worked.
 	troubled bool // The watch has reported that it is failing.
 
-	notBefore time.Duration // The node has asked for no further watch until then.
+	silentSince time.Duration // Unless this is 0, a page's read has ended since nothing was heard from then on.
+	notBefore   time.Duration // The node has asked for no further watch until then.
 }
 
 func (w *watch) run(ctx context.Context) error {
@@ -129,7 +133,9 @@ func (w *watch) run(ctx context.Context) error {
 		if !ok {
 			return err
 		}
-		if reached {
+		if w.silentSince != 0 {
+			lostAt, w.silentSince, reached = w.silentSince, 0, false
+		} else if reached {
 			lostAt = w.rt.Elapsed()
 		}
 		// One lost connection is no trouble yet.
@@ -167,6 +173,33 @@ func (w *watch) readWithin(ctx context.Context, limit time.Duration, read *pb.Re
 	p, err := by(limited, read)
 	if err != nil && limited.Err() != nil {
 		err = outage{err}
+	}
+	return p, err
+}
+
+// readWhileInTouch is readWithin for a page. It goes on while a large reply is arriving, or while the shard answers other reads.
+func (w *watch) readWhileInTouch(ctx context.Context, read *pb.Read, by reader) (page, error) {
+	limited, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var silentSince atomic.Int64
+	aside, heardAt := call{Client: w.Client, object: w.object, known: w.known, view: w.view}, w.rt.Elapsed()
+	w.rt.Go(func() {
+		for host.Sleep(limited, w.rt, w.within(heardAt, 2*probeAfter)/2) {
+			var err error
+			if aside.pool.LastArrival() <= heardAt {
+				probe := aside.complete(&pb.Request{Call: &pb.Request_Read{Read: &pb.Read{Nonce: newNonce()}}})
+				_, err = aside.pool.CallWithin(limited, probe, max(w.within(heardAt, contactTimeout), probeAfter))
+			}
+			if err != nil && aside.pool.LastArrival() <= heardAt {
+				silentSince.Store(int64(heardAt))
+				cancel(fmt.Errorf("tried for %s", (w.rt.Elapsed() - heardAt).Round(time.Millisecond)))
+			}
+			heardAt = w.rt.Elapsed()
+		}
+	})
+	p, err := w.readWithin(limited, pageTimeout, read, by)
+	if err != nil {
+		w.silentSince = time.Duration(silentSince.Load())
 	}
 	return p, err
 }
@@ -255,7 +288,7 @@ func (w *watch) readPage(ctx context.Context, by reader) error {
 	if w.newest {
 		read.From = 0
 	}
-	p, err := w.readWithin(ctx, pageTimeout, read, by)
+	p, err := w.readWhileInTouch(ctx, read, by)
 	switch missing, isMissing := errors.AsType[*MissingError](err); {
 	case w.newest && errors.Is(err, ErrDamaged): // The next version will do.
 		return outage{err}

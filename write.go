@@ -108,14 +108,15 @@ func (w *op) compute(ctx context.Context) error {
 		return err
 	}
 	w.expected = current.Head()
-	start := w.began
+	start, read := w.began, w.rt.Elapsed()
 	if w.turn.Taken { // The read has waited in the queue.
-		start = w.rt.Elapsed()
+		start = read
 	}
 	if w.update.contents, w.cause = w.update.next(current); w.cause == nil {
 		w.cause = checkSize(w.update.contents)
 	}
-	if w.update.took = w.rt.Elapsed() - start; w.cause != nil && w.sent == nil {
+	now := w.rt.Elapsed() // Only the function can be too slow for any turn, since a slow read keeps its own.
+	if w.update.took = max(now-read, min(now-start, pb.MaxTurn)); w.cause != nil && w.sent == nil {
 		w.giveUpTurn(ctx)
 	}
 	return w.cause

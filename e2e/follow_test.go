@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -108,4 +111,27 @@ func TestGatewayWatchesAPrefix(t *testing.T) {
 	g.curl("/v1/watch?prefix=a/*").is(400, "leave out the *")
 	g.curl("/v1/watch?prefix=a/2&cursor="+last.Cursor).is(400, "is for the prefix")
 	g.curl("/v1/watch").is(403, "may not follow")
+}
+
+func TestAGatewaysWatchBringsACommitWhileAnotherShardIsDown(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 2, Shards: 4, Replicas: 1})
+	client, g := c.client(), c.follower("a/").gateway(socketPath(t), "--timeout", patience.String())
+	objects := map[uint32]string{}
+	for i := 0; len(objects) < 4; i++ {
+		object := fmt.Sprint("a/", i)
+		objects[must(client.Put(patient(t), object, nil)).Receipt.Shard] = object
+	}
+	var last struct{ Cursor string }
+	check(t, json.Unmarshal([]byte(g.curl("/v1/watch?prefix=a/&from=now").is(200).body), &last))
+	status, healthy := must(client.Admin().Status(patient(t))), ""
+	for _, shard := range status.Shards[1:] {
+		if shard.Leader == status.Shards[0].Leader {
+			healthy = objects[shard.ID]
+		}
+	}
+	c.each(slices.DeleteFunc(c.Nodes(), func(name string) bool { return name == status.Shards[0].Leader }), c.Kill)
+	// By then the poll has read all that the healthy shards had, and has found the others down.
+	defer time.AfterFunc(7*time.Second, func() { _, _ = client.Put(t.Context(), healthy, nil) }).Stop()
+	g.curl("/v1/watch?prefix=a/&wait=25&cursor="+last.Cursor).is(200, `"object":"`+healthy+`"`)
 }

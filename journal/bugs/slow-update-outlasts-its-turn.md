@@ -1,6 +1,6 @@
-# An Update on a slow link outlasts its turn
+# An Update on a slow link outlasted its turn
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,7 +16,10 @@ Its contents depend on the head, so each attempt must read and upload afresh, an
 
 ## Fix
 
-None is possible that keeps the other writers' bound. Either they wait for the whole transfer, however slow it is, or the `Update` loses.
+The turn's 5 s start afresh while the holder's bytes arrive, for up to 5 minutes. The client reports a slow download to the leader. Its node reports a slow upload, since the client's own report would wait behind that.
+The report was at first a field of the request, which a forwarding node left out. An `Update` passed with the default seed all the same, and failed with most others.
+
+No fix keeps the other writers' bound of 5 s. Either they wait for the whole transfer, or the `Update` loses.
 Keeping the ciphertext, which mends a `Put`, does not help, since the next attempt has other contents.
 
 We tried turns of up to 30 s. Each row is one simulated run of 120 s, beside a near writer that pauses 2 s between commits.
@@ -31,20 +34,18 @@ We tried turns of up to 30 s. Each row is one simulated run of 120 s, beside a n
 | | 30 s | 92 s | 35 | 19.5 s |
 
 A turn that is a little too short is bad for both, since the others wait in vain during each attempt. But a longer limit only moves that point, and makes one slow link every writer's wait.
-1 MiB takes over two minutes at 64 kbit/s, and callers have set their deadlines by the documented 5 s. So the limit stays.
+1 MiB takes over two minutes at 64 kbit/s, and a writer that died would cost the others that long.
 
 | Other option | Why it was not built |
 |---|---|
-| Stop the turn's clock while the holder's bytes arrive | A dead writer would still cost only 5 s, but a live one costs its whole transfer, as above. |
 | Keep the ciphertext if the function returns the same contents | The test would pass, since its function ignores the head. An `Update` that needs the head would starve as before. |
 | Read and upload later attempts as differences | This would serve small edits of large contents at no cost to the others, and is what we would try next. The leader would have to rebuild and seal the contents before admission. It does nothing for a large change, or for a caller that has turned compression off. |
 
 ## Test
 
-`TestUpdateOnASlowLinkGetsItsTurn` in `internal/testing/scenario` is expected to fail.
+`scenario.TestUpdateOnASlowLinkGetsItsTurn`, and the others in `turns_slow_links_test.go`.
 
 ## Cost
 
-None.
-
-Known issue: An `Update`, or a loop of `Commit`, whose download and upload take over 5 s never commits while another writer changes the object during each attempt. Give it a deadline, and keep such contents small or in an object of their own.
+The other writers wait for one whole download and upload. With 7 s for each, a near writer waited 13.5 s in the simulator. A transfer that stops still costs at most 5 s.
+The TypeScript client sends no such reports.

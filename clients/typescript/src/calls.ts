@@ -8,6 +8,7 @@ import type { Heads } from "./heads.js";
 import { checkObjectName } from "./names.js";
 import { type Nodes, statusError } from "./nodes.js";
 import type { Notices } from "./notice.js";
+import type { Races, Turn } from "./races.js";
 import { firstKeyOf, isProvisional, isRetired, saltOf } from "./seal.js";
 import { type Head, type Kind, sameHead } from "./statement.js";
 import { Deadline } from "./time.js";
@@ -24,6 +25,7 @@ export interface Cluster {
   readonly trust: Trust;
   readonly heads: Heads;
   readonly notices: Notices;
+  readonly races: Races;
 }
 
 /** A reply, with its first proof. */
@@ -47,6 +49,7 @@ export class Calls {
     readonly deadline: Deadline,
   ) {
     checkObjectName(object);
+    cluster.races.noteCall(object);
   }
 
   /** The first reply brings them. */
@@ -75,12 +78,16 @@ export class Calls {
   }
 
   /** A provisional transaction may be turned back. With `wouldReseal`, so may one whose keys are retired. */
-  commit(transaction: Transaction, wouldReseal: boolean): Promise<Answer | TurnedBack> {
+  async commit(transaction: Transaction, wouldReseal: boolean): Promise<Answer | TurnedBack> {
     const ownKey = this.#keys && firstKeyOf(transaction, this.#keys);
-    return this.#call<Answer | TurnedBack>(() => ({ case: "commit", value: transaction }), (reply, seen) =>
+    const [{ races }, expected, began] = [this.cluster, transaction.expected?.version ?? 0n, performance.now()];
+    const turn = transaction.attempt === 0 ? races.turnFor(this.object, expected) : {};
+    const answer = await this.#call<Answer | TurnedBack>(() => ({ case: "commit", value: transaction }), (reply, seen) =>
       reply.proofs.length === 0 && (isProvisional(transaction) || (wouldReseal && isRetired(transaction, this.keys)))
         ? { oldKey: reply.contents[0]?.key ?? ownKey }
-        : this.#decision(reply, seen, transaction.id, ["receipt", "closure", "refusal"]), wouldReseal);
+        : this.#decision(reply, seen, transaction.id, ["receipt", "closure", "refusal"]), { wouldReseal, ...turn });
+    if (transaction.attempt === 0 && "statement" in answer) races.noteVerdict(answer.statement, expected, performance.now() - began);
+    return answer;
   }
 
   resolve(id: Bytes): Promise<Answer> {
@@ -152,7 +159,7 @@ export class Calls {
   }
 
   /** `accept` takes an OK reply, and returns nothing if that contradicts the request's seen head. */
-  async #call<T>(next: () => Call, accept: (reply: Reply, seen: Proven | undefined) => T | undefined, wouldReseal = false): Promise<T> {
+  async #call<T>(next: () => Call, accept: (reply: Reply, seen: Proven | undefined) => T | undefined, fields: Turn & { wouldReseal?: boolean } = {}): Promise<T> {
     const { object, deadline } = this;
     const { nodes, heads } = this.cluster;
     let vouched: { head: Head; epoch: number } | undefined;
@@ -165,8 +172,9 @@ export class Calls {
         continue;
       }
       const seenEpoch = seen && vouched && sameHead(vouched.head, seen.statement.head) ? vouched.epoch : seen?.statement.epoch;
-      const request = { object, call: next(), seen: seen?.statement.head, seenEpoch, keyGeneration: this.#keys?.active, wouldReseal };
+      const request = { object, call: next(), seen: seen?.statement.head, seenEpoch, keyGeneration: this.#keys?.active, ...fields };
       const reply = await nodes.ask(request, deadline);
+      this.cluster.races.noteReply(object);
       // Another call has heard from a later epoch meanwhile, so this answer may be of a lost version.
       if ((heads.get(object)?.statement.epoch ?? 0) > Math.max(seenEpoch ?? 0, seen?.statement.epoch ?? 0)) continue;
       if (reply.status === Status.OK) {

@@ -8,6 +8,7 @@ import { formatId, mintId, parseId } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { Notices } from "./notice.js";
 import { readProfile } from "./profile.js";
+import { Races } from "./races.js";
 import { type Version, get } from "./read.js";
 import type { Contents } from "./seal.js";
 import { Deadline } from "./time.js";
@@ -59,7 +60,7 @@ export class Client {
     const intents = await Intents.open(resolvePath(directory, "intents"));
     const heads = new Heads(resolvePath(directory, "heads"), trust);
     const nodes = new Nodes(profile, () => heads.latestProofs());
-    return new Client({ nodes, trust, heads, notices: new Notices(nodes) }, intents);
+    return new Client({ nodes, trust, heads, notices: new Notices(nodes), races: new Races() }, intents);
   }
 
   /** Mints an ID for a change to this object, dated by the authority's clock. */

@@ -37,6 +37,9 @@ export class ConnectionError extends Error {
 export class Connection {
   /** Set once the connection has ended. */
   failure: ConnectionError | undefined;
+  /** Set once its node has failed to reach a shard. It takes no new calls, and ends when those under way have. */
+  retired = false;
+  #asking = 0;
   /** It is missing while the profile is read, and while a proxy makes its tunnel. */
   #socket: TLSSocket | undefined;
   /** TLS runs on this. It counts bytes as they arrive, and the TLS socket only once a whole record has. */
@@ -87,6 +90,20 @@ export class Connection {
    * if the connection ends, or if the node is alive and has not replied within twice `waitMs`.
    */
   async ask(init: RequestInit, deadline: Deadline, waitMs: number): Promise<Reply | undefined> {
+    this.#asking++;
+    try {
+      return await this.#ask(init, deadline, waitMs);
+    } finally {
+      this.#asking--;
+      this.#closeIfDrained();
+    }
+  }
+
+  #closeIfDrained(): void {
+    if (this.retired && this.#asking === 0) this.close(new Error("the node can't reach a shard"));
+  }
+
+  async #ask(init: RequestInit, deadline: Deadline, waitMs: number): Promise<Reply | undefined> {
     if (!(await deadline.wait(this.#greeted)) || this.failure) return undefined;
     const request = create(RequestSchema, init);
     const large = request.call.case === "commit" && request.call.value.ciphertext.length > LARGE_BYTES;
@@ -224,6 +241,7 @@ export class Connection {
     this.#onReply(reply);
     this.#awaited.get(reply.tag)?.(reply);
     // This node can't reach the shard. That holds even if the call has given up meanwhile.
-    if (reply.status === Reply_Status.UNAVAILABLE && reply.retryAfterMs === 0) throw new Error(`UNAVAILABLE: ${JSON.stringify(reply.detail)}`);
+    if (reply.status === Reply_Status.UNAVAILABLE && reply.retryAfterMs === 0) this.retired = true;
+    this.#closeIfDrained();
   }
 }

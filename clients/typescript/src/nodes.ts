@@ -20,6 +20,8 @@ export class Nodes {
   #addresses: readonly string[];
   #edition = 0n;
   #connection: Connection | undefined;
+  /** These may still have calls under way. */
+  #retired: Connection[] = [];
   #views = new Views();
   #closed = false;
 
@@ -32,7 +34,7 @@ export class Nodes {
 
   /** Those of the connection, unless it has ended. */
   get views(): Views | undefined {
-    return this.#connection?.failure ? undefined : this.#views;
+    return this.#connection?.failure || this.#connection?.retired ? undefined : this.#views;
   }
 
   /** Returns the first reply whose status doesn't ask for the request to be sent again. */
@@ -63,13 +65,14 @@ export class Nodes {
 
   close(): void {
     this.#closed = true;
-    this.#connection?.close(new Error("the client is closed"));
+    for (const connection of [...this.#retired, this.#connection]) connection?.close(new Error("the client is closed"));
   }
 
   #connect(): Connection {
     if (this.#closed) throw new Error("the client is closed");
     const last = this.#connection;
-    if (last && !last.failure) return last;
+    if (last && !last.failure && !last.retired) return last;
+    if (last) this.#retired = [...this.#retired, last].filter(({ failure }) => !failure);
     const next = last ? this.#addresses.indexOf(last.address) + 1 : Math.floor(Math.random() * this.#addresses.length);
     const address = this.#addresses[next % this.#addresses.length] ?? "";
     const views = (this.#views = new Views());

@@ -69,19 +69,20 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
 
 /**
  * A transaction that is turned back is sent again with new wraps, and the same writer. Either copy may commit, but not both.
- * If its contents are given and its keys turn out to be retired, they are sealed again.
+ * If its contents are given and its keys turn out to be retired, they are sealed again, once.
  */
 async function send(calls: Calls, intents: Intents, transaction: Transaction, contents?: Contents): Promise<Answer> {
   const answer = await calls.commit(transaction, contents !== undefined);
   if ("statement" in answer) return answer;
   const { object } = calls;
   const subject = { object, id: transaction.id };
-  const rewrapped = contents !== undefined && isRetired(transaction, calls.keys)
+  const reseals = contents !== undefined && isRetired(transaction, calls.keys);
+  const rewrapped = reseals
     ? { ...transaction, ...seal(calls.keys, subject, contents) }
     : rewrap(calls.keys, subject, transaction, answer.oldKey);
   if (!rewrapped) return calls.resolve(transaction.id);
   await intents.save({ object, transaction: rewrapped });
-  return send(calls, intents, rewrapped);
+  return send(calls, intents, rewrapped, reseals ? undefined : contents);
 }
 
 export async function resolve(calls: Calls, intents: Intents, id: Bytes, creation: boolean): Promise<ProvenVerdict> {

@@ -245,3 +245,30 @@ test("a connected client takes up a new list of nodes", async (t) => {
   old.onReply = (reply) => Object.assign(reply, { status: Status.UNAVAILABLE, proofs: [], nodes: undefined });
   assert.equal((await client.get("app/moved", { timeoutMs: 10_000 })).status, "absent");
 });
+
+test("a call that gets UNAVAILABLE leaves its node without ending another call's upload", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  relay.onRequest = ({ call }) => call.case === "commit" && sleep(1500);
+  relay.onReply = (reply, { object }) => object === "app/down" && Object.assign(reply, { status: Status.UNAVAILABLE, proofs: [] });
+  void client.get("app/down", { timeoutMs: 60_000 }).catch(() => undefined);
+  assert.equal((await client.commit("app/healthy", ONE, { timeoutMs: 20_000 })).outcome, "committed");
+});
+
+test("a distant loop of get and commit gets its turn beside a near writer", async (t) => {
+  const [relay, object] = [await Relay.start(t, cluster), "app/contended-loop"];
+  const [far, near] = [await openClient(t, relay.profile), await openClient(t, cluster.profile)];
+  relay.onRequest = () => sleep(300);
+  await near.commit(object, ONE);
+  const over = new AbortController();
+  const contending = (async () => {
+    while (!over.signal.aborted) await near.commit(object, ONE);
+  })();
+  let outcome = "closed";
+  for (let tries = 0; tries < 20 && outcome === "closed"; tries++) {
+    outcome = (await far.commit(object, ONE, { expect: (await far.get(object)).verdict?.receipt.version })).outcome;
+  }
+  over.abort();
+  await contending;
+  assert.equal(outcome, "committed");
+});

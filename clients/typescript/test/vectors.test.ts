@@ -13,6 +13,7 @@ import type { RequestInit } from "../src/connection.js";
 import { frame } from "../src/frames.js";
 import { HelloSchema, KeysSchema, ProofSchema, ReplySchema, RequestSchema, TransactionSchema } from "../src/gen/client_pb.js";
 import { Notices } from "../src/notice.js";
+import { Races } from "../src/races.js";
 import { Heads } from "../src/heads.js";
 import { LossError, VerificationError, matchesContents, stringify, verify } from "../src/index.js";
 import { parseId } from "../src/names.js";
@@ -158,7 +159,7 @@ test("a read", async (t) => {
       return Promise.resolve(reply);
     },
   };
-  const cluster = { nodes: nodes as Nodes, trust, heads: new Heads(directory, trust), notices: new Notices(nodes as Nodes) };
+  const cluster = { nodes: nodes as Nodes, trust, heads: new Heads(directory, trust), notices: new Notices(nodes as Nodes), races: new Races() };
   const version = await get(new Calls(cluster, object, new Deadline(30_000)), 0n);
   assert.equal(version.status === "found" && hex(version.contents), vectors.read.contents);
 });

@@ -2,6 +2,7 @@ package objectcmd
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -56,7 +57,7 @@ func reconcile(c *cli.Invocation, object string) error {
 		}
 	}
 	c.Directory.Release()
-	if err := listUnprinted(c, object, session); err != nil {
+	if err := listUnprinted(c, object, session, acknowledge); err != nil {
 		return err
 	}
 	if !c.JSON {
@@ -72,7 +73,8 @@ func reconcile(c *cli.Invocation, object string) error {
 }
 
 // listUnprinted lists the versions after the cursor, apart from those of the intents that the session has settled.
-func listUnprinted(c *cli.Invocation, object string, session *ledgerlock.Session) error {
+// If the cursor's own version has been lost, it lists them all, provided that it may acknowledge that.
+func listUnprinted(c *cli.Invocation, object string, session *ledgerlock.Session, acknowledge bool) error {
 	listed := map[ledgerlock.ID]bool{}
 	for _, v := range session.Settled() {
 		listed[v.ID] = v.Outcome == ledgerlock.Committed
@@ -82,6 +84,15 @@ func listUnprinted(c *cli.Invocation, object string, session *ledgerlock.Session
 	for v, err := range session.MissedSince(c.Ctx, mark.Head) {
 		if passGap(c.Cmd, err) {
 			continue
+		}
+		if errors.Is(err, ledgerlock.ErrNotFound) && mark.Version > 0 {
+			lost := fmt.Sprintf("the chain of %q lacks the version %d that this client has printed", object, mark.Version)
+			if !acknowledge {
+				return fmt.Errorf("%w: %s. To list all versions again:\n  %s", ledgerlock.ErrLost, lost, cli.Suggest(c.Cmd, "reconcile", []string{object}, "--"+acknowledgeFlag))
+			}
+			cli.Note(c.Cmd, "acknowledged: %s", lost)
+			heads.Rewind(mark)
+			return listUnprinted(c, object, session, false)
 		}
 		if err == nil && !listed[v.ID] {
 			err = c.PrintItem(v, v.String())

@@ -1,7 +1,7 @@
 // Package gateway serves the library's calls as HTTP and JSON, to programs on the same machine.
 //
 // It decides nothing. Each request is one call of the library, and the status follows from that call's result
-// (respond.go). It keeps no state of its own, so a request can be sent again to any gateway, at any time.
+// (respond.go). No verdict depends on its own state, so a request can be sent again to any gateway, at any time.
 // guard.go, listen.go and certificate.go say who may use it.
 package gateway
 
@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -63,6 +64,8 @@ type gateway struct {
 	held    *semaphore.Weighted
 	// gathering counts the watches whose answers are being made.
 	gathering *semaphore.Weighted
+	// listingsLoss is the last loss that a listing has reported, until it is acknowledged.
+	listingsLoss atomic.Pointer[ledgerlock.LossError]
 }
 
 // request is one that has found its route.
@@ -76,7 +79,10 @@ type request struct {
 
 // newHandler gives each call so long to end, and ends them all with ctx.
 func newHandler(ctx context.Context, client *ledgerlock.Client, state *intent.Directory, timeout time.Duration) http.Handler {
-	return &gateway{client, state, ctx, timeout, semaphore.NewWeighted(maxHeldBytes), semaphore.NewWeighted(maxGathering)}
+	return &gateway{
+		client: client, state: state, ctx: ctx, timeout: timeout,
+		held: semaphore.NewWeighted(maxHeldBytes), gathering: semaphore.NewWeighted(maxGathering),
+	}
 }
 
 // ServeHTTP lets a call go on if its caller leaves. A write then still gets its verdict, and leaves no intent behind.

@@ -92,7 +92,11 @@ func (r *request) answerRead(v ledgerlock.Verdict, contents []byte) error {
 }
 
 func (g *gateway) list(r *request) error {
-	return writePage(r, "objects", g.client.ListAfter(r.ctx, r.query.Get("prefix"), r.query.Get("after")))
+	err := writePage(r, "objects", g.client.ListAfter(r.ctx, r.query.Get("prefix"), r.query.Get("after")))
+	if loss, lost := errors.AsType[*ledgerlock.LossError](err); lost {
+		g.listingsLoss.Store(loss)
+	}
+	return err
 }
 
 func (g *gateway) history(r *request) error {

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -38,6 +40,7 @@ func (g *gateway) watch(r *request) error {
 	defer cancel()
 	defer context.AfterFunc(r.Context(), cancel)()
 	answer := watched{Gaps: []ledgerlock.Gap{}, Versions: []ledgerlock.Change{}}
+	began := time.Now()
 	wait, err := r.number("wait", maxWait)
 	if err == nil {
 		answer.Cursor, err = g.cursorOf(r)
@@ -46,8 +49,11 @@ func (g *gateway) watch(r *request) error {
 	if err == nil {
 		err = g.gather(ctx, query, &answer)
 	}
-	if err == nil && answer.empty() && wait > 0 {
-		err = g.awaitVersions(ctx, query, &answer, min(time.Duration(wait)*time.Second, g.timeout*9/10))
+	if errors.Is(err, errShardDown) { // The other shards may commit while it waits for that one.
+		err = g.awaitShard(ctx, query, &answer)
+	}
+	if left := min(time.Duration(wait)*time.Second, g.timeout*9/10) - time.Since(began); err == nil && answer.empty() && left > 0 {
+		err = g.awaitVersions(ctx, query, &answer, left)
 	}
 	if err == nil {
 		writeJSON(r.w, http.StatusOK, answer)
@@ -76,22 +82,45 @@ func (g *gateway) cursorOf(r *request) (cursor ledgerlock.Cursor, err error) {
 	return cursor, err
 }
 
-// gather adds what has been committed so far. Once it has something, it does not wait long for a shard that is down.
+var errShardDown = errors.New("a shard does not answer")
+
+// awaitShard waits until a shard that is down answers, or until any shard has something. It fails only if ctx ends first.
+func (g *gateway) awaitShard(ctx context.Context, query ledgerlock.FollowQuery, answer *watched) error {
+	for {
+		// One reading ends once the shard is back, and the other waits for versions meanwhile. Both start from the same cursor.
+		both, cancel := context.WithCancel(ctx)
+		var waiting sync.WaitGroup
+		gathered, awaited := *answer, *answer
+		waiting.Go(func() {
+			if _ = g.awaitVersions(both, query, &awaited, g.timeout); !awaited.empty() { // The other reading meets any error too.
+				cancel()
+			}
+		})
+		err := g.gather(both, query, &gathered)
+		cancel()
+		if waiting.Wait(); !awaited.empty() {
+			*answer, answer.More = awaited, true
+			return nil
+		} else if *answer = gathered; !errors.Is(err, errShardDown) {
+			return err
+		}
+	}
+}
+
+// gather adds what has been committed so far. It does not wait long for a shard that is down, and then fails with errShardDown if it has nothing.
 func (g *gateway) gather(ctx context.Context, query ledgerlock.FollowQuery, answer *watched) error {
 	if g.gathering.Acquire(ctx, 1) != nil {
 		return fmt.Errorf("the gateway is busy: %w", context.Cause(ctx))
 	}
 	defer g.gathering.Release(1)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	query.After, query.Once, query.OnTrouble = answer.Cursor, true, func(error) {
-		if !answer.empty() {
-			cancel()
-		}
-	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	query.After, query.Once, query.OnTrouble = answer.Cursor, true, func(error) { cancel(errShardDown) }
 	lastBatch := time.Time{}
 	for batch, err := range g.client.Follow(ctx, query) {
-		if err != nil {
+		if err != nil && answer.empty() && errors.Is(context.Cause(ctx), errShardDown) {
+			return errShardDown
+		} else if err != nil {
 			// A long way through other prefixes' versions is progress too, or else the caller would never get past it.
 			answer.More = ctx.Err() != nil && errcode.Of(err) == "" && (!answer.empty() || time.Since(lastBatch) < g.timeout/4)
 			if !answer.More {

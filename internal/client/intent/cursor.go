@@ -33,6 +33,16 @@ func (h *Heads) Printed(m Mark, upTo proof.Head) {
 	})
 }
 
+// Rewind clears a cursor whose version has been lost, unless the mark is void. It counts as a loss, so no record brings that cursor back.
+func (h *Heads) Rewind(m Mark) {
+	h.change(func() bool {
+		if m.losses == h.losses {
+			h.cursor, h.losses = proof.Head{}, h.losses+1
+		}
+		return true
+	})
+}
+
 func later(a, b proof.Head) proof.Head {
 	if b.Version > a.Version {
 		return b

@@ -31,6 +31,7 @@ type Call struct {
 	begun       bool  // Start comes too late.
 	waiting     bool  // It is in the pool's list of those that wait for a connection.
 	conn        *conn // This owes the reply. It is nil between tries.
+	lastConn    *conn // This had the last try.
 	unsent      bool  // It is in the queue of conn.
 	copies      int   // This many are owed a reply.
 	sentAt      time.Duration
@@ -199,7 +200,10 @@ func (p *Pool) exchange(ctx context.Context, w *Call) (wait time.Duration, ended
 
 // owe sends the request on a connection, which then owes the reply.
 func (p *Pool) owe(ctx context.Context, c *conn, w *Call) (wait time.Duration, ended bool) {
-	p.lastTag++
+	if p.lastTag++; w.lastConn == c {
+		c.retag(w.request.Tag, p.lastTag, w.copies)
+	}
+	w.lastConn = c
 	w.conn, w.request.Tag, w.sentAt, w.resendAfter = c, p.lastTag, p.rt.Elapsed(), 0
 	w.unsent, w.copies = false, 0
 	c.pending[p.lastTag], c.usedAt, w.request.WouldMove = w, w.sentAt, p.wouldMove(c, w.sentAt)

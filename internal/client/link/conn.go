@@ -27,9 +27,10 @@ type conn struct {
 	leader  *leader          // This is nil for a main connection.
 	shown   *pki.Credentials // The client had these when it dialed. They are nil if nothing renews them.
 
-	pending   map[uint64]*Call // These are keyed by tag. The map is nil once the connection is dropped.
-	unsent    []uint64         // These are the tags of calls that wait for room on the wire. Some may have ended.
-	feeding   bool             // A goroutine hands them to the wire.
+	pending   map[uint64]*Call  // These are keyed by tag. The map is nil once the connection is dropped.
+	retagged  map[uint64]uint64 // This gives the present tag for an earlier one. See retag.go.
+	unsent    []uint64          // These are the tags of calls that wait for room on the wire. Some may have ended.
+	feeding   bool              // A goroutine hands them to the wire.
 	ended     []endedCall
 	arrival   arrival
 	upload    upload
@@ -134,7 +135,7 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 	} else {
 		err = p.renewAfter(c, err)
 	}
-	c.wire.OnPart(func() { c.arrival.notePart(c.heardAt()) })
+	c.wire.OnPart(func() { p.notePart(c) })
 	for err == nil {
 		reply := new(pb.Reply)
 		c.arrival.began = 0
@@ -213,6 +214,7 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if reply.MoveTo != "" {
 		p.spreadTo(c, reply.MoveTo, now)
 	}
+	c.redirect(reply)
 	w := c.pending[reply.Tag]
 	served := w != nil && reply.Status == pb.Reply_OK
 	recovered := served && p.search.stuck.clearedBy(w, now)

@@ -50,8 +50,9 @@ type Pool struct {
 	mover    mover
 	leaver   leaver
 
-	heardOfQueue atomic.Bool // Until this is set, no gate has ever been closed.
-	tooLate      holdbacks   // These calls have too little time left to be sent, and wait for their deadlines.
+	lastArrival  atomic.Int64 // A part of a large reply last came then.
+	heardOfQueue atomic.Bool  // Until this is set, no gate has ever been closed.
+	tooLate      holdbacks    // These calls have too little time left to be sent, and wait for their deadlines.
 
 	// What the authority has told this client.
 	clock    atomic.Int64 // This is the authority's Unix time when Elapsed was 0, in microseconds. It is 0 until the authority has said.
@@ -110,6 +111,13 @@ func (p *Pool) release(err error) {
 func (p *Pool) Now() (now time.Time, known bool) {
 	clock := p.clock.Load()
 	return time.UnixMilli(max(time.UnixMicro(clock).Add(p.rt.Elapsed()).UnixMilli(), p.earliest.Load())), clock != 0
+}
+
+// IsConnected reports whether there is a main connection, on which a node would have announced a new floor.
+func (p *Pool) IsConnected() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.main != nil && p.main.greeted
 }
 
 func (p *Pool) setClock(millis int64, now time.Duration) {

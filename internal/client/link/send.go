@@ -2,7 +2,9 @@ package link
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -101,7 +103,8 @@ func (p *Pool) Tell(request *pb.Request) {
 
 // arrival is what a connection knows of the frames that take long to arrive.
 type arrival struct {
-	began time.Duration // This is when the first part of the present frame came, or 0. Only the reader uses it.
+	began      time.Duration // This is when the first part of the present frame came, or 0. Only the reader uses it.
+	reportedAt time.Duration // The leaders were last told of a slow frame then. Only the reader uses it.
 	// The last slow frame began then, and its latest part came then.
 	slowBegan, slowAt atomic.Int64
 }
@@ -114,6 +117,26 @@ func (a *arrival) notePart(now time.Duration) {
 		a.slowAt.Store(int64(now))
 	}
 }
+
+// notePart takes the arrival of a part of a frame. If that is slow, each read that may hold a turn keeps it.
+func (p *Pool) notePart(c *conn) {
+	now, a := c.heardAt(), &c.arrival
+	p.lastArrival.Store(int64(now))
+	if a.notePart(now); now-max(a.began, a.reportedAt) < pb.TransferReportEvery {
+		return
+	}
+	a.reportedAt = now
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
+		if request := c.pending[tag].request; request.GetRead().GetContents() && request.TransfersInTurn() {
+			c.wire.Send(request.TransferReport())
+		}
+	}
+}
+
+// LastArrival is when a part of a large reply last came, or 0.
+func (p *Pool) LastArrival() time.Duration { return time.Duration(p.lastArrival.Load()) }
 
 // replyMayBeArriving reports whether a slow frame may be a call's reply, or be holding it up. The node would answer a copy in full.
 func (p *Pool) replyMayBeArriving(w *Call, now time.Duration) bool {

@@ -16,6 +16,8 @@ const (
 	loopRoundTrips = 4
 	// A caller that spends longer than this and a round trip between its calls is backing off.
 	maxLoopPause = 5 * time.Millisecond
+	// A call that takes longer than this is taken for the loop's download of the contents.
+	slowCall = time.Second
 )
 
 // Race is what an object's callers have done since a Commit on it was closed. It is zero if the last one was not.
@@ -26,6 +28,7 @@ type Race struct {
 	persisted bool          // It was itself a prompt retry.
 	heardAt   time.Duration // The last reply came then, or the last call began.
 	paused    time.Duration // This is the time from replies to the calls after them.
+	download  time.Duration // The slowest call took so long, if that was too long for a round trip.
 }
 
 // Lost returns the race that begins as a Commit with this turn is closed.
@@ -46,7 +49,11 @@ func (r *Race) NoteCall(rt host.Runtime) {
 // NoteReply takes the arrival of a reply.
 func (r *Race) NoteReply(rt host.Runtime) {
 	if r.closedAt != 0 {
-		r.heardAt = rt.Elapsed()
+		now := rt.Elapsed()
+		if now-r.heardAt > slowCall {
+			r.download = max(r.download, now-r.heardAt)
+		}
+		r.heardAt = now
 	}
 }
 
@@ -55,8 +62,8 @@ func (t *Turn) askIfLooping(rt host.Runtime, link Link, r Race, size int) {
 	if r.closedAt == 0 || r.paused > maxLoopPause+link.ExchangeTime(1, 0) {
 		return
 	}
-	if took := rt.Elapsed() - r.closedAt; took <= turnSlack+link.ExchangeTime(loopRoundTrips, size) {
-		t.Ask(link, size, 0, took)
+	if took := rt.Elapsed() - r.closedAt; took-r.download <= turnSlack+link.ExchangeTime(loopRoundTrips, size) {
+		t.Ask(link, size, 0, max(took-r.download, min(took, pb.MaxTurn)))
 		t.Persists = true
 	}
 }
@@ -80,3 +87,6 @@ func (t *Turn) AskForOpen(rt host.Runtime, link Link, r Race) {
 		t.askIfLooping(rt, link, r, 0)
 	}
 }
+
+// AskForRead notes that a read may be made in a turn, if it follows a prompt retry that was closed.
+func (t *Turn) AskForRead(r Race) { t.Persists = r.persisted && !r.hopeless }

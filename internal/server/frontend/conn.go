@@ -17,6 +17,7 @@ type Conn struct {
 	stream        transport.Stream
 	// overdrawn is set while the connection's replies are refused for want of credit.
 	overdrawn atomic.Bool
+	closed    atomic.Bool
 
 	// The rest belongs to the loop.
 	adopted bool
@@ -68,6 +69,9 @@ func (c *Conn) Push(reply *pb.Reply, news *News) {
 // Overdrawn reports whether a large reply would be refused, so that making one would be a waste. Any goroutine may call it,
 // for a call that is under way.
 func (c *Conn) Overdrawn() bool { return c != nil && (c.overdrawn.Load() || c.builtTooMuch()) }
+
+// IsClosed reports whether no reply can reach the caller any more. Any goroutine may call it.
+func (c *Conn) IsClosed() bool { return c != nil && c.closed.Load() }
 
 // News is the part of a reply that many connections get. It is encoded once, and held in memory once.
 type News struct {

@@ -124,6 +124,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	a.binding = proof.Binding(env.Cluster, object, admitted)
 	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
 	logAuthor(&a.request, request.Caller)
+	a.request.WouldReseal = request.WouldReseal && s.Level >= resealLevel
 	switch seen := proof.HeadOf(request.Seen); {
 	case seen == proof.Head{}:
 	case seen == proof.HeadOf(t.Expected): // The disk bounds the rate. See journal/shorter-commits.md.
@@ -151,6 +152,9 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	}
 	return &a.request, err
 }
+
+// resealLevel is the feature level from which the log says that a commit's client would seal it again.
+const resealLevel = 3
 
 // takesCompressed reports whether every replica can serve compressed contents, now and from now on.
 func (s *state) takesCompressed() bool { return s.Level >= 2 }

@@ -132,7 +132,7 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	}
 	switch call := request.Call.(type) {
 	case *pb.Request_Commit:
-		return d.commit(call.Commit, recordedAuthor(request), encoded)
+		return d.commit(request, encoded)
 	case *pb.Request_Resolve:
 		return d.resolve(proof.ID(call.Resolve.Id))
 	case *pb.Request_Lookup:

@@ -20,7 +20,8 @@ type decision struct {
 
 // commit is the verdict table. One ID has one verdict, for ever, so the order matters: the ID's record
 // comes first, because "fenced", "key retired" and "head moved" are all true of a request that has committed.
-func (d decision) commit(t *pb.Transaction, author string, encoded []byte) (err error) {
+func (d decision) commit(request *pb.Request, encoded []byte) (err error) {
+	t, author := request.GetCommit(), recordedAuthor(request)
 	id, digest, change := proof.ID(t.Id), proof.HashOf(t.Digest), proof.HashOf(t.Change)
 	var record store.Found
 	if d.Object.MayHave(id) {
@@ -44,6 +45,10 @@ func (d decision) commit(t *pb.Transaction, author string, encoded []byte) (err 
 	keyRetired := retired(t, active)
 	if !keyRetired && len(seal.WrapFor(t, active).GetDataKey()) == 0 {
 		d.Readmit = true // Nobody has checked the wrap for the generation that is active here.
+		return nil
+	}
+	if request.WouldReseal && d.ledger.RetiredInTurn(t) {
+		d.Readmit = true // Its keys were retired after it was admitted. The next admission turns it back.
 		return nil
 	}
 

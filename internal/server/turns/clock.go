@@ -37,10 +37,24 @@ func (t *Table) Dropped(c *frontend.Call) {
 	}
 }
 
+// extend starts the holder's time afresh, since its contents are still on their way. Contents that depend on the head
+// must be read and sent within one turn, so a writer on a slow link could otherwise never commit.
+func (t *Table) extend(report *pb.Request) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	q, now := t.byObject[report.Object], t.Runtime.Elapsed()
+	if q != nil && q.informed && q.holder.name == report.Caller && q.holder.sent(report) && now-q.began < pb.MaxTransfer {
+		q.stopped, q.deadline = now-q.began, now+pb.MaxTurn
+	}
+}
+
 // stopClock ignores copies of a refused attempt, since maxAnswers does not bound those.
 func (q *waitQueue) stopClock(c *frontend.Call, now time.Duration) {
+	attempt := c.Request.GetCommit().GetAttempt()
 	if q.awaited == nil && !q.isCopy(c.Request) {
-		q.awaited, q.stoppedAt = c, now
+		q.awaited, q.awaitedAttempt, q.stoppedAt = c, attempt, now
+	} else if q.awaited != nil && attempt > q.awaitedAttempt { // The holder has had the awaited call's answer from another copy.
+		q.awaited, q.awaitedAttempt = c, attempt
 	}
 }
 

@@ -47,9 +47,10 @@ type turn struct {
 	answers  int
 	refused  uint32 // This attempt was the last to be refused, unless it is 0.
 
-	awaited   *frontend.Call // The clock stands still until this call leaves the log, unless it is nil. It is only compared.
-	stoppedAt time.Duration
-	stopped   time.Duration // This is how long the clock has stood still for earlier calls.
+	awaited        *frontend.Call // The clock stands still until this call leaves the log, unless it is nil. It is only compared.
+	awaitedAttempt uint32
+	stoppedAt      time.Duration
+	stopped        time.Duration // This is how long the clock has stood still for earlier calls.
 }
 
 // writer is a Put or an Update, whose requests all have one token, or else one ID. Opens and single commits have nothing

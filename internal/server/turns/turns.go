@@ -74,6 +74,9 @@ func (t *Table) Enter(c *frontend.Call) (proceed bool, next []*frontend.Call) {
 	if t.busy.Load() && len(c.Request.Abandoned) > 0 && c.Request.GetPrepare() != nil {
 		return true, t.abandon(c.Request)
 	}
+	if t.busy.Load() && c.Request.GetPrepare().GetTransferring() {
+		t.extend(c.Request)
+	}
 	if !t.busy.Load() || !contends(c.Request) {
 		return true, nil
 	}
@@ -104,7 +107,7 @@ func (t *Table) Decided(c *frontend.Call, result *ledger.Result) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	q := t.byObject[c.Request.Object]
-	if q == nil && lost && t.hasRoom(c) {
+	if q == nil && lost && t.hasRoom(c) && !c.Conn.IsClosed() { // Otherwise its writer would never hear of the turn.
 		q = t.startQueue(c)
 	}
 	if q == nil || !q.holder.sent(c.Request) {

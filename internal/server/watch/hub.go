@@ -70,7 +70,6 @@ func NewHub(env *nodeenv.Env, router Router) *Hub {
 }
 
 const (
-	maxWatchesOfOne  = 1 << 16        // This is the limit for one connection.
 	maxWatches       = 1 << 20        // This is the limit for one node.
 	maxWatchesOfName = maxWatches / 8 // This is the limit for all the connections of one name.
 )
@@ -133,9 +132,6 @@ func (h *Hub) Watch(from *Conn, c *frontend.Call, epoch uint32) {
 	switch {
 	case v.head.Version == 0 && !v.head.Hash.IsZero():
 		c.Fail(pb.Reply_INVALID, "version 0 has no hash")
-		return
-	case len(from.watches) >= maxWatchesOfOne:
-		c.Fail(pb.Reply_INVALID, "one connection may have %d watches", maxWatchesOfOne)
 		return
 	case from.name.watches >= maxWatchesOfName && !h.reclaimWatches(from):
 		c.Busy(fmt.Sprintf("%s has its limit of %d watches on this node", from.client, maxWatchesOfName))

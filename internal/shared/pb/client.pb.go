@@ -542,9 +542,10 @@ type Request struct {
 	CiphertextOf uint64 `protobuf:"varint,26,opt,name=ciphertext_of,json=ciphertextOf,proto3" json:"ciphertext_of,omitempty"`
 	// With an open, or a commit of attempt 0: its caller is trying again right after a closure. If this commit is closed too,
 	// or this open takes the fence, the caller will follow it with another, and wants a turn for that.
+	// With a read: the caller may have such a turn.
 	Persists bool `protobuf:"varint,27,opt,name=persists,proto3" json:"persists,omitempty"`
 	// With a commit: the client still has the contents. If scheduled rotations have retired all of its wraps,
-	// and its ID has no answer yet, the reply brings keys in place of a verdict. It is not logged.
+	// and its ID has no answer yet, the reply brings keys in place of a verdict. It is logged from feature level 3 on.
 	WouldReseal bool `protobuf:"varint,770,opt,name=would_reseal,json=wouldReseal,proto3" json:"would_reseal,omitempty"`
 	// With install_keys: no admin waits for them, so a shard that has only just rotated may put them off. It is not logged.
 	Unhurried bool `protobuf:"varint,230,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
@@ -1467,6 +1468,8 @@ func (x *Split) GetDone() bool {
 // Prepare asks for keys, head and fence. The answer is a hint: unsigned, and possibly behind.
 type Prepare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The contents of this writer's read or commit are slow to arrive, and more have just come, so it keeps its turn.
+	Transferring bool `protobuf:"varint,2,opt,name=transferring,proto3" json:"transferring,omitempty"`
 	// Clients of the previous release set this before a deletion, and require takes_deletions in the reply.
 	Deletion      bool `protobuf:"varint,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1501,6 +1504,13 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Prepare) GetTransferring() bool {
+	if x != nil {
+		return x.Transferring
+	}
+	return false
 }
 
 func (x *Prepare) GetDeletion() bool {
@@ -2887,8 +2897,9 @@ const file_client_proto_rawDesc = "" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\x04R\x05ready\x12\x12\n" +
-	"\x04done\x18\x04 \x01(\bR\x04done\"%\n" +
-	"\aPrepare\x12\x1a\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\"I\n" +
+	"\aPrepare\x12\"\n" +
+	"\ftransferring\x18\x02 \x01(\bR\ftransferring\x12\x1a\n" +
 	"\bdeletion\x18\x01 \x01(\bR\bdeletion\"\xc0\x03\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +

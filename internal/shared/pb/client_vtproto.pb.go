@@ -524,6 +524,7 @@ func (m *Prepare) CloneVT() *Prepare {
 		return (*Prepare)(nil)
 	}
 	r := new(Prepare)
+	r.Transferring = m.Transferring
 	r.Deletion = m.Deletion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2086,6 +2087,9 @@ func (this *Prepare) EqualVT(that *Prepare) bool {
 		return false
 	}
 	if this.Deletion != that.Deletion {
+		return false
+	}
+	if this.Transferring != that.Transferring {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4230,6 +4234,16 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Transferring {
+		i--
+		if m.Transferring {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Deletion {
 		i--
 		if m.Deletion {
@@ -6251,6 +6265,9 @@ func (m *Prepare) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Deletion {
+		n += 2
+	}
+	if m.Transferring {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9704,6 +9721,26 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deletion = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transferring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Transferring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16131,6 +16168,26 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Deletion = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transferring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Transferring = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

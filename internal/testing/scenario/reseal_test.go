@@ -115,3 +115,23 @@ func TestACommitIsSealedAgainOnlyOnce(t *testing.T) {
 	releaseSecond()
 	c.ends(held, "closed key_retired")
 }
+
+func TestNewWrapsDoNotUseUpACommitsOneReseal(t *testing.T) {
+	c := newCluster(t)
+	k, session := c.idleThroughARotation()
+	c.Part(k.Machine, c.a.Machine, c.c.Machine)
+	release := c.Cut(k.Machine, c.b.Machine)
+	held := k.commit(session, "v2")
+	c.RunFor(moment)
+	c.rotate(false)
+	var releaseSecond func()
+	k.disk.OnSync = func(*machine.Process, bool) { // It saves the copy with new wraps.
+		k.disk.OnSync, releaseSecond = nil, c.Cut(k.Machine, c.b.Machine)
+	}
+	release()
+	must.Equal(t, c.RunUntil(patience, func() bool { return releaseSecond != nil }), true)
+	c.rotate(false)
+	c.rotate(false)
+	releaseSecond()
+	must.Equal(t, c.ends(held, "v2").Earlier, false)
+}

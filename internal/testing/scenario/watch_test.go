@@ -275,8 +275,8 @@ func TestWatcherThatReadsNothingIsSentOneReplyAndHoldsUpNobody(t *testing.T) {
 	slow.hears("v1 v2 v3 v4 v5")
 }
 
-func TestWatchPastAConnectionsLimitIsRefused(t *testing.T) {
-	const limit = 1 << 16
+func TestOneConnectionMayHaveAllOfItsNamesWatchesAndNoMore(t *testing.T) {
+	const limit = 1 << 17
 	c, reply := newCluster(t), new(pb.Reply)
 	c.NewMachine("greedy").Do(applianceID, patience, func(p *machine.Process) {
 		conn := must.Get(transport.DialMachine(p.Context(), p, p, c.b.Name, c.b.identity, pb.Hello_REQUESTS, time.Second))
@@ -286,7 +286,7 @@ func TestWatchPastAConnectionsLimitIsRefused(t *testing.T) {
 		must.Get(conn.ReceiveHello())
 		must.Do(conn.Receive(reply, transport.MaxFrame))
 	})
-	must.Equal(t, fmt.Sprint(reply.Tag, reply.Status, " ", reply.Detail), "65537 INVALID one connection may have 65536 watches")
+	must.Equal(t, fmt.Sprint(reply.Tag, reply.Status, " ", reply.Detail), `131073 BUSY client "appliance" has its limit of 131072 watches on this node`)
 }
 
 func TestWatchingAndListingNeedThePermissionToRead(t *testing.T) {

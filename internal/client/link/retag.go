@@ -1,0 +1,34 @@
+package link
+
+import "github.com/ledgerlock/ledgerlock/internal/shared/pb"
+
+// A call gets a new tag for each try. If a node has turned one copy away, it may still have another with the old tag, and decide that first.
+// The call takes that answer too. Otherwise it would wait for the log once more, while a turn that the answer has brought runs out.
+
+// retag notes that a call, of which so many copies are still unanswered, goes on under another tag.
+func (c *conn) retag(old, next uint64, copies int) {
+	for earlier, current := range c.retagged {
+		if current == old {
+			c.retagged[earlier] = next
+		} else if c.pending[current] == nil && len(c.retagged) >= maxRetagged {
+			clear(c.retagged)
+		}
+	}
+	if copies > 0 && len(c.retagged) < maxRetagged {
+		if c.retagged == nil {
+			c.retagged = map[uint64]uint64{}
+		}
+		c.retagged[old] = next
+	}
+}
+
+// maxRetagged bounds the old tags that a connection remembers. Forgetting one costs only time.
+const maxRetagged = 64
+
+// redirect gives the answer to such a copy its call's present tag.
+func (c *conn) redirect(reply *pb.Reply) {
+	if current, ok := c.retagged[reply.Tag]; ok && reply.Status == pb.Reply_OK {
+		delete(c.retagged, reply.Tag)
+		reply.Tag, reply.CiphertextKept = current, false // The node keeps a ciphertext under the old tag.
+	}
+}
