@@ -40,6 +40,7 @@ type Local interface {
 	BeginCheck(check uint64)
 	// Usable reports whether the node can anchor its writes.
 	Usable() bool
+	Space() *pb.Space
 	// AnchoredMap is the version of the newest map that the node has acted on, even before a restart.
 	AnchoredMap() uint64
 	// LeadsControl reports whether the node leads the control group, and LeadingControl returns that group's state if so.
@@ -73,6 +74,7 @@ type member struct {
 	heartbeating atomic.Bool  // This is set while a goroutine exchanges maps with the member.
 	usable       atomic.Int64 // This is when the member last said that it can anchor its writes, or 0 if it never has.
 	level        atomic.Pointer[levelReport]
+	space        atomic.Pointer[pb.Space]
 }
 
 // New returns a Cluster that knows no nodes until its first FollowMap.

@@ -50,12 +50,17 @@ func (p *member) heartbeat() {
 	if p.Id == c.ID {
 		p.noteUsable(c.local.Usable())
 		p.noteLevel(pb.Level)
-		return
 	}
 	if p.heartbeating.Swap(true) {
 		return
 	}
 	c.Goroutines.Go(func() {
+		defer p.heartbeating.Store(false)
+		if p.Id == c.ID {
+			p.space.Store(c.local.Space())
+			c.Sleep(c.heartbeatEvery())
+			return
+		}
 		// A new leader that shook hands with hundreds of nodes at once would be too busy to stay the leader.
 		if spread := 2 * (c.heartbeatEvery() - minHeartbeatEvery*c.Election); spread > 0 {
 			c.Sleep(time.Duration(host.Random() % uint64(spread)))
@@ -66,7 +71,6 @@ func (p *member) heartbeat() {
 			return present && c.local.LeadsControl()
 		})
 		c.Sleep(c.Election)
-		p.heartbeating.Store(false)
 	})
 }
 
@@ -102,6 +106,7 @@ func (p *member) exchangeMaps(more func() bool) {
 		sending := theirs.AccessNumber < c.Access.Number() && (theirs.AccessNumber != known || ours.AccessNumber < c.Access.Number())
 		c.router.Learn(theirs.Map)
 		p.noteLevel(theirs.Level)
+		p.space.Store(theirs.Space)
 		if p.noteUsable(theirs.Usable); theirs.Version >= c.Map().Version && !fetching && !sending && !more() {
 			return
 		}
@@ -141,6 +146,8 @@ func (c *Cluster) ServeMap(conn *transport.Conn) error {
 			p.noteLevel(theirs.Level)
 			c.NoteMove(p.Name, theirs.Moved)
 		}
-		conn.Send(c.newsFor(theirs))
+		ours := c.newsFor(theirs)
+		ours.Space = c.local.Space()
+		conn.Send(ours)
 	}
 }

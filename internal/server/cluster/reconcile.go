@@ -14,11 +14,12 @@ import (
 const goneAfter = 40
 
 // Reconcile does the work of the control group's leader, whenever this node is that.
-// It plans again only when the map or a node's health has changed.
+// It plans again only when the map or a node's health has changed, and now and then for the disks' sake.
 func (c *Cluster) Reconcile(ctx context.Context) {
 	var since time.Duration  // This node has led since then.
 	var idle *pb.ClusterMap  // There was nothing to do for this map.
 	var was []control.Health // These were the nodes' healths at that time.
+	var idleUntil time.Duration
 	for host.Sleep(ctx, c.Runtime, c.Election/8) {
 		now, r := c.Runtime.Elapsed(), c.roster.Load()
 		if c.local.LeadingControl().GetMap() == nil {
@@ -26,17 +27,18 @@ func (c *Cluster) Reconcile(ctx context.Context) {
 			continue
 		}
 		var healths []control.Health
+		spaces := control.Spaces{}
 		for _, p := range r.members {
 			p.heartbeat()
-			healths = append(healths, p.health(now, since))
+			healths, spaces[p.Id] = append(healths, p.health(now, since)), p.space.Load()
 		}
 		c.recordLevel(ctx, r)
-		if now-since < c.Election || r.ClusterMap == idle && slices.Equal(healths, was) {
+		if now-since < c.Election || r.ClusterMap == idle && slices.Equal(healths, was) && now < idleUntil {
 			continue
 		}
-		change := control.Plan(r.ClusterMap, func(id uint32) control.Health { return r.byID[id].health(now, since) })
+		change := control.Plan(r.ClusterMap, func(id uint32) control.Health { return r.byID[id].health(now, since) }, spaces)
 		if change == nil {
-			idle, was = r.ClusterMap, healths
+			idle, was, idleUntil = r.ClusterMap, healths, now+goneAfter*c.Election
 			continue
 		}
 		answered := c.Runtime.NewSignal()

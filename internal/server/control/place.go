@@ -41,7 +41,7 @@ func Place(nodes []*pb.NodeInfo, shards, replicas int) []*pb.ShardInfo {
 // balanced makes on paper the moves that the control group would otherwise make as soon as it starts.
 func balanced(m *pb.ClusterMap) []*pb.ShardInfo {
 	for {
-		change := Plan(m, func(uint32) Health { return Alive })
+		change := Plan(m, func(uint32) Health { return Alive }, nil)
 		if change == nil {
 			return m.Shards
 		}

@@ -19,6 +19,7 @@ import (
 type cluster struct {
 	*pb.ClusterMap
 	health map[uint32]control.Health
+	spaces control.Spaces
 	copies int // replicas made by moves
 }
 
@@ -43,7 +44,7 @@ func (c *cluster) change(change *pb.MapChange) (err error) {
 }
 
 func (c *cluster) plan() *pb.MapChange {
-	return control.Plan(c.ClusterMap, func(id uint32) control.Health { return c.health[id] })
+	return control.Plan(c.ClusterMap, func(id uint32) control.Health { return c.health[id] }, c.spaces)
 }
 
 func (c *cluster) settle(s *pb.ShardInfo) {
@@ -229,4 +230,30 @@ func TestARemovalWaitsForASilentNodeThatKeepsTheZonesApart(t *testing.T) {
 		c.mustSpanZones(t)
 		must.Equal(t, c.Removed("node-1"), true)
 	}
+}
+
+func TestACopyThatRunsOutOfRoomGoesToAnotherNode(t *testing.T) {
+	c := newCluster(5, 1, 1)
+	old := c.Shard(1).Members[1].Node
+	must.Do(c.change(&pb.MapChange{RemoveNode: c.Node(old).Name}))
+	must.Do(c.change(c.plan()))
+	full := c.Shard(1).Members[slices.IndexFunc(c.Shard(1).Members, (*pb.Member).GetJoining)].Node
+	size := []*pb.Space_Size{{Id: 1, Bytes: 1 << 30}}
+	c.spaces = control.Spaces{full: {Room: new(int64(1 << 20))}, c.Shard(1).Members[0].Node: {Sizes: size}}
+	c.converge(t)
+	must.Equal(t, c.Shard(1).Settled() && c.Shard(1).MemberOn(full) == nil && c.Shard(1).MemberOn(old) == nil, true)
+}
+
+func TestNoShardIsSplitOrMovedWhereThereIsNoRoom(t *testing.T) {
+	c := newCluster(3, 0, 1)
+	sizes := []*pb.Space_Size{{Id: 1, Bytes: 1 << 30}, {Id: 2, Bytes: 1 << 30}, {Id: 3, Bytes: 1 << 30}}
+	c.spaces = control.Spaces{}
+	for id := 1; id <= 6; id++ {
+		if c.spaces[uint32(id)] = (&pb.Space{Room: new(int64(1 << 28)), Sizes: sizes}); id > 3 {
+			must.Do(c.change(&pb.MapChange{AddNode: nodeInfo(id, 1)}))
+		}
+	}
+	must.Equal(t, c.plan() == nil, true)
+	c.spaces = nil
+	must.Equal(t, c.converge(t) > 0 && len(c.Shards) > 4, true)
 }

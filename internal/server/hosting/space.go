@@ -112,3 +112,17 @@ func (h *Host) DescribeSpace(status *pb.NodeStatus) {
 		}
 	}
 }
+
+// Space sizes the disk and the replicas for the planner.
+func (h *Host) Space() *pb.Space {
+	space := new(pb.Space)
+	if disk := h.Log.Disk(); disk.Reserve > 0 {
+		space.Room = new(disk.RoomForCopies())
+	}
+	for _, s := range h.Map().Shards {
+		if r := h.Shards.ReplicaOf(s.Id); r != nil {
+			space.Sizes = append(space.Sizes, &pb.Space_Size{Id: s.Id, Bytes: r.Size()})
+		}
+	}
+	return space
+}

@@ -35,6 +35,7 @@ func (n *node) Status() *pb.NodeStatus {
 }
 
 func (n *node) Links() *reach.Links              { return n.router.Links }
+func (n *node) Space() *pb.Space                 { return n.hosting.Space() }
 func (n *node) Usable() bool                     { return n.hosting.Usable() }
 func (n *node) AnchoredMap() uint64              { return n.log.MapVersion() }
 func (n *node) LeadsControl() bool               { return n.router.Group(control.Group).Leads() }

@@ -986,6 +986,7 @@ type MapNews struct {
 	Moved         *NewAddress            `protobuf:"bytes,151,opt,name=moved,proto3" json:"moved,omitempty"`                                      // the sender's own, while the map lacks it
 	AccessNumber  uint64                 `protobuf:"varint,350,opt,name=access_number,json=accessNumber,proto3" json:"access_number,omitempty"`   // the last change of the access log that the sender has
 	AccessChanges [][]byte               `protobuf:"bytes,351,rep,name=access_changes,json=accessChanges,proto3" json:"access_changes,omitempty"` // the next ones that the other side lacks
+	Space         *Space                 `protobuf:"bytes,700,opt,name=space,proto3" json:"space,omitempty"`                                      // only in an answer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1070,66 @@ func (x *MapNews) GetAccessChanges() [][]byte {
 	return nil
 }
 
+func (x *MapNews) GetSpace() *Space {
+	if x != nil {
+		return x.Space
+	}
+	return nil
+}
+
+// Space is what a node says of its disk, for the planner.
+type Space struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Room          *int64                 `protobuf:"varint,1,opt,name=room,proto3,oneof" json:"room,omitempty"` // the bytes that new replicas may take, if that is known. It may be negative.
+	Sizes         []*Space_Size          `protobuf:"bytes,2,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Space) Reset() {
+	*x = Space{}
+	mi := &file_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Space) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Space) ProtoMessage() {}
+
+func (x *Space) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Space.ProtoReflect.Descriptor instead.
+func (*Space) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Space) GetRoom() int64 {
+	if x != nil && x.Room != nil {
+		return *x.Room
+	}
+	return 0
+}
+
+func (x *Space) GetSizes() []*Space_Size {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
 type Settings struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	RotateEveryMs       int64                  `protobuf:"varint,1,opt,name=rotate_every_ms,json=rotateEveryMs,proto3" json:"rotate_every_ms,omitempty"`
@@ -1092,7 +1153,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1165,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1178,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settings) GetRotateEveryMs() int64 {
@@ -1244,7 +1305,7 @@ type Keyring struct {
 
 func (x *Keyring) Reset() {
 	*x = Keyring{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1317,7 @@ func (x *Keyring) String() string {
 func (*Keyring) ProtoMessage() {}
 
 func (x *Keyring) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1330,7 @@ func (x *Keyring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
 func (*Keyring) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Keyring) GetSecret() []byte {
@@ -1362,7 +1423,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1435,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1448,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ControlState) GetKeyring() *Keyring {
@@ -1489,7 +1550,7 @@ type ControlCall struct {
 
 func (x *ControlCall) Reset() {
 	*x = ControlCall{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1562,7 @@ func (x *ControlCall) String() string {
 func (*ControlCall) ProtoMessage() {}
 
 func (x *ControlCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1575,7 @@ func (x *ControlCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCall.ProtoReflect.Descriptor instead.
 func (*ControlCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ControlCall) GetRotate() *ControlCall_Rotate {
@@ -1613,7 +1674,7 @@ type RotateKeys struct {
 
 func (x *RotateKeys) Reset() {
 	*x = RotateKeys{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1686,7 @@ func (x *RotateKeys) String() string {
 func (*RotateKeys) ProtoMessage() {}
 
 func (x *RotateKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1699,7 @@ func (x *RotateKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeys.ProtoReflect.Descriptor instead.
 func (*RotateKeys) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RotateKeys) GetFrom() uint64 {
@@ -1666,7 +1727,7 @@ type ClusterStatusCall struct {
 
 func (x *ClusterStatusCall) Reset() {
 	*x = ClusterStatusCall{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1739,7 @@ func (x *ClusterStatusCall) String() string {
 func (*ClusterStatusCall) ProtoMessage() {}
 
 func (x *ClusterStatusCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1752,7 @@ func (x *ClusterStatusCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusCall.ProtoReflect.Descriptor instead.
 func (*ClusterStatusCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterStatusCall) GetTestLinks() bool {
@@ -1727,7 +1788,7 @@ type NodeStatusCall struct {
 
 func (x *NodeStatusCall) Reset() {
 	*x = NodeStatusCall{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1800,7 @@ func (x *NodeStatusCall) String() string {
 func (*NodeStatusCall) ProtoMessage() {}
 
 func (x *NodeStatusCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1813,7 @@ func (x *NodeStatusCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatusCall.ProtoReflect.Descriptor instead.
 func (*NodeStatusCall) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatusCall) GetOfNode() uint32 {
@@ -1800,7 +1861,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1873,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1886,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -1897,7 +1958,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1970,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +1983,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatus) GetId() uint32 {
@@ -1988,7 +2049,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2061,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2074,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -2174,7 +2235,7 @@ type AnchorStatus struct {
 
 func (x *AnchorStatus) Reset() {
 	*x = AnchorStatus{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2247,7 @@ func (x *AnchorStatus) String() string {
 func (*AnchorStatus) ProtoMessage() {}
 
 func (x *AnchorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2260,7 @@ func (x *AnchorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnchorStatus.ProtoReflect.Descriptor instead.
 func (*AnchorStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AnchorStatus) GetName() string {
@@ -2283,7 +2344,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2356,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2369,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -2391,7 +2452,7 @@ type MapChange_Settle struct {
 
 func (x *MapChange_Settle) Reset() {
 	*x = MapChange_Settle{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2464,7 @@ func (x *MapChange_Settle) String() string {
 func (*MapChange_Settle) ProtoMessage() {}
 
 func (x *MapChange_Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2504,7 @@ type MapChange_Zone struct {
 
 func (x *MapChange_Zone) Reset() {
 	*x = MapChange_Zone{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2516,7 @@ func (x *MapChange_Zone) String() string {
 func (*MapChange_Zone) ProtoMessage() {}
 
 func (x *MapChange_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,6 +2546,58 @@ func (x *MapChange_Zone) GetZone() string {
 	return ""
 }
 
+type Space_Size struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`       // a shard's
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // what its replica takes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Space_Size) Reset() {
+	*x = Space_Size{}
+	mi := &file_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Space_Size) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Space_Size) ProtoMessage() {}
+
+func (x *Space_Size) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Space_Size.ProtoReflect.Descriptor instead.
+func (*Space_Size) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *Space_Size) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Space_Size) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type ControlCall_Rotate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"` // takes effect only if this is the active generation
@@ -2495,7 +2608,7 @@ type ControlCall_Rotate struct {
 
 func (x *ControlCall_Rotate) Reset() {
 	*x = ControlCall_Rotate{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2620,7 @@ func (x *ControlCall_Rotate) String() string {
 func (*ControlCall_Rotate) ProtoMessage() {}
 
 func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2633,7 @@ func (x *ControlCall_Rotate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCall_Rotate.ProtoReflect.Descriptor instead.
 func (*ControlCall_Rotate) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *ControlCall_Rotate) GetFrom() uint64 {
@@ -2638,7 +2751,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x02 \x01(\tR\x04zoneB\r\n" +
 	"\v_if_versionB\x15\n" +
 	"\x13_seen_cancellationsB\x0e\n" +
-	"\f_leader_zone\"\xf9\x01\n" +
+	"\f_leader_zone\"\xa3\x02\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12\x16\n" +
@@ -2646,7 +2759,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12-\n" +
 	"\x05moved\x18\x97\x01 \x01(\v2\x16.ledgerlock.NewAddressR\x05moved\x12$\n" +
 	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12&\n" +
-	"\x0eaccess_changes\x18\xdf\x02 \x03(\fR\raccessChanges\"\xdf\x04\n" +
+	"\x0eaccess_changes\x18\xdf\x02 \x03(\fR\raccessChanges\x12(\n" +
+	"\x05space\x18\xbc\x05 \x01(\v2\x11.ledgerlock.SpaceR\x05space\"\x85\x01\n" +
+	"\x05Space\x12\x17\n" +
+	"\x04room\x18\x01 \x01(\x03H\x00R\x04room\x88\x01\x01\x12,\n" +
+	"\x05sizes\x18\x02 \x03(\v2\x16.ledgerlock.Space.SizeR\x05sizes\x1a,\n" +
+	"\x04Size\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytesB\a\n" +
+	"\x05_room\"\xdf\x04\n" +
 	"\bSettings\x12&\n" +
 	"\x0frotate_every_ms\x18\x01 \x01(\x03R\rrotateEveryMs\x12.\n" +
 	"\x13election_timeout_ms\x18\x02 \x01(\x03R\x11electionTimeoutMs\x12#\n" +
@@ -2809,7 +2930,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_cluster_proto_goTypes = []any{
 	(AnchorLifeState)(0),       // 0: ledgerlock.AnchorLifeState
 	(*ClusterMap)(nil),         // 1: ledgerlock.ClusterMap
@@ -2823,92 +2944,96 @@ var file_cluster_proto_goTypes = []any{
 	(*Member)(nil),             // 9: ledgerlock.Member
 	(*MapChange)(nil),          // 10: ledgerlock.MapChange
 	(*MapNews)(nil),            // 11: ledgerlock.MapNews
-	(*Settings)(nil),           // 12: ledgerlock.Settings
-	(*Keyring)(nil),            // 13: ledgerlock.Keyring
-	(*ControlState)(nil),       // 14: ledgerlock.ControlState
-	(*ControlCall)(nil),        // 15: ledgerlock.ControlCall
-	(*RotateKeys)(nil),         // 16: ledgerlock.RotateKeys
-	(*ClusterStatusCall)(nil),  // 17: ledgerlock.ClusterStatusCall
-	(*NodeStatusCall)(nil),     // 18: ledgerlock.NodeStatusCall
-	(*ClusterStatus)(nil),      // 19: ledgerlock.ClusterStatus
-	(*ShardStatus)(nil),        // 20: ledgerlock.ShardStatus
-	(*NodeStatus)(nil),         // 21: ledgerlock.NodeStatus
-	(*AnchorStatus)(nil),       // 22: ledgerlock.AnchorStatus
-	(*ReplicaStatus)(nil),      // 23: ledgerlock.ReplicaStatus
-	(*MapChange_Settle)(nil),   // 24: ledgerlock.MapChange.Settle
-	(*MapChange_Zone)(nil),     // 25: ledgerlock.MapChange.Zone
-	(*ControlCall_Rotate)(nil), // 26: ledgerlock.ControlCall.Rotate
-	(*AccessState)(nil),        // 27: ledgerlock.AccessState
-	(*Loss)(nil),               // 28: ledgerlock.Loss
-	(*Release)(nil),            // 29: ledgerlock.Release
-	(*IssuerKey)(nil),          // 30: ledgerlock.IssuerKey
-	(*IssuerChange)(nil),       // 31: ledgerlock.IssuerChange
-	(*SightingsCall)(nil),      // 32: ledgerlock.SightingsCall
-	(*KeyringStatus)(nil),      // 33: ledgerlock.KeyringStatus
-	(*Sightings)(nil),          // 34: ledgerlock.Sightings
-	(*NodeIdentity)(nil),       // 35: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 36: ledgerlock.NodeFigures
-	(*LinkReport)(nil),         // 37: ledgerlock.LinkReport
-	(*Slowness)(nil),           // 38: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 39: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 40: ledgerlock.ReplicaFigures
+	(*Space)(nil),              // 12: ledgerlock.Space
+	(*Settings)(nil),           // 13: ledgerlock.Settings
+	(*Keyring)(nil),            // 14: ledgerlock.Keyring
+	(*ControlState)(nil),       // 15: ledgerlock.ControlState
+	(*ControlCall)(nil),        // 16: ledgerlock.ControlCall
+	(*RotateKeys)(nil),         // 17: ledgerlock.RotateKeys
+	(*ClusterStatusCall)(nil),  // 18: ledgerlock.ClusterStatusCall
+	(*NodeStatusCall)(nil),     // 19: ledgerlock.NodeStatusCall
+	(*ClusterStatus)(nil),      // 20: ledgerlock.ClusterStatus
+	(*ShardStatus)(nil),        // 21: ledgerlock.ShardStatus
+	(*NodeStatus)(nil),         // 22: ledgerlock.NodeStatus
+	(*AnchorStatus)(nil),       // 23: ledgerlock.AnchorStatus
+	(*ReplicaStatus)(nil),      // 24: ledgerlock.ReplicaStatus
+	(*MapChange_Settle)(nil),   // 25: ledgerlock.MapChange.Settle
+	(*MapChange_Zone)(nil),     // 26: ledgerlock.MapChange.Zone
+	(*Space_Size)(nil),         // 27: ledgerlock.Space.Size
+	(*ControlCall_Rotate)(nil), // 28: ledgerlock.ControlCall.Rotate
+	(*AccessState)(nil),        // 29: ledgerlock.AccessState
+	(*Loss)(nil),               // 30: ledgerlock.Loss
+	(*Release)(nil),            // 31: ledgerlock.Release
+	(*IssuerKey)(nil),          // 32: ledgerlock.IssuerKey
+	(*IssuerChange)(nil),       // 33: ledgerlock.IssuerChange
+	(*SightingsCall)(nil),      // 34: ledgerlock.SightingsCall
+	(*KeyringStatus)(nil),      // 35: ledgerlock.KeyringStatus
+	(*Sightings)(nil),          // 36: ledgerlock.Sightings
+	(*NodeIdentity)(nil),       // 37: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 38: ledgerlock.NodeFigures
+	(*LinkReport)(nil),         // 39: ledgerlock.LinkReport
+	(*Slowness)(nil),           // 40: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 41: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 42: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
 	6,  // 1: ledgerlock.ClusterMap.anchors:type_name -> ledgerlock.AnchorInfo
 	7,  // 2: ledgerlock.ClusterMap.shards:type_name -> ledgerlock.ShardInfo
-	12, // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
+	13, // 3: ledgerlock.ClusterMap.settings:type_name -> ledgerlock.Settings
 	2,  // 4: ledgerlock.ClusterMap.values:type_name -> ledgerlock.Value
 	3,  // 5: ledgerlock.ClusterMap.former_nodes:type_name -> ledgerlock.NodeInfo
-	27, // 6: ledgerlock.ClusterMap.access:type_name -> ledgerlock.AccessState
+	29, // 6: ledgerlock.ClusterMap.access:type_name -> ledgerlock.AccessState
 	4,  // 7: ledgerlock.NodeInfo.folder:type_name -> ledgerlock.RemovedFolder
 	9,  // 8: ledgerlock.ShardInfo.members:type_name -> ledgerlock.Member
 	8,  // 9: ledgerlock.ShardInfo.origin:type_name -> ledgerlock.Origin
-	28, // 10: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
+	30, // 10: ledgerlock.ShardInfo.loss:type_name -> ledgerlock.Loss
 	9,  // 11: ledgerlock.Origin.members:type_name -> ledgerlock.Member
 	2,  // 12: ledgerlock.MapChange.values:type_name -> ledgerlock.Value
-	12, // 13: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
+	13, // 13: ledgerlock.MapChange.settings:type_name -> ledgerlock.Settings
 	3,  // 14: ledgerlock.MapChange.add_node:type_name -> ledgerlock.NodeInfo
 	4,  // 15: ledgerlock.MapChange.removed_folder:type_name -> ledgerlock.RemovedFolder
 	6,  // 16: ledgerlock.MapChange.anchors:type_name -> ledgerlock.AnchorInfo
 	7,  // 17: ledgerlock.MapChange.shards:type_name -> ledgerlock.ShardInfo
-	24, // 18: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
+	25, // 18: ledgerlock.MapChange.settle:type_name -> ledgerlock.MapChange.Settle
 	5,  // 19: ledgerlock.MapChange.readdress:type_name -> ledgerlock.NewAddress
-	25, // 20: ledgerlock.MapChange.zones:type_name -> ledgerlock.MapChange.Zone
-	29, // 21: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
+	26, // 20: ledgerlock.MapChange.zones:type_name -> ledgerlock.MapChange.Zone
+	31, // 21: ledgerlock.MapChange.redate:type_name -> ledgerlock.Release
 	1,  // 22: ledgerlock.MapNews.map:type_name -> ledgerlock.ClusterMap
 	5,  // 23: ledgerlock.MapNews.moved:type_name -> ledgerlock.NewAddress
-	13, // 24: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
-	1,  // 25: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
-	30, // 26: ledgerlock.ControlState.issuer:type_name -> ledgerlock.IssuerKey
-	26, // 27: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	10, // 28: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	1,  // 29: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	13, // 30: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	31, // 31: ledgerlock.ControlCall.issuer:type_name -> ledgerlock.IssuerChange
-	32, // 32: ledgerlock.NodeStatusCall.sightings:type_name -> ledgerlock.SightingsCall
-	1,  // 33: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	21, // 34: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	20, // 35: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	33, // 36: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	5,  // 37: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	34, // 38: ledgerlock.NodeStatus.sightings:type_name -> ledgerlock.Sightings
-	22, // 39: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	23, // 40: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	35, // 41: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	36, // 42: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	37, // 43: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
-	38, // 44: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	38, // 45: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 46: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	39, // 47: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	40, // 48: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	13, // 49: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	12, // 24: ledgerlock.MapNews.space:type_name -> ledgerlock.Space
+	27, // 25: ledgerlock.Space.sizes:type_name -> ledgerlock.Space.Size
+	14, // 26: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
+	1,  // 27: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
+	32, // 28: ledgerlock.ControlState.issuer:type_name -> ledgerlock.IssuerKey
+	28, // 29: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	10, // 30: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	1,  // 31: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	14, // 32: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	33, // 33: ledgerlock.ControlCall.issuer:type_name -> ledgerlock.IssuerChange
+	34, // 34: ledgerlock.NodeStatusCall.sightings:type_name -> ledgerlock.SightingsCall
+	1,  // 35: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	22, // 36: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	21, // 37: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	35, // 38: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	5,  // 39: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	36, // 40: ledgerlock.NodeStatus.sightings:type_name -> ledgerlock.Sightings
+	23, // 41: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	24, // 42: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	37, // 43: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	38, // 44: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	39, // 45: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	40, // 46: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	40, // 47: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 48: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	41, // 49: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	42, // 50: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	14, // 51: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2925,17 +3050,18 @@ func file_cluster_proto_init() {
 	file_links_proto_init()
 	file_register_proto_init()
 	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[20].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[22].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,53 @@
+package control
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// This file has what the planner knows of the nodes' disks. It is an estimate, so being wrong about it only costs time.
+
+// Spaces has what each node last said of its disk, by its ID. A node that has said nothing is taken to have room.
+type Spaces map[uint32]*pb.Space
+
+// sizes has the most that any replica of each group takes on disk.
+func (all Spaces) sizes() map[uint32]int64 {
+	sizes := map[uint32]int64{}
+	for _, space := range all {
+		for _, size := range space.GetSizes() {
+			sizes[size.Id] = max(sizes[size.Id], size.Bytes)
+		}
+	}
+	return sizes
+}
+
+func (p *planner) room(node uint32) int64 {
+	if space := p.spaces[node]; space != nil && space.Room != nil {
+		return *space.Room
+	}
+	return math.MaxInt64
+}
+
+// fits reports whether a node has a replica of a group, or room for one beside all of those that it is still copying.
+func (p *planner) fits(s *pb.ShardInfo, n *candidate) bool {
+	return s.MemberOn(n.Id) != nil || p.room(n.Id) >= n.incoming+p.sizes[s.Id]
+}
+
+// leastRoom is more than a copy takes in one step.
+const leastRoom = 4 << 20
+
+// stuck reports whether a member's copy is out of room, while another node has enough.
+func (p *planner) stuck(s *pb.ShardInfo, m *pb.Member) bool {
+	if !m.Joining || p.room(m.Node) >= min(leastRoom, p.sizes[s.Id]) {
+		return false
+	}
+	to := p.target(s, m)
+	return to != nil && p.room(to.Id) >= to.incoming+p.sizes[s.Id]+leastRoom
+}
+
+// fitsSplit reports whether each member has room to copy half of a shard.
+func (p *planner) fitsSplit(s *pb.ShardInfo) bool {
+	return !slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return p.room(m.Node) < p.sizes[s.Id]/2 })
+}
