@@ -3,13 +3,11 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
@@ -74,7 +72,7 @@ type applier struct {
 	}
 	checkpointer interface{ noteApplied(e *raftpb.Entry) }
 	membership   interface {
-		applyChange(index uint64, change *raftpb.ConfChange, members *pb.Members)
+		applyChange(index uint64, change Change, members *pb.Members)
 	}
 	handover interface{ abdicate() }
 
@@ -154,9 +152,9 @@ func (a *applier) applyAny(e *raftpb.Entry) error {
 	if e.GetType() == raftpb.EntryNormal {
 		return a.apply(e)
 	}
-	change, members := new(raftpb.ConfChange), new(pb.Members)
-	if proto.Unmarshal(e.Data, change) != nil || members.UnmarshalVT(change.Context) != nil {
-		return fmt.Errorf("entry %d is malformed", e.GetIndex())
+	change, members, err := DecodeChange(e)
+	if err != nil {
+		return err
 	}
 	if err := a.apply(&raftpb.Entry{Index: e.Index, Term: e.Term}); err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
@@ -48,6 +47,7 @@ type modelNode struct {
 	raft   *raft.RawNode
 	tail   *tail
 	voters []uint64
+	swap   *pb.Swap
 	cutOff bool
 	writes []modelWrite
 	disks  []modelDisk // This has each state that its disk was ever in.
@@ -94,7 +94,7 @@ func (g *modelGroup) sync(n *modelNode, d modelDisk) {
 }
 
 func (g *modelGroup) start(n *modelNode) {
-	n.tail, n.writes, n.voters = &tail{members: &raftpb.ConfState{Voters: g.founders}}, nil, g.founders
+	n.tail, n.writes, n.voters, n.swap = &tail{members: &raftpb.ConfState{Voters: g.founders}}, nil, g.founders, nil
 	n.tail.reset(n.disk().state, modelStart, n.disk().entries)
 	n.raft = must.Get(raft.NewRawNode(&raft.Config{
 		ID: n.id, Storage: n.tail, Applied: modelStart.Index, Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
@@ -222,9 +222,10 @@ func (g *modelGroup) step(n *modelNode, m *raftpb.Message) {
 func (g *modelGroup) apply(n *modelNode, m *raftpb.Message) {
 	for _, e := range m.Entries {
 		if e.GetType() != raftpb.EntryNormal {
-			change := new(raftpb.ConfChange)
-			must.Do(proto.Unmarshal(e.Data, change))
-			n.voters = n.raft.ApplyConfChange(change).Voters
+			change, members, err := DecodeChange(e)
+			must.Do(err)
+			must.Do(n.raft.ApplyConfChange(change).Equivalent(confState(members)))
+			n.voters, n.swap = members.Voters, members.Swap
 		}
 	}
 	for _, response := range m.Responses {
@@ -234,6 +235,16 @@ func (g *modelGroup) apply(n *modelNode, m *raftpb.Message) {
 
 func (g *modelGroup) changeVoters(n *modelNode) {
 	id := g.nodes[g.IntN(len(g.nodes))].id
+	if out := n.voters[g.IntN(len(n.voters))]; n.swap != nil || !slices.Contains(n.voters, id) && g.IntN(2) == 0 {
+		next := &pb.Members{Voters: without(n.voters, n.swap.GetOutgoing()), FormerVoters: n.voters, FormerSwap: n.swap}
+		if n.swap == nil {
+			next.Voters, next.Swap = append(next.Voters, id), &pb.Swap{Incoming: id, Outgoing: out}
+		}
+		if n.swap.GetOutgoing() != n.id {
+			_ = n.raft.ProposeConfChange(swapChange(next.Swap, must.Get(next.MarshalVT())))
+		}
+		return
+	}
 	kind, voters := raftpb.ConfChangeAddNode, append(slices.Clone(n.voters), id)
 	if slices.Contains(n.voters, id) {
 		kind, voters = raftpb.ConfChangeRemoveNode, slices.DeleteFunc(voters, func(voter uint64) bool { return voter == id })

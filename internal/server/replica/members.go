@@ -11,7 +11,7 @@ import (
 )
 
 // The map says which members a group should have, and the group's log which it has. The leader walks from the
-// one to the other, a step at a time: add a learner, let it vote once it keeps up, drop the voter that it replaces.
+// one to the other, a step at a time: add a learner, and once it keeps up, swap it for the voter that it replaces (members_joint.go).
 //
 // The members are applied state like any other. They are in the store, so a repair takes them in one cut with the
 // snapshot, the log and its commit index, and no replica campaigns among members that are two changes old.
@@ -21,7 +21,7 @@ type membership struct {
 
 	state    *store.Store
 	changing uint64 // This is the term in which this member proposed a change that is not yet applied, or 0.
-	nextToGo bool   // This member leads, and is the only one left to remove.
+	nextToGo bool   // This member leads, and is the next to be removed.
 }
 
 const membersName = "members"
@@ -52,11 +52,11 @@ func (r *Replica) founders() *pb.Members {
 }
 
 // applyChange takes a committed change, and the members after it.
-func (m *membership) applyChange(index uint64, change *raftpb.ConfChange, members *pb.Members) {
-	m.state.SetValue(membersName, change.Context)
+func (m *membership) applyChange(index uint64, change Change, members *pb.Members) {
+	m.state.SetValue(membersName, change.GetContext())
 	m.raft.ApplyConfChange(change)
 	m.members, m.changing = members, 0
-	m.Logger.Debug("members changed", "index", index, "voters", members.Voters, "learners", members.Learners)
+	m.Logger.Debug("members changed", "index", index, "voters", members.Voters, "learners", members.Learners, "swap", members.Swap)
 }
 
 func (m *membership) isNextToGo() bool { return m.nextToGo }
@@ -68,7 +68,13 @@ func (m *membership) reconcile() {
 		return
 	}
 	kind, replica, reached := m.nextStep(shard)
-	switch {
+	switch swap := m.members.Swap; {
+	case swap.GetOutgoing() == m.id:
+		m.nextToGo = true
+	case swap != nil: // Raft allows no other change first, whatever the map asks for by now.
+		m.proposeSwap(nil, shard.Version)
+	case kind == raftpb.ConfChangeAddNode && m.Map().LevelInUse() >= swapLevel && m.predecessorOf(replica) != 0:
+		m.proposeSwap(&pb.Swap{Incoming: replica, Outgoing: m.predecessorOf(replica)}, shard.Version)
 	case reached && m.members.Version == shard.Version && m.members.Reached:
 		m.Settled(shard.Version)
 	case reached:
@@ -114,24 +120,25 @@ func (m *membership) nextStep(shard *pb.ShardInfo) (_ raftpb.ConfChangeType, rep
 
 // canDoWithout reports whether most of the other voters keep up.
 func (m *membership) canDoWithout(voter uint64) bool {
-	fit := 0
-	for _, id := range m.members.Voters {
-		if id != voter && (id == m.id || m.fitness.keepsUp(id)) {
-			fit++
-		}
-	}
-	return fit > (len(m.members.Voters)-1)/2
+	return isMajority(without(m.members.Voters, voter), m.isFit)
 }
 
-// proposeChange proposes one step, together with the members after it.
-func (m *membership) proposeChange(kind raftpb.ConfChangeType, replica, version uint64) {
-	next := m.members.CloneVT()
-	if next.FormerVoters = nil; m.Map().LevelInUse() >= formerVotersLevel {
-		next.FormerVoters = m.members.Voters
+func (m *membership) isFit(replica uint64) bool { return replica == m.id || m.fitness.keepsUp(replica) }
+
+// nextMembers returns a copy of the members, for the next change to edit.
+func (m *membership) nextMembers(version uint64) *pb.Members {
+	next := &pb.Members{Shard: m.members.Shard, Version: version, Voters: slices.Clone(m.members.Voters), Learners: slices.Clone(m.members.Learners)}
+	if m.Map().LevelInUse() >= formerVotersLevel {
+		next.FormerVoters, next.FormerSwap = m.members.Voters, m.members.Swap
 	}
-	if next.Version, next.Reached = version, kind == raftpb.ConfChangeUpdateNode; !next.Reached {
-		is := func(id uint64) bool { return id == replica }
-		next.Voters, next.Learners = slices.DeleteFunc(next.Voters, is), slices.DeleteFunc(next.Learners, is)
+	return next
+}
+
+// proposeChange proposes a step that concerns one replica.
+func (m *membership) proposeChange(kind raftpb.ConfChangeType, replica, version uint64) {
+	next := m.nextMembers(version)
+	if next.Reached = kind == raftpb.ConfChangeUpdateNode; !next.Reached {
+		next.Voters, next.Learners = without(next.Voters, replica), without(next.Learners, replica)
 	}
 	if kind == raftpb.ConfChangeAddNode {
 		next.Voters = append(next.Voters, replica)
@@ -139,8 +146,14 @@ func (m *membership) proposeChange(kind raftpb.ConfChangeType, replica, version 
 	if kind == raftpb.ConfChangeAddLearnerNode {
 		next.Learners = append(next.Learners, replica)
 	}
-	encoded, err := next.MarshalVT()
-	if err == nil && m.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &replica, Context: encoded}) == nil {
+	m.propose(next, func(encoded []byte) Change {
+		return &raftpb.ConfChange{Type: &kind, NodeId: &replica, Context: encoded}
+	})
+}
+
+// propose proposes a change together with the members after it.
+func (m *membership) propose(next *pb.Members, change func(encoded []byte) Change) {
+	if encoded, err := next.MarshalVT(); err == nil && m.raft.ProposeConfChange(change(encoded)) == nil {
 		m.changing = m.term
 	}
 }

@@ -104,3 +104,38 @@ func TestRaftHearsOfEachEntryThatWasFinishedInTheBackground(t *testing.T) {
 func stepAll(m *member, responses []*raftpb.Message) {
 	m.writer.deliver(slices.DeleteFunc(responses, func(r *raftpb.Message) bool { return r.GetTo() != m.id }))
 }
+
+// The leader is lost. Only its peer knows that the swap has begun, and needs the vote of the learner, whose log is longer.
+func TestALearnerHearsOfItsPromotionFromAPreVote(t *testing.T) {
+	for name, c := range map[string]struct{ term, commit, commitTerm, want uint64 }{
+		"its log has that entry":          {2, 2, 2, 2},
+		"its log ends earlier":            {2, 9, 2, 3},
+		"its log has another entry there": {2, 2, 1, 1},
+		"the sender is in a later term":   {3, 2, 2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := new(Replica)
+			r.id, r.tail.members = 4, &raftpb.ConfState{Voters: []uint64{1, 2, 3}, Learners: []uint64{4}}
+			r.tail.reset(hardState{term: 2, commit: 1}, store.Point{Index: 1, Term: 1}, []*raftpb.Entry{
+				{Index: new(uint64(2)), Term: new(uint64(2)), Type: raftpb.EntryConfChangeV2.Enum()}, {Index: new(uint64(3)), Term: new(uint64(2))},
+			})
+			m := newMember(r, Sizes{})
+			m.raft = must.Get(raft.NewRawNode(&raft.Config{
+				ID: 4, Storage: &r.tail, Applied: 1, ElectionTick: 2, HeartbeatTick: 1, MaxInflightMsgs: 1, Logger: raftLogger{slog.New(slog.DiscardHandler)},
+			}))
+			sender := newMember(new(Replica), Sizes{})
+			sender.tail.reset(hardState{term: c.term, commit: c.commit}, store.Point{Index: c.commit, Term: c.commitTerm}, nil)
+			preVote := &raftpb.Message{Type: raftpb.MsgPreVote.Enum(), Term: new(c.term + 1)}
+			sender.membership.tellChanges(preVote)
+			m.membership.hearChanges(preVote)
+			must.Equal(t, m.raft.BasicStatus().GetCommit(), c.want)
+		})
+	}
+}
+
+func TestAJointQuorumNeedsBothSetsOfVoters(t *testing.T) {
+	for pair, want := range map[[2]uint64]bool{{2, 3}: true, {1, 2}: false, {2, 4}: false, {1, 4}: false} {
+		counts := func(voter uint64) bool { return slices.Contains(pair[:], voter) }
+		must.Equal(t, isQuorum([]uint64{1, 2, 3, 4}, &pb.Swap{Incoming: 4, Outgoing: 1}, counts), want)
+	}
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
@@ -111,15 +112,15 @@ func (s *peerSpace) noteShortage() {
 	} else if s.Log.Disk().Short {
 		lacking = pb.NodeOf(s.id)
 	} else {
-		roomy := 0
+		var roomy []uint64
 		for _, id := range s.members.Voters {
 			if s.short[id] {
 				lacking = pb.NodeOf(id)
 			} else if id == s.id || s.Runtime.Elapsed()-s.heard[id] < s.Timeout() && s.hasAnswered(id) {
-				roomy++
+				roomy = append(roomy, id)
 			}
 		}
-		if 2*roomy > len(s.members.Voters) {
+		if isQuorum(s.members.Voters, s.members.Swap, func(id uint64) bool { return slices.Contains(roomy, id) }) {
 			lacking = 0
 		}
 	}

@@ -220,13 +220,9 @@ func (rs *SurvivingLogs) changedBy(term uint64, before, after *pb.VoterSet) bool
 
 // majority reports whether most of some voters have each synced a log that fits.
 func (rs *SurvivingLogs) majority(set *pb.VoterSet, fits func(pastLog) bool) bool {
-	count := 0
-	for _, voter := range set.Voters {
-		if rs.anyLog(func(log pastLog) bool { return log.Replica == voter && log.durable && fits(log) }) {
-			count++
-		}
-	}
-	return count > len(set.Voters)/2
+	return isQuorum(set.Voters, set.Swap, func(voter uint64) bool {
+		return rs.anyLog(func(log pastLog) bool { return log.Replica == voter && log.durable && fits(log) })
+	})
 }
 
 func (rs *SurvivingLogs) anyLog(fits func(pastLog) bool) bool {

@@ -7,11 +7,9 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 var (
@@ -66,10 +64,8 @@ func (g *modelGroup) voterSets(d modelDisk) []*pb.VoterSet {
 		stored = g.IntN(stored + 1)
 	}
 	for _, e := range d.entries[:stored] {
-		if change := new(raftpb.ConfChange); e.GetType() != raftpb.EntryNormal {
-			members = new(pb.Members)
-			must.Do(proto.Unmarshal(e.Data, change))
-			must.Do(members.UnmarshalVT(change.Context))
+		if e.GetType() != raftpb.EntryNormal {
+			_, members, _ = DecodeChange(e) // The group has applied it.
 		}
 	}
 	return appendChanges(storedVoterSets(members), d.entries[stored:]...)

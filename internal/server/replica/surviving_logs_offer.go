@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -60,9 +59,9 @@ func (r *Replica) voterSets(log *pb.Offer) []*pb.VoterSet {
 // storedVoterSets returns the voters before and after the last change in a store. Either may have committed the entries that follow.
 func storedVoterSets(members *pb.Members) []*pb.VoterSet {
 	if len(members.FormerVoters) == 0 {
-		return []*pb.VoterSet{{Voters: members.Voters}}
+		return []*pb.VoterSet{{Voters: members.Voters, Swap: members.Swap}}
 	}
-	return []*pb.VoterSet{{Voters: members.FormerVoters}, {Voters: members.Voters}}
+	return []*pb.VoterSet{{Voters: members.FormerVoters, Swap: members.FormerSwap}, {Voters: members.Voters, Swap: members.Swap}}
 }
 
 // appendChanges appends the voters that each change of the members among some entries leaves. A malformed one leaves none.
@@ -71,11 +70,8 @@ func appendChanges(sets []*pb.VoterSet, entries ...*raftpb.Entry) []*pb.VoterSet
 		if e.GetType() == raftpb.EntryNormal {
 			continue
 		}
-		change, members := new(raftpb.ConfChange), new(pb.Members)
-		if proto.Unmarshal(e.Data, change) != nil || members.UnmarshalVT(change.Context) != nil {
-			members.Voters = nil
-		}
-		sets = append(sets, &pb.VoterSet{Index: e.GetIndex(), Term: e.GetTerm(), Voters: members.Voters})
+		_, members, _ := DecodeChange(e)
+		sets = append(sets, &pb.VoterSet{Index: e.GetIndex(), Term: e.GetTerm(), Voters: members.GetVoters(), Swap: members.GetSwap()})
 	}
 	return sets
 }

@@ -22,9 +22,10 @@ type logWriter struct {
 		currentPromise() *pb.Promise
 		noteAnchored(w *anchoredlog.Write)
 	}
-	throttle interface{ noteEntries(entries []*raftpb.Entry) }
-	space    interface{ tellSpace(message *raftpb.Message) }
-	fitness  interface{ tellLag(message *raftpb.Message) }
+	throttle   interface{ noteEntries(entries []*raftpb.Entry) }
+	space      interface{ tellSpace(message *raftpb.Message) }
+	fitness    interface{ tellLag(message *raftpb.Message) }
+	membership interface{ tellChanges(message *raftpb.Message) }
 
 	writes  []*anchoredlog.Write // These have been submitted, and are not yet anchored.
 	held    []*raftpb.Message    // These were made in a term, or after a vote, that is not yet anchored.
@@ -49,6 +50,7 @@ func (w *logWriter) take(message *raftpb.Message) {
 	switch {
 	case message.GetTo() == raft.LocalAppendThread:
 		w.persist(message)
+	case message.GetTo() == raft.None: // It answers the heartbeat of hearChanges.
 	case message.GetType() == raftpb.MsgPreVote:
 		w.send(message)
 	case message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !w.probing:
@@ -149,6 +151,7 @@ func (w *logWriter) lastVotedAt() time.Duration { return w.votedAt }
 func (w *logWriter) send(message *raftpb.Message) {
 	w.space.tellSpace(message)
 	w.fitness.tellLag(message)
+	w.membership.tellChanges(message)
 	if vouchesForReads(message) {
 		w.sendOnceConfirmed(message)
 		return

@@ -70,7 +70,7 @@ func (x Transfer_Urgency) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transfer_Urgency.Descriptor instead.
 func (Transfer_Urgency) EnumDescriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6, 0}
+	return file_replica_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // ShardState is all of a shard's state that belongs to no one object.
@@ -292,6 +292,8 @@ type Members struct {
 	Learners      []uint64               `protobuf:"varint,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	Reached       bool                   `protobuf:"varint,5,opt,name=reached,proto3" json:"reached,omitempty"`                                      // they are what that version asks for, and were before this entry
 	FormerVoters  []uint64               `protobuf:"varint,6,rep,packed,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"` // before this change, from feature level 2
+	Swap          *Swap                  `protobuf:"bytes,7,opt,name=swap,proto3" json:"swap,omitempty"`                                             // from feature level 3
+	FormerSwap    *Swap                  `protobuf:"bytes,8,opt,name=former_swap,json=formerSwap,proto3" json:"former_swap,omitempty"`               // among the former voters
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +370,74 @@ func (x *Members) GetFormerVoters() []uint64 {
 	return nil
 }
 
+func (x *Members) GetSwap() *Swap {
+	if x != nil {
+		return x.Swap
+	}
+	return nil
+}
+
+func (x *Members) GetFormerSwap() *Swap {
+	if x != nil {
+		return x.FormerSwap
+	}
+	return nil
+}
+
+// Swap makes a set of voters a joint configuration, in which one replaces another. The set has both.
+// A quorum is then a majority of the voters without the one, and also a majority of those without the other.
+type Swap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incoming      uint64                 `protobuf:"varint,1,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Outgoing      uint64                 `protobuf:"varint,2,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Swap) Reset() {
+	*x = Swap{}
+	mi := &file_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Swap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Swap) ProtoMessage() {}
+
+func (x *Swap) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Swap.ProtoReflect.Descriptor instead.
+func (*Swap) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Swap) GetIncoming() uint64 {
+	if x != nil {
+		return x.Incoming
+	}
+	return 0
+}
+
+func (x *Swap) GetOutgoing() uint64 {
+	if x != nil {
+		return x.Outgoing
+	}
+	return 0
+}
+
 // Bequest is what a parent's store keeps about a split, for good.
 type Bequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -382,7 +452,7 @@ type Bequest struct {
 
 func (x *Bequest) Reset() {
 	*x = Bequest{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +464,7 @@ func (x *Bequest) String() string {
 func (*Bequest) ProtoMessage() {}
 
 func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +477,7 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
 func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bequest) GetIndex() uint64 {
@@ -468,7 +538,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +550,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +563,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransferRequest) GetPromise() *Promise {
@@ -611,7 +681,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +693,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +706,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Offer) GetTerm() uint64 {
@@ -759,7 +829,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +841,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +854,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Transfer) GetOffer() *Offer {
@@ -879,7 +949,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +961,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +974,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Remains) GetLogs() []*Promise {
@@ -955,13 +1025,14 @@ type VoterSet struct {
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // of the change; 0 if it is in the store
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`   // of the change
 	Voters        []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Swap          *Swap                  `protobuf:"bytes,4,opt,name=swap,proto3" json:"swap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1044,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1057,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VoterSet) GetIndex() uint64 {
@@ -1010,6 +1081,13 @@ func (x *VoterSet) GetVoters() []uint64 {
 	return nil
 }
 
+func (x *VoterSet) GetSwap() *Swap {
+	if x != nil {
+		return x.Swap
+	}
+	return nil
+}
+
 type Transfer_Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1020,7 +1098,7 @@ type Transfer_Row struct {
 
 func (x *Transfer_Row) Reset() {
 	*x = Transfer_Row{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1110,7 @@ func (x *Transfer_Row) String() string {
 func (*Transfer_Row) ProtoMessage() {}
 
 func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1123,7 @@ func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer_Row.ProtoReflect.Descriptor instead.
 func (*Transfer_Row) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6, 0}
+	return file_replica_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Transfer_Row) GetKey() []byte {
@@ -1075,7 +1153,7 @@ type Transfer_Entry struct {
 
 func (x *Transfer_Entry) Reset() {
 	*x = Transfer_Entry{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1165,7 @@ func (x *Transfer_Entry) String() string {
 func (*Transfer_Entry) ProtoMessage() {}
 
 func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1178,7 @@ func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer_Entry.ProtoReflect.Descriptor instead.
 func (*Transfer_Entry) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6, 1}
+	return file_replica_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *Transfer_Entry) GetIndex() uint64 {
@@ -1163,14 +1241,20 @@ const file_replica_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06forked\x18\x04 \x01(\bR\x06forked\"\xac\x01\n" +
+	"\x06forked\x18\x04 \x01(\bR\x06forked\"\x85\x02\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\x04R\blearners\x12\x18\n" +
 	"\areached\x18\x05 \x01(\bR\areached\x12#\n" +
-	"\rformer_voters\x18\x06 \x03(\x04R\fformerVoters\"\x8a\x01\n" +
+	"\rformer_voters\x18\x06 \x03(\x04R\fformerVoters\x12$\n" +
+	"\x04swap\x18\a \x01(\v2\x10.ledgerlock.SwapR\x04swap\x121\n" +
+	"\vformer_swap\x18\b \x01(\v2\x10.ledgerlock.SwapR\n" +
+	"formerSwap\">\n" +
+	"\x04Swap\x12\x1a\n" +
+	"\bincoming\x18\x01 \x01(\x04R\bincoming\x12\x1a\n" +
+	"\boutgoing\x18\x02 \x01(\x04R\boutgoing\"\x8a\x01\n" +
 	"\aBequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1245,11 +1329,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x06joined\x18\x04 \x01(\bR\x06joined\x124\n" +
 	"\n" +
 	"voter_sets\x18\xb0\x04 \x03(\v2\x14.ledgerlock.VoterSetR\tvoterSets\x12(\n" +
-	"\x04ends\x18\xb1\x04 \x03(\v2\x13.ledgerlock.PromiseR\x04ends\"L\n" +
+	"\x04ends\x18\xb1\x04 \x03(\v2\x13.ledgerlock.PromiseR\x04ends\"r\n" +
 	"\bVoterSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\x04R\x06votersB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12$\n" +
+	"\x04swap\x18\x04 \x01(\v2\x10.ledgerlock.SwapR\x04swapB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_replica_proto_rawDescOnce sync.Once
@@ -1264,57 +1349,61 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_replica_proto_goTypes = []any{
 	(Transfer_Urgency)(0),   // 0: ledgerlock.Transfer.Urgency
 	(*ShardState)(nil),      // 1: ledgerlock.ShardState
 	(*Cut)(nil),             // 2: ledgerlock.Cut
 	(*Members)(nil),         // 3: ledgerlock.Members
-	(*Bequest)(nil),         // 4: ledgerlock.Bequest
-	(*TransferRequest)(nil), // 5: ledgerlock.TransferRequest
-	(*Offer)(nil),           // 6: ledgerlock.Offer
-	(*Transfer)(nil),        // 7: ledgerlock.Transfer
-	(*Remains)(nil),         // 8: ledgerlock.Remains
-	(*VoterSet)(nil),        // 9: ledgerlock.VoterSet
-	(*Transfer_Row)(nil),    // 10: ledgerlock.Transfer.Row
-	(*Transfer_Entry)(nil),  // 11: ledgerlock.Transfer.Entry
-	(*Keyring)(nil),         // 12: ledgerlock.Keyring
-	(*KeptKeys)(nil),        // 13: ledgerlock.KeptKeys
-	(*Retention)(nil),       // 14: ledgerlock.Retention
-	(*Rewrap)(nil),          // 15: ledgerlock.Rewrap
-	(*Value)(nil),           // 16: ledgerlock.Value
-	(*Promise)(nil),         // 17: ledgerlock.Promise
-	(*ShardInfo)(nil),       // 18: ledgerlock.ShardInfo
-	(*Progress)(nil),        // 19: ledgerlock.Progress
-	(*Kept)(nil),            // 20: ledgerlock.Kept
+	(*Swap)(nil),            // 4: ledgerlock.Swap
+	(*Bequest)(nil),         // 5: ledgerlock.Bequest
+	(*TransferRequest)(nil), // 6: ledgerlock.TransferRequest
+	(*Offer)(nil),           // 7: ledgerlock.Offer
+	(*Transfer)(nil),        // 8: ledgerlock.Transfer
+	(*Remains)(nil),         // 9: ledgerlock.Remains
+	(*VoterSet)(nil),        // 10: ledgerlock.VoterSet
+	(*Transfer_Row)(nil),    // 11: ledgerlock.Transfer.Row
+	(*Transfer_Entry)(nil),  // 12: ledgerlock.Transfer.Entry
+	(*Keyring)(nil),         // 13: ledgerlock.Keyring
+	(*KeptKeys)(nil),        // 14: ledgerlock.KeptKeys
+	(*Retention)(nil),       // 15: ledgerlock.Retention
+	(*Rewrap)(nil),          // 16: ledgerlock.Rewrap
+	(*Value)(nil),           // 17: ledgerlock.Value
+	(*Promise)(nil),         // 18: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 19: ledgerlock.ShardInfo
+	(*Progress)(nil),        // 20: ledgerlock.Progress
+	(*Kept)(nil),            // 21: ledgerlock.Kept
 }
 var file_replica_proto_depIdxs = []int32{
-	12, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
-	13, // 1: ledgerlock.ShardState.kept:type_name -> ledgerlock.KeptKeys
-	14, // 2: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
-	15, // 3: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
+	13, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
+	14, // 1: ledgerlock.ShardState.kept:type_name -> ledgerlock.KeptKeys
+	15, // 2: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
+	16, // 3: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
 	2,  // 4: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
-	16, // 5: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
-	17, // 6: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	18, // 7: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	19, // 8: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
-	17, // 9: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
-	20, // 10: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
-	6,  // 11: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	10, // 12: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	11, // 13: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	19, // 14: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	11, // 15: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
-	0,  // 16: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
-	8,  // 17: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
-	17, // 18: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
-	9,  // 19: ledgerlock.Remains.voter_sets:type_name -> ledgerlock.VoterSet
-	17, // 20: ledgerlock.Remains.ends:type_name -> ledgerlock.Promise
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 5: ledgerlock.Members.swap:type_name -> ledgerlock.Swap
+	4,  // 6: ledgerlock.Members.former_swap:type_name -> ledgerlock.Swap
+	17, // 7: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	18, // 8: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	19, // 9: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	20, // 10: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
+	18, // 11: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
+	21, // 12: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
+	7,  // 13: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	11, // 14: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	12, // 15: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	20, // 16: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	12, // 17: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
+	0,  // 18: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
+	9,  // 19: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
+	18, // 20: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
+	10, // 21: ledgerlock.Remains.voter_sets:type_name -> ledgerlock.VoterSet
+	18, // 22: ledgerlock.Remains.ends:type_name -> ledgerlock.Promise
+	4,  // 23: ledgerlock.VoterSet.swap:type_name -> ledgerlock.Swap
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1333,7 +1422,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -127,6 +128,32 @@ func TestAMoveThatStallsCostsNoRedundancy(t *testing.T) {
 		s.kill(s.nodes[1].programs[0])
 		s.mustServe()
 	})
+}
+
+// Node-4 replaces node-1 in the same site.
+func TestAShardSurvivesTheLossOfASiteAtEachStepOfAMove(t *testing.T) {
+	for _, changes := range []int{2, 3} { // The newcomer begins to vote, and then the old voter goes.
+		for site := range 2 {
+			t.Run(fmt.Sprintf("site-%d after %d changes", site+1, changes), func(t *testing.T) {
+				tell(t, func(s *sim) {
+					s.followMap()
+					s.administer(func(a reshaper) {
+						a.addNode()
+						a.change(&pb.MapChange{RemoveNode: "node-1"})
+					})
+					s.mustReach("the change is sent", func() bool { return len(s.logs[1].voters) > changes })
+					s.RunFor(s.Between(0, s.election/8))
+					for _, m := range s.nodes {
+						if m.index%siteCount == site {
+							s.kill(m.programs[0])
+						}
+					}
+					s.RunFor(10 * s.election)
+					s.mustServe()
+				}, func(s *sim) { s.hasSites, s.beingUpgraded, s.neverFinished = true, false, false })
+			})
+		}
+	}
 }
 
 // Calls reach a child even if the control group never hears that it serves.

@@ -112,6 +112,7 @@ func (s *sim) finish() Result {
 	if !s.RunUntil(time.Hour, func() bool { return !operator.Alive() }) {
 		s.failf("the operator never finished")
 	}
+	s.checkSites()
 	s.counts["runs"], s.counts["steps"], s.counts["simulated ms"] = 1, s.Steps(), int(s.Now().Milliseconds())
 	return Result{s.Trace(), s.counts}
 }

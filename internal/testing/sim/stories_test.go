@@ -18,7 +18,7 @@ import (
 
 // A seed that once failed takes another course as soon as the code changes. So each failure is kept
 // as a story: the faults that it needs, in order, under the same workload, watchers and checker.
-func tell(t *testing.T, story func(*sim)) {
+func tell(t *testing.T, story func(*sim), shapes ...func(*sim)) {
 	from, count := *first-1, cmp.Or(*seeds, 1+seedsPerProcessor/60)
 	var out io.Writer
 	if *replay != 0 {
@@ -30,6 +30,9 @@ func tell(t *testing.T, story func(*sim)) {
 			s.nodeCount, s.replicas, s.shards, s.think = 3, 3, 1, s.election/2
 			s.longest, s.sizes.Checkpoint, s.sizes.Keep = 1, 4<<10, 0
 			s.reshapes = false
+			for _, shape := range shapes {
+				shape(s)
+			}
 			s.begin()
 			s.RunFor(10 * s.election)
 			if !s.RunUntil(time.Minute, func() bool { return s.leaderOf(1) == s.nodes[0].programs[0] }) { // Another may have won the first election.

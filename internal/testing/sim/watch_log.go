@@ -42,7 +42,7 @@ func (s *sim) sawEntry(l *shardLog, after, at point, kind raftpb.EntryType, data
 		e = &seen
 		s.entries++
 		if l.entries[at], l.firstSent[at.index] = e, s.entries; kind != raftpb.EntryNormal {
-			s.sawChange(l, at, data)
+			s.sawChange(l, at, kind, data)
 		}
 	} else if e.parent != seen.parent || e.sum != seen.sum {
 		s.failf("shard %d has two entries %+v", l.id, at)

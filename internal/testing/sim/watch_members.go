@@ -2,22 +2,46 @@ package sim
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // These follow who votes in each group, and check that:
 //   - a replica is deleted only after its group has committed a log without it;
-//   - a replica whose deletion was anchored never returns.
+//   - a replica whose deletion was anchored never returns;
+//   - every step of a change survives the loss of any site that the voters before and after it survive.
 
 // voters are a group's from one entry on.
 type voters struct {
 	from point
 	ids  []uint64
+	swap *pb.Swap // This is nil unless they are a joint configuration.
+	// version is that of the shard which the change followed, and reached is set if they are what that asks for.
+	version uint64
+	reached bool
+}
+
+// haveQuorum reports whether those of them that count can commit.
+func (v voters) haveQuorum(counts func(id uint64) bool) bool {
+	for _, absent := range []uint64{v.swap.GetIncoming(), v.swap.GetOutgoing()} {
+		lead := 0
+		for _, id := range v.ids {
+			if id != absent && counts(id) {
+				lead++
+			} else if id != absent {
+				lead--
+			}
+		}
+		if lead <= 0 {
+			return false
+		}
+	}
+	return true
 }
 
 type replicaName struct {
@@ -42,10 +66,10 @@ func (s *sim) logOf(p *pb.Promise) *shardLog {
 }
 
 // sawChange notes a new entry that changes the members.
-func (s *sim) sawChange(l *shardLog, at point, data []byte) {
-	change := new(raftpb.ConfChange)
-	s.must(proto.Unmarshal(data, change))
-	l.voters = append(l.voters, voters{at, decode[pb.Members](s, change.Context).Voters})
+func (s *sim) sawChange(l *shardLog, at point, kind raftpb.EntryType, data []byte) {
+	_, members, err := replica.DecodeChange(&raftpb.Entry{Type: &kind, Data: data})
+	s.must(err)
+	l.voters = append(l.voters, voters{at, members.Voters, members.Swap, members.Version, members.Reached})
 	slices.SortStableFunc(l.voters, func(a, b voters) int { return cmp.Compare(a.from.index, b.from.index) })
 	s.counts["changes of members"]++
 }
@@ -58,13 +82,7 @@ func (l *shardLog) majority(at point, holds func(*pb.Promise) bool) bool {
 		if known := l.committed[v.from.index]; v.from.index > 0 && (v.from.index >= at.index || known != 0 && known != v.from.term) {
 			continue
 		}
-		n := 0
-		for _, id := range v.ids {
-			if holds(l.promises[id]) {
-				n++
-			}
-		}
-		if n > len(v.ids)/2 {
+		if v.haveQuorum(func(id uint64) bool { return holds(l.promises[id]) }) {
 			return true
 		}
 		if l.committed[v.from.index] != 0 || l.holds(at, v.from) {
@@ -74,6 +92,27 @@ func (l *shardLog) majority(at point, holds func(*pb.Promise) bool) bool {
 		}
 	}
 	return false
+}
+
+// checkSites judges every finished change, in a cluster that has always been able to swap voters.
+func (s *sim) checkSites() {
+	for _, shard := range slices.Sorted(maps.Keys(s.logs)) {
+		l := s.logs[shard]
+		steps := slices.DeleteFunc(slices.Clone(l.voters), func(v voters) bool { return l.committed[v.from.index] != v.from.term })
+		for end, after := range steps {
+			if !after.reached || !s.hasSites || s.cluster.LevelInUse() < 3 {
+				continue
+			}
+			before := slices.IndexFunc(steps, func(v voters) bool { return v.version == after.version }) - 1
+			for i := range siteCount {
+				left := func(id uint64) bool { return s.siteOf(int(pb.NodeOf(id))-1) != s.siteOf(i) }
+				stops := slices.IndexFunc(steps[before:end], func(v voters) bool { return !v.haveQuorum(left) })
+				if s.counts["changes judged by a site's loss"]++; stops > 0 && after.haveQuorum(left) {
+					s.failf("shard %d would not survive the loss of %s with the voters %+v", shard, s.siteOf(i), steps[before+stops])
+				}
+			}
+		}
+	}
 }
 
 // promiseLike returns a record's promise by the same replica, or nil.
