@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -110,6 +111,30 @@ func TestAHoleAnywhereInAManifestIsFilledFromItsCopy(t *testing.T) {
 		return nil
 	}))
 	r.isRefusedAndReadWhole(true)
+}
+
+func TestAManifestsCopyOutlastsAPowerCut(t *testing.T) {
+	r := stoppedAfterCheckpoints(t)
+	holed := r.read(r.manifest())
+	copy(holed[len(holed)*3/4:], bytes.Repeat([]byte{0xaa}, 16))
+	r.overwrite(r.manifest(), holed)
+	r.isRefusedAndReadWhole(true)
+}
+
+func TestAStoreIsReadWholeWithTheSameHoleInItsManifestAndItsCopy(t *testing.T) {
+	r, first, second := stoppedWithItsCopy(t)
+	holed := r.read(first)
+	copy(holed[len(holed)/2:], bytes.Repeat([]byte{0xaa}, 16))
+	r.overwrite(first, holed)
+	r.overwrite(second, holed)
+	s, broken := store.OpenReadOnly(r.config)
+	if broken == nil {
+		defer s.Close()
+		if s.Stored().Index < 12 {
+			broken = errors.New("it can be read only as it was before that record")
+		}
+	}
+	known.Issue(t, "manifests-damaged-on-every-replica", broken)
 }
 
 func TestAManifestThatIsCutWithinARecordIsFilledFromItsCopy(t *testing.T) {

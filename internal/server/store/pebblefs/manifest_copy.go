@@ -12,7 +12,7 @@ import (
 )
 
 // Rows have copies on other replicas. A manifest has none, since each replica has other tables. So each has a copy beside it,
-// which gets every record once the manifest has synced that. It is never synced, and a failure to write it is ignored:
+// which gets every record once the manifest has synced that. It is synced too, but a failure to write it is ignored:
 // it may lack any record, but has none that the manifest did not have. Only a reader of a damaged manifest needs it.
 
 const manifestCopyPrefix = "manifest-copy-"
@@ -66,7 +66,7 @@ func (m *copiedManifest) Sync() error {
 	}
 	if f, err := m.files.OpenReadWrite(m.second, vfs.WriteCategoryUnspecified); err == nil {
 		_, _ = f.WriteAt(m.unsynced, m.synced)
-		_ = f.Close()
+		_ = errors.Join(f.Sync(), f.Close())
 	}
 	m.synced, m.unsynced = m.synced+int64(len(m.unsynced)), nil
 	return nil
