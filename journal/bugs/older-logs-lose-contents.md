@@ -28,6 +28,8 @@ The replica rejoined, left the contents to the scrub, and gave its peers placeho
 A replica owes the contents that its store points to and its log lacks (`scrub/owed.go`). It does not rejoin, or restamp its disk, until it has them durably or a peer in the group lacks them too. No copy for a peer, and no rebuild, takes a placeholder for them.
 A peer now also supplies contents from entries that it has not applied, since it may have no leader until the asker is back.
 
+The first form of this fix took any contents that ended in zeros for unwritten, and any log with damage for older. Independent testing showed that one zeroed sector then stopped a shard. Now all that follows in the segment must be blank, and a log whose end has the promise is current.
+
 | Rejected | Why |
 |---|---|
 | Go only by the log's stamp | The stamp is current if one segment is missing, if an old log is copied over the new one, or if the store is the older part and a retention has deleted its segments. |
@@ -39,4 +41,4 @@ A peer now also supplies contents from entries that it has not applied, since it
 
 ## Cost
 
-Each start reads eight bytes for each segment that a store points into. A replica with an older log rejoins only after it has copied the contents. A shard that has lost them stops until a disk returns or the loss is accepted.
+Each start reads one block for each segment that a store points into. A replica with an older log rejoins only after it has copied the contents. A shard that has lost them stops until a disk returns or the loss is accepted. A segment that damage has deleted, or zeroed to its end, can't be told from an old one, and counts the same.

@@ -95,14 +95,10 @@ func (ps *pointers) read(log logReader, want func(position) bool, visit func(pos
 	}
 	for _, p := range wanted {
 		request := data[p.offset-start:][:p.size:p.size]
-		switch {
-		case p.leadsTo(request):
-			visit(p.position, request)
-		case unwritten(data):
-			return damagedIn(ps.segment, p.position, wal.ErrMissing)
-		default:
+		if !p.leadsTo(request) {
 			return damagedIn(ps.segment, p.position, errChecksum)
 		}
+		visit(p.position, request)
 	}
 	return nil
 }

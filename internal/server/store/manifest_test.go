@@ -42,6 +42,13 @@ func (r *rig) files(word string) (paths []string) {
 	return paths
 }
 
+// removeManifestCopies leaves the store as an earlier release would have.
+func (r *rig) removeManifestCopies() {
+	for _, second := range r.files("manifest-copy") {
+		must.Do(r.fs.Remove(second))
+	}
+}
+
 func (r *rig) read(path string) []byte { return must.Get(io.ReadAll(must.Get(r.fs.Open(path)))) }
 
 func (r *rig) overwrite(path string, data []byte) {
@@ -70,9 +77,7 @@ func TestAFlippedBitAnywhereInAManifestLosesNothing(t *testing.T) {
 	r := stoppedAfterCheckpoints(t)
 	path := r.manifest()
 	manifest := r.read(path)
-	for _, second := range r.files("manifest-copy") { // An earlier release has left none.
-		must.Do(r.fs.Remove(second))
-	}
+	r.removeManifestCopies()
 	for at := 0; at < len(manifest); at += 1 + min(at/16, 6) {
 		manifest[at] ^= 1 << (at % 8)
 		r.overwrite(path, manifest)
@@ -286,6 +291,7 @@ func TestAHoleInAManifestIsDamageAndATornEndIsNot(t *testing.T) {
 func TestTablesThatAManifestHasLostStayUntilTheyAreDropped(t *testing.T) {
 	for _, keep := range []bool{false, true} {
 		r := stoppedAfterCheckpoints(t)
+		r.removeManifestCopies()
 		path, tables := r.manifest(), r.files(".sst")
 		r.overwrite(path, r.read(path)[:len(r.read(path))-3])
 		for range 2 {

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,11 +11,12 @@ import (
 
 // A store and a log that are from different times don't fit together: the store points into segments that are gone, or past what
 // had been written to them. Such a pointer dangles. A segment is written from its start, so its last pointer shows whether any does.
+// Zeros that anything follows are damage.
 
 // Suspects are the chunks with unreadable contents that should not wait for a scrub to reach them, in order.
 type Suspects struct {
 	Damaged  []Chunk
-	Dangling []Chunk // These are among the damaged ones.
+	Dangling []Chunk // These are the damaged ones in the segments whose last pointer dangles.
 }
 
 // Suspect reads all contents in each segment whose last pointer dangles. It does so in the newest segment too,
@@ -28,10 +29,11 @@ func (s *scrubber) Suspect() (found Suspects, err error) {
 			newest--
 		}
 		for i, pin := range pins {
-			if i < newest && s.reachesEnd(p, pin) {
-				continue
+			cut, err := s.endsEarly(p, pin)
+			if cut || err == nil && i >= newest || IsDamage(err) {
+				err = s.readPinned(p, pin, cut, &found)
 			}
-			if err := s.readPinned(p, pin, &found); IsDamage(err) {
+			if IsDamage(err) {
 				damage = err
 			} else if err != nil {
 				return err
@@ -46,7 +48,7 @@ func (p pin) pointerKeys() (from, to []byte) {
 	return p.first.chunk().key(pointersRow), (p.last + 1).key(pointersRow)
 }
 
-func (s *scrubber) readPinned(p *pebble.DB, pin pin, found *Suspects) error {
+func (s *scrubber) readPinned(p *pebble.DB, pin pin, cut bool, found *Suspects) error {
 	from, to := pin.pointerKeys()
 	return scan(p, from, to, func(key, row []byte) error {
 		err := readPointed(s.log, key, row, everything, func(position, []byte) {})
@@ -55,37 +57,31 @@ func (s *scrubber) readPinned(p *pebble.DB, pin pin, found *Suspects) error {
 			return err
 		}
 		found.Damaged = append(found.Damaged, damage.Chunk)
-		if errors.Is(damage.cause, wal.ErrMissing) {
+		if cut {
 			found.Dangling = append(found.Dangling, damage.Chunk)
 		}
 		return nil
 	})
 }
 
-// reachesEnd reports whether a segment is known to have been written as far as the last pointer into it. It reads only a few bytes.
-func (s *scrubber) reachesEnd(p *pebble.DB, pin pin) bool {
+// endsEarly reports whether the last pointer into a segment dangles.
+func (s *scrubber) endsEarly(p *pebble.DB, pin pin) (bool, error) {
 	from, to := pin.pointerKeys()
 	rows, err := p.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
-		return false
+		return false, err
 	}
 	defer rows.Close()
 	for rows.Last(); rows.Valid(); rows.Prev() {
 		row, err := rows.ValueAndErr()
 		ps, malformed := parsePointers(positionIn(rows.Key()), row)
-		if err != nil || malformed != nil {
-			return false
+		if err = cmp.Or(err, malformed); err != nil {
+			return false, err
 		}
 		if n := len(ps.list); n > 0 { // Mending may have emptied the row.
-			last := ps.list[n-1]
-			end, err := s.log.Read(wal.Place{Segment: ps.segment, Offset: int64(last.offset + last.size - len(blank))}, len(blank))
-			return err == nil && !unwritten(end)
+			const lastBytes = 8 // No request ends in so many zeros.
+			return s.log.BlankFrom(wal.Place{Segment: ps.segment, Offset: int64(ps.list[n-1].offset + ps.list[n-1].size - lastBytes)})
 		}
 	}
-	return rows.Error() == nil
+	return false, rows.Error()
 }
-
-var blank [8]byte
-
-// unwritten reports whether what should be a request ends in the zeros of a new segment.
-func unwritten(request []byte) bool { return bytes.HasSuffix(request, blank[:]) }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -97,6 +98,27 @@ func (p *Pins) Read(at Place, size int) ([]byte, error) {
 	data := make([]byte, size)
 	_, err = f.ReadAt(data, at.Offset)
 	return data, orMissing(err)
+}
+
+// BlankFrom reports whether a segment is missing, or has only zeros from a place on. It stops at the first block that has anything else.
+func (p *Pins) BlankFrom(at Place) (bool, error) {
+	f, err := p.open(at.Segment)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	for block := make([]byte, host.BlockSize); err == nil; at.Offset += host.BlockSize {
+		var n int
+		if n, err = f.ReadAt(block, at.Offset); bytes.Count(block[:n], []byte{0}) < n {
+			return false, nil
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return true, nil
+	}
+	return false, err
 }
 
 func orMissing(err error) error {

@@ -87,15 +87,27 @@ func TestContentsThatARestoreHasTakenComeFromAPeersEntries(t *testing.T) {
 	must.Equal(t, c.unreadable(12), 0)
 }
 
-// A copy of a running log may lack any part of its newest segment.
-func TestAShardRefusesWhileItsLastLogHasAHoleBeforeItsEnd(t *testing.T) {
-	c, pieces := versionsInLogs(t, 12)
-	c.RunFor(30 * time.Second)
-	each(c.nodes, (*server).kill)
-	c.a.strike(pieces[3], zeroBlock)
-	c.b.data, c.c.data = c.empty(), c.empty()
-	each(c.nodes, (*server).start)
-	c.refuses()
+// A copy of a running log may lack any part of its newest segment. In a log that is current, such a hole is damage.
+func TestAShardRefusesForAHoleInItsLastLogOnlyIfThatIsOlder(t *testing.T) {
+	for _, older := range []bool{true, false} {
+		for _, version := range []int{9, 12} {
+			c, pieces := versionsInLogs(t, 12)
+			c.RunFor(30 * time.Second)
+			copied := c.a.disk.Copy()
+			if older {
+				c.a.restart()
+				c.RunFor(30 * time.Second)
+			}
+			each(c.nodes, (*server).kill)
+			c.a.disk, c.b.data, c.c.data = copied, c.empty(), c.empty()
+			c.a.strike(pieces[version-1], func(b []byte, at int) []byte { clear(b[batchAround(at):][:32<<10]); return b })
+			if each(c.nodes, (*server).start); older {
+				c.refuses()
+			} else {
+				must.Equal(t, c.unreadable(12), 1)
+			}
+		}
+	}
 }
 
 // The shard has served without a version since that rotted everywhere. No later restore can take it again.
