@@ -250,6 +250,7 @@ func TestAStoreIsReadOnlyAsOfOneCheckpointWhereverItsManifestIsCut(t *testing.T)
 	r.apply(8)
 	r.checkpoint()
 	r.crash()
+	r.removeManifestCopies()
 	names := slices.DeleteFunc(must.Get(r.fs.List("shard")), func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })
 	path := "shard/" + slices.Max(names)
 	manifest, refused := must.Get(io.ReadAll(must.Get(r.fs.Open(path)))), 0
