@@ -25,3 +25,15 @@ func TestExpiredMachinesAreNamedAtBothEnds(t *testing.T) {
 	admin.renew("30d", c.Path("node-1"), c.Path("node-2"), c.Path("node-3"))
 	check(t, c.WaitHealthy(patient(t)))
 }
+
+func TestAMachineLosesItsOpenConnectionsWhenItsCertificateExpires(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	check(t, c.Stop("node-1"))
+	c.admin().renew("8s", c.Path("node-1"))
+	check(t, c.Restart("node-1"))
+	eventually(t, "the node has had to dial its anchor again", func() bool { return strings.Contains(c.Log("anchor-1"), "expired at") })
+	c.admin().renew("30d", c.Path("node-1"))
+	check(t, c.WaitHealthy(patient(t)))
+}

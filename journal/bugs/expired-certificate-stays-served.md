@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** Only the handshake read the expiry.
 
 **Fix.** A node compares it with the cluster's time at each request and each watch's news, and sweeps idle connections each minute. It closes the connection and denies nothing: a client whose profile was renewed presents the new certificate at its next handshake, which a denial would have stopped it from making.
-Connections between machines are left alone. Ending those would turn a missed renewal into an outage at that very second, and a machine is shut out by removing it.
+Connections between machines were left alone at first. A node's or an anchor's listener now ends those too, within a second. The cost is that a missed renewal stops a machine at once, and not at its next dial.
 
-**Tests.** `scenario.TestACertificateThatExpiresEndsItsConnections` and `e2e.TestAnExpiredCertificateIsNotServedOnAnOpenConnection`.
+**Tests.** `scenario.TestACertificateThatExpiresEndsItsConnections`, `e2e.TestAMachineLosesItsOpenConnectionsWhenItsCertificateExpires` and `e2e.TestAnExpiredCertificateIsNotServedOnAnOpenConnection`.

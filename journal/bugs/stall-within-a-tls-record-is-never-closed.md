@@ -16,7 +16,7 @@ The event loop looked only at its own buffer, and the part of a record lies in t
 
 ## Fix
 
-The epoll socket reports whether TLS holds a part of a record, and the loop counts that as a partial request. The `Hello` has a minute. The portable poller, which systems other than Linux use, still can't see into a record.
+The epoll socket reports whether TLS holds a part of a record, and the loop counts that as a partial request. The `Hello` has a minute. The portable poller, which systems other than Linux use, follows the records' lengths itself. It reports a part only after 50 ms, since reporting each at once cost a round for each piece of a large frame.
 
 ## Test
 

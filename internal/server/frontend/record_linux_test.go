@@ -34,9 +34,14 @@ func cutShort(t *testing.T, to string, cut *atomic.Bool) (address string) {
 }
 
 func TestHalfATLSRecordIsGivenUp(t *testing.T) {
+	giveUpHalfARecord(t, transport.NewSystemPoller)
+	giveUpHalfARecord(t, transport.NewGoroutinePoller)
+}
+
+func giveUpHalfARecord(t *testing.T, poller transport.NewPoller) {
 	limits := small
 	limits.Stall = 300 * time.Millisecond
-	r := newRig(t, transport.NewSystemPoller, limits)
+	r := newRig(t, poller, limits)
 	var cut atomic.Bool
 	r.address = cutShort(t, r.address, &cut)
 	stuck := r.dial(pki.Client, "stuck")

@@ -13,6 +13,8 @@ type corked struct {
 	polled io.ReadWriter
 	// onBytes, if set, is called after each read that has brought something.
 	onBytes func()
+	// records belongs to the reading goroutine, and is not kept up once polled is set.
+	records recordBounds
 
 	mu       sync.Mutex // TLS may also write from its Read.
 	gathered *[]byte
@@ -24,7 +26,7 @@ func (c *corked) Read(p []byte) (int, error) {
 		return c.polled.Read(p)
 	}
 	n, err := c.Conn.Read(p)
-	if n > 0 && c.onBytes != nil {
+	if c.records.pass(p[:n]); n > 0 && c.onBytes != nil {
 		c.onBytes()
 	}
 	return n, err

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,10 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
-// TLS tells a peer only that its certificate is bad. This file names an expiry as the cause, at both ends.
+// TLS tells a peer only that its certificate is bad. This file names an expiry as the cause, at both ends, and ends the connections that outlast one.
 
 func errExpired(id pki.Identity) error {
 	err := fmt.Errorf("the certificate of %s expired at %s", id, id.Expires.UTC().Format(time.RFC3339))
@@ -39,6 +41,15 @@ func (e *expiryLog) refuse(peer pki.Identity) error {
 		e.log.Warn("refusing a connection", "error", err)
 	}
 	return err
+}
+
+// closeOnExpiry ends a machine's or the first admin's connection once its certificate has expired. The next one may show a renewed certificate.
+func (l *tlsListener) closeOnExpiry(ctx context.Context, c *socket, expires time.Time) {
+	for host.Sleep(ctx, host.Real, time.Second) && !c.isClosed() {
+		if l.expired(expires) {
+			_ = c.Close()
+		}
+	}
 }
 
 // Read explains a refusal. In TLS 1.3 the dialer's handshake ends before its certificate is judged, so the alert arrives here.

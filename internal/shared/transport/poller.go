@@ -42,7 +42,7 @@ type Socket interface {
 	// Write takes all of p, and sends what the network accepts. It returns how many bytes are still unsent,
 	// of this call and earlier ones. An empty p only sends those on.
 	Write(p []byte) (unsent int, err error)
-	// WithinRecord reports whether bytes have arrived that Read can't deliver until more follow. Only epoll can tell.
+	// WithinRecord reports whether bytes have arrived that Read can't deliver until more follow.
 	WithinRecord() bool
 	// Footprint says what memory its calls touch. It is slow, so the caller keeps the result.
 	Footprint() Footprint

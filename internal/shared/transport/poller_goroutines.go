@@ -34,13 +34,48 @@ type goroutineSocket struct {
 	writing           int    // This is the size of that write, or 0.
 	readErr, writeErr error
 	paused, closed    bool
+	withinRecord      bool
 	listed            bool // It is in the poller's ready list.
 }
 
 func (p *goroutinePoller) Add(stream Stream, token uint32) (Socket, error) {
 	s := &goroutineSocket{poller: p, stream: stream, token: token, taken: p.rt.NewSignal()}
+	if secured, ok := stream.(*tlsStream); ok {
+		s.followRecords(secured.raw)
+	}
 	p.rt.Go(s.receive)
 	return s, nil
+}
+
+// followRecords reports a TLS record that stays incomplete for a moment, since no Read returns for it.
+// Reporting it at once would cost the loop an empty read for each piece of a large frame.
+func (s *goroutineSocket) followRecords(raw *corked) {
+	const moment = 50 * time.Millisecond
+	var within bool // The poller's lock guards this.
+	stalled := time.AfterFunc(moment, func() {
+		s.poller.mu.Lock()
+		defer s.poller.mu.Unlock()
+		if s.withinRecord = within; within && !s.paused {
+			s.announce()
+		}
+	})
+	note, earlier := func() {
+		s.poller.mu.Lock()
+		defer s.poller.mu.Unlock()
+		if within = raw.records.within(); within {
+			stalled.Reset(moment)
+		}
+		if s.withinRecord && !s.paused {
+			s.announce()
+		}
+		s.withinRecord = s.withinRecord && within
+	}, raw.onBytes
+	note()
+	raw.onBytes = func() {
+		if note(); earlier != nil {
+			earlier()
+		}
+	}
 }
 
 func (p *goroutinePoller) Poll(events []Event) []Event {
@@ -147,12 +182,16 @@ func (s *goroutineSocket) send(batch []byte) {
 
 func (*goroutineSocket) Footprint() Footprint { return Footprint{} }
 
-func (*goroutineSocket) WithinRecord() bool { return false }
+func (s *goroutineSocket) WithinRecord() bool {
+	s.poller.mu.Lock()
+	defer s.poller.mu.Unlock()
+	return s.withinRecord
+}
 
 func (s *goroutineSocket) Pause(paused bool) {
 	s.poller.mu.Lock()
 	defer s.poller.mu.Unlock()
-	if s.paused = paused; !paused && (len(s.arrived) > 0 || s.readErr != nil) {
+	if s.paused = paused; !paused && (len(s.arrived) > 0 || s.readErr != nil || s.withinRecord) {
 		s.announce()
 	}
 }

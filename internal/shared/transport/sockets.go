@@ -113,6 +113,12 @@ func (s *sockets) full(log *slog.Logger) bool {
 	return full
 }
 
+func (c *socket) isClosed() bool {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	return c.closed
+}
+
 // admit reports whether there is room for a connection that has shown its role.
 func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, key pki.ClientKey, log *slog.Logger) bool {
 	s, role := c.owner, peer.Role
