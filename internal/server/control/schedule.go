@@ -77,18 +77,23 @@ func (s *Scheduler) step(state *pb.ControlState) {
 	s.rewrapRestored(state)
 	// A new leader sends even keys that every shard has, since an overdue shard waits to hear from it.
 	var behind []uint32
-	slowest, revision := active, state.Keyring.GetRevision()
+	revision := state.Keyring.GetRevision()
+	slowest, oldest := active, revision
 	for _, shard := range state.Map.Shards[1:] {
 		installed := s.answerOf(shard)
 		if installed.GetKeyGeneration() < active || installed.GetRevision() < revision {
 			behind = append(behind, shard.Id)
 		}
 		slowest = min(slowest, cmp.Or(installed.GetKeyGeneration(), active))
+		if installed.GetKeyGeneration() != 0 {
+			oldest = min(oldest, installed.Revision)
+		}
 	}
 	s.sendKeys(state.Keyring, behind, now, active == s.scheduled && state.InstalledRevision >= revision)
-	// Overloaded shards may never all have the newest keys at once. What they have all left behind is retired even so.
+	// Overloaded shards may never all have the newest keys at once. What they have all left behind is retired even so,
+	// and a revision that they all have is installed, under whichever generation.
 	if !s.everywhere(state.Map, active, revision) {
-		active, revision = slowest, 0
+		active, revision = slowest, oldest
 	}
 	if (state.RetiredBelow < active || state.InstalledRevision < revision) && s.everywhere(state.Map, active, revision) {
 		s.ask(Group, func() *pb.Request { return Request(&pb.ControlCall{RetireBelow: active, InstalledRevision: revision}) })
