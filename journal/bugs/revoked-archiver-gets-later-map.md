@@ -18,8 +18,7 @@ A node had been down during `revoke`, or had lost its copy of the access log. Un
 
 A node gives out a map only once it has that map's revocations, and has checked the caller against them.
 
-Asking the control group at each call, as for a named admin, would stop the archive while that group is down. So a node that can reach none that has heard of the revocation still seals segments,
-and still gives what the archiver could have fetched before it was revoked. docs/internals/access.md says so.
+Asking the control group at each call, as for a named admin, would stop the archive while that group is down. A node that reaches no informed peer [now asks any group](isolated-node-serves-revoked-staff.md).
 
 ## Test
 

@@ -17,6 +17,9 @@ import (
 // OldRevocations is the detail of that answer. Every release has these words, and the node that gets them asks for a newer map.
 const OldRevocations = "this node has not heard of the latest revocation"
 
+// Isolated is the detail of the answer to a call that passes no shard, from a node that can't rule out that its caller has been revoked.
+const Isolated = "the control group does not answer, and this node reaches no majority of any shard, so it can't rule out a revocation: it serves only admin.toml"
+
 // Unconfirmed is the detail of a restored cluster's answer to all who can be revoked, while a revocation may have been lost.
 const Unconfirmed = "the cluster has been restored, and serves only its first admin until that has run `ledgerlock clients --confirm`"
 

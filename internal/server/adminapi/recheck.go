@@ -64,6 +64,7 @@ func (a *API) MayCopy(c *access.Client) bool {
 
 // answerStatus works without the control group, since that is when a status is needed most.
 // The caller is then checked against the newest map that any node in reach has.
+// A revocation has returned only once every group has it, so those nodes must be a majority of some group.
 func (a *API) answerStatus(c *access.Client, call *frontend.Call) {
 	status := a.cluster.Status(call.Request.GetClusterStatus())
 	m, checked := a.Map(), a.Access.View().Map.Version
@@ -72,6 +73,8 @@ func (a *API) answerStatus(c *access.Client, call *frontend.Call) {
 		call.Answer(c.Denial())
 	case checked < m.Version, status.Keyring == nil && slices.ContainsFunc(status.Nodes, func(other *pb.NodeStatus) bool { return other.MapVersion > checked }):
 		call.Busy("this node has not heard of the latest map")
+	case !reachesAMajority(status):
+		call.Unavailable(access.Isolated)
 	default:
 		if c.Who.Role == pki.Operator {
 			status.Map = status.Map.CloneVT()
@@ -79,4 +82,17 @@ func (a *API) answerStatus(c *access.Client, call *frontend.Call) {
 		}
 		call.Answer(&pb.Reply{ClusterStatus: access.HideAlarms(call, status)})
 	}
+}
+
+// reachesAMajority reports whether a status has been answered by most of the members of any group.
+func reachesAMajority(status *pb.ClusterStatus) bool {
+	return slices.ContainsFunc(status.Map.Shards, func(group *pb.ShardInfo) bool {
+		answers := 0
+		for _, member := range group.Members {
+			if pb.ByID(status.Nodes, member.Node).GetClockMs() != 0 {
+				answers++
+			}
+		}
+		return answers > len(group.Members)/2
+	})
 }

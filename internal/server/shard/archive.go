@@ -44,7 +44,7 @@ func (s *Set) ServeControlPage(c *frontend.Call) {
 	case !s.Time.KnowsTime():
 		c.Unavailable(cluster.UnknownTime)
 	case len(call.Seal) > 0:
-		s.attestControlPage(c, &pb.ControlPage{Asked: call})
+		s.afterAnyFence(c, func() { s.attestControlPage(c, &pb.ControlPage{Asked: call}) })
 	case !call.Confirm:
 		s.Goroutines.Go(func() { s.answerControlCall(c, nil, 0) })
 	default:
@@ -70,7 +70,12 @@ func (s *Set) answerControlCall(c *frontend.Call, state *pb.ControlState, entry 
 	case !known:
 		c.Unavailable(access.OldRevocations)
 	default:
-		s.attestControlPage(c, s.controlPage(c, m, state, entry))
+		// A page without news asks no group, so that an idle cluster stays dormant.
+		if page := s.controlPage(c, m, state, entry); state != nil || page.Map == nil && len(page.AccessChanges) == 0 {
+			s.attestControlPage(c, page)
+		} else {
+			s.afterAnyFence(c, func() { s.attestControlPage(c, page) })
+		}
 	}
 }
 

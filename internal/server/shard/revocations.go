@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// afterAnyFence takes over a call that passes no shard. It goes on with it only if some group confirms that the caller was checked
+// against its last revocation. A revocation has returned only once every group has it, so any group will do.
+func (s *Set) afterAnyFence(c *frontend.Call, then func()) {
+	if c.Request.Checked == 0 { // The caller can't be revoked.
+		then()
+		return
+	}
+	s.Goroutines.Go(func() {
+		answered, passes := s.askFences(c.Request.Checked, []*pb.ShardInfo{{Id: s.lastFence.Load()}})
+		if !answered {
+			answered, passes = s.askFences(c.Request.Checked, s.Map().Shards)
+		}
+		switch {
+		case passes:
+			then()
+		case answered:
+			s.Router.OldMap().Notify()
+			c.Unavailable(access.OldRevocations)
+		default:
+			c.Unavailable(access.Isolated)
+		}
+	})
+}
+
+// askFences returns the first answer of some groups, to a request with this mark of its revocations.
+func (s *Set) askFences(checked uint64, groups []*pb.ShardInfo) (answered, passes bool) {
+	type answer struct {
+		group        uint32
+		given, stale bool
+	}
+	answers := host.NewMailbox[answer](s.Runtime)
+	for _, group := range groups {
+		probe := &pb.Request{Shard: group.Id, Checked: checked, Call: &pb.Request_Probe{Probe: &pb.Probe{AsRead: true}}}
+		s.Router.AskWithin(s.Timeout(), probe, func(reply *pb.Reply) {
+			stale := reply.Detail == access.OldRevocations || checked <= reply.Control.GetKeyring().GetRevocations()
+			answers.Put(answer{group.Id, stale || reply.Status == pb.Reply_OK, stale})
+		})
+	}
+	for left := len(groups); left > 0 && answers.Wait(s.Ctx, host.Forever); {
+		for _, a := range answers.Take() {
+			if left--; a.given {
+				s.lastFence.Store(a.group)
+				return true, !a.stale
+			}
+		}
+	}
+	return false, false
+}
