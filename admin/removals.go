@@ -24,7 +24,9 @@ func unfinishedRemovals(m *pb.ClusterStatus) (removals []Removal) {
 		}
 	}
 	for _, n := range m.GetMap().GetFormerNodes() {
-		if root := m.Keyring.GetRoot(); n.Folder.Holds(root) {
+		// A removal from before feature level 2 has no record. Its folder has the root key in use, if that has never been changed.
+		unchanged := n.Folder == nil && m.Keyring != nil && m.Keyring.RootRevision == 0 && m.Map.LevelInUse() >= 2 && m.Map.Settings.GetFirstEpoch() == 0
+		if root := m.Keyring.GetRoot(); unchanged || n.Folder.Holds(root) {
 			removals = append(removals, Removal{Node: n.Name, ShutOut: true, Problem: fmt.Sprintf(
 				"its removal is unfinished, since its folder has the root key %s, which is in use. "+
 					"Change the root key, or destroy that folder and every copy of it, and run: ledgerlock node remove %s --folder-destroyed", root, n.Name)})

@@ -94,6 +94,13 @@ func rootUseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			removed, err := deploy.NoteRemovedFolders(c.Ctx, profile, id)
+			if err != nil {
+				return err
+			}
+			for _, name := range removed {
+				cli.Note(cmd, "the folder of %s has this key too, so the change does not finish its removal", name)
+			}
 			warn := func(err error) {
 				if err != nil {
 					cli.Note(cmd, "to restore an earlier backup, you will have to give --use-root-key %s, since the change can't be noted beside the profile: %v", id, err)

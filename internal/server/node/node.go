@@ -166,6 +166,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.clients.AnnounceRotations)
 	n.Goroutines.Go(n.clients.CloseEnded)
 	n.Goroutines.Go(n.issuer.Run)
+	n.Goroutines.Go(n.noteRootKeysOfLeavers)
 	n.Goroutines.Go(func() { n.clients.AnnounceRenewals(n.issuer.Edition, n.issuer.Outdated) })
 	if !c.RecordsNoNames {
 		n.Goroutines.Go(func() { n.clients.RecordNames(n.cluster.Change) })
