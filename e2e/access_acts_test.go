@@ -170,3 +170,10 @@ func TestOtherProgramsUseTheAgentsRenewalOfAProfileThatCannotBeWritten(t *testin
 	site.agent("")
 	eventually(t, "the agent has moved it", func() bool { return site.with(text).spawn("get", site.object).code() == ok })
 }
+
+func TestEnrollRefusesAPrefixThatAnotherClientsNumberFollows(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	admin.enroll("a17", "--write", "fleet/a17/")
+	admin.cannotEnroll("gateway", "--write", "fleet/a").says("also covers", "fleet/a17/")
+}

@@ -46,3 +46,36 @@ func TestARestoreFromBeforeAReplacementOfTheCAKeepsTheJoinedAppliances(t *testin
 	a1.run(ok, "acknowledge")
 	a1.commits("fleet/a1/x")
 }
+
+func TestARestoreDuringAReplacementOfTheCAKeepsTheJoinedAppliances(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	first, backup := c.admin(), t.TempDir()
+	token := first.makesToken("--uses", "3")
+	moved, off, gone := token.joins("moved"), token.joins("off"), token.joins("gone")
+	first.run(ok, "backup", "create", backup)
+	first.run(ok, "keys", "ca", "rotate")
+	moved.run(ok, "renew", "--self")
+	c.each(c.Machines(), c.Kill)
+
+	restored := first.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")
+	for _, appliance := range []shell{moved, off} {
+		appliance.at(restored).run(ok, "acknowledge")
+	}
+	restored.admin().run(failed, "keys", "ca", "retire").says("1 of the joined appliances, such as gone")
+	restored.admin().run(ok, "keys", "ca", "retire", "--force")
+	gone.at(restored).failsWith("denied", "renew", "--self")
+}
+
+func TestARestoreDoesNotBringBackAReplacedCA(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	offSite, backup := c.adminElsewhere(), t.TempDir()
+	c.admin().run(ok, "keys", "ca", "rotate")
+	c.admin().run(ok, "keys", "ca", "retire")
+	c.admin().run(ok, "backup", "create", backup)
+	c.each(c.Machines(), c.Kill)
+	restore := []string{"restore", "--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--dir", t.TempDir(), oldClusterIsOff}
+	offSite.run(failed, restore...).says("CA has been replaced")
+	offSite.token(append(restore, "--use-replaced-ca")...)
+}

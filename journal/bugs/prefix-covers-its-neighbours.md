@@ -16,7 +16,7 @@ The project's own review of its warnings admitted it.
 
 ## Fix
 
-Without `--open-prefix`, all four commands now refuse a prefix that ends within a number or a run of letters: of an object's name, or for `enroll` of another client's prefix. `fleet/a` may still cover `fleet/a17`.
+Without `--open-prefix`, all four commands now refuse a prefix that ends within a number or a run of letters: of an object's name, or for `enroll` of another client's prefix. For a rollout, `fleet/a` may still cover `fleet/a17`. For `enroll`, see [what remains](prefix-covers-later-neighbour.md).
 An abort under the prefix of one of its rollout's own runs always passes, since it is often urgent.
 
 Two things stay as they were, since no default can tell them from what was meant. `enroll` can't know of a neighbour that nobody has enrolled yet, and `fleet/alpha` may be an object's whole name. And the empty prefix is the documented way to give rights to every object.

@@ -27,5 +27,4 @@ The other option was to renew a certificate of the new CA by the key's record un
 
 ## Cost
 
-A restore between the rotation and the retirement still needs an archive, a later backup or a run of `clients` to keep those that have renewed.
-Its nodes have only the new CA's certificates, so it also shuts out the appliances that have not.
+None. A restore between the rotation and the retirement [was fixed later](restore-during-ca-replacement.md).

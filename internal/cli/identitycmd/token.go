@@ -65,6 +65,7 @@ func createToken(c *cli.Invocation, terms admin.TokenTerms) error {
 	if err != nil {
 		return err
 	}
+	c.NoteAccess() // The token must not find the names vacant that were enrolled offline.
 	before, err := c.Admin().Issuer(c.Ctx)
 	if err != nil {
 		return err

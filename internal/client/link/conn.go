@@ -84,7 +84,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 	shown, start := p.shown(), p.rt.Elapsed()
 	stream, err := p.network.Dial(ctx, address, pki.Node, timeout)
 	if err != nil {
-		return nil, err
+		return nil, p.seekNewCA(shown, err)
 	}
 	now := p.rt.Elapsed()
 	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}

@@ -32,8 +32,9 @@ type Pool struct {
 	place    *pb.Place  // This may be nil.
 	agent    string     // This is as in a pb.Watch, and may be empty.
 	homeKey  string
-	proofs   Proofs  // This may be nil.
-	renewer  Renewer // This may be nil.
+	proofs   Proofs       // This may be nil.
+	renewer  Renewer      // This may be nil.
+	seekCAAt atomic.Int64 // Until then, seekNewCA starts no renewal.
 
 	mu       sync.Mutex // This guards all fields below, and every conn and call.
 	closed   bool

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -54,6 +55,22 @@ func (p *Pool) renewAfter(c *conn, err error) error {
 	default:
 		return errors.New("the node refuses this profile's certificate, and the client " + failure.Error())
 	}
+}
+
+// seekNewCA returns the error with which a dial ends. A node that the client can't verify may have only its CA's successor,
+// which a client that has joined gets by renewing. An impostor causes at most a renewal a minute.
+func (p *Pool) seekNewCA(shown *pki.Credentials, err error) error {
+	if shown == nil || shown.Identity.Online == nil || shown.Enrolled != nil || !errors.Is(err, pki.ErrOtherCA) {
+		return err
+	}
+	if int64(p.rt.Elapsed()) >= p.seekCAAt.Load() {
+		_, _ = p.renewer.Refused(shown) // The dial's own error says more than a failure here.
+		p.seekCAAt.Store(int64(p.rt.Elapsed() + time.Minute))
+	}
+	if p.renewer.Current().CA.Key().Equal(shown.CA.Key()) {
+		return err
+	}
+	return errRenewed
 }
 
 // Addresses returns all that the pool knows. That of its main connection is first.

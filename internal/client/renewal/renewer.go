@@ -251,6 +251,9 @@ func (r *Renewer) try(ctx context.Context, old *pki.Credentials) error {
 		if !follows(ca, old.CA) {
 			return fmt.Errorf("it has another CA than the profile of %s", old.Identity)
 		}
+		if ca.EndorsedBy(old.CA) {
+			return nil
+		}
 		return transport.CheckNode(stream, old.CA) // Anyone can claim to be a CA's successor.
 	}}
 	addresses := r.Pool.Addresses()

@@ -82,13 +82,14 @@ func (c *clientCensus) list(now time.Time) (l clientList) {
 			l.keys = append(l.keys, issued.Key)
 		}
 	}
+	lastOneEnded := c.hasNotes && c.enrolledSince != nil && !c.table.RestoredBeforeRetiring(c.ca)
 	for e := range c.table.Entries("", "") {
 		keys, current := c.keysOf(e, joined[e.Name])
 		l.keys = append(l.keys, keys...)
 		lacks := func(k claim) bool { return k.terms.Enrolled >= e.Revoked && !slices.Contains(keys, k.key) }
 		switch {
 		case !isServed(e, now), current && !slices.ContainsFunc(c.recorded[e.Name], lacks):
-		case c.hasNotes && c.enrolledSince != nil && !c.enrolledSince[e.Name] && len(keys)+len(c.recorded[e.Name]) == 0:
+		case lastOneEnded && !c.enrolledSince[e.Name] && len(keys)+len(c.recorded[e.Name]) == 0:
 			l.leftBehind = append(l.leftBehind, e.Name)
 		default:
 			l.unlisted = append(l.unlisted, e)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
@@ -82,7 +81,7 @@ func (r *CARotation) ReportRetired(ctx context.Context) error {
 	defer pool.Close()
 	m, err := pool.ChangeMap(ctx, nil)
 	if err == nil && m.LevelInUse() >= register.Level {
-		err = pool.Report(ctx, pb.NewAct("retired_ca", "", "successor", pki.KeyID(r.Admin.Credentials.CA.Key())))
+		err = pool.Report(ctx, register.RetiredCA(pki.KeyID(r.Admin.Credentials.CA.Key())))
 	}
 	if err != nil {
 		return fmt.Errorf("the old CA is retired, but the admin log may not say so until you run this again: %w", err)

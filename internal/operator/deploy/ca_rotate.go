@@ -141,6 +141,9 @@ func (r *CARotation) Rotate(ctx context.Context, o RotateOptions) (made bool, er
 	}
 	r.LeftBehind = clients.leftBehind
 	issuer, err := r.Admin.Credentials.CA.Successor(holders, time.Now(), drop...)
+	if old, lost := r.Admin.Issuer(); err == nil && lost == nil {
+		issuer, err = old.Endorse(issuer)
+	}
 	if err == nil {
 		err = listClients(ctx, pool, issuer, clients.keys)
 	}

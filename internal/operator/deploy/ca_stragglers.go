@@ -17,7 +17,7 @@ import (
 // It calls progress for each change or revocation that it reads.
 func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile, progress func()) ([]string, error) {
 	ca := admin.Credentials.CA
-	if !ca.ListsClients || len(s.In(ServesFormer)) == 0 {
+	if !ca.ListsClients {
 		return nil, nil
 	}
 	pool := connect(admin)
@@ -27,7 +27,7 @@ func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile, progre
 		return nil, err
 	}
 	waiting := joined.listedAsFormer()
-	if len(waiting) == 0 {
+	if len(waiting) == 0 || len(s.In(ServesFormer)) == 0 && !joined.lists.RestoredBeforeRetiring(ca.Key()) {
 		return nil, nil
 	}
 	for entry, err := range pool.Entries(ctx, "", true) {
@@ -44,7 +44,7 @@ func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile, progre
 // joinedKeys is what the access log says of the joined clients and one CA.
 type joinedKeys struct {
 	ca    ed25519.PublicKey
-	lists *register.Table // This has only the CAs' lists of their predecessors' clients.
+	lists *register.Table // This has only the CAs' lists of their predecessors' clients, and how far the last replacement is.
 	// keys has each name's last key under another CA, or the zero key once it has shown a certificate of this one.
 	keys map[string]pki.ClientKey
 	// inTransit has the names that have been sent a certificate of this CA, and have not shown it since.
@@ -56,7 +56,7 @@ func newJoinedKeys(ca ed25519.PublicKey) *joinedKeys {
 }
 
 func (j *joinedKeys) add(change *pb.AccessChange) {
-	j.lists.Apply(&pb.AccessChange{FormerClients: change.FormerClients})
+	j.lists.Apply(&pb.AccessChange{FormerClients: change.FormerClients, Event: change.Event, ReportedActs: change.ReportedActs})
 	if slices.Equal(change.ConnectedCa, j.ca) {
 		for _, name := range change.Connected {
 			if _, known := j.keys[name]; known {

@@ -138,6 +138,8 @@ type RestoreOptions struct {
 	RootKeysPath string
 	// UseRootKey is the ID of the key to go on under. If it is empty, that is the last one known to have been in use.
 	UseRootKey string
+	// UseReplacedCA goes on under the profile's CA, though another has replaced it.
+	UseReplacedCA bool
 	// These replace the backup's retentions, unless they are nil. A retention that was lengthened without this admin's knowledge
 	// has to be given here, since the cluster starts to drop history before an admin could change it.
 	ContentsRetention, HistoryRetention *time.Duration
@@ -181,6 +183,9 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Sou
 		return nil, err
 	}
 	if err := r.gatherAccess(); err != nil {
+		return nil, err
+	}
+	if err := r.checkCA(admin.Credentials.CA, o); err != nil {
 		return nil, err
 	}
 	if r.LastSeen, err = r.registrar.Machines(); err != nil {

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -26,6 +27,15 @@ func (r *Restore) gatherAccess() error {
 		r.Access, err = rescue.GatherAccess(r.source, r.Backup, copied, r.registrar.Unlogged())
 	}
 	return err
+}
+
+// checkCA refuses to go on under a CA that the access log shows to have been replaced, since its key may have leaked.
+func (r *Restore) checkCA(ca *pki.CA, o RestoreOptions) error {
+	if r.Access.Table.Replaced(ca) && ca.Rehearsal() == "" && !o.UseReplacedCA {
+		return errors.New("this profile's CA has been replaced, so the restored cluster would serve its thief, and no current profile: use the newest admin.toml and ca.key. " +
+			"If those are lost, or the replacement was not yours or never finished, add --use-replaced-ca, and replace the CA again at once")
+	}
+	return nil
 }
 
 // loggedRootKey returns the last root key that the access log has put in use since the backup, or else the one that the notes beside the profile name.

@@ -21,6 +21,8 @@ type Access struct {
 	// Changes are encoded, and State follows the last.
 	Changes [][]byte
 	State   *pb.AccessState
+	// Table is the register that the restored cluster will have.
+	Table *register.Table
 	// Machines has the nodes and anchors as of the last change.
 	Machines *pb.ClusterMap
 	// RootKeys are the IDs of those that were put in use after the backup, in order.
@@ -92,6 +94,7 @@ func GatherAccess(from Source, b *pb.Backup, copied [][]byte, unlogged *register
 	for range table.Revocations("", "") {
 		a.Revoked++
 	}
+	a.Table = table
 	return a, nil
 }
 

@@ -41,3 +41,9 @@ func (f *facts) recordOf(old held) (_ keyRecord, found bool) {
 	}
 	return keyRecord{}, false
 }
+
+// mayStillMove reports whether a client of the former CA has joined, and the cluster was restored before that CA was retired.
+func (f *facts) mayStillMove(old held) bool {
+	grant, _ := f.Grant(old.ca, pki.ClientKeyFor(old.public, old.Identity))
+	return grant.Token != "" && f.RestoredBeforeRetiring(f.own.CA.Key())
+}

@@ -95,6 +95,9 @@ func (f *facts) renew(old held) (decision, error) {
 		if listed, _ := f.FormerClient(ca.Key(), pki.ClientKeyFor(old.public, old.Identity)); !listed {
 			return decision{}, fmt.Errorf("the certificate of %s is from a CA that has been replaced, and was not listed at the rotation", old.Identity)
 		}
+		if !f.own.ServesFormer() && !f.mayStillMove(old) {
+			return decision{}, fmt.Errorf("the certificate of %s is from a CA that has been replaced, and counts no more", old.Identity)
+		}
 	}
 	entry, grant := f.Lookup(old.Name), register.Grant{Term: old.term}
 	if online := old.Online; online != nil {

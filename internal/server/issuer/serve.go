@@ -103,6 +103,11 @@ func ruleFor(own *pki.Credentials, public crypto.PublicKey, a *pb.Application) (
 	}
 	old := held{public: public, term: (&pki.Credentials{Certificate: cert}).Term()}
 	old.Identity, old.ca, err = own.CheckCaller(cert)
+	if err != nil {
+		if id, ok := pki.OnlineIdentity(cert); ok && id.Online.CA.Equal(own.CA.Former) { // Only the log knows whether that is retired.
+			old.Identity, old.ca, err = id, id.Online.CA, nil
+		}
+	}
 	if later, malformed := x509.ParseCertificate(a.Refused); malformed == nil && pki.SameKey(later.PublicKey, public) {
 		old.later, _ = pki.OnlineIdentity(later) // It is empty unless its signature holds.
 	}

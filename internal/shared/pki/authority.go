@@ -47,6 +47,9 @@ func ParseCA(der []byte) (*CA, error) {
 	return ca, ca.readList()
 }
 
+// ErrOtherCA is for a certificate that claims to be from another CA of the same cluster.
+var ErrOtherCA = errors.New("if the CA has been replaced, get the new ca.pem, or a new profile")
+
 // Check returns the identity in a certificate that this CA issued, or whose key it lists. It reads no clock.
 func (ca *CA) Check(cert *x509.Certificate) (Identity, error) { return ca.Current().check(cert) }
 
@@ -64,8 +67,7 @@ func (ca *CA) check(cert *x509.Certificate) (Identity, error) {
 			return Identity{}, fmt.Errorf("the certificate of %q is from the online issuer, so only the running cluster can check or renew it", cert.Subject.CommonName)
 		}
 		if cert.Issuer.SerialNumber == ca.Cluster.String() {
-			return Identity{}, fmt.Errorf("the certificate of %q was not issued by cluster %s under this CA: if the CA has been replaced, get the new ca.pem, or a new profile",
-				cert.Subject.CommonName, ca.Cluster)
+			return Identity{}, fmt.Errorf("the certificate of %q was not issued by cluster %s under this CA: %w", cert.Subject.CommonName, ca.Cluster, ErrOtherCA)
 		}
 		return Identity{}, fmt.Errorf("the certificate of %q was not issued by cluster %s", cert.Subject.CommonName, ca.Cluster)
 	}

@@ -33,8 +33,44 @@ func ListClients(issuer *pki.Issuer, keys []pki.ClientKey) (changes []*pb.Access
 
 func (t *Table) addFormerClients(part *pb.AccessChange_FormerClients) {
 	if part != nil && pki.SignedClientList(part.Ca, part.Keys, part.Last, part.Signature) {
+		if !slices.ContainsFunc(t.former, func(earlier *pb.AccessChange_FormerClients) bool { return bytes.Equal(earlier.Ca, part.Ca) }) {
+			t.replacing = replacement{successor: pki.KeyID(part.Ca)}
+		}
 		t.former = append(t.former, part)
 	}
+}
+
+// replacement is one of the CA. Restored says that the cluster has been restored since it began.
+type replacement struct {
+	successor string
+	restored  bool
+}
+
+// RetiredCA is the act which says that the predecessor of the CA with an ID counts for nobody any more.
+func RetiredCA(successor string) *pb.Act { return pb.NewAct("retired_ca", "", "successor", successor) }
+
+func (t *Table) followReplacement(change *pb.AccessChange) {
+	switch event := change.GetEvent(); {
+	case t.replacing.successor == "":
+	case event == pb.AccessChange_RESTORE || event == pb.AccessChange_UNPROVEN_RESTORE:
+		t.replacing.restored = true
+	case slices.ContainsFunc(change.GetReportedActs(), RetiredCA(t.replacing.successor).EqualVT):
+		t.replacing = replacement{}
+	}
+}
+
+// RestoredBeforeRetiring reports whether a CA's predecessor has yet to be retired, though a restore has given the nodes new certificates.
+func (t *Table) RestoredBeforeRetiring(ca ed25519.PublicKey) bool {
+	return t.replacing == replacement{pki.KeyID(ca), true}
+}
+
+// Replaced reports whether the log has the list of a CA that came after this one.
+func (t *Table) Replaced(ca *pki.CA) bool {
+	if len(t.former) == 0 || bytes.Equal(t.former[len(t.former)-1].Ca, ca.Key()) {
+		return false
+	}
+	_, known := t.FormerClient(ca.Key(), pki.ClientKey{})
+	return known || !ca.ListsClients // Any other is newer than the log.
 }
 
 // FormerClient reports whether a CA lists a key, and whether the table has all of that CA's list.

@@ -27,6 +27,8 @@ type Table struct {
 	tokens *btreemap.BTreeMap[string, tokenRow] // These are keyed by ID.
 	// unproven is set once the log has a restore that may have lost changes.
 	unproven bool
+	// replacing is the last replacement of the CA, until the former one is retired.
+	replacing replacement
 
 	issuance
 	keys        *btreemap.BTreeMap[keyUnderCA, keyRow]
@@ -58,7 +60,7 @@ func NewTable() *Table {
 // Snapshot returns a table that later changes do not reach, and that must not be changed. It copies nothing.
 func (t *Table) Snapshot() *Table {
 	return &Table{
-		rows: t.rows.Clone(), rights: t.rights, former: t.former, stems: t.stems.Clone(), tokens: t.tokens.Clone(), unproven: t.unproven,
+		rows: t.rows.Clone(), rights: t.rights, former: t.former, stems: t.stems.Clone(), tokens: t.tokens.Clone(), unproven: t.unproven, replacing: t.replacing,
 		issuance: t.issuance, keys: t.keys.Clone(), renewedWith: t.renewedWith.Clone(),
 	}
 }
@@ -147,7 +149,7 @@ func (t *Table) CutBy(prefix string) string {
 	for i, terms := range t.rights {
 		suspects[i] = slices.DeleteFunc(slices.Concat(terms.GetRead(), terms.GetWrite()), func(pattern *pb.Enrolment_Prefix) bool {
 			return len(pattern.Parts) == 0 ||
-				!proof.CutsWord(prefix, string(pattern.Parts[0])) && (len(pattern.Parts) == 1 || !strings.HasPrefix(prefix, string(pattern.Parts[0])))
+				!goesOn(prefix, string(pattern.Parts[0])) && (len(pattern.Parts) == 1 || !strings.HasPrefix(prefix, string(pattern.Parts[0])))
 		})
 	}
 	for name, r := range t.rows.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
@@ -155,12 +157,18 @@ func (t *Table) CutBy(prefix string) string {
 			if rest := prefix[min(len(pattern.Parts[0]), len(prefix)):]; !strings.HasPrefix(name, rest) && !strings.HasPrefix(rest, name) {
 				continue
 			}
-			if other := fillPattern(pattern, name); proof.CutsWord(prefix, other) {
+			if other := fillPattern(pattern, name); goesOn(prefix, other) {
 				return other
 			}
 		}
 	}
 	return ""
+}
+
+// goesOn reports whether another prefix goes on with a prefix's last word or number, or follows that word with a number.
+func goesOn(prefix, other string) bool {
+	rest, covers := strings.CutPrefix(other, prefix)
+	return proof.CutsWord(prefix, other) || covers && proof.CutsWord(prefix, prefix+"a") && strings.IndexAny(rest, "0123456789") == 0
 }
 
 // Add joins an entry with the one that its name has.
@@ -181,6 +189,7 @@ func (t *Table) Add(e Entry) {
 func (t *Table) Apply(change *pb.AccessChange) {
 	t.unproven = t.unproven || change.GetEvent() == pb.AccessChange_UNPROVEN_RESTORE
 	t.addFormerClients(change.GetFormerClients())
+	t.followReplacement(change)
 	for _, terms := range change.GetEnrolments() {
 		t.enroll(terms)
 	}
