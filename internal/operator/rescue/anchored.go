@@ -15,16 +15,22 @@ func (a *Admin) newSurvivingLogs(ctx context.Context, m *pb.ClusterMap, shard ui
 	}
 	logs := replica.NewSurvivingLogs(after)
 	for _, node := range m.Nodes {
-		for _, promise := range a.anchored[node.Name].GetPromises() {
-			if promise.Shard == shard {
-				logs.AddAnchored(promise)
-			}
-		}
+		logs.AddAnchored(promiseIn(a.anchored[node.Name], shard))
 	}
 	for _, o := range copies {
 		logs.AddAnchored(o.Unkept)
 	}
 	return logs
+}
+
+// promiseIn returns a record's promise for a shard. Either may be nil.
+func promiseIn(record *pb.Record, shard uint32) *pb.Promise {
+	for _, promise := range record.GetPromises() {
+		if promise.Shard == shard {
+			return promise
+		}
+	}
+	return nil
 }
 
 // readAnchors returns the newest record of each node, by its name, among the anchors that answer.

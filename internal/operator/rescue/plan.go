@@ -31,8 +31,10 @@ type Plan struct {
 	// Begun is set if the loss has been accepted, and only the rest remains to be done.
 	Begun bool
 
-	// refusing is set if the shard's replicas may still agree on entries, in which they refuse every request.
+	// refusing is set if the shard has halted, or its replicas still agree on entries in which they refuse every request.
 	refusing bool
+	// unkept is the last entry that a replica has promised, and does not offer. Unlike Promised, it does not grow with the log of a leader that has no majority.
+	unkept uint64
 
 	source  Source
 	planned *pb.ClusterMap // The changes are made for this map.
@@ -40,13 +42,6 @@ type Plan struct {
 	// endSplit has to come before that change if the map still calls the shard or a spared child unborn (unborn.go). Otherwise it is nil.
 	endSplit *pb.MapChange
 	copied   map[uint32]uint64 // This holds the bytes that each new replica last had.
-}
-
-// Replica is what is known of one of the lost shard's.
-type Replica struct {
-	Node      string `json:"node"`
-	Problem   string `json:"problem,omitempty"`
-	Committed uint64 `json:"committed"` // The replica's own log is known to be committed this far.
 }
 
 // successor returns the shard that has replaced one, or nil.
@@ -113,6 +108,7 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 	if err = v.checkRootKeys(&p.Census); err != nil || p.Begun {
 		return p, err
 	}
+	anchored := a.readAnchors(ctx, v.Map) // This comes first, so that it is ahead of no replica that still has its log.
 	offers := a.offers(ctx, v.Map, lost)
 	if err := a.mustNotServe(ctx, offers, ending...); err != nil {
 		return nil, err
@@ -123,7 +119,7 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		}
 		p.Unborn, p.endSplit = true, endOfSplit(v.Map, lost)
 	}
-	p.describeReplicas(v, lost, a.withPredecessors(ctx, v, lost, a.withAsides(ctx, v, lost, offers)))
+	p.describeReplicas(v, lost, anchored, a.withPredecessors(ctx, v, lost, a.withAsides(ctx, v, lost, offers)))
 	if p.Part.NeedsLevel2() {
 		if err := v.Map.RequireLevel(2); err != nil {
 			return nil, fmt.Errorf("the backup lacks some records, and %w. Or restore the whole cluster", err)
@@ -165,28 +161,6 @@ func (v view) checkLost(shard uint32) error {
 		return fmt.Errorf("the split of shard %d is about to end: try again", shard)
 	}
 	return nil
-}
-
-// describeReplicas notes how far the copies of a lost shard reach, on its members and on any other node that has one.
-func (p *Plan) describeReplicas(v view, lost *pb.ShardInfo, offers []offer) {
-	p.refusing = v.halted(lost) || control.Held(v.Map, lost) || slices.ContainsFunc(offers, func(o offer) bool { return o.Leading })
-	for _, node := range v.Map.Nodes {
-		r, member := Replica{Node: node.Name, Problem: "a former replica"}, lost.MemberOn(node.Id) != nil
-		if member {
-			r.Problem = cmp.Or(v.replica(node.Id, p.Shard).GetProblem(), pb.ByID(v.Nodes, node.Id).GetProblem())
-		}
-		for _, o := range offers {
-			if o.node.Id == node.Id {
-				r.Committed, p.Promised = max(r.Committed, o.Commit), max(p.Promised, o.LastIndex, o.Unkept.GetLastIndex())
-			}
-		}
-		if last := p.Part.Log.LastIndex; p.Part.Halted && p.Part.LogOf().Id == p.Shard {
-			r.Committed, p.Promised = min(r.Committed, last), min(p.Promised, last)
-		}
-		if member || r.Committed > 0 {
-			p.Replicas = append(p.Replicas, r)
-		}
-	}
 }
 
 func errUncovered(shard *pb.ShardInfo) error {

@@ -12,29 +12,32 @@ import (
 
 // Token names the plan. An admin repeats it to confirm what was shown.
 func (p *Plan) Token() string {
-	shown := fmt.Appendf(nil, "%d %t %d %d %q", p.Child, p.Unborn, p.reach(p.Promised), p.Part.Reached, p.Part.Unread)
-	for _, r := range p.Replicas {
-		shown = fmt.Appendf(shown, " %q %d", r.Node, p.reach(r.Committed))
+	shown := fmt.Appendf(nil, "%d %d %t %d %q", p.Child, p.SparedChild, p.Unborn, p.Part.Reached, p.Part.Unread)
+	if p.refusing { // Its log goes on growing, but decides nothing. A disk that returns can only have what the source found damaged.
+		damaged := p.Part.NeedsNewEpoch() || p.Census.Lost > 0
+		for _, r := range p.Replicas {
+			shown = fmt.Appendf(shown, " %t", damaged && r.Committed > 0)
+		}
+	} else {
+		shown = fmt.Appendf(shown, " %d", p.unkept)
+		for _, r := range p.Replicas {
+			shown = fmt.Appendf(shown, " %q %d", r.Node, r.Committed)
+		}
 	}
 	digest := sha256.Sum256(shown)
 	return fmt.Sprintf("%s%x", p.sourceToken(), digest[:5])
 }
 
-// reach returns how much of a log's length matters. That of a shard which refuses every request goes on growing, and decides nothing.
-func (p *Plan) reach(index uint64) uint64 {
-	if p.refusing {
-		return min(index, p.Part.Log.LastIndex+1)
-	}
-	return index
-}
-
 // givesUpMoreThan reports whether the plan knows of entries or copies that an earlier one, for the same source, has not shown.
 func (p *Plan) givesUpMoreThan(shown *Plan) bool {
+	if p.refusing && shown.refusing {
+		return false
+	}
 	had := map[string]uint64{}
 	for _, r := range shown.Replicas {
 		had[r.Node] = r.Committed
 	}
-	return p.reach(p.Promised) > shown.Promised || slices.ContainsFunc(p.Replicas, func(r Replica) bool { return p.reach(r.Committed) > had[r.Node] })
+	return p.unkept > shown.Promised || slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Committed > had[r.Node] })
 }
 
 func (p *Plan) sourceToken() string {

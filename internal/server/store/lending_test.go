@@ -116,3 +116,16 @@ func TestALaterStoreLendsContentsOnlyIfItStillHasThoseOfEveryHead(t *testing.T) 
 	must.Equal(t, lends(100, 6), false)
 	must.Equal(t, lends(99, 5), false)
 }
+
+func TestARefillGoesOnPastAHoleThatBothCopiesHave(t *testing.T) {
+	r, shard := newRig(t, 0), &pb.ShardInfo{Id: 1, Last: math.MaxUint64}
+	for id := byte(1); id <= 3; id++ {
+		r.decide(proof.Closure, id)
+	}
+	lacking := func(first, last uint64) store.Copy {
+		return store.Copy{Shard: shard, Index: r.applied, Holes: store.Holes{{From: first * store.MaxRecords, To: (last + 1) * store.MaxRecords}}}
+	}
+	refill := store.NewRefill(lacking(1, 3), lacking(2, 2), r.applied)
+	must.Do(refill.Borrow(r.copied()))
+	must.Equal(t, slices.EqualFunc(must.Get(refill.Finish()), lacking(2, 2).Holes, (*pb.Hole).EqualVT), true)
+}

@@ -103,18 +103,26 @@ func TestATokenDoesNotGiveUpADiskThatHasReturnedSinceItsPlan(t *testing.T) {
 }
 
 func TestTheTokenOfAHaltedShardStaysGoodWhileItsLogGrows(t *testing.T) {
-	c := newCluster(t, controlOnA)
-	k, d := c.connected(), c.newDesk()
-	d.backUp(false)
-	restoreAll := c.saveForFalseWord()
-	c.ends(k.put("lost"), "v2")
-	restoreAll()
-	_, err := k.head()
-	must.Fail(t, err, "rolled back")
-	shown := d.planLossOf(1)
-	c.RunFor(time.Minute)
-	again := d.planLossOf(1)
-	must.Equal(t, again.Promised > shown.Promised && again.ConfirmedBy(shown.Token()), true)
+	for _, sourceAhead := range []bool{false, true} {
+		c := newCluster(t, controlOnA)
+		k, d := c.connected(), c.newDesk()
+		d.backUp(false)
+		restoreAll := c.saveForFalseWord()
+		if c.ends(k.put("lost"), "v2"); sourceAhead {
+			c.fill(3, 60)
+			d = c.newDesk()
+			d.backUp(false)
+		}
+		restoreAll()
+		c.c.kill() // The others have all that it has, so its return changes nothing.
+		_, err := k.head()
+		must.Fail(t, err, "rolled back")
+		shown := d.planLossOf(1)
+		c.c.start()
+		c.RunFor(time.Minute)
+		again := d.planLossOf(1)
+		must.Equal(t, again.Promised > shown.Promised && again.ConfirmedBy(shown.Token()), true)
+	}
 }
 
 func TestAnAdminIsSparedOnlyTheLossesThatItsOwnPlansHaveShown(t *testing.T) {
@@ -135,4 +143,32 @@ func TestAnAdminIsSparedOnlyTheLossesThatItsOwnPlansHaveShown(t *testing.T) {
 		told := c.send(second, c.a, &pb.Request{Call: &pb.Request_Acknowledge{Acknowledge: new(pb.Acknowledge)}}).wait().Acknowledged
 		must.Equal(t, told.Own == told.Latest, second.Name == alice.Name)
 	}
+}
+
+// Their anchors have told the plan all that they tell once they run.
+func TestATokenStaysGoodWhileWipedNodesStart(t *testing.T) {
+	c := newCluster(t, shardOnBAndC)
+	c.fill(1, 1)
+	d := c.newDesk()
+	d.backUp(false)
+	c.fill(2, 3)
+	each([]*server{c.b, c.c}, (*server).kill)
+	shown := d.planLossOf(1)
+	must.Equal(t, shown.Promised > shown.Part.Log.LastIndex, true)
+	each([]*server{c.b, c.c}, func(s *server) { s.restore(c.empty()) })
+	c.RunFor(patience)
+	must.Equal(t, d.planLossOf(1).ConfirmedBy(shown.Token()), true)
+}
+
+func TestATokenDoesNotGiveUpWhatWasCommittedSinceItsPlan(t *testing.T) {
+	c := newCluster(t, shardOnBAndC)
+	c.fill(1, 1)
+	d := c.newDesk()
+	d.backUp(false)
+	each([]*server{c.b, c.c}, (*server).kill)
+	token := d.planLossOf(1).Token()
+	each([]*server{c.b, c.c}, (*server).start)
+	c.fill(2, 2)
+	each([]*server{c.b, c.c}, (*server).kill)
+	must.Equal(t, d.planLossOf(1).ConfirmedBy(token), false)
 }
