@@ -102,6 +102,8 @@ func TestAnApplianceThatReturnsOwesAReport(t *testing.T) {
 	f.runs(ledgerlock.StoppedSilent, "applied silent pending")
 	f.RunFor(overdue)
 	f.runs(ledgerlock.StoppedSilent, "applied silent pending")
+	each(f.nodes, (*server).restart) // Only the record now knows of the return.
+	f.runs(ledgerlock.StoppedSilent, "applied silent pending")
 }
 
 func TestAWatchedWaveCountsLateHarm(t *testing.T) {
