@@ -286,3 +286,25 @@ func TestNoCallIsServedAHistoryThatAnotherProcessHasStoredAProofAgainst(t *testi
 		})
 	}
 }
+
+func TestARestartedClientRemembersTheEpochThatHasRepeatedItsReceipt(t *testing.T) {
+	play(t, func(s *stage) {
+		id, disk := s.put(s.client(), "a").ID, s.NewDisk("state")
+		s.script = func(_ string, request *pb.Request, serve func() *pb.Reply) *pb.Reply {
+			if request.GetRead() != nil {
+				return nil
+			}
+			reply := serve()
+			if reply.Fence != nil {
+				reply.Fence.Epoch++
+			}
+			return reply
+		}
+		c := s.clientOn(disk)
+		s.expect(Committed)(c.Lookup(s.ctx, object, id))
+		s.is(c.Close(), nil)
+		s.requests = nil
+		s.expect(Committed)(s.clientOn(disk).Lookup(s.ctx, object, id))
+		s.equal("the epoch that its first request names", s.requests[0].SeenEpoch, 1)
+	})
+}

@@ -309,7 +309,7 @@ func (w *op) chooseTurnForAttempt(size int) {
 
 func (w *op) durable(r result) action {
 	if errors.Is(r.err, intent.ErrOvertaken) {
-		w.sent, w.cause = w.sending, fmt.Errorf("%w: %w", ErrFenced, intent.ErrOvertaken)
+		w.sent = w.sending
 		return w.giveUp()
 	}
 	if r.err != nil {

@@ -90,7 +90,7 @@ func TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt(t *testing.T) {
 					s.equal("the head", must.Get(recovered.Open(s.ctx, object)).Head().Version, 1)
 					s.put(recovered, "newer")
 					release()
-					s.expect(Closed)(stale())
+					s.is(s.expect(Closed)(stale()).Cause, nil)
 					s.equal("the version of a write that began later", s.put(writer, "later").Receipt.Version, 3)
 				})
 			})
@@ -115,7 +115,7 @@ func TestAnOpenStopsAWriteThatBeganWhileItsFenceWasOnItsWay(t *testing.T) {
 		held["node-2"] = false
 		must.Get(open())
 		held["node-1"] = false
-		s.is(s.expect(Closed)(put()).Cause, ErrFenced)
+		s.equal("the reason", s.expect(Closed)(put()).Closure.Reason, Resolved)
 	})
 }
 

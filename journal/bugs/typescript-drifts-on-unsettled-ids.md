@@ -21,7 +21,7 @@ A refusal of the stored contents keeps their intent. `resolve` also looks at the
 
 ## Test
 
-The tests of pending and of damaged intents in `clients/typescript/test/cluster.test.ts`.
+The tests of pending and of damaged intents in `clients/typescript/test/cluster.test.ts`. One table of cases, `e2e/testdata/client-cases.txt`, now runs against the library, the command, the gateway and this client.
 
 ## Cost
 

@@ -23,6 +23,7 @@ The `Open` writes the mark after any restore, so none can hide it. A writer that
 The command notes the mark before it mints an ID, and the gateway before it reads the body. A request may be older still, if it waited in the socket of a paused gateway. So the gateway drops one whose caller has already left, if the object has a mark.
 An `Open` that can't store its mark waits until no process holds the lock that shows a write under way.
 A write that begins during the `Open` can still commit just behind its fence. `reconcile` then printed that version, and called a lower one final. An `Open` that settles such a version now takes the fence again.
+The closure at first had `ErrFenced` as its cause, which the independent record found unexpected in a write without a session. It has none now.
 
 Two other designs were rejected. Recording each write's ID before its first wait fails after a restore, and a write may have no ID yet. Closing a write that any `Open` has refused would also close one that began later with an old hint, and another client's.
 A process with another state directory counts as another client.

@@ -107,8 +107,9 @@ export class Calls {
    * dropped the version, the receipt could show only a possible loss. The verdict is proven already, so a failure here is ignored.
    */
   async renewProof({ statement, reply }: Answer): Promise<void> {
-    const kept = this.cluster.heads.get(this.object)?.statement;
-    if (statement.kind !== "receipt" || !kept || !sameHead(kept.head, statement.head) || kept.epoch >= (reply.fence?.epoch ?? 0)) return;
+    const [kept, epoch] = [this.cluster.heads.get(this.object), reply.fence?.epoch ?? 0];
+    if (statement.kind !== "receipt" || !kept || !sameHead(kept.statement.head, statement.head) || kept.statement.epoch >= epoch) return;
+    this.cluster.heads.noteEpoch(kept, epoch);
     await this.deadline.wait(new Calls(this.cluster, this.object, new Deadline(RENEWAL_MS)).read().catch(() => undefined));
   }
 
@@ -171,7 +172,7 @@ export class Calls {
         await this.#sendEvidence(unjudged);
         continue;
       }
-      const seenEpoch = seen && vouched && sameHead(vouched.head, seen.statement.head) ? vouched.epoch : seen?.statement.epoch;
+      const seenEpoch = seen && vouched && sameHead(vouched.head, seen.statement.head) ? vouched.epoch : seen && heads.epochOf(seen);
       const request = { object, call: next(), seen: seen?.statement.head, seenEpoch, keyGeneration: this.#keys?.active, ...fields };
       const reply = await nodes.ask(request, deadline);
       this.cluster.races.noteReply(object);

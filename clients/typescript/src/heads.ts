@@ -62,6 +62,18 @@ export class Heads {
     this.#dropUnjudged(proven.statement.object, (other) => other === proven);
   }
 
+  /** Stores that a later epoch has this head. Once a retention has dropped the version, the proof alone could show only a possible loss. */
+  noteEpoch(proven: Proven, epoch: number): void {
+    const { object, head } = proven.statement;
+    if (epoch > this.epochOf(proven)) this.#files.saveNote(fileOf(object), `${epoch} ${hex(head.hash)}`);
+  }
+
+  /** Returns the latest epoch that is known to have this head. */
+  epochOf({ statement: { object, head, epoch } }: Proven): number {
+    const [noted, hash] = this.#files.loadNote(fileOf(object)).split(" ");
+    return hash === hex(head.hash) ? Math.max(epoch, Number(noted) >>> 0) : epoch;
+  }
+
   /** Says whether a proof of this head is still kept. */
   has({ statement: { object, head } }: Proven): boolean {
     return [this.get(object), ...(this.#unjudged.get(object) ?? [])].some((kept) => kept && sameHead(kept.statement.head, head));

@@ -71,6 +71,23 @@ export class ProofFiles {
     }
   }
 
+  /** Returns the line that was stored beside a file, or "". */
+  loadNote(name: string): string {
+    try {
+      return readFileSync(join(this.#directory, `${name}.note`), "utf8");
+    } catch {
+      return "";
+    }
+  }
+
+  saveNote(name: string, note: string): void {
+    try {
+      writeFileSync(join(this.#directory, `${name}.note`), note, { mode: 0o600 });
+    } catch {
+      // Without its note, a proof only costs another question.
+    }
+  }
+
   remove(name: string): void {
     const stays = remove(join(this.#directory, name)) ? undefined : this.load(name);
     if (stays) this.#givenUp.set(name, stays);

@@ -584,7 +584,8 @@ test("a later epoch's proof of the same head replaces the earlier", () => {
 test("a receipt that a later epoch repeats is followed by a read of that epoch's state", async (t) => {
   const [relay, object] = [await Relay.start(t, cluster), "app/carried"];
   const { id } = await proven((await openClient(t, cluster.profile)).commit(object, ONE), "committed");
-  const client = await openClient(t, relay.profile);
+  const state = newPath();
+  const client = await openClient(t, relay.profile, state);
   let reads = 0;
   relay.onRequest = ({ call }) => call.case === "read" && reads++;
   expectOutcome(await client.resolve(object, id), "committed");
@@ -592,6 +593,11 @@ test("a receipt that a later epoch repeats is followed by a read of that epoch's
   relay.onReply = (reply, { call }) => (call.case === "read" ? "lose" : reply.fence && reply.fence.epoch++);
   expectOutcome(await client.resolve(object, id), "committed"); // The verdict does not depend on that read.
   assert.equal(reads, 1);
+
+  let seenEpoch: number | undefined;
+  [relay.onRequest, relay.onReply] = [(request) => (seenEpoch ??= request.seenEpoch), undefined];
+  await (await openClient(t, relay.profile, state)).get(object);
+  assert.equal(seenEpoch, 1, "a restarted client remembers the epoch, though that read was lost");
 });
 
 test("a shard may vouch for a head that was read in a later epoch, as from a rehearsed restore", async (t) => {

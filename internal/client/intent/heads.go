@@ -31,7 +31,8 @@ type Heads struct {
 	attached  any
 	proven    proof.Head    // This is the newest head that has a proof.
 	proof     []byte        // This is a pb.Proof of that head, without the certificate.
-	epoch     uint32        // This is the latest epoch known to have that head. It is not stored, and 0 only costs a question.
+	epoch     uint32        // This is the latest epoch known to have that head. 0 only costs a question.
+	vouched   bool          // That epoch may be later than the proof's, and is then stored.
 	carried   proof.Version // A shard has found this version in its chain, so no earlier epoch's proof up to it is in question.
 	inLog     uint64        // This is the short hash of the last head that was read from the log, or written to it.
 	foreign   bool          // The proven head is from the log, and no reply has borne it out since.
@@ -105,10 +106,29 @@ func (h *Heads) Prove(s *proof.Statement, seen proof.Head, seenEpoch uint32, p *
 
 // Vouch notes that an epoch has found a head to be in its chain.
 func (h *Heads) Vouch(head proof.Head, epoch uint32) {
+	h.change(func() bool {
+		if h.proven != head {
+			return false
+		}
+		isNews := epoch > max(h.epoch, h.epochOf(h.proof))
+		h.epoch, h.carried, h.vouched = epoch, head.Version, h.vouched || isNews
+		return isNews
+	})
+}
+
+// appendVouched stores that epoch. Once a retention has dropped the version, the older proof alone could show only a possible loss.
+func (h *Heads) appendVouched(b []byte) []byte {
+	if h.vouched = h.vouched && h.epoch > h.epochOf(h.proof); !h.vouched {
+		return b
+	}
+	return appendRecord(b, kindVouched, h.object, binary.BigEndian.AppendUint32(appendHead(nil, h.proven), h.epoch))
+}
+
+func (h *Heads) applyVouched(fields []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.proven == head {
-		h.epoch, h.carried = epoch, head.Version
+	if parseHead(fields) == h.proven {
+		h.epoch, h.vouched = max(h.epoch, binary.BigEndian.Uint32(fields[headSize:])), true
 	}
 }
 
@@ -200,7 +220,7 @@ func (h *Heads) appendTo(b []byte) []byte {
 	var both [headsSize]byte
 	h.dirty, h.inLog = false, shortHash(h.proven)
 	b = appendRecord(b, kindHeads, h.object, binary.BigEndian.AppendUint32(appendHead(appendHead(both[:0], proof.Head{}), h.proven), h.losses), h.proof)
-	return h.appendDisplaced(h.appendCursor(b))
+	return h.appendVouched(h.appendDisplaced(h.appendCursor(b)))
 }
 
 // apply takes in a record's fields. Within an epoch heads only rise, so records of them may come in any order.

@@ -41,6 +41,7 @@ const (
 	_                               // Release a6a137e1 wrote this kind, which is not read.
 	kindDisplaced                   // a head, losses (4 bytes), its proof unless the shard has found it; it follows the object's heads
 	kindOpened                      // the mark of the object's latest Open (8 bytes)
+	kindVouched                     // a head, the latest epoch that has it (4 bytes); it follows the object's heads
 )
 
 // kindDecision is a pb.Proof of the latest closure or fence of a shard; no object.

@@ -130,6 +130,8 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		d.Heads(object).applyDisplaced(fields)
 	case k == kindOpened && len(fields) == 8:
 		s.mark(d.Heads(object), binary.BigEndian.Uint64(fields))
+	case k == kindVouched && len(fields) == headSize+4:
+		d.Heads(object).applyVouched(fields)
 	case k == kindCertificate:
 		d.noteCertificate(proof.SignerID(fields), bytes.Clone(fields), true)
 	case k == kindDecision:

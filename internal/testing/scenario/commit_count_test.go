@@ -1,13 +1,17 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-func TestCommitThatTheNextLeaderFinishesIsCountedOnce(t *testing.T) {
+// countAcrossFailover returns the nodes' count of two commits, of which the next leader finishes the second.
+// Meanwhile happens to the first leader.
+func countAcrossFailover(t *testing.T, meanwhile func(*server)) uint64 {
 	c := newCluster(t)
 	k := c.newClientOf([]string{"a"}, applianceID, c.NewDisk("state"))
 	session := k.open()
@@ -21,6 +25,7 @@ func TestCommitThatTheNextLeaderFinishesIsCountedOnce(t *testing.T) {
 	c.RunFor(moment)
 	c.awaitLeader(c.b, c.c)
 	c.RunFor(patience / 4)
+	meanwhile(c.a)
 	release()
 	c.ends(w, "v2")
 	c.RunFor(patience)
@@ -28,5 +33,17 @@ func TestCommitThatTheNextLeaderFinishesIsCountedOnce(t *testing.T) {
 	for _, s := range c.nodes {
 		sum += s.replica().GetFigures().GetCommits()
 	}
-	must.Equal(t, sum, 2)
+	return sum
+}
+
+func TestCommitThatTheNextLeaderFinishesIsCountedOnce(t *testing.T) {
+	must.Equal(t, countAcrossFailover(t, func(*server) {}), 2)
+}
+
+func TestCommitOfALeaderThatRestartsIsCountedOnce(t *testing.T) {
+	var missed error
+	if sum := countAcrossFailover(t, (*server).restart); sum != 1 { // The first commit's count has gone with its process.
+		missed = fmt.Errorf("the commit was counted %d times", sum)
+	}
+	known.Issue(t, "commits-total-misses-restart", missed)
 }
