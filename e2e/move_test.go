@@ -131,3 +131,16 @@ func TestMoveRefusesABadTopologyAndChangesNothing(t *testing.T) {
 		t.Error("a refused move has changed a folder")
 	}
 }
+
+func TestAnAnchorThatMovesAloneIsFound(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	for _, stop := range []func(string) error{c.Stop, c.PowerOff} {
+		c.flawless()
+		path, addresses := c.newAddresses("anchor-2")
+		check(t, stop("anchor-2"))
+		c.admin().run(ok, "move", c.Path("anchor-2"), "--topology", path)
+		check(t, c.Restart("anchor-2"))
+		c.admin().run(ok, "status", "--strict", "--wait", patience.String()).says(addresses["anchor-2"])
+	}
+}

@@ -130,46 +130,56 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Mac
 	if err != nil {
 		return err
 	}
-	wish := anchor.Replacement{Name: a.Name, Address: a.Address}
-	if _, err := wish.Plan(status, status.Map); err != nil {
+	if _, err := (anchor.Replacement{Name: a.Name, Address: a.Address}).Plan(status, status.Map); err != nil {
+		return err
+	}
+	if err := r.replaceAnchor(ctx, status, dir, a, autoResume); err != nil {
 		return err
 	}
 	m, err := r.Change(ctx, nil)
-	if err != nil {
+	if err != nil || m.LevelInUse() < register.Level {
 		return err
 	}
-	for old, written := m.Anchor(a.Name), false; ; written = true {
-		change, err := wish.Plan(status, m)
-		if now := m.Anchor(a.Name); err == nil && !now.EqualVT(old) && (now.GetAddress() != a.Address || now.GetMoves() > old.GetMoves()+1) {
-			err = fmt.Errorf("%s has been replaced or removed meanwhile: destroy the folder that this command has written", a.Name)
-		}
-		if err == nil && a.Zone != "" {
-			err = putInZone(change, m, a.Name, a.Zone)
-		}
-		if err == nil && !written {
-			err = r.writeAnchor(dir, m, a, autoResume)
-		}
-		if err != nil {
-			return err
-		}
-		change.Anchors = []*pb.AnchorInfo{{Name: a.Name, Address: a.Address}}
-		planned := m.Version
-		if m, err = r.Change(ctx, change); err == nil && m.LevelInUse() >= register.Level { // At the same address, the map does not show it.
-			return r.pool.Report(ctx, pb.NewAct("replaced_anchor", a.Name, "address", a.Address, "map_version", m.Version))
-		} else if err == nil || m.GetVersion() <= planned {
-			return err
-		}
-		// The map has changed meanwhile, perhaps by another admin's replacement.
-	}
+	return r.pool.Report(ctx, pb.NewAct("replaced_anchor", a.Name, "address", a.Address, "map_version", m.Version))
 }
 
-// writeAnchor puts an anchor's folder aside, and writes one with no records.
-func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *topology.Machine, autoResume bool) error {
-	c, err := r.newCluster(m.CloneVT())
+// replaceAnchor writes the folder only once the map has the replacement, since that folder would take the place from a running anchor.
+func (r *Resizer) replaceAnchor(ctx context.Context, status *pb.ClusterStatus, dir string, a *topology.Machine, autoResume bool) error {
+	c, err := r.newCluster(nil)
 	if err != nil {
 		return err
 	}
 	c.replacesAnchor, c.autoResume = true, autoResume
+	var old, successor *pb.AnchorInfo
+	c.clusterMap, err = r.update(ctx, func(m *pb.ClusterMap) (*pb.MapChange, error) {
+		if now := m.Anchor(a.Name); old != nil && (now == nil || now.Moves != old.Moves) {
+			if now.GetAddress() == successor.Address && now.Moves == successor.Moves { // The reply was lost.
+				return nil, nil
+			}
+			return nil, fmt.Errorf("%s has been replaced or removed meanwhile", a.Name)
+		}
+		change, err := anchor.Replacement{Name: a.Name, Address: a.Address}.Plan(status, m)
+		if err == nil && a.Zone != "" {
+			err = putInZone(change, m, a.Name, a.Zone)
+		}
+		if err == nil && old == nil {
+			old, err = m.Anchor(a.Name), prepareSuccessor(dir, m, a)
+		}
+		if err != nil {
+			return nil, err
+		}
+		successor = &pb.AnchorInfo{Name: a.Name, Address: a.Address, Moves: old.Moves + 1}
+		change.Anchors = []*pb.AnchorInfo{successor}
+		return change, nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.install(dir, pki.Anchor, a)
+}
+
+// prepareSuccessor fills in and checks a new anchor's settings, and puts the old one's folder aside.
+func prepareSuccessor(dir string, m *pb.ClusterMap, a *topology.Machine) error {
 	t := topology.Of(m)
 	i := slices.IndexFunc(t.Anchors, func(old topology.Machine) bool { return old.Name == a.Name })
 	if i < 0 {
@@ -188,13 +198,11 @@ func (r *Resizer) writeAnchor(dir string, m *pb.ClusterMap, a *topology.Machine,
 		if err := t.CheckAliases(*a); err != nil {
 			return err
 		}
-		moved := c.clusterMap.Anchor(a.Name) // The folder has the set as the map will.
-		moved.Address, moved.Moves = a.Address, moved.Moves+1
 	}
-	if err := putAside(dir, a.Name); err != nil {
+	if _, err := host.OpenDir(dir); err != nil {
 		return err
 	}
-	return c.install(dir, pki.Anchor, a)
+	return putAside(dir, a.Name)
 }
 
 // putAside moves a machine's folder out of the way, if there is one, and if nothing runs from it.

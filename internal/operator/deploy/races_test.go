@@ -64,3 +64,38 @@ func TestALateCopyOfAChangeUndoesNothing(t *testing.T) {
 	must.Fail(t, err, "by now")
 	must.Equal(t, g.current.Nodes[0].Zone, "b")
 }
+
+func TestAnAnchorOfAnotherSetIsNotTakenForAReplacement(t *testing.T) {
+	g, _ := newControlGroup(t)
+	_, err := g.apply(t.Context(), &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: "anchor-1", Address: "127.0.0.1:7501", Set: "east"}}})
+	must.Fail(t, err, "is taken")
+}
+
+// replaceFirst replaces anchor-1, which is down, and returns the count of moves in its new folder.
+func replaceFirst(t *testing.T, r *Resizer, dir, address string) (uint32, error) {
+	node := &pb.NodeStatus{Id: 1, Anchors: []*pb.AnchorStatus{{Name: "anchor-1", Problem: "down"}, {Name: "anchor-2"}, {Name: "anchor-3"}}}
+	err := r.replaceAnchor(t.Context(), &pb.ClusterStatus{Nodes: []*pb.NodeStatus{node}}, dir, &topology.Machine{Name: "anchor-1", Address: address}, false)
+	if err != nil {
+		return 0, err
+	}
+	return must.Get(folder.Read(filepath.Join(dir, "anchor-1"))).Set.Anchors[0].Moves, nil
+}
+
+func TestEveryReplacementCountsAsOneMove(t *testing.T) {
+	g, r := newControlGroup(t)
+	for i, address := range []string{"", "127.0.0.1:7501", ""} {
+		g.overtake = func(own *pb.MapChange) { must.Get(g.apply(t.Context(), own)) } // The first reply is lost.
+		must.Equal(t, must.Get(replaceFirst(t, r, t.TempDir(), address)), uint32(i+1))
+		must.Equal(t, g.current.Anchor("anchor-1").Moves, uint32(i+1))
+	}
+}
+
+func TestAReplacementThatAnotherOvertakesLeavesNoFolder(t *testing.T) {
+	g, r := newControlGroup(t)
+	g.overtake = func(*pb.MapChange) { must.Get(replaceFirst(t, r, t.TempDir(), "127.0.0.1:7502")) }
+	dir := t.TempDir()
+	_, err := replaceFirst(t, r, dir, "127.0.0.1:7501")
+	must.Fail(t, err, "meanwhile")
+	must.Do(MustBeFree(filepath.Join(dir, "anchor-1")))
+	must.Equal(t, g.current.Anchor("anchor-1").Address, "127.0.0.1:7502")
+}

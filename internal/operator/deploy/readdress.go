@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/server/hosting"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -144,6 +145,9 @@ func (r *readdressing) addFolder(path string) error {
 		}
 		result.Listen = self.Listen
 		r.files = append(r.files, rewrite{config, config, listenLine.ReplaceAllLiteral(text, fmt.Appendf(nil, "listen = %q", self.Listen))})
+		if err := r.addSet(path, f, self.Address); err != nil {
+			return err
+		}
 	}
 	if f.Map != nil {
 		if result.NoData, err = r.addAddresses(path, f.Credentials.Identity.Name, f.Map); err != nil {
@@ -152,6 +156,23 @@ func (r *readdressing) addFolder(path string) error {
 	}
 	r.changed = append(r.changed, result)
 	return nil
+}
+
+// addSet gives an anchor's folder its new address, as its next move. The anchor tells its peers, and they tell the nodes.
+func (r *readdressing) addSet(path string, f *folder.Folder, address string) error {
+	name, set := f.Credentials.Identity.Name, f.Set
+	stored := anchor.StoredSet(host.DirAt(filepath.Join(path, folder.DataDir, folder.RecordsDir)))
+	if place := stored.Place(name); place >= 0 && (set == nil || stored.Anchors[place].Moves >= set.Anchors[set.Place(name)].Moves) {
+		set = stored
+	}
+	if set == nil || set.Anchors[set.Place(name)].Address == address {
+		return nil
+	}
+	own := set.Anchors[set.Place(name)]
+	own.Address, own.Moves = address, own.Moves+1
+	text, err := folder.MarshalSet(set)
+	r.files = append(r.files, rewrite{filepath.Join(path, folder.SetFile), filepath.Join(path, folder.ConfigFile), text})
+	return err
 }
 
 // addAddresses goes by the newest map that the node has, and keeps what an earlier run has given it and no map has yet.

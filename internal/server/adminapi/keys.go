@@ -18,15 +18,31 @@ func (a *API) rotateKeys(c *frontend.Call, rotate *pb.RotateKeys) {
 		}
 		c.Answer(answer)
 	}
-	a.cluster.AskControl(new(pb.ControlCall), func(reply *pb.Reply) {
-		if keyring := reply.Control.GetKeyring(); keyring != nil && (keyring.Active == rotate.GetFrom() || control.Overtaken(reply.Control, rotate.GetFrom())) {
-			call := control.Rotation(keyring, a.roots, rotate.GetEmergency())
-			call.Rotate.From, call.Author = rotate.GetFrom(), c.Request.Caller
+	var advance func(*pb.Reply)
+	advance = func(reply *pb.Reply) {
+		keyring, from := reply.Control.GetKeyring(), rotate.GetFrom()
+		switch {
+		case keyring == nil || keyring.Active < from || reply.Status != pb.Reply_OK:
+			finish(reply)
+		case rotate.GetEmergency() && keyring.InTurnSince <= from: // No number of plain rotations stands in for it.
+			call := control.Rotation(keyring, a.roots, true)
+			call.Author = c.Request.Caller
+			a.cluster.AskControl(call, func(after *pb.Reply) {
+				if after.Control.GetKeyring().GetActive() > keyring.Active {
+					advance(after)
+				} else {
+					finish(after)
+				}
+			})
+		case !rotate.GetEmergency() && (keyring.Active == from || control.Overtaken(reply.Control, from)):
+			call := control.Rotation(keyring, a.roots, false)
+			call.Rotate.From, call.Author = from, c.Request.Caller
 			a.cluster.AskControl(call, finish)
-		} else {
+		default:
 			finish(reply)
 		}
-	})
+	}
+	a.cluster.AskControl(new(pb.ControlCall), advance)
 }
 
 // useRoot has the control group change the root key. The admin has checked that every node has it.

@@ -135,3 +135,15 @@ func (d *disk) close() {
 		}
 	}
 }
+
+// StoredSet returns the set as a stopped anchor last knew it, or nil. It changes nothing, and passes over files that it can't read.
+func StoredSet(dir host.Dir) *pb.AnchorSet {
+	var newest *pb.AnchorState
+	for i := range 2 {
+		data, _ := host.ReadFile(dir, slotName(i))
+		if state, _ := decodeState(data); state.GetSequence() > newest.GetSequence() {
+			newest = state
+		}
+	}
+	return newest.GetSet()
+}

@@ -158,7 +158,7 @@ func (s *server) storeLife() {
 func (s *server) describeLife() *pb.AnchorLife {
 	life := &pb.AnchorLife{
 		Rank: uint64(s.life.Rank), State: pb.AnchorLifeState(s.life.State), Budget: uint32(s.life.Budget), Moves: s.moves, Disk: s.evidence,
-		AutoResume: s.AutoResume, Unreached: s.unreached, MemoryFailed: s.memoryFailed,
+		AutoResume: s.AutoResume, Unreached: s.unreached, MemoryFailed: s.memoryFailed, MovedPeers: s.movedPeers,
 	}
 	for _, rank := range s.life.Ranks[:s.life.Size] {
 		life.Ranks = append(life.Ranks, uint64(rank))
@@ -227,6 +227,9 @@ func (s *server) learnSet(told *pb.AnchorSet, fromMap bool) bool {
 		if old := known.Anchors[place]; a.Moves > old.Moves || fromMap && a.Moves == old.Moves && a.Address != old.Address {
 			known = &pb.AnchorSet{Anchors: slices.Clone(known.Anchors), Budget: known.Budget}
 			known.Anchors[place], s.state.Set, s.unsaved = a, known, true
+			if p := s.peers[place]; p != nil {
+				p.problem = errMoved.Error()
+			}
 			s.wakePeers()
 		}
 	}

@@ -53,6 +53,7 @@ type link struct {
 	distance time.Duration // This is that of its zone.
 	trip     roundTrip
 
+	found   uint32 // This is the highest count of moves that has been passed to Found.
 	history health.Anchor
 	linkConfirmations
 }

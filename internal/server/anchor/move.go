@@ -36,6 +36,18 @@ func (s *Set) move(anchors []*pb.AnchorInfo) (news bool) {
 	return news
 }
 
+// reportFound passes on each new address once. The node goes there only when the map or a claim's answer says so.
+func (s *Set) reportFound(peers []*pb.AnchorInfo) {
+	for _, a := range peers {
+		for _, l := range s.links {
+			if s.Found != nil && l.Name == a.Name && a.Moves > max(l.Moves, l.found) {
+				l.found = a.Moves
+				s.Found(&pb.NewAddress{Name: a.Name, Address: a.Address, Moves: a.Moves})
+			}
+		}
+	}
+}
+
 // latest merges two lists of moves, and changes neither.
 func latest(known, told []*pb.AnchorInfo) []*pb.AnchorInfo {
 	for _, a := range told {

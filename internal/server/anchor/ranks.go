@@ -13,6 +13,7 @@ import (
 // noteLife must see a reply before it is counted.
 func (s *Set) noteLife(l *link, life *pb.AnchorLife) {
 	l.life = life
+	s.reportFound(life.MovedPeers)
 	s.compareRanks()
 }
 

@@ -10,7 +10,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -72,10 +71,7 @@ type server struct {
 	// edition rises whenever the life changes, which each node must hear with its next reply.
 	edition int
 
-	// These are what the nodes are told of the anchor's peers and its memory.
-	unreached    []string
-	memoryFailed bool
-
+	bulletin
 	lives
 	peers []*peer // These are by place. The anchor's own is nil.
 	loop
@@ -147,24 +143,9 @@ func (s *server) settle() error {
 		s.logMode()
 	}
 	s.witness.vouch(now.state == quorum.Warm)
-	s.noteRisks()
+	s.updateBulletin()
 	s.Metrics.publish(s)
 	return nil
-}
-
-// noteRisks has the nodes told of any change in what could keep the anchor from returning after a restart.
-func (s *server) noteRisks() {
-	var unreached []string
-	for _, p := range s.peers {
-		if p != nil && p.problem != "" && s.Runtime.Elapsed()-p.heard > 2*s.Timeout { // A peer's restart takes less.
-			unreached = append(unreached, s.state.Set.Anchors[p.place].Name)
-		}
-	}
-	memoryFailed := s.MemoryRefused || s.Memory != nil && !s.memory.works()
-	if memoryFailed != s.memoryFailed || !slices.Equal(unreached, s.unreached) {
-		s.unreached, s.memoryFailed = unreached, memoryFailed
-		s.edition++
-	}
 }
 
 // save writes the state to memory, and then to the disk. It waits while the disk is full, until the context ends.

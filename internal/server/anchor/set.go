@@ -29,6 +29,8 @@ type SetConfig struct {
 	Anchored func(counter uint64)
 	// Superseded is called if the node must stop.
 	Superseded func(error)
+	// Found, if it is set, is called with the Set's lock held when an anchor has met a peer at a later address than the node knows.
+	Found func(*pb.NewAddress)
 }
 
 // Set is a node's side of the anchor protocol.

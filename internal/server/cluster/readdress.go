@@ -22,6 +22,18 @@ func (c *Cluster) RecordAddresses() {
 	}
 }
 
+// RecordFound has the control group put an anchor's new address into the map, which its peers have learnt from it. It never waits.
+func (c *Cluster) RecordFound(found *pb.NewAddress) {
+	c.Goroutines.Go(func() {
+		for all := (pb.Addresses{found}); c.Sleep(c.Election) && len(all.Lacking(c.Map())) > 0; {
+			if obstacle := c.record(all); obstacle != "" {
+				c.Logger.Warn("cannot record an anchor's new address", "anchor", found.Name, "cause", obstacle)
+				return
+			}
+		}
+	})
+}
+
 // record makes one try, and returns any obstacle that an admin must remove.
 func (c *Cluster) record(lacking pb.Addresses) string {
 	var status pb.Reply_Status

@@ -28,7 +28,7 @@ func actsOf(call *pb.ControlCall, before *pb.ClusterMap, keyring *pb.Keyring, st
 	if active := state.Keyring.GetActive(); byAdmin && active != keyring.GetActive() {
 		a.add("rotated_keys", active, "emergency", active != keyring.GetNext())
 		state.AskedToRetire = keyring.GetActive()
-	} else if from := call.Rotate.GetFrom(); byAdmin && Overtaken(state, from) {
+	} else if from := call.Rotate.GetFrom(); byAdmin && Overtaken(state, from) && !willBeRepeated(call.Rotate, after) {
 		a.add("rotated_keys", active, "emergency", false, "overtaken", true)
 		state.AskedToRetire = from
 	}
@@ -58,6 +58,14 @@ func actsOf(call *pb.ControlCall, before *pb.ClusterMap, keyring *pb.Keyring, st
 // Overtaken reports whether the schedule has made the rotation that an admin asks for, and no admin's call for it is listed yet.
 func Overtaken(state *pb.ControlState, from uint64) bool {
 	return state.GetMap().LevelInUse() >= 2 && state.GetAskedToRetire() < from && from < state.GetKeyring().GetActive()
+}
+
+// emergencyOnceLevel is the feature level from which an emergency rotation is listed only when it is made.
+const emergencyOnceLevel = 3
+
+// willBeRepeated reports whether a rotation that another has overtaken is an emergency, which its node then asks for again.
+func willBeRepeated(r *pb.ControlCall_Rotate, m *pb.ClusterMap) bool {
+	return m.LevelInUse() >= emergencyOnceLevel && r.GetTo().GetActive() > r.GetFrom()+1
 }
 
 // machine is a node or an anchor.

@@ -83,3 +83,11 @@ func TestActsDoNotKeepARestoreFromProvingItsAccess(t *testing.T) {
 	g.apply(&pb.ControlCall{Change: &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: "x", Address: "x"}}}})
 	must.Equal(t, g.Map.Roster(1).AccessNumber, 4)
 }
+
+func TestAnEmergencyThatTheScheduleOvertookIsNotListed(t *testing.T) {
+	g := newGroup(t, pb.FirstValues())
+	admins := control.Rotation(g.Keyring, roots, true)
+	must.Get(control.Apply(g.store, control.Rotation(g.Keyring, roots, false), 0))
+	g.apply(admins)
+	must.Equal(t, g.events(t), "")
+}

@@ -69,7 +69,7 @@ func (f *Folder) Write(path string) error {
 		files[ConfigFile] = append(files[ConfigFile], "auto_resume = true\n"...)
 	}
 	if f.Set != nil {
-		if files[SetFile], err = asJSON.Marshal(f.Set); err != nil {
+		if files[SetFile], err = MarshalSet(f.Set); err != nil {
 			return err
 		}
 	}
@@ -92,6 +92,9 @@ func (f *Folder) Write(path string) error {
 	}
 	return nil
 }
+
+// MarshalSet returns the contents of a SetFile.
+func MarshalSet(set *pb.AnchorSet) ([]byte, error) { return asJSON.Marshal(set) }
 
 // Read reads the folder at a path, except for its root keys, which only Follow needs to decrypt.
 func Read(path string) (f *Folder, err error) {

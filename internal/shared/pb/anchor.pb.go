@@ -825,6 +825,7 @@ type AnchorLife struct {
 	AutoResume    bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"`       // its configuration gives the word in advance
 	Unreached     []string               `protobuf:"bytes,521,rep,name=unreached,proto3" json:"unreached,omitempty"`                            // the peers that have not answered it for some seconds
 	MemoryFailed  bool                   `protobuf:"varint,522,opt,name=memory_failed,json=memoryFailed,proto3" json:"memory_failed,omitempty"` // it can't use its memory directory
+	MovedPeers    []*AnchorInfo          `protobuf:"bytes,523,rep,name=moved_peers,json=movedPeers,proto3" json:"moved_peers,omitempty"`        // those that have ever moved, and answer it at these addresses
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +921,13 @@ func (x *AnchorLife) GetMemoryFailed() bool {
 		return x.MemoryFailed
 	}
 	return false
+}
+
+func (x *AnchorLife) GetMovedPeers() []*AnchorInfo {
+	if x != nil {
+		return x.MovedPeers
+	}
+	return nil
 }
 
 // Retirement ends a cluster for good.
@@ -1771,7 +1779,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\aRETIRED\x10\xb7\x02J\x04\b\x04\x10\x05J\x04\bd\x10eJ\x04\be\x10f\"U\n" +
 	"\tAnchorSet\x120\n" +
 	"\aanchors\x18\x01 \x03(\v2\x16.ledgerlock.AnchorInfoR\aanchors\x12\x16\n" +
-	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xb2\x02\n" +
+	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xec\x02\n" +
 	"\n" +
 	"AnchorLife\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x06R\x04rank\x121\n" +
@@ -1783,7 +1791,9 @@ const file_anchor_proto_rawDesc = "" +
 	"\vauto_resume\x18\x88\x04 \x01(\bR\n" +
 	"autoResume\x12\x1d\n" +
 	"\tunreached\x18\x89\x04 \x03(\tR\tunreached\x12$\n" +
-	"\rmemory_failed\x18\x8a\x04 \x01(\bR\fmemoryFailedJ\x04\b\a\x10\b\"s\n" +
+	"\rmemory_failed\x18\x8a\x04 \x01(\bR\fmemoryFailed\x128\n" +
+	"\vmoved_peers\x18\x8b\x04 \x03(\v2\x16.ledgerlock.AnchorInfoR\n" +
+	"movedPeersJ\x04\b\a\x10\b\"s\n" +
 	"\n" +
 	"Retirement\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\tR\x05admin\x12\x17\n" +
@@ -1926,30 +1936,31 @@ var file_anchor_proto_depIdxs = []int32{
 	21, // 14: ledgerlock.AnchorSet.anchors:type_name -> ledgerlock.AnchorInfo
 	22, // 15: ledgerlock.AnchorLife.state:type_name -> ledgerlock.AnchorLifeState
 	0,  // 16: ledgerlock.AnchorLife.disk:type_name -> ledgerlock.DiskEvidence
-	9,  // 17: ledgerlock.AnchorGreeting.set:type_name -> ledgerlock.AnchorSet
-	10, // 18: ledgerlock.AnchorGreeting.life:type_name -> ledgerlock.AnchorLife
-	11, // 19: ledgerlock.AnchorGreeting.retirement:type_name -> ledgerlock.Retirement
-	19, // 20: ledgerlock.AnchorGreeting.nodes:type_name -> ledgerlock.AnchorState.Node
-	17, // 21: ledgerlock.AnchorCall.attest:type_name -> ledgerlock.AnchorCall.Attest
-	11, // 22: ledgerlock.AnchorCall.retire:type_name -> ledgerlock.Retirement
-	9,  // 23: ledgerlock.AnchorCall.start:type_name -> ledgerlock.AnchorSet
-	9,  // 24: ledgerlock.AnchorReport.set:type_name -> ledgerlock.AnchorSet
-	10, // 25: ledgerlock.AnchorReport.life:type_name -> ledgerlock.AnchorLife
-	11, // 26: ledgerlock.AnchorReport.retirement:type_name -> ledgerlock.Retirement
-	19, // 27: ledgerlock.AnchorReport.nodes:type_name -> ledgerlock.AnchorState.Node
-	18, // 28: ledgerlock.AnchorReport.peers:type_name -> ledgerlock.AnchorReport.Peer
-	19, // 29: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
-	9,  // 30: ledgerlock.AnchorState.set:type_name -> ledgerlock.AnchorSet
-	10, // 31: ledgerlock.AnchorState.life:type_name -> ledgerlock.AnchorLife
-	11, // 32: ledgerlock.AnchorState.retirement:type_name -> ledgerlock.Retirement
-	19, // 33: ledgerlock.AnchorCall.Attest.first:type_name -> ledgerlock.AnchorState.Node
-	4,  // 34: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
-	21, // 35: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 17: ledgerlock.AnchorLife.moved_peers:type_name -> ledgerlock.AnchorInfo
+	9,  // 18: ledgerlock.AnchorGreeting.set:type_name -> ledgerlock.AnchorSet
+	10, // 19: ledgerlock.AnchorGreeting.life:type_name -> ledgerlock.AnchorLife
+	11, // 20: ledgerlock.AnchorGreeting.retirement:type_name -> ledgerlock.Retirement
+	19, // 21: ledgerlock.AnchorGreeting.nodes:type_name -> ledgerlock.AnchorState.Node
+	17, // 22: ledgerlock.AnchorCall.attest:type_name -> ledgerlock.AnchorCall.Attest
+	11, // 23: ledgerlock.AnchorCall.retire:type_name -> ledgerlock.Retirement
+	9,  // 24: ledgerlock.AnchorCall.start:type_name -> ledgerlock.AnchorSet
+	9,  // 25: ledgerlock.AnchorReport.set:type_name -> ledgerlock.AnchorSet
+	10, // 26: ledgerlock.AnchorReport.life:type_name -> ledgerlock.AnchorLife
+	11, // 27: ledgerlock.AnchorReport.retirement:type_name -> ledgerlock.Retirement
+	19, // 28: ledgerlock.AnchorReport.nodes:type_name -> ledgerlock.AnchorState.Node
+	18, // 29: ledgerlock.AnchorReport.peers:type_name -> ledgerlock.AnchorReport.Peer
+	19, // 30: ledgerlock.AnchorState.nodes:type_name -> ledgerlock.AnchorState.Node
+	9,  // 31: ledgerlock.AnchorState.set:type_name -> ledgerlock.AnchorSet
+	10, // 32: ledgerlock.AnchorState.life:type_name -> ledgerlock.AnchorLife
+	11, // 33: ledgerlock.AnchorState.retirement:type_name -> ledgerlock.Retirement
+	19, // 34: ledgerlock.AnchorCall.Attest.first:type_name -> ledgerlock.AnchorState.Node
+	4,  // 35: ledgerlock.AnchorState.Node.record:type_name -> ledgerlock.Record
+	21, // 36: ledgerlock.AnchorState.Node.moved:type_name -> ledgerlock.AnchorInfo
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_anchor_proto_init() }

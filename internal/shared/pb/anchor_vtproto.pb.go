@@ -270,6 +270,13 @@ func (m *AnchorLife) CloneVT() *AnchorLife {
 		copy(tmpContainer, rhs)
 		r.Unreached = tmpContainer
 	}
+	if rhs := m.MovedPeers; rhs != nil {
+		tmpContainer := make([]*AnchorInfo, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.MovedPeers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -987,6 +994,23 @@ func (this *AnchorLife) EqualVT(that *AnchorLife) bool {
 	}
 	if this.MemoryFailed != that.MemoryFailed {
 		return false
+	}
+	if len(this.MovedPeers) != len(that.MovedPeers) {
+		return false
+	}
+	for i, vx := range this.MovedPeers {
+		vy := that.MovedPeers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &AnchorInfo{}
+			}
+			if q == nil {
+				q = &AnchorInfo{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2137,6 +2161,20 @@ func (m *AnchorLife) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MovedPeers) > 0 {
+		for iNdEx := len(m.MovedPeers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MovedPeers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0xda
+		}
 	}
 	if m.MemoryFailed {
 		i--
@@ -3291,6 +3329,12 @@ func (m *AnchorLife) SizeVT() (n int) {
 	}
 	if m.MemoryFailed {
 		n += 3
+	}
+	if len(m.MovedPeers) > 0 {
+		for _, e := range m.MovedPeers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5387,6 +5431,40 @@ func (m *AnchorLife) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MemoryFailed = bool(v != 0)
+		case 523:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedPeers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MovedPeers = append(m.MovedPeers, &AnchorInfo{})
+			if err := m.MovedPeers[len(m.MovedPeers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9060,6 +9138,40 @@ func (m *AnchorLife) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MemoryFailed = bool(v != 0)
+		case 523:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedPeers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MovedPeers = append(m.MovedPeers, &AnchorInfo{})
+			if err := m.MovedPeers[len(m.MovedPeers)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
