@@ -18,6 +18,7 @@ That node's map called the live set unused, and an unused set got the word with 
 
 `resume` gives no word to an unused set, since `node add` does. A set is in use if its records say so. The anchors report which nodes call them, and no word is given without the evidence of each of those. `auto_resume` also stops at a record of a node that the map lacks.
 Refusing every map that is older than the records would have been simpler, but no admin could then resume once every node's disk had gone back.
+Independent testing of this fix did the same with a removed node that still ran 0.4. Nodes now tell their anchors the feature level in use, and an anchor refuses the calls of any node below it (`anchor.TestANodeBelowTheLevelInUseGivesNoWord`).
 
 ## Test
 

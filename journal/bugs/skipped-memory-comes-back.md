@@ -19,6 +19,7 @@ The word assumes that the earlier lives are over. A life in a directory that a p
 The disk names each memory directory that its lives have used. An anchor deletes the others before it takes a word, and refuses the word if it can't. A disk that fails to name one has been put back, which the word's budget counts.
 We weighed having a remembered life ask its peers, but those are as stale. Distrusting memory beside a copied disk would miss block snapshots. To the exhaustive search, the case is the variant "the word does not count a fresh copy whose original runs".
 A directory that is hidden from a run, by a rename or a mount, and then returned, has been put back, which is outside the fault model.
+Independent testing of this fix showed that a disk of release 0.4 names no memory. If the anchor finds none either, it takes no word for 61 s, by when any has expired. Memory on loopback never expires, so there a memory of 0.4 goes on only beside a disk that is no copy.
 
 ## Test
 

@@ -25,7 +25,7 @@ const maxObjection = 1024
 const callerSilence = 4
 
 // answerCall serves an admin's connection, which carries one call. Package anchoradmin has the other side.
-func (s *server) answerCall(conn *transport.Conn) error {
+func (s *server) answerCall(conn *transport.Conn, level uint32) error {
 	_, stop := transport.Watch(s.ctx, s.Runtime, conn, s.Timeout<<maxDoublings)
 	defer stop()
 	call := new(pb.AnchorCall)
@@ -37,7 +37,7 @@ func (s *server) answerCall(conn *transport.Conn) error {
 	for end := s.Runtime.Elapsed() + s.Timeout/2; ; host.Sleep(s.ctx, s.Runtime, s.Timeout/64) {
 		var refusal error
 		if !s.do(func() {
-			refusal = s.carryOut(conn.Peer(), call)
+			refusal = s.carryOut(conn.Peer(), level, call)
 			report = s.report(refusal)
 		}) {
 			return nil
@@ -51,7 +51,11 @@ func (s *server) answerCall(conn *transport.Conn) error {
 	return nil
 }
 
-func (s *server) carryOut(caller pki.Identity, call *pb.AnchorCall) error {
+// carryOut takes the feature level of the caller's release. A node below the level in use has been removed, and judges by an old map and old rules.
+func (s *server) carryOut(caller pki.Identity, level uint32, call *pb.AnchorCall) error {
+	if caller.Role == pki.Node && level < s.state.LevelInUse {
+		return errors.New("the node that calls it runs an earlier release than the cluster")
+	}
 	switch action := call.Action.(type) {
 	case *pb.AnchorCall_Attest_:
 		return s.attest(action.Attest)
@@ -91,11 +95,15 @@ func (s *server) attest(word *pb.AnchorCall_Attest) error {
 		return errors.New("another copy of it has taken its place")
 	case word.Budget > quorum.MaxAnchors || slices.ContainsFunc(word.First, func(n *pb.AnchorState_Node) bool { return n.Claimed > 0 || hasRun(n) }):
 		return errors.New("the word is malformed")
+	case word.Prepare:
+		s.mergeNodes(word.First)
+		s.evidence, s.prepared, s.state.Witnessed, s.unsaved = pb.DiskEvidence_DISK_OWN, true, true, true
+		return nil
 	case !s.life.Announced(uint8(word.Budget)):
 		return errUnannounced
 	}
 	if err := s.endOtherMemories(); err != nil {
-		return fmt.Errorf("it has run with another memory directory, which must be deleted first: %w", err)
+		return fmt.Errorf("it may have left its memory in another directory, which must end first: %w", err)
 	}
 	s.Logger.Warn("an admin has given the word for this anchor's disk", "disk", s.evidence, "budget", word.Budget)
 	s.mergeNodes(word.First)

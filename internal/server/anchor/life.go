@@ -20,11 +20,12 @@ const maxBackOffs = 11
 type lives struct {
 	// life is the zero value until the anchor knows its set.
 	life quorum.Life
-	// evidence is what is known of the disk on which the life began. Only warmth makes it DISK_OWN again.
+	// evidence is what is known of the disk on which the life began. Only warmth or a first start makes it DISK_OWN again.
 	evidence pb.DiskEvidence
 	// moves is the highest count of moves under which the anchor has been dialed. It has been replaced if its place has a higher one.
 	moves     uint32
 	stored    storedLife  // This is what the state has of the three above.
+	prepared  bool        // This process has been told of a first start, so its disk holds all that there is.
 	outranked host.Signal // This is notified when a new life may be due.
 }
 
@@ -46,9 +47,13 @@ func (s *server) recall() (err error) {
 	}
 	s.moves = remembered.GetLife().GetMoves() // The disk may be from another address.
 	onDisk := s.state.Memories
+	if !s.state.NamesMemories && s.state.Life != nil && hasBeenWarm(s.state) && !s.memory.wasFound() {
+		onDisk = append(onDisk, UnknownLocation)
+	}
 	if remembered != nil && !s.resume(remembered) {
 		s.retire(remembered.Retirement)
 	}
+	s.state.NamesMemories = true
 	s.noteMemories(onDisk...)
 	s.noteMemories(s.Memory.location())
 	set := s.state.Set
@@ -94,6 +99,9 @@ func hasBeenWarm(state *pb.AnchorState) bool {
 func (s *server) resume(remembered *pb.AnchorState) bool {
 	standing, place := standingOf(remembered.Life), remembered.Set.Place(s.Name)
 	if !standing.Vouches() || place < 0 || quorum.Rank(s.state.Life.GetRank()) > standing.Rank {
+		return false
+	}
+	if !remembered.NamesMemories && s.Memory.Expiry == 0 && s.evidence != pb.DiskEvidence_DISK_OWN { // No later life could have ended it: see UnknownLocation.
 		return false
 	}
 	remembered.Sequence, remembered.Witnessed = s.state.Sequence, s.state.Witnessed

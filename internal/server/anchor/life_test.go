@@ -306,3 +306,16 @@ func TestADiskIsUnusedUntilALifeOnItIsWarm(t *testing.T) {
 		r.life(0, 0)
 	}
 }
+
+func TestADiskThatIsPreparedForAFirstStartIsInUse(t *testing.T) {
+	r := newUnstartedRig(t, 3)
+	s := r.anchors[0]
+	r.rebootOn(s, r.NewDisk("empty"))
+	must.Do(r.attest(s, &pb.AnchorCall_Attest{Life: r.inspect(s).Id, First: r.cluster.FirstRecords(s.name), Prepare: true}))
+	r.stay(cold, s)
+	r.reboot(s)
+	must.Equal(t, r.inspect(s).Life.Disk, pb.DiskEvidence_DISK_OWN)
+	must.Equal(t, len(r.inspect(s).Nodes), 1)
+	r.rebootOn(s, s.disk.Copy())
+	must.Equal(t, r.inspect(s).Life.Disk, pb.DiskEvidence_DISK_COPY)
+}

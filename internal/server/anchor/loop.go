@@ -87,7 +87,7 @@ func (s *server) accept(stream transport.Stream) {
 	case hello.Purpose == pb.Hello_ANCHOR_PEER && peer.Role == pki.Anchor:
 		err = s.answerGreetings(conn)
 	case hello.Purpose == pb.Hello_ANCHOR_ADMIN && peer.Role != pki.Anchor:
-		err = s.answerCall(conn)
+		err = s.answerCall(conn, hello.Level)
 	}
 	s.warnOfProtocol(stream, err)
 	release()

@@ -28,6 +28,9 @@ type Memory struct {
 	Expiry time.Duration
 }
 
+// UnknownLocation stands for wherever release 0.4 has left a memory, which its disk does not say. That can only be left to expire.
+const UnknownLocation = "unknown"
+
 // MemoryExpiry is the usual Memory.Expiry.
 const MemoryExpiry = time.Minute
 
@@ -45,6 +48,7 @@ type memory struct {
 	*Memory
 	log         *slog.Logger
 	life, alive host.File // The first is nil after a failed write.
+	found       bool      // An earlier process has left a life here, though it may have expired.
 	failure     error     // This stops the anchor: the copy can be neither written nor removed.
 }
 
@@ -87,12 +91,15 @@ func (m *memory) read() *pb.AnchorState {
 	if err != nil || state == nil {
 		return nil
 	}
+	m.found = true
 	if m.Expiry != 0 && (len(stamp) != 8 || (m.Uptime()-time.Duration(binary.BigEndian.Uint64(stamp))).Abs() > m.Expiry) {
 		m.log.Warn("this anchor has been stopped for too long to go on with what it remembers", "limit", m.Expiry)
 		return nil
 	}
 	return state
 }
+
+func (m *memory) wasFound() bool { return m != nil && m.found }
 
 func (m *memory) works() bool { return m != nil && m.life != nil }
 

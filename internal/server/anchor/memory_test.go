@@ -89,3 +89,13 @@ func TestANodeHearsWhatWouldKeepAnAnchorFromReturning(t *testing.T) {
 	r.switchOff(r.anchors[2]) // One that is down has a problem of its own.
 	must.Equal(t, risks(), [3]string{})
 }
+
+func TestAWordWaitsForTheMemoryThatADiskOfRelease04DoesNotName(t *testing.T) {
+	r := newWarmRig(t, 1)
+	report := r.inspect(r.anchors[0])
+	old := &pb.AnchorState{Sequence: 2, Level: pb.LivesLevel, Set: report.Set, Life: report.Life, Nodes: report.Nodes}
+	r.anchors[0].memoryDenied = true
+	s := r.restartOnFile(checksummed(2, must.Get(old.MarshalVT())))
+	r.restart(s, s.disk)
+	must.Fail(t, r.attest(s, &pb.AnchorCall_Attest{Life: r.inspect(s).Id}), "must end first")
+}

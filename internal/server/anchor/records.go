@@ -16,6 +16,9 @@ func (s *server) handle(name string, r *pb.AnchorRequest) *pb.AnchorReply {
 	if r.Set != nil {
 		s.addressed(r.Set)
 	}
+	if r.LevelInUse > s.state.LevelInUse {
+		s.state.LevelInUse, s.unsaved = r.LevelInUse, true
+	}
 	if !s.mode.serves() {
 		return s.refusal(r.Tag)
 	}

@@ -142,7 +142,7 @@ func (s *server) settle() error {
 		s.dropNodes()
 		s.logMode()
 	}
-	s.witness.vouch(now.state == quorum.Warm)
+	s.witness.vouch(now.state == quorum.Warm || s.prepared)
 	s.updateBulletin()
 	s.Metrics.publish(s)
 	return nil

@@ -25,6 +25,8 @@ type SetConfig struct {
 	Addresses pb.Addresses
 	Budget    int           // This many anchors may be restored at once.
 	Timeout   time.Duration // This limits a dial, and the wait for an answer.
+	// LevelInUse, if it is set, returns the feature level of the node's map.
+	LevelInUse func() uint32
 	// Anchored is called, with the Set's lock held, when a majority has stored a record's counter.
 	Anchored func(counter uint64)
 	// Superseded is called if the node must stop.
@@ -143,7 +145,9 @@ func (s *Set) send(l *link, tag uint64, record *pb.Record, relays ...*pb.Relay) 
 		request.Moved = s.moved
 	}
 	if record == nil && !request.Confirm {
-		request.Set = s.set
+		if request.Set = s.set; s.LevelInUse != nil {
+			request.LevelInUse = s.LevelInUse()
+		}
 	}
 	l.conn.Send(request)
 }

@@ -3,6 +3,7 @@ package anchor_test
 import (
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -60,4 +61,17 @@ func TestAnEmptiedAnchorWithAnOldFolderLearnsItsSetFromItsPeers(t *testing.T) {
 		r.become(warm, s)
 	}
 	r.life(1, 2)
+}
+
+func TestANodeBelowTheLevelInUseGivesNoWord(t *testing.T) {
+	r := newWarmRig(t, 1)
+	s := r.anchors[0]
+	r.reboot(s)
+	r.answers(&pb.AnchorRequest{LevelInUse: pb.Level + 1}, pb.AnchorReply_NOT_WARM)
+	r.reboot(s)
+	word := &pb.AnchorCall_Attest{Life: r.inspect(s).Id}
+	var err error
+	r.as(nodeID, func(p *machine.Process, c anchoradmin.Caller) { _, err = c.Attest(p.Context(), s.info(), word) })
+	must.Fail(t, err, "earlier release")
+	r.stay(cold, s)
 }

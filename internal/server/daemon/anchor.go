@@ -2,10 +2,12 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
@@ -24,7 +26,15 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 	if err != nil {
 		return err
 	}
-	endMemory := func(base string) error { return folder.EndMemory(base, f.Credentials.CA, f.Credentials.Identity.Name) }
+	expired := time.Now().Add(anchor.MemoryExpiry + time.Second)
+	endMemory := func(base string) error {
+		if base != anchor.UnknownLocation {
+			return folder.EndMemory(base, f.Credentials.CA, f.Credentials.Identity.Name)
+		} else if left := time.Until(expired); left > 0 && !onLoopback(f) {
+			return fmt.Errorf("release 0.4 has not recorded where, so try again in %s", left.Truncate(time.Second)+time.Second)
+		}
+		return nil
+	}
 	c := anchor.Config{
 		Name: f.Credentials.Identity.Name, Set: f.Set, AutoResume: f.AutoResume, MayHaveRun: !folder.SpendFirstStart(path),
 		Runtime: host.Real, Network: transport.TLS{Credentials: f.Credentials}, Listener: listener, NewPoller: transport.NewSystemPoller,

@@ -242,7 +242,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.anchors = anchor.NewSet(n.Ctx, n.Goroutines, anchor.SetConfig{
 		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
 		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses,
-		Anchored: n.log.Anchored, Superseded: n.Stop,
+		Anchored: n.log.Anchored, Superseded: n.Stop, Found: n.cluster.RecordFound, LevelInUse: func() uint32 { return n.Map().LevelInUse() },
 	})
 	n.hosting = hosting.New(hosting.Config{
 		Env: env, Router: n.router, Shards: n.shards, Reconcile: n.cluster.Reconcile, StatusOf: n.cluster.StatusOf,

@@ -1,6 +1,8 @@
 package resume
 
 import (
+	"errors"
+
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
@@ -8,18 +10,13 @@ import (
 // giveWord attests the lives that a plan names, and waits a little until they have filled each other.
 // It leaves in the plan what has become of them.
 func (s *Service) giveWord(found *survey, plan *pb.ResumePlan, author string) {
-	failures := make([]error, len(plan.Anchors))
-	s.inBursts(len(plan.Anchors), func(i int) {
-		a := plan.Anchors[i]
-		if !a.NeedsWord {
-			return
-		}
-		word := &pb.AnchorCall_Attest{Life: a.Life, Budget: a.Budget}
-		if plan.FirstStart { // The anchor's volume may be empty.
-			word.First = found.FirstRecords(a.Name)
-		}
-		_, failures[i] = s.caller().Attest(s.Ctx, found.Anchor(a.Name), word)
-	})
+	var failures []error
+	if plan.FirstStart { // Once any set serves, one that has missed the word must not look as if it had been installed again.
+		failures = s.attest(found, plan, true)
+	}
+	if errors.Join(failures...) == nil {
+		failures = s.attest(found, plan, false)
+	}
 	plan.Given = true
 	var attested []string
 	for i, err := range failures {
@@ -42,4 +39,21 @@ func (s *Service) giveWord(found *survey, plan *pb.ResumePlan, author string) {
 			}
 		}
 	})
+}
+
+// attest returns a failure or nil for each of a plan's anchors.
+func (s *Service) attest(found *survey, plan *pb.ResumePlan, prepare bool) []error {
+	failures := make([]error, len(plan.Anchors))
+	s.inBursts(len(plan.Anchors), func(i int) {
+		a := plan.Anchors[i]
+		if !a.NeedsWord {
+			return
+		}
+		word := &pb.AnchorCall_Attest{Life: a.Life, Budget: a.Budget, Prepare: prepare}
+		if plan.FirstStart { // The anchor's volume may be empty.
+			word.First = found.FirstRecords(a.Name)
+		}
+		_, failures[i] = s.caller().Attest(s.Ctx, found.Anchor(a.Name), word)
+	})
+	return failures
 }

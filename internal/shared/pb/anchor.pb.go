@@ -405,11 +405,12 @@ type AnchorRequest struct {
 	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Record        *Record                `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
-	Moved         []*AnchorInfo          `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`      // in a claim: the node's anchors that have ever moved
-	Confirm       bool                   `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"` // in place of a claim: the node asks only whether it is superseded
-	Set           *AnchorSet             `protobuf:"bytes,310,opt,name=set,proto3" json:"set,omitempty"`        // in a claim: where the node's anchors are
-	Relays        []*Relay               `protobuf:"bytes,9,rep,name=relays,proto3" json:"relays,omitempty"`    // with a record or a confirmation
-	Listen        bool                   `protobuf:"varint,10,opt,name=listen,proto3" json:"listen,omitempty"`  // alone: from now on this connection gets the relays for its node, which may be of any set
+	Moved         []*AnchorInfo          `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`                                  // in a claim: the node's anchors that have ever moved
+	Confirm       bool                   `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`                             // in place of a claim: the node asks only whether it is superseded
+	Set           *AnchorSet             `protobuf:"bytes,310,opt,name=set,proto3" json:"set,omitempty"`                                    // in a claim: where the node's anchors are
+	LevelInUse    uint32                 `protobuf:"varint,311,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"` // in a claim: as in the node's map
+	Relays        []*Relay               `protobuf:"bytes,9,rep,name=relays,proto3" json:"relays,omitempty"`                                // with a record or a confirmation
+	Listen        bool                   `protobuf:"varint,10,opt,name=listen,proto3" json:"listen,omitempty"`                              // alone: from now on this connection gets the relays for its node, which may be of any set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +499,13 @@ func (x *AnchorRequest) GetSet() *AnchorSet {
 		return x.Set
 	}
 	return nil
+}
+
+func (x *AnchorRequest) GetLevelInUse() uint32 {
+	if x != nil {
+		return x.LevelInUse
+	}
+	return 0
 }
 
 func (x *AnchorRequest) GetRelays() []*Relay {
@@ -1342,9 +1350,11 @@ type AnchorState struct {
 	Set           *AnchorSet             `protobuf:"bytes,311,opt,name=set,proto3" json:"set,omitempty"`
 	Life          *AnchorLife            `protobuf:"bytes,312,opt,name=life,proto3" json:"life,omitempty"` // only the copy in memory continues a life
 	Retirement    *Retirement            `protobuf:"bytes,313,opt,name=retirement,proto3" json:"retirement,omitempty"`
-	FirstWord     bool                   `protobuf:"varint,314,opt,name=first_word,json=firstWord,proto3" json:"first_word,omitempty"` // lives are attested as they begin, until one has been warm
-	Memories      []string               `protobuf:"bytes,315,rep,name=memories,proto3" json:"memories,omitempty"`                     // the locations on its host at which a life on this disk may have left its memory
-	Objection     string                 `protobuf:"bytes,316,opt,name=objection,proto3" json:"objection,omitempty"`                   // why only an admin may give the word; it lasts until a life is warm
+	FirstWord     bool                   `protobuf:"varint,314,opt,name=first_word,json=firstWord,proto3" json:"first_word,omitempty"`             // lives are attested as they begin, until one has been warm
+	Memories      []string               `protobuf:"bytes,315,rep,name=memories,proto3" json:"memories,omitempty"`                                 // the locations on its host at which a life on this disk may have left its memory
+	Objection     string                 `protobuf:"bytes,316,opt,name=objection,proto3" json:"objection,omitempty"`                               // why only an admin may give the word; it lasts until a life is warm
+	NamesMemories bool                   `protobuf:"varint,317,opt,name=names_memories,json=namesMemories,proto3" json:"names_memories,omitempty"` // unset by release 0.4, which keeps no such list
+	LevelInUse    uint32                 `protobuf:"varint,318,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`        // the highest that a node has told of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1449,6 +1459,20 @@ func (x *AnchorState) GetObjection() string {
 	return ""
 }
 
+func (x *AnchorState) GetNamesMemories() bool {
+	if x != nil {
+		return x.NamesMemories
+	}
+	return false
+}
+
+func (x *AnchorState) GetLevelInUse() uint32 {
+	if x != nil {
+		return x.LevelInUse
+	}
+	return 0
+}
+
 // AnchorWitness is the file by which an anchor recognizes the directory that it left.
 type AnchorWitness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1506,7 +1530,8 @@ type AnchorCall_Attest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"` // AnchorReport.id
 	Budget        uint32                 `protobuf:"varint,2,opt,name=budget,proto3" json:"budget,omitempty"`
-	First         []*AnchorState_Node    `protobuf:"bytes,3,rep,name=first,proto3" json:"first,omitempty"` // for a cluster's first start: the first record of each node
+	First         []*AnchorState_Node    `protobuf:"bytes,3,rep,name=first,proto3" json:"first,omitempty"`      // for a cluster's first start: the first record of each node
+	Prepare       bool                   `protobuf:"varint,4,opt,name=prepare,proto3" json:"prepare,omitempty"` // Before any anchor gets the word for a first start, each only records that its disk is now in use.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1560,6 +1585,13 @@ func (x *AnchorCall_Attest) GetFirst() []*AnchorState_Node {
 		return x.First
 	}
 	return nil
+}
+
+func (x *AnchorCall_Attest) GetPrepare() bool {
+	if x != nil {
+		return x.Prepare
+	}
+	return false
 }
 
 type AnchorReport_Peer struct {
@@ -1736,7 +1768,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12 \n" +
 	"\vaccess_hash\x18\xdf\x02 \x01(\x06R\n" +
 	"accessHash\x12\x1c\n" +
-	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\"\xd4\x02\n" +
+	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\"\xf7\x02\n" +
 	"\rAnchorRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
@@ -1745,7 +1777,9 @@ const file_anchor_proto_rawDesc = "" +
 	"\x06record\x18\x05 \x01(\v2\x12.ledgerlock.RecordR\x06record\x12,\n" +
 	"\x05moved\x18\a \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x18\n" +
 	"\aconfirm\x18\b \x01(\bR\aconfirm\x12(\n" +
-	"\x03set\x18\xb6\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12)\n" +
+	"\x03set\x18\xb6\x02 \x01(\v2\x15.ledgerlock.AnchorSetR\x03set\x12!\n" +
+	"\flevel_in_use\x18\xb7\x02 \x01(\rR\n" +
+	"levelInUse\x12)\n" +
 	"\x06relays\x18\t \x03(\v2\x11.ledgerlock.RelayR\x06relays\x12\x16\n" +
 	"\x06listen\x18\n" +
 	" \x01(\bR\x06listenJ\x04\b\x06\x10\a\"_\n" +
@@ -1811,17 +1845,18 @@ const file_anchor_proto_rawDesc = "" +
 	"retirement\x12\x1f\n" +
 	"\vwants_nodes\x18\x05 \x01(\bR\n" +
 	"wantsNodes\x122\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\xc0\x02\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\xdb\x02\n" +
 	"\n" +
 	"AnchorCall\x127\n" +
 	"\x06attest\x18\x01 \x01(\v2\x1d.ledgerlock.AnchorCall.AttestH\x00R\x06attest\x120\n" +
 	"\x06retire\x18\x02 \x01(\v2\x16.ledgerlock.RetirementH\x00R\x06retire\x12\x1e\n" +
 	"\tobjection\x18\x05 \x01(\tH\x00R\tobjection\x12-\n" +
-	"\x05start\x18\x04 \x01(\v2\x15.ledgerlock.AnchorSetH\x00R\x05start\x1ah\n" +
+	"\x05start\x18\x04 \x01(\v2\x15.ledgerlock.AnchorSetH\x00R\x05start\x1a\x82\x01\n" +
 	"\x06Attest\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\rR\x06budget\x122\n" +
-	"\x05first\x18\x03 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05firstB\b\n" +
+	"\x05first\x18\x03 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05first\x12\x18\n" +
+	"\aprepare\x18\x04 \x01(\bR\aprepareB\b\n" +
 	"\x06actionJ\x04\b\x03\x10\x04\"\xf1\x03\n" +
 	"\fAnchorReport\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x14\n" +
@@ -1842,7 +1877,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\tobjection\x18\f \x01(\tR\tobjection\x1a4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xe9\x04\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xb4\x05\n" +
 	"\vAnchorState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x12\x1c\n" +
@@ -1856,7 +1891,10 @@ const file_anchor_proto_rawDesc = "" +
 	"\n" +
 	"first_word\x18\xba\x02 \x01(\bR\tfirstWord\x12\x1b\n" +
 	"\bmemories\x18\xbb\x02 \x03(\tR\bmemories\x12\x1d\n" +
-	"\tobjection\x18\xbc\x02 \x01(\tR\tobjection\x1a\xdc\x01\n" +
+	"\tobjection\x18\xbc\x02 \x01(\tR\tobjection\x12&\n" +
+	"\x0enames_memories\x18\xbd\x02 \x01(\bR\rnamesMemories\x12!\n" +
+	"\flevel_in_use\x18\xbe\x02 \x01(\rR\n" +
+	"levelInUse\x1a\xdc\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aclaimed\x18\x02 \x01(\x04R\aclaimed\x12\x14\n" +

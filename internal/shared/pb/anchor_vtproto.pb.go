@@ -111,6 +111,7 @@ func (m *AnchorRequest) CloneVT() *AnchorRequest {
 	r.Record = m.Record.CloneVT()
 	r.Confirm = m.Confirm
 	r.Set = m.Set.CloneVT()
+	r.LevelInUse = m.LevelInUse
 	r.Listen = m.Listen
 	if rhs := m.Moved; rhs != nil {
 		tmpContainer := make([]*AnchorInfo, len(rhs))
@@ -347,6 +348,7 @@ func (m *AnchorCall_Attest) CloneVT() *AnchorCall_Attest {
 	r := new(AnchorCall_Attest)
 	r.Life = m.Life
 	r.Budget = m.Budget
+	r.Prepare = m.Prepare
 	if rhs := m.First; rhs != nil {
 		tmpContainer := make([]*AnchorState_Node, len(rhs))
 		for k, v := range rhs {
@@ -524,6 +526,8 @@ func (m *AnchorState) CloneVT() *AnchorState {
 	r.Retirement = m.Retirement.CloneVT()
 	r.FirstWord = m.FirstWord
 	r.Objection = m.Objection
+	r.NamesMemories = m.NamesMemories
+	r.LevelInUse = m.LevelInUse
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*AnchorState_Node, len(rhs))
 		for k, v := range rhs {
@@ -761,6 +765,9 @@ func (this *AnchorRequest) EqualVT(that *AnchorRequest) bool {
 		return false
 	}
 	if !this.Set.EqualVT(that.Set) {
+		return false
+	}
+	if this.LevelInUse != that.LevelInUse {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1133,6 +1140,9 @@ func (this *AnchorCall_Attest) EqualVT(that *AnchorCall_Attest) bool {
 			}
 		}
 	}
+	if this.Prepare != that.Prepare {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1478,6 +1488,12 @@ func (this *AnchorState) EqualVT(that *AnchorState) bool {
 	if this.Objection != that.Objection {
 		return false
 	}
+	if this.NamesMemories != that.NamesMemories {
+		return false
+	}
+	if this.LevelInUse != that.LevelInUse {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1766,6 +1782,13 @@ func (m *AnchorRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LevelInUse != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LevelInUse))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Set != nil {
 		size, err := m.Set.MarshalToSizedBufferVT(dAtA[:i])
@@ -2430,6 +2453,16 @@ func (m *AnchorCall_Attest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Prepare {
+		i--
+		if m.Prepare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.First) > 0 {
 		for iNdEx := len(m.First) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.First[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2886,6 +2919,25 @@ func (m *AnchorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LevelInUse != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LevelInUse))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.NamesMemories {
+		i--
+		if m.NamesMemories {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Objection) > 0 {
 		i -= len(m.Objection)
 		copy(dAtA[i:], m.Objection)
@@ -3176,6 +3228,9 @@ func (m *AnchorRequest) SizeVT() (n int) {
 		l = m.Set.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LevelInUse != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LevelInUse))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3419,6 +3474,9 @@ func (m *AnchorCall_Attest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Prepare {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3647,6 +3705,12 @@ func (m *AnchorState) SizeVT() (n int) {
 	l = len(m.Objection)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NamesMemories {
+		n += 3
+	}
+	if m.LevelInUse != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LevelInUse))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4479,6 +4543,25 @@ func (m *AnchorRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 311:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LevelInUse", wireType)
+			}
+			m.LevelInUse = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LevelInUse |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5977,6 +6060,26 @@ func (m *AnchorCall_Attest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Prepare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Prepare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7245,6 +7348,45 @@ func (m *AnchorState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Objection = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 317:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesMemories", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamesMemories = bool(v != 0)
+		case 318:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LevelInUse", wireType)
+			}
+			m.LevelInUse = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LevelInUse |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8177,6 +8319,25 @@ func (m *AnchorRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 311:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LevelInUse", wireType)
+			}
+			m.LevelInUse = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LevelInUse |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9696,6 +9857,26 @@ func (m *AnchorCall_Attest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Prepare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Prepare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11000,6 +11181,45 @@ func (m *AnchorState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Objection = stringValue
 			iNdEx = postIndex
+		case 317:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesMemories", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamesMemories = bool(v != 0)
+		case 318:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LevelInUse", wireType)
+			}
+			m.LevelInUse = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LevelInUse |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
