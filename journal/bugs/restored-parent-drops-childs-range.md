@@ -18,11 +18,13 @@ A salvage took the shards and their ranges only from a map. A restore never chec
 
 A salvage learns of splits from each parent's store and log, adds them to its map, and starts again (`rescue/unmapped_splits.go`). So it takes the child's stores too. A restore refuses a part that has given up some of its range.
 
+Testing of this fix found that `backup combine` then went by the backup's map, whose version was higher, and dropped both halves. It now adds the salvage's splits to that map.
+
 A cluster that release 0.4 has restored from such a salvage is not mended by this.
 
 ## Test
 
-`scenario.TestASalvageFollowsASplitThatNoMapIsLeftOf`.
+`scenario.TestASalvageFollowsASplitThatNoMapIsLeftOf` and `TestACombinedBackupKeepsASplitThatOnlyItsSalvageHasLearnedOf`.
 
 ## Cost
 

@@ -30,6 +30,7 @@ func Combine(dir, one, other backup.Place) (err error) {
 	if cmp.Or(cmp.Compare(newer.Map.Version, older.Map.Version), cmp.Compare(newer.TakenMs, older.TakenMs)) < 0 {
 		newer, older = older, newer
 	}
+	newer.Map = withSplits(newer.Map, splitsAfter(newer.Map, older.Map))
 	lock, err := lockEmpty(dir)
 	if err != nil {
 		return err
@@ -68,6 +69,8 @@ func combinePart(dir backup.Place, shard *pb.ShardInfo, chosen *pb.Part, from, n
 	part, lender := chosen.CloneVT(), older
 	if from.Backup == older.Backup {
 		part, lender = standIn(part, shard, newer.partOf(shard)), newer
+	} else if chosen.Shard.Id != shard.Id {
+		part = standIn(part, shard, older.partOf(shard))
 	}
 	part.Shard = shard
 	copyChosen := func() (*pb.Part, error) {
@@ -108,7 +111,11 @@ func (b loaded) shards(other loaded) (shards []*pb.ShardInfo) {
 			parent := shards[len(shards)-1]
 			parent.Origin, parent.Last = parent.AsMade(), s.First-1
 		}
-		shards = append(shards, cmp.Or(part.GetShard(), s).CloneVT())
+		shard := cmp.Or(part.GetShard(), s).CloneVT()
+		if s.Last < shard.Last { // Only the other backup has told of that split.
+			shard.Origin, shard.Last = shard.AsMade(), s.Last
+		}
+		shards = append(shards, shard)
 	}
 	return shards
 }
@@ -116,6 +123,9 @@ func (b loaded) shards(other loaded) (shards []*pb.ShardInfo) {
 // further returns the part that a shard should go on from, or nil if neither backup has one.
 func further(newer, older loaded, shard *pb.ShardInfo) (loaded, *pb.Part, error) {
 	own, other := newer.partOf(shard), partFor(older.Backup, shard)
+	if parent := partFor(newer.Backup, shard); own == nil && parent != nil && shard.Last <= parent.Shard.Last {
+		own = parent
+	}
 	if other == nil {
 		return newer, own, nil
 	}
@@ -142,7 +152,7 @@ func reachesFurther(part, than *pb.Part) bool {
 	return part.Log.LastIndex > than.Log.LastIndex
 }
 
-// standIn labels an older backup's part as a shard's. It keeps the gaps of the part that it replaces, which may be nil.
+// standIn labels an ancestor's part, or an older backup's, as a shard's. It keeps the gaps of the part that it replaces, which may be nil.
 func standIn(older *pb.Part, shard *pb.ShardInfo, replaced *pb.Part) *pb.Part {
 	part := older.CloneVT()
 	part.Shard, part.Source, part.Current = shard, older.LogOf(), false

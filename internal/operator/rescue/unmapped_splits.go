@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -70,6 +71,17 @@ func withSplits(m *pb.ClusterMap, splits map[uint32]split) *pb.ClusterMap {
 	}
 	slices.SortStableFunc(m.Shards[1:], func(a, b *pb.ShardInfo) int { return cmp.Compare(a.First, b.First) })
 	return m
+}
+
+// splitsAfter returns the splits in a salvage's map that came after another map. They have not raised the first one's version.
+func splitsAfter(earlier, learned *pb.ClusterMap) map[uint32]split {
+	splits := map[uint32]split{}
+	for _, s := range learned.Shards {
+		if s.Parent != 0 && (s.Id >= control.NextShard(earlier) || earlier.Shard(s.Id).GetUnborn()) {
+			splits[s.Id] = split{s.Parent, s.First, !s.Unborn}
+		}
+	}
+	return splits
 }
 
 // CheckRanges makes sure that each part has the rows of the range that a restore would give it. The parent of an ended split

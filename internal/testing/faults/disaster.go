@@ -179,6 +179,7 @@ func (o *operator) acceptLoss(shard *pb.ShardInfo, backup string, safe int64) {
 	args := []string{"accept-loss", fmt.Sprint(shard.Id), "--from", backup, "--json"}
 	var shown struct {
 		Confirm string
+		Begun   bool
 		Index   uint64 `json:"backup_index"`
 	}
 	o.until(func() error {
@@ -194,7 +195,11 @@ func (o *operator) acceptLoss(shard *pb.ShardInfo, backup string, safe int64) {
 	o.until(func() error {
 		out, err := o.command(o.ctx, append(args, "--confirm", shown.Confirm, "--timeout", o.limit().String())...)
 		if err != nil {
-			return errors.Join(err, json.Unmarshal(out, &shown)) // A fault may have changed the plan, which is then shown again.
+			// A fault may have changed the plan, which is then shown again.
+			if json.Unmarshal(out, &shown) == nil && shown.Begun {
+				o.fail(fmt.Errorf("accept-loss refuses the token that began it: %w", err))
+			}
+			return err
 		}
 		return json.Unmarshal(out, &next)
 	})

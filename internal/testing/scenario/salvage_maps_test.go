@@ -147,3 +147,31 @@ func TestASalvageFollowsASplitThatNoMapIsLeftOf(t *testing.T) {
 		})
 	}
 }
+
+// The backup's map has the higher version, though only the salvage knows of the split.
+func TestACombinedBackupKeepsASplitThatOnlyItsSalvageHasLearnedOf(t *testing.T) {
+	for _, childIsLeft := range []bool{true, false} {
+		c := newChronicle(t, controlOnA)
+		c.change(&pb.MapChange{Values: []*pb.Value{{Name: "greeting", Data: []byte("hello")}}})
+		monday, left := c.newDesk(), c.newDesk()
+		monday.backUp(false)
+		c.beginSplit()
+		c.RunFor(time.Minute)
+		for i := range 12 {
+			if childIsLeft || proof.Locate(site(i)) < c.currentMap().Shard(2).First {
+				c.put(i)
+			}
+		}
+		c.RunFor(time.Minute)
+		each(c.servers(), (*server).kill)
+		for _, s := range []*server{c.b, c.c} {
+			if s.loseMap(); !childIsLeft {
+				must.Do(s.store.RemoveAll("store/" + s.storesNamed("shard-2")))
+			}
+			s.start()
+		}
+		left.backUp(true)
+		c.switchTo(c.writeFolders(left.combined(monday)))
+		c.lacksExactly(nil)
+	}
+}
