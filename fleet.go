@@ -236,6 +236,11 @@ func (f fleetClient) PutAt(ctx context.Context, object string, id ID, expected V
 	}
 }
 
+func (f fleetClient) Delete(ctx context.Context, object string) error {
+	v, err := f.client.Delete(ctx, object)
+	return cmp.Or(err, v.Cause)
+}
+
 func (f fleetClient) Resolve(ctx context.Context, object string, id ID) (fleet.Answer, error) {
 	k, err := f.client.begin(ctx, object) // The node judges the rights, since a mark may lie outside the profile's own.
 	if err != nil {

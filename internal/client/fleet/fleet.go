@@ -63,6 +63,8 @@ type Client interface {
 	// PutAt commits contents on one version of the object, whoever has its fence. It closes the ID if the head has moved on.
 	// It waits only for room in a pipeline, and calls done exactly once. That must not wait.
 	PutAt(ctx context.Context, object string, id proof.ID, expected proof.Version, contents []byte, done func(Answer, error))
+	// Delete deletes an object, under a new ID.
+	Delete(ctx context.Context, object string) error
 	// Resolve returns the ID's verdict, and closes the ID if it has none.
 	Resolve(ctx context.Context, object string, id proof.ID) (Answer, error)
 	// Settle drops the intent of an ID that is known to have a verdict.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -24,6 +26,8 @@ const (
 	planLevel = 2
 	// maxPages is room for about a hundred million objects.
 	maxPages = 10_000
+	// tidyPatience bounds how long a shard that does not answer can delay a run that is deleting unused pages.
+	tidyPatience = 2 * time.Second
 )
 
 var (
@@ -159,16 +163,37 @@ func (f Fleet) storePlan(ctx context.Context, draft *plan) (*plan, error) {
 			done(err)
 		})
 	})
+	if errors.Is(err, link.ErrOverQuota) { // Each try would otherwise leave less room for the next.
+		f.deleteDrafts(ctx, draft, func(page string) bool { return strings.HasPrefix(page, name) })
+	}
 	if err != nil {
 		return nil, fmt.Errorf("storing the rollout's plan: %w", err)
 	}
 	root := pack(name)
 	a, err := f.createOnce(ctx, proof.PlanRoot(draft.id), draft.id, root)
+	stored := draft
 	if err != nil || a.State != Committed || !a.Verdict.Matches(root) {
-		return f.planAt(ctx, draft.id, a, err)
+		stored, err = f.planAt(ctx, draft.id, a, err)
+	} else {
+		draft.name, draft.isNew = name, true
 	}
-	draft.name, draft.isNew = name, true
-	return draft, nil
+	if aborted := errors.Is(err, errAbortedFirst); aborted || err == nil { // The root has its verdict, so no other draft can become the plan.
+		f.deleteDrafts(ctx, draft, func(page string) bool { return aborted || !strings.HasPrefix(page, stored.name) })
+	}
+	return stored, err
+}
+
+// deleteDrafts deletes some of the pages that have a draft's ID and prefix, so that they take no quota, and a retention can drop them.
+// No root may ever name those. It gives up at any failure, since nothing else depends on it.
+func (f Fleet) deleteDrafts(ctx context.Context, draft *plan, isUnused func(page string) bool) {
+	var pages []string
+	f.IdleTimeout = tidyPatience
+	_ = f.list(ctx, proof.PlanNamesOf(draft.prefix, draft.id), func(head Head) {
+		if _, id, _, ok := proof.CutPlanPage(head.Object); ok && id == draft.id && !head.Deleted && isUnused(head.Object) {
+			pages = append(pages, head.Object)
+		}
+	})
+	_ = f.sweep(maxCalls, nil).run(ctx, len(pages), func(ctx context.Context, i int) error { return f.Client.Delete(ctx, pages[i]) })
 }
 
 // createOnce makes that call within the idle time-out. It returns an error if there was no verdict.

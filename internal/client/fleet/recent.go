@@ -38,7 +38,7 @@ type candidate struct {
 func (f Fleet) Recent(ctx context.Context, prefix string, limit int) (recent []Begun, err error) {
 	var found []candidate
 	err = f.list(ctx, prefix, func(head Head) {
-		if !proof.IsRolloutRecord(head.Object) {
+		if !proof.IsRolloutRecord(head.Object) || head.Deleted {
 			return
 		}
 		if at, id, page, ok := proof.CutPlanPage(head.Object); ok && page == "0" {

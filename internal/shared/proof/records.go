@@ -47,6 +47,11 @@ func NewPlanName(prefix string, id ID) string {
 	return prefix + planMark + base64.RawURLEncoding.EncodeToString(name) + "/"
 }
 
+// PlanNamesOf returns what every name that NewPlanName gives for a prefix and an ID starts with.
+func PlanNamesOf(prefix string, id ID) string {
+	return prefix + planMark + base64.RawURLEncoding.EncodeToString(id[:len(id)/3*3])
+}
+
 // WavesMark follows a plan's name in that of the object on which a run closes its ID, if it goes in waves that the plan lacks.
 const WavesMark = "waves"
 

@@ -2,9 +2,12 @@ package scenario
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -27,4 +30,14 @@ func TestAClientElsewhereDoesNotLearnARolloutsPrefix(t *testing.T) {
 		err = nil
 	}
 	known.Issue(t, "any-writer-reaches-a-plans-root", err)
+}
+
+func TestOnlyThePagesThatTheRootNamesAreKept(t *testing.T) {
+	r := newRegions(t)
+	r.borrowID(r.id, proof.NewPlanName("site/", r.id)+"0", "the header of a run that was killed")
+	first, second := r.admin.rollout(r.plan("new", "site/")), r.writerOf("site/").rollout(r.plan("new", "site/"))
+	must.Equal(t, must.Get(first.wait()).Committed+must.Get(second.wait()).Committed, 10)
+	list := &pb.List{Prefix: []byte("site/" + proof.RolloutRecordMark), Last: math.MaxUint64, RolloutRecords: true}
+	must.Equal(t, len(r.send(adminID, r.a, &pb.Request{Call: &pb.Request_List{List: list}}).wait().GetListing().GetEntries()), 2)
+	must.Equal(t, r.show(r.admin).NoPlan, false)
 }
