@@ -18,7 +18,7 @@ func shardEvidenceCommand() *cobra.Command {
 		Use:   "evidence [SHARD]",
 		Short: "Show the proof on which a shard has halted",
 		Long: `Show the client's proof on which each halted shard, or the named one, has stopped, beside what the shard has.
-It changes nothing. No command dismisses evidence: a halt ends with accept-loss, or with a restore.`,
+It changes nothing. No command dismisses evidence: a halt ends once the newer disks are put back, or with accept-loss or a restore.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	f := cli.AddClientFlags(cmd)

@@ -229,14 +229,19 @@ func putAside(dir, name string) error {
 // startUnusedSet gives the word for a set that no node uses, which has nothing to forget. M must be the control group's own map.
 // Whatever goes wrong here shows when the new node is registered.
 func (r *Resizer) startUnusedSet(ctx context.Context, m *pb.ClusterMap, anchorName string) {
-	used := slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return slices.Contains(n.Anchors, anchorName) })
-	if used {
+	used := func(m *pb.ClusterMap) bool {
+		return slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return slices.Contains(n.Anchors, anchorName) })
+	}
+	if used(m) {
 		return
 	}
 	const timeout = 5 * time.Second
 	set, caller := m.AnchorSetOf(anchorName), anchoradmin.Caller{Runtime: host.Real, Network: transport.ClientTLS(r.profile.Credentials), Timeout: timeout}
 	for end := time.Now().Add(timeout); time.Now().Before(end); {
 		reports, _ := caller.InspectAll(ctx, set.Anchors)
+		if now, err := r.send(ctx, nil); err != nil || used(now) { // So the word is only for lives that began before any use of the set.
+			return
+		}
 		filling := false
 		for i, report := range reports {
 			if report != nil && report.Set == nil { // A release before 0.4 has added it.

@@ -319,3 +319,15 @@ func TestADiskThatIsPreparedForAFirstStartIsInUse(t *testing.T) {
 	r.rebootOn(s, s.disk.Copy())
 	must.Equal(t, r.inspect(s).Life.Disk, pb.DiskEvidence_DISK_COPY)
 }
+
+func TestAnchorsThatAreEmptiedInTurnBesideARunningNodeKeepItsRecord(t *testing.T) {
+	r := newRig(t, 3)
+	n := r.start().joinsWith(0)
+	must.Equal(t, n.stores(1), true)
+	for _, s := range r.anchors {
+		r.rebootOn(s, r.NewDisk("empty"))
+		r.RunFor(time.Second)
+	}
+	n.crash()
+	r.start(0).joinsWith(1)
+}

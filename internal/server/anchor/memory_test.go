@@ -1,10 +1,15 @@
 package anchor_test
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // switchMemory restarts the anchors together, each with the other memory directory of its host.
@@ -98,4 +103,33 @@ func TestAWordWaitsForTheMemoryThatADiskOfRelease04DoesNotName(t *testing.T) {
 	s := r.restartOnFile(checksummed(2, must.Get(old.MarshalVT())))
 	r.restart(s, s.disk)
 	must.Fail(t, r.attest(s, &pb.AnchorCall_Attest{Life: r.inspect(s).Id}), "must end first")
+}
+
+func TestOnLoopbackASkippedMemoryOfRelease04StaysOver(t *testing.T) {
+	returns := func(snapshot bool) bool {
+		r := newWarmRig(t, 1)
+		s, report := r.anchors[0], r.inspect(r.anchors[0])
+		old := &pb.AnchorState{Sequence: 1000, Level: pb.LivesLevel, Set: report.Set, Life: report.Life, Nodes: report.Nodes}
+		s.process.Kill()
+		s.Do(pki.Identity{}, patience, func(p *machine.Process) {
+			file := checksummed(2, must.Get(old.MarshalVT()))
+			must.Do(errors.Join(host.WriteFile(p.Dir(s.disk), "promises-0", file), host.WriteFile(p.Dir(s.Memory()), "life", file)))
+		})
+		r.expiry = 0
+		putBack := r.snapshot(s)
+		r.switchMemory(s)
+		r.giveWord(0, s)
+		r.life(1, 2)
+		if putBack(); !snapshot {
+			s.disk = s.disk.Copy()
+		}
+		r.switchMemory(s)
+		return s.state() == warm
+	}
+	must.Equal(t, returns(false), false)
+	var err error
+	if returns(true) {
+		err = errors.New("the old life goes on, without term 2")
+	}
+	known.Issue(t, "loopback-memory-of-0.4-comes-back", err)
 }

@@ -30,6 +30,7 @@ type rig struct {
 	anchors    []*server
 	budget     int
 	autoResume bool
+	expiry     time.Duration // This is that of the anchors' memory.
 	// witnessed is nil unless the anchors keep witnesses. It lists the disks that they have run on.
 	witnessed []*machine.Disk
 }
@@ -60,7 +61,7 @@ func newRig(t *testing.T, anchors int) *rig {
 
 // newEmptyRig has anchors that have yet to start, on empty disks.
 func newEmptyRig(t *testing.T, anchors int) *rig {
-	r := &rig{World: machine.NewWorld(t, *seed), t: t, budget: 1, cluster: &pb.ClusterMap{
+	r := &rig{World: machine.NewWorld(t, *seed), t: t, budget: 1, expiry: anchor.MemoryExpiry, cluster: &pb.ClusterMap{
 		Settings: &pb.Settings{AnchorBudget: 1},
 		Nodes:    []*pb.NodeInfo{{Id: 1, Name: nodeID.Name}},
 		Shards:   []*pb.ShardInfo{{Members: []*pb.Member{{Replica: 1, Node: 1}}}},
@@ -89,7 +90,7 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 		s.err = anchor.Serve(p.Context(), anchor.Config{
 			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
 			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, AutoResume: r.autoResume, Metrics: s.metrics,
-			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Remake: s.remakeMemory, Uptime: r.Now, Expiry: anchor.MemoryExpiry},
+			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Remake: s.remakeMemory, Uptime: r.Now, Expiry: r.expiry},
 			EndMemory: func(location string) error {
 				if s.memoryDenied {
 					return fs.ErrPermission
