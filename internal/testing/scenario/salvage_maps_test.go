@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -73,6 +75,18 @@ func TestASalvageNamesAShardThatNoMapIsLeftOf(t *testing.T) {
 	c.b.start()
 	c.c.restore(old)
 	c.names(c.newDesk().backUp(true).Parts[0], "shard 2 on b, which no map")
+}
+
+func TestASalvageTakesASuccessorThatNoMapIsLeftOf(t *testing.T) {
+	c, old := afterAcceptedLoss(t)
+	c.b.loseMap()
+	c.b.start()
+	c.c.restore(old)
+	var broken error
+	if c.newDesk().backUp(true).Parts[0].LogOf().Id != 2 {
+		broken = errors.New("it takes nothing from the successor's intact store")
+	}
+	known.Issue(t, "salvage-misses-unmapped-loss", broken)
 }
 
 // Only a has heard of the new epoch, and it has no replica of the old shard.
