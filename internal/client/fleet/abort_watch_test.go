@@ -16,7 +16,8 @@ import (
 // abortableFleet is a largeFleet that can close an ID, and lose objects.
 type abortableFleet struct {
 	*largeFleet
-	lostSuffix atomic.Pointer[string] // A loss has taken the shard of each object whose name ends with this.
+	lostSuffix     atomic.Pointer[string] // A loss has taken the shard of each object whose name ends with this.
+	verdictsBefore int                    // There were so many verdicts at the loss, or when a mark was set after it.
 }
 
 func (f *abortableFleet) isLost(object string) bool {
@@ -43,6 +44,9 @@ func (f *abortableFleet) Resolve(ctx context.Context, object string, id proof.ID
 	if _, decided := f.receipts[object]; !decided {
 		f.receipts[object] = Answer{State: Closed}
 	}
+	if proof.IsRolloutRecord(object) {
+		f.verdictsBefore = len(f.receipts)
+	}
 	f.mu.Unlock()
 	return f.Lookup(ctx, object, id)
 }
@@ -58,7 +62,7 @@ func TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, before := &abortableFleet{largeFleet: newLargeFleet()}, 0
+			c := &abortableFleet{largeFleet: newLargeFleet()}
 			for i := range largeFleetSize { // This run has no waves.
 				c.entered[keyOfName(siteName(i))] = true
 			}
@@ -66,15 +70,15 @@ func TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet(t *testing.T) {
 			c.beforeCommit = func(object string) {
 				if object == siteName(100) {
 					c.lostSuffix.Store(&test.lost)
-					must.Do(f.markAborted(t.Context(), must.Get(f.open(t.Context(), Query{ID: largeFleetID, Prefix: test.prefix}, c.Lookup))))
 					c.mu.Lock()
-					defer c.mu.Unlock()
-					before = len(c.receipts)
+					c.verdictsBefore = len(c.receipts)
+					c.mu.Unlock()
+					must.Do(f.markAborted(t.Context(), must.Get(f.open(t.Context(), Query{ID: largeFleetID, Prefix: test.prefix}, c.Lookup))))
 				}
 			}
 			n := must.Get(f.Run(t.Context(), Rollout{ID: largeFleetID, Prefix: "site/", All: true, Progress: func(Counts) {}, Each: func(string, Answer, bool) {}}))
-			if n.Committed > before+commitsPerLook+2*sealers {
-				t.Errorf("%d objects have committed, though the abort came after %d", n.Committed, before)
+			if n.Committed > c.verdictsBefore+commitsPerLook+2*sealers {
+				t.Errorf("%d objects have committed, though the abort came after %d", n.Committed, c.verdictsBefore)
 			}
 		})
 	}
