@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
 const failsOnBad = `! grep bad "$LEDGERLOCK_FILE"`
@@ -193,6 +194,28 @@ func TestAgentGoesBackToAVersionThatThePreviousReleaseApplied(t *testing.T) {
 	a.commit("three")
 	old.agent(failsOnBad).willSay("was last given version 1")
 	a.ran("1=one 2=bad 2=bad 2=bad 1=one 3=three")
+}
+
+func TestAnAgentOfRelease03LeavesARejectedVersionAlone(t *testing.T) {
+	long(t)
+	t.Parallel()
+	previous, _ := buildRelease(t, level1Release)
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	a.commit("one")
+	agent := a.agent(failsOnBad, "--report", "status")
+	a.reported("1 applied")
+	a.commit("bad")
+	a.reported("2 failed hook back to 1, 1 applied")
+	agent.terminate()
+
+	a.shell = a.using(previous)
+	old := a.agent(failsOnBad)
+	eventually(t, "it has ended, or changed the file", func() bool { return !old.Running() || textOf(a.file) != "one" })
+	var broken error
+	if text := textOf(a.file); text != "one" {
+		broken = fmt.Errorf("the file holds %q", text)
+	}
+	known.Issue(t, "old-agent-installs-rejected-version", broken)
 }
 
 func TestATechnicianHoldsTheFileAndReleasesIt(t *testing.T) {

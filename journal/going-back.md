@@ -11,8 +11,8 @@ and the previous release reads the record, as format 1. The follower is not told
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| How does a wait survive a power cut? | The record counts waits and hook runs before they begin. Each start waits anew by the monotonic clock, and three waits that were cut short fail the trial. | A deadline needs a right clock. A new wait with no count never ends if a watchdog reboots the offline machine. Going back at the first restart forbids a change that needs a reboot. |
-| Where is the good copy? | In the state directory, with mode 0600, and only while a record names it. Root does not give it to the directory's user, or take one from them. | Beside the file it would have the same disk and ACL, but a program that reads a whole directory would load it during the hook. A permanent copy would keep old secrets. Fetching it needs the link. |
+| How does a wait survive a power cut? | The record counts waits and hook runs before they begin. Each start waits anew by the monotonic clock, and after three waits that were cut short the link must work at once. | A deadline needs a right clock. A new wait with no count never ends if a watchdog reboots the offline machine. Going back at the first restart forbids a change that needs a reboot. |
+| Where is the good copy? | In a hidden folder beside the file, and only while a record names it. | It was first in the state directory, which [had several faults](bugs/agent-copies-contents-to-its-state.md). A permanent copy would keep old secrets. Fetching it needs the link. |
 | What is rejected? | The version's hash, so committing the same contents again asks for another try from afar. | A number can repeat after a loss. Rejecting contents would need a second way to ask. |
 | What shows that the link works? | A verified head, read by a client that is made for just that. | The old connection outlasts a firewall's new rule. Reconnecting it would give up the one way for a revert. A handshake alone would spare a trial during a shard's outage, but does not show that a revert can arrive. |
 | What is good before the first version? | What the file held. No file, or an empty one, counts only with `--confirm-within`, which has just tested the link with it. | Always removing the file would leave an appliance with no configuration, because its service was 3 s late at the first boot. |
@@ -47,9 +47,6 @@ With `-every-cut`, each moment gets three kinds of power cut, one with an outage
 
 ## What remains
 
-- An outage that begins in a trial, and ends during the wait after going back, looks just like a bad change. A second trial would tell them apart more often, and would cut each appliance off twice for each bad change.
-- If the cluster has lost the good version, and the next one cuts the link, the appliance has nothing to go back to.
-- An agent that is cut off can't hear of a loss, and goes back to what it last knew to be good.
-- If only the state directory is restored, to a moment in a trial, and the cluster then stays out of reach, the agent goes back to that trial's good version.
-- A change that cuts every connection after it was confirmed stays. Testing at the end of the wait would hold up each wave for that long, and would still miss a lease that runs out, or the next reboot.
-- If the record is lost or damaged while no agent runs, a trial that has cut the link can't go back. The copy may remain, but only the record has its hash, and says that a trial is under way.
+- [An outage can get a good version rejected](bugs/outage-rejects-good-version.md).
+- [An agent that is cut off can't hear of a loss](bugs/cut-off-agent-goes-back-to-lost-version.md).
+- [A change that cuts the link late stays](bugs/late-cut-strands-appliance.md).

@@ -32,4 +32,4 @@ If there is no room for the file, the good copy itself is renamed into its place
 
 ## Cost
 
-It does not help if the file's disk is full and the state directory is on another, or is another user's. A version whose rejection could never be recorded gets another trial after a restart, once there is room.
+It did not help if the state directory was on another disk, until [the copy moved beside the file](agent-copies-contents-to-its-state.md). A rejection could also [be forgotten](full-disk-forgets-rejection.md).

@@ -25,4 +25,4 @@ An exclusive lock on the whole directory would have clashed with other agents, a
 
 ## Cost
 
-`local hold` waits for the agent's syncs. Only Linux has such locks, so elsewhere the window remains.
+`local hold` waits for the agent's syncs. Only Linux has such locks, so other systems [needed another](hold-loses-an-edit-outside-linux.md).

@@ -89,7 +89,7 @@ func (a *agent) install(o *offer, r record, good []byte) error {
 	if before.record.Head == o.Head {
 		before.record.Runs = a.record.Runs
 	}
-	if a.kept = before; a.record.isSound() {
+	if a.kept = before; a.contents != nil {
 		_ = a.save() // The next agent can also tell from the file that the version was not written.
 	}
 	return a.failed(o.Version, "write", cmp.Or(err, errInterrupted))

@@ -92,6 +92,7 @@ type agent struct {
 	newest      <-chan offer
 	head        *offer    // This is the newest version. It is nil if that is unknown, withdrawn, held back or a deletion.
 	headDue     time.Time // A cluster that is in reach has named the head by then.
+	heldBack    *offer    // This is the head again once the file no longer holds a lost version.
 	cleared     *offer    // No lost version in the file stands in the way of this.
 	checked     *offer    // This has passed the check.
 	announced   *offer    // This has been reported as about to be tried.
@@ -123,6 +124,7 @@ type kept struct {
 	contents []byte // These are the contents of the record's version, or nil until they are known to be right for the file.
 	good     []byte // These are the contents of record.copied, or nil.
 	inChain  int64  // This was the count of withdrawals when the cluster last had the record's version.
+	mirrored bool   // The record had a mirror beside the file at the start, so the file holds no later version.
 	written  bool   // This process has given the file the contents.
 	placed   bool   // The file held the contents, durably, when the agent last looked.
 	hooked   bool   // The hook has run on them during this process.
@@ -207,7 +209,8 @@ func (a *agent) loop(ctx context.Context, childEnded <-chan os.Signal) {
 }
 
 func (a *agent) receive(o offer) {
-	if a.head, a.clearings, a.admissions = &o, (retry{}), (retry{}); o.deleted {
+	a.head, a.heldBack, a.clearings, a.admissions = &o, nil, retry{}, retry{}
+	if o.deleted {
 		a.head = nil
 		a.Note("%q was deleted, in version %d: %s stays as it is until a new version is committed", a.Object, o.Version.Version, a.File)
 	}

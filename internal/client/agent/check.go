@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 // runCheck gives the check a copy of the new contents. The copy has the file's own name, since some programs go by its
 // ending. It lies in the state directory, where no program that reads the file's directory can take it for a configuration.
+// That name is only a link. The contents lie in the recovery folder, where they are as well protected as the file.
 func (a *agent) runCheck(v Version, contents []byte) error {
 	if a.Check == "" {
 		return nil
@@ -20,7 +22,8 @@ func (a *agent) runCheck(v Version, contents []byte) error {
 	}
 	v.File = filepath.Join(dir, filepath.Base(a.target.named))
 	defer func() { _ = os.RemoveAll(dir) }() // The next check starts by removing it too.
-	if err := os.WriteFile(v.File, contents, 0o600); err != nil {
+	defer a.removeCandidate()
+	if err := a.target.linkCandidate(v.File, contents); err != nil {
 		return err
 	}
 	input, err := os.Open(v.File)
@@ -31,6 +34,31 @@ func (a *agent) runCheck(v Version, contents []byte) error {
 	cmd := shell(a.Check, "sh", v.File)
 	cmd.Stdin = input
 	return a.runCommand(a.checkRunner, cmd, v, a.lookAfterFile)
+}
+
+// candidateName is that of the check's copy. One that a crash leaves is removed like any spare copy.
+const candidateName = copyPrefix + "to-check"
+
+func (t *target) linkCandidate(link string, contents []byte) error {
+	dir, err := t.openFolder(t.owner())
+	if err != nil {
+		return err
+	}
+	f, err := dir.Create(candidateName)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(contents, 0)
+	return errors.Join(err, f.Close(), os.Symlink(filepath.Join(t.folder(), candidateName), link))
+}
+
+func (a *agent) removeCandidate() {
+	_ = os.Remove(filepath.Join(a.target.folder(), candidateName))
+	end, held := a.beginStep()
+	defer end()
+	if !held {
+		_ = os.Remove(a.target.folder()) // This fails unless the folder is empty.
+	}
 }
 
 // emptyCheckFolder makes the folder for a check's copy. Root gives it to the state directory's user, who may have to remove it.

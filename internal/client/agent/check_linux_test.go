@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -12,13 +14,17 @@ import (
 
 func TestWhatRootsCheckLeavesStopsNoCheckOfTheUser(t *testing.T) {
 	const user = 4711
-	home := t.TempDir()
+	home := must.Get(os.MkdirTemp("/tmp", "ledgerlock-home-")) // The user must be able to enter the directories above.
+	t.Cleanup(func() { _ = os.RemoveAll(home) })
 	if os.Geteuid() != 0 || os.Chown(home, user, user) != nil {
 		t.Skip("only root can give a file away")
 	}
 	a := offline(t, "")
 	a.records.close()
-	t.Chdir(home) // The user may not enter the directories above.
+	t.Chdir(home)
+	a.target = must.Get(findTarget("config"))
+	must.Do(errors.Join(os.WriteFile("config", nil, 0o600), os.Chown("config", user, user)))
+	must.Get(a.target.read(io.Discard))
 	a.records = must.Get(openRecords("state", &a.target))
 
 	t.Run("the folder is the user's", func(t *testing.T) {

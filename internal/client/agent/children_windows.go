@@ -19,3 +19,6 @@ func shell(string, ...string) *exec.Cmd                                       { 
 func notifyOfChildren(chan<- os.Signal)                                       {}
 func isImmutable(string) bool                                                 { return false }
 func reap()                                                                   {}
+
+func showBusy(string) (end func(), blocked bool) { return func() {}, false }
+func isBusy(string) bool                         { return false }

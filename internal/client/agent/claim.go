@@ -45,19 +45,6 @@ func byteOf(path string) int64 {
 // isClaimed reports whether an agent is known to keep a file now.
 func isClaimed(path string) bool { return isLocked(path, byteOf(path)) }
 
-// showBusy locks the byte after that of a file's claim, until end is called.
-func showBusy(path string) (end func()) {
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return func() {}
-	}
-	isSharedByte(dir, byteOf(path)+1)
-	return func() { _ = dir.Close() } // Nothing was written.
-}
-
-// isBusy reports whether a file's agent is known to hold that lock.
-func isBusy(path string) bool { return isLocked(path, byteOf(path)+1) }
-
 func isLocked(path string, at int64) bool {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {

@@ -16,16 +16,14 @@ import (
 
 // The recovery folder is a hidden folder beside the file. It has all that the agent needs to put the file right without the cluster:
 // a copy of the good contents during a trial and after going back, with a mirror of the record, and a copy of the file during a hold.
-// At other times there is none. It shares the file's disk, and so its encryption, its snapshots and its free space.
+// The check's copy of a new version lies there too. At other times there is no such folder.
+// It shares the file's disk, and so its encryption, its snapshots and its free space.
 // Only the file's owner may enter it. A copy is named after its SHA-256, and is durable before a record names it.
 const copyPrefix = "copy-"
 
-// beside names one of the agent's hidden folders for a file.
-func beside(path, purpose string) string {
-	return filepath.Join(filepath.Dir(path), fmt.Sprintf(".ledgerlock-%.8x-%s", sha256.Sum256([]byte(filepath.Base(path))), purpose))
+func (t *target) folder() string {
+	return filepath.Join(filepath.Dir(t.path), fmt.Sprintf(".ledgerlock-%.8x-recovery", sha256.Sum256([]byte(filepath.Base(t.path)))))
 }
-
-func (t *target) folder() string { return beside(t.path, "recovery") }
 
 func copyName(sum ledgerlock.Hash) string { return fmt.Sprintf("%s%x", copyPrefix, sum[:]) }
 

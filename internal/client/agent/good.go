@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -33,9 +34,26 @@ func (a *agent) chooseGood(ctx context.Context, next entry) (*entry, []byte, err
 	}
 	if lost {
 		a.noteLost(good)
-		return nil, nil, nil
+		if good, contents = nil, nil; a.ConfirmWithin > 0 {
+			succeeded := a.record.Succeeded
+			err := a.await(ctx, fetchTimeout, func(ctx context.Context) error {
+				good, contents = lastSurvivor(ctx, a.source, succeeded)
+				return ctx.Err()
+			})
+			return good, contents, err
+		}
 	}
 	return good, contents, nil
+}
+
+// lastSurvivor fetches the newest of some versions that the cluster still has. It returns nil if there is none.
+func lastSurvivor(ctx context.Context, s source, versions []ledgerlock.Head) (*entry, []byte) {
+	for _, head := range slices.Backward(versions) {
+		if o, err := s.fetch(ctx, head.Version); err == nil && o.Head == head {
+			return &entry{o.Version, sha256.Sum256(o.contents)}, o.contents
+		}
+	}
+	return nil, nil
 }
 
 // lastGood returns the last version that has succeeded here, or else what the file holds.
@@ -115,6 +133,9 @@ func (a *agent) recall(ctx context.Context, inFile ledgerlock.Hash, last ledgerl
 // It returns 0 if there is none. inFile is the file's SHA-256, or zero if that does not matter.
 func (a *agent) laterInFile(ctx context.Context, inFile ledgerlock.Hash, last ledgerlock.Version) (found ledgerlock.Version, _ error) {
 	own := a.record.Version
+	if a.mirrored {
+		return 0, nil
+	}
 	if err := a.await(ctx, fetchTimeout, func(ctx context.Context) error {
 		for later := own.Version + 1; later <= last && !inFile.IsZero() && found == 0; later++ {
 			if o, err := a.source.fetch(ctx, later); err != nil || later > own.Version+maxLater || !o.deleted && sha256.Sum256(o.contents) == inFile {
@@ -132,13 +153,12 @@ func (a *agent) laterInFile(ctx context.Context, inFile ledgerlock.Hash, last le
 // That is also so with errCannotTell. What the agent found in the file may be any version, so any loss may have taken it.
 func mayBeLost(ctx context.Context, s source, good entry, epoch uint32) (bool, error) {
 	if good.Version.Version == 0 {
-		blank := good.Contents.IsZero() || good.Contents == sha256.Sum256(nil)
-		return !blank && (s.lastLoss() > good.Epoch || good.Epoch != 0 && good.Epoch != epoch), nil
+		return !good.isBlank() && (s.lastLoss() > good.Epoch || good.Epoch != 0 && good.Epoch != epoch), nil
 	}
 	has, err := s.has(ctx, good.Head)
 	return !has, err
 }
 
 func (a *agent) noteLost(good *entry) {
-	a.Note("the cluster may have lost %s, so there is nothing to go back to", good.name())
+	a.Note("the cluster may have lost %s, so the agent will not go back to that", good.name())
 }

@@ -9,6 +9,13 @@ import (
 )
 
 func TestNothingIsWrittenOrStartedOnceAHoldHasReturned(t *testing.T) {
+	defer func() { locksBytes = true }()
+	for _, locksBytes = range []bool{true, false} { // The second is the way of other systems.
+		holdAtEachMoment(t)
+	}
+}
+
+func holdAtEachMoment(t *testing.T) {
 	for at, reached := 1, true; reached; at++ {
 		atSite(t, 0, func(s *site) {
 			s.apply("good")

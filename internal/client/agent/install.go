@@ -66,7 +66,7 @@ func (a *agent) place() error {
 	a.placed, a.edited, r.Replaces = false, false, found
 	r.fileChanged()
 	if err := a.recordAndReplace(); err != nil {
-		if r.Good != nil && found != r.Good.Contents { // The version may have filled the disk, and going back needs no room.
+		if r.countsRuns() && found != r.Good.Contents { // The version may have filled the disk, and going back needs no room.
 			r.Runs, a.hookFailure = r.Runs+1, fmt.Errorf("cannot write %s for its hook: %w", r.name(), err)
 		}
 		return err

@@ -44,8 +44,8 @@ func Hold(path string) error {
 // The agent shows that it is busy and then looks for a hold, and Hold takes the opposite order, so one of them sees the other.
 // The caller calls end at least once.
 func (a *agent) beginStep() (end func(), held bool) {
-	end = showBusy(a.File)
-	return end, a.isHeld()
+	end, blocked := showBusy(a.File)
+	return end, a.isHeld() || blocked
 }
 
 // Retry makes the agent try the version that it has rejected again, if there is one.

@@ -45,7 +45,7 @@ func (f *follower) headPastLoss(ctx context.Context, client *ledgerlock.Client, 
 	}
 }
 
-// clearHead lets the head be admitted, unless the file may hold a later version that the cluster has lost. Then it drops the head.
+// clearHead lets the head be admitted, unless the file may hold a later version that the cluster has lost. Then it holds the head back.
 // Only the file counts: a version that was offered, and never written, protects nothing.
 func (a *agent) clearHead(ctx context.Context) error {
 	a.dropWithdrawn()
@@ -60,10 +60,10 @@ func (a *agent) clearHead(ctx context.Context) error {
 	case !lost:
 		a.cleared = head
 	case a.contents != nil:
-		a.head = nil
+		a.head, a.heldBack = nil, head
 		a.Note("%s keeps %s until an admin has accepted its loss, and a new version is committed", a.File, a.record.name())
 	default:
-		a.head = nil
+		a.head, a.heldBack = nil, head
 		a.Note("%v", a.failed(head.Version, "write", fmt.Errorf("%s may hold a version of %q that was lost, so it stays as it is until a new version is committed. "+
 			"To take version %d once an admin has accepted the loss, empty the file and start the agent again", a.File, a.Object, head.Version.Version)))
 	}

@@ -205,3 +205,25 @@ func TestALostVersionThatTheFileNeverHadDoesNotBlockTheHead(t *testing.T) {
 		s.expect("the applied version", s.applied(), 3)
 	})
 }
+
+func TestTheHeadIsInstalledOnceTheAgentHasGoneBackFromALostVersion(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("one")
+		s.commit("two")
+		s.duringHook(func() { s.lose(2) })
+		s.apply("fails")
+		s.expect("the file", s.file(), "two")
+	})
+}
+
+func TestAnEditIsNotTakenForALaterVersionWhileTheMirrorVouchesForTheRecord(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("good")
+		s.duringHook(func() { s.disk.full = true }) // Going back then uses up the copy.
+		s.apply("fails", "unwritten")
+		s.edit("unwritten")
+		s.disk.full = false
+		s.apply("fails")
+		s.expect("the report", s.reported(), "4 failed hook, back to 1")
+	})
+}

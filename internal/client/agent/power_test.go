@@ -61,7 +61,9 @@ func (st story) play(t *testing.T, b breaks) (moments int) {
 			s.onCut = func() { s.outage(5 * within) }
 		}
 		s.commit(st.head)
-		s.runUntilQuiet(func() bool { return s.reported() == st.report })
+		s.runUntilQuiet(func() bool { // The folder of an applied version stays until the last test of the link.
+			return s.reported() == st.report && (s.outcome.RolledBack || !exists((&target{path: s.path()}).folder()))
+		})
 		moments, s.cuts = s.moments, nil
 		s.expect("the file", s.file(), st.file)
 		s.expect("the hook's last run", s.hooks[len(s.hooks)-1], st.file)

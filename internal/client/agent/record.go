@@ -111,6 +111,9 @@ func (r *records) load() (record, error) {
 	mirror := r.kept.loadMirror()
 	r.serial = max(r.serial, loaded.Serial, mirror.Serial)
 	if mirror.Serial > loaded.Serial && (loaded.Serial > 0 || loaded.State == "") && (err == nil || errors.Is(err, errDamaged)) {
+		if loaded.State == "" { // The hook runs again after any loss of the state directory.
+			mirror.fileChanged()
+		}
 		return mirror, nil
 	}
 	return loaded, err
@@ -167,15 +170,16 @@ func (r *records) touched() bool {
 func (r *records) save(next record, good []byte) (err error) {
 	next.Format, next.Serial = format, r.saved.Serial
 	t, copied := r.kept, next.copied()
-	if reflect.DeepEqual(next, r.saved) && r.seen != nil && (copied == nil || t.mirrorSize() > 0) {
+	hasCopy := copied != nil && good != nil // A record whose copy is gone may be from a snapshot, so it starts no mirror.
+	if reflect.DeepEqual(next, r.saved) && r.seen != nil && (!hasCopy || t.mirrorSize() > 0) {
 		return nil
 	}
 	r.serial++
 	next.Serial, r.seen = r.serial, nil
-	if copied != nil && good != nil {
+	if hasCopy {
 		err = t.saveCopy(copied.Contents, good)
 	}
-	if (err == nil || next.Good == nil) && (copied != nil || t.mirrorSize() > 0) {
+	if (err == nil || next.Good == nil) && (hasCopy || t.mirrorSize() > 0) {
 		err = cmp.Or(err, t.saveMirror(next))
 	}
 	if err == nil || next.Good == nil {

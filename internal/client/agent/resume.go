@@ -29,6 +29,12 @@ func (a *agent) resume(cluster string) error {
 	} else if err != nil || r.Cluster != cluster || r.Object != a.Object { // The file may be new to this object.
 		return err
 	}
+	a.mirrored = r.Serial > 0 && a.target.loadMirror().Serial == r.Serial
+	if r.awaitsLastTest() { // The appliance may have been off for long, or moved, so a missing link now says nothing about its version.
+		r.accept()
+	} else if r.Doubted {
+		a.vouched = -1
+	}
 	if a.record = r; r.File != a.File {
 		a.target.former = r.File
 	}

@@ -48,7 +48,7 @@ func TestSeededLivesKeepTheAgentsRules(t *testing.T) {
 
 func (l *life) live() {
 	l.checkTakes, l.onInstall = time.Duration(l.random.IntN(3))*1700*time.Millisecond, l.checkInstall
-	if l.random.IntN(3) == 0 {
+	if l.edits = true; l.random.IntN(3) == 0 {
 		l.disk.roomy = l.root + "/state"
 	}
 	l.note("--- the link has %s, the check takes %s, and %q never fills", l.confirmWithin, l.checkTakes, l.disk.roomy)
@@ -60,7 +60,11 @@ func (l *life) live() {
 			at += time.Duration(1+l.random.IntN(5000)) * time.Millisecond
 			l.after(at, l.happen)
 		}
+		if l.random.IntN(2) == 0 {
+			l.cuts = map[int]cut{l.moments + 1 + l.random.IntN(200): []cut{killed, losesBytes, losesEtc, losesState}[l.random.IntN(4)]}
+		}
 		l.run(at + time.Duration(1+l.random.IntN(5000))*time.Millisecond)
+		l.cuts = nil
 		l.note("--- the agent has stopped")
 		for range l.random.IntN(3) {
 			l.happen()
@@ -78,6 +82,7 @@ func (l *life) offer(contents string) {
 // happen makes one event happen.
 func (l *life) happen() {
 	l.checkHold()
+	defer l.byHand(nil)
 	switch n := l.random.IntN(24); {
 	case n < 10:
 		kinds := []string{"good", "slow", "fails", "slow, fails", "hangs"}

@@ -42,6 +42,7 @@ type site struct {
 
 	moments   int
 	cuts      map[int]cut
+	edits     bool // The file may be edited, or the disk full, at any moment, so the record need not account for the file after a cut.
 	onCut     func()
 	onHook    func()
 	onMoment  func() // This may be nil.
@@ -173,9 +174,13 @@ func (s *site) boot(d time.Duration) (lasted bool) {
 		case nil:
 		case cut:
 			if how != killed {
-				s.disk.losePower(func(path string) bool { return how != losesBytes && (how == losesEtc) == (path == s.root+"/etc") })
+				s.disk.losePower(func(path string) bool {
+					return how != losesBytes && (how == losesEtc) == strings.HasPrefix(path, s.root+"/etc")
+				})
 			}
-			s.checkDisk()
+			if !s.edits {
+				s.checkDisk()
+			}
 		default:
 			panic(how)
 		}

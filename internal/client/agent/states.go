@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -15,8 +16,9 @@ import (
 //	confirming ── a new connection reaches the cluster ────────▶ keeping
 //	           ── the file is edited or held ──────────────────▶ trying
 //	           ── no connection does in time ──────────────────▶ returning
+//	keeping ───── no connection does in the last test ─────────▶ returning
 //	returning ─── a new connection reaches the cluster ────────▶ rejected
-//	          ─── no connection does in time ──────────────────▶ postponed
+//	          ─── none does in time, or for once only late ────▶ postponed
 //	rejected ──── the user asks for another try ───────────────▶ postponed
 //
 // The record holds no time of day. It counts each run and each wait before that begins, so one that a crash cuts short
@@ -24,7 +26,8 @@ import (
 type state string
 
 const (
-	// In keeping, the version has succeeded here, or there is none. Good and Left are nil, and Rejected is empty.
+	// In keeping, the version has succeeded here, or there is none. Left is nil, and Rejected is empty.
+	// Good is nil too, except until the last test of the link, which comes Within after the hook.
 	keeping state = "keeping"
 
 	// In these two the version is on trial. Good is what the agent would go back to, or nil if there is nothing.
@@ -42,6 +45,8 @@ const (
 	maxTries = 3
 	// maxRejected bounds the rejected versions that are remembered. An earlier one can be the head again only after a loss.
 	maxRejected = 64
+	// maxSucceeded bounds the earlier good versions that are remembered.
+	maxSucceeded = 16
 )
 
 // entry is some contents for the file. Version 0 stands for what the agent found there, and zero Contents for no file.
@@ -49,6 +54,8 @@ type entry struct {
 	Version
 	Contents ledgerlock.Hash `json:"contents_sha256"`
 }
+
+func (e *entry) isBlank() bool { return e.Contents.IsZero() || e.Contents == sha256.Sum256(nil) }
 
 // record is all that the agent stores, but for the copy of the good contents.
 // Earlier releases know only the fields up to Done, which mean the same to them.
@@ -67,6 +74,10 @@ type record struct {
 	Good     *entry            `json:"good,omitzero"`
 	Left     *setback          `json:"left,omitzero"`
 	Rejected []ledgerlock.Hash `json:"rejected,omitzero"` // These are hashes of versions, not of contents.
+	// Succeeded has the versions that have succeeded here, oldest first. One of them stands in for a good version that the cluster has lost.
+	Succeeded []ledgerlock.Head `json:"succeeded,omitzero"`
+	// Doubted means that the cluster has told of a loss, and has yet to say whether it still has Good.
+	Doubted bool `json:"doubted,omitzero"`
 }
 
 // setback is a version that the agent has gone back from.
@@ -75,6 +86,7 @@ type setback struct {
 	Step  string `json:"step"`
 	Error string `json:"error"`
 	Times int    `json:"times"`
+	Late  bool   `json:"late,omitzero"` // After one of its trials, the link was slow to return.
 }
 
 func (r *record) onTrial() bool { return r.State == trying || r.State == confirming }
@@ -84,7 +96,11 @@ func (r *record) wentBack() bool {
 func (r *record) awaitsLink() bool { return r.State == confirming || r.State == returning }
 
 // outOfRuns reports whether a trial that can go back has had all its runs of the hook.
-func (r *record) outOfRuns() bool { return r.Good != nil && r.Runs >= maxTries }
+func (r *record) outOfRuns() bool { return r.countsRuns() && r.Runs >= maxTries }
+
+func (r *record) countsRuns() bool { return r.Good != nil && r.onTrial() }
+
+func (r *record) awaitsLastTest() bool { return r.Good != nil && r.State == keeping }
 
 func (r *record) rejects(v Version) bool { return slices.Contains(r.Rejected, v.Hash) }
 
@@ -103,7 +119,11 @@ func (r *record) copied() *entry {
 
 // try returns the record that begins a trial.
 func (r *record) try(next entry, good *entry, within time.Duration) record {
-	return record{entry: next, Cluster: r.Cluster, State: trying, Within: within, Good: good, Left: r.Left, Rejected: r.Rejected}
+	succeeded := r.Succeeded
+	if r.State == keeping && r.Version.Version > 0 {
+		succeeded = slices.Concat(succeeded[max(len(succeeded)+1-maxSucceeded, 0):], []ledgerlock.Head{r.Head})
+	}
+	return record{entry: next, Cluster: r.Cluster, State: trying, Within: within, Good: good, Left: r.Left, Rejected: r.Rejected, Succeeded: succeeded}
 }
 
 func (r *record) hookSucceeded() {
@@ -122,16 +142,25 @@ func (r *record) fileChanged() {
 }
 
 func (r *record) accept() {
-	*r = record{entry: r.entry, Cluster: r.Cluster, Replaces: r.Replaces, Done: r.Done, State: keeping}
+	*r = record{entry: r.entry, Cluster: r.Cluster, Replaces: r.Replaces, Done: r.Done, State: keeping, Succeeded: r.Succeeded}
+}
+
+// linkWorks ends a test of the link. The good version stays for a last test, since a change may be slow to take effect.
+// An applied version is never taken back in favour of nothing.
+func (r *record) linkWorks() {
+	was := *r
+	if r.accept(); was.State == confirming && was.Within > settleTime && was.Good != nil && !was.Good.isBlank() {
+		r.Good, r.Within = was.Good, was.Within
+	}
 }
 
 // goBack ends a trial that has failed. Good must not be nil.
 func (r *record) goBack(step, why string) {
 	left := &setback{entry: r.entry, Step: step, Error: why, Times: 1}
 	if r.Left != nil && r.Left.Head == left.Head {
-		left.Times += r.Left.Times
+		left.Times, left.Late = left.Times+r.Left.Times, r.Left.Late
 	}
-	*r = record{entry: *r.Good, Cluster: r.Cluster, State: returning, Within: r.Within, Left: left, Rejected: r.Rejected}
+	*r = record{entry: *r.Good, Cluster: r.Cluster, State: returning, Within: r.Within, Left: left, Rejected: r.Rejected, Succeeded: r.Succeeded}
 }
 
 func (r *record) reject() {

@@ -14,6 +14,9 @@ const (
 	// settleTime passes after the hook before a connection counts. Go's resolver goes by the old /etc/hosts and /etc/resolv.conf
 	// for so long, and many a reload takes effect just after its command has returned.
 	settleTime = 5 * time.Second
+	// promptReturn is how soon after going back the link must work, for one trial to be enough to blame the version.
+	// A link that returns later may have come back by itself, at the end of an outage.
+	promptReturn = settleTime + contactTimeout
 	// maxPostponement bounds the pause before a version is tried again, after the cluster was at fault.
 	maxPostponement = time.Hour
 )
@@ -24,6 +27,7 @@ type trial struct {
 	vouched     int64     // This was the count of withdrawals when the cluster last had the good version.
 	doubts      retry     // This paces the questions about that.
 	linked      bool      // The cluster was reached while the version's contents were unknown, so they or newer ones will come.
+	lastTest    time.Time // The link is tested once more then.
 	nextTry     time.Time // A postponed version waits until then, by the monotonic clock.
 }
 
@@ -32,7 +36,7 @@ type trial struct {
 func (a *agent) runCountedHook() error {
 	r := &a.record
 	before := r.Runs
-	if r.Good != nil {
+	if r.countsRuns() {
 		r.Runs++
 		if err := a.save(); err != nil {
 			a.hookFailure = fmt.Errorf("cannot record the hook's run for %s: %w", r.name(), err)
@@ -82,11 +86,15 @@ func (a *agent) awaitLink(ctx context.Context) {
 	case r.State == returning && (r.Done || a.hooked || a.contents == nil):
 		a.judgeReturn(ctx, limit)
 	case r.State == confirming, r.State == trying && r.Within > 0 && r.Good != nil && a.contents == nil && !a.linked:
-		a.confirm(ctx, limit)
+		a.lastTest = time.Now().Add(within)
+		a.confirm(ctx, settleTime, limit) // An earlier process may have run the hook a moment ago.
+	case r.awaitsLastTest() && r.Done && !time.Now().Before(a.lastTest):
+		r.Waits = 0
+		a.confirm(ctx, 0, limit)
 	}
 }
 
-func (a *agent) confirm(ctx context.Context, limit time.Duration) {
+func (a *agent) confirm(ctx context.Context, delay, limit time.Duration) {
 	r := &a.record
 	cutShort := r.Waits
 	r.Waits++
@@ -98,7 +106,7 @@ func (a *agent) confirm(ctx context.Context, limit time.Duration) {
 		err = a.reach(ctx, 0, max(contactTimeout>>(2*(cutShort-maxTries)), lookEvery))
 	}
 	if err == nil {
-		err = a.reach(ctx, settleTime, limit) // An earlier process may have run the hook a moment ago.
+		err = a.reach(ctx, delay, limit)
 	}
 	if a.lookAfterFile(); a.held { // The file must still be the one on trial.
 		r.Waits--
@@ -115,8 +123,8 @@ func (a *agent) confirm(ctx context.Context, limit time.Duration) {
 		if !a.goBack("confirm", err) {
 			a.Note("%v; it stays, since there is nothing to go back to", err)
 		}
-	case r.State == confirming:
-		r.accept()
+	case r.State != trying:
+		r.linkWorks()
 		a.saveOrNote()
 	default:
 		a.linked = true
@@ -130,9 +138,10 @@ func (a *agent) judgeReturn(ctx context.Context, limit time.Duration) {
 	if !r.Done && a.hooked && a.steps.pause <= (maxTries-1)*lookEvery { // The good version's hook gets its three runs first.
 		return
 	}
+	began := time.Now()
 	switch err := a.reach(ctx, 0, limit); {
 	case errors.Is(err, errInterrupted):
-	case err == nil:
+	case err == nil && (time.Since(began) <= promptReturn || r.Left.Late):
 		r.reject()
 		a.saveOrNote()
 		a.Note("the link works again, so %s is rejected", r.Left.name())
@@ -142,9 +151,14 @@ func (a *agent) judgeReturn(ctx context.Context, limit time.Duration) {
 			pause *= 2
 		}
 		pause = min(pause, maxPostponement)
-		r.State, a.nextTry = postponed, time.Now().Add(pause)
-		a.saveOrNote()
-		a.Note("going back did not restore the link, so %s was not at fault: it is tried again in %s, or once the cluster is back", r.Left.name(), pause)
+		left := *r.Left // The saved record shares the old one.
+		left.Late = left.Late || err == nil
+		r.State, r.Left, a.nextTry = postponed, &left, time.Now().Add(pause)
+		if a.saveOrNote(); err == nil {
+			a.Note("the link was slow to return, so %s may not have been at fault: it is tried again in %s", left.name(), pause)
+		} else {
+			a.Note("going back did not restore the link, so %s was not at fault: it is tried again in %s, or once the cluster is back", left.name(), pause)
+		}
 	}
 }
 
@@ -180,7 +194,7 @@ func (a *agent) goBack(step string, cause error) bool {
 	a.Note("%v; going back to %s", cause, r.Good.name())
 	r.goBack(step, describe(cause))
 	a.keep(kept{record: r, contents: a.good, good: a.good, inChain: a.vouched})
-	a.hookEdits = false
+	a.head, a.heldBack, a.hookEdits = cmp.Or(a.head, a.heldBack), nil, false
 	return true
 }
 
@@ -188,9 +202,13 @@ func (a *agent) goBack(step string, cause error) bool {
 func (a *agent) doubtsGood() bool { return a.record.Good != nil && a.vouched != a.source.withdrawn() }
 
 // settleDoubt asks at once, since the link may be gone by the time that the answer is needed.
-func (a *agent) settleDoubt() error { return a.askAboutGood(context.Background(), contactTimeout) }
+func (a *agent) settleDoubt() error {
+	a.record.Doubted = true
+	a.saveOrNote()
+	return a.askAboutGood(context.Background(), contactTimeout)
+}
 
-// askAboutGood forgets the trial's good version if the cluster has lost it, and fetches it if its copy is damaged.
+// askAboutGood replaces the trial's good version if the cluster has lost it, and fetches it if its copy is damaged.
 func (a *agent) askAboutGood(ctx context.Context, limit time.Duration) error {
 	r, withdrawals := &a.record, a.source.withdrawn()
 	asking, cancel := context.WithTimeout(ctx, limit)
@@ -205,9 +223,13 @@ func (a *agent) askAboutGood(ctx context.Context, limit time.Duration) error {
 		}
 		return fmt.Errorf("cannot learn whether the cluster still has %s: %w", r.Good.name(), err)
 	}
-	if a.vouched = withdrawals; lost {
+	if a.vouched, r.Doubted = withdrawals, false; lost {
 		a.noteLost(r.Good)
-		r.Good = nil
+		if r.Good = nil; r.Within > 0 {
+			fetching, cancel := context.WithTimeout(ctx, askTimeout)
+			defer cancel()
+			r.Good, a.good = lastSurvivor(fetching, a.source, r.Succeeded)
+		}
 		return a.save()
 	}
 	if a.good == nil && a.contents != nil && r.Good.Version.Version > 0 { // A record that the file does not fit may be from a snapshot.
@@ -217,5 +239,5 @@ func (a *agent) askAboutGood(ctx context.Context, limit time.Duration) error {
 			a.good = o.contents
 		}
 	}
-	return nil
+	return a.save()
 }

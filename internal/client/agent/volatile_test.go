@@ -19,7 +19,7 @@ type volatileDisk struct {
 	dirs   map[string]*volatileDir
 	moment func(name string) // This is called before each operation, and after each sync.
 	full   bool
-	roomy  string // A directory with this prefix has room even then, unless this is empty.
+	roomy  string // A directory with this prefix is on another disk, which never fills. It is empty for none.
 }
 
 type volatileDir struct {
@@ -75,6 +75,9 @@ func (d *volatileDisk) overwrite(dir host.Dir, name string, data []byte) error {
 }
 
 func (d *volatileDisk) move(from string, dir host.Dir, name string) error {
+	if d.roomy != "" && strings.HasPrefix(from, d.roomy) {
+		return syscall.EXDEV
+	}
 	source, to := d.track(host.DirAt(filepath.Dir(from))), d.track(dir)
 	d.moment("move to " + name)
 	to.names[name] = source.names[filepath.Base(from)]

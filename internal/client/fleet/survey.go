@@ -192,7 +192,7 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appl
 	case outcomes[onHead].Status == Applied && row.Applied > row.Wanted: // An agent keeps a lost version until the next is committed.
 		row.State, row.Error = Behind, "it last applied a version that the cluster has lost: commit a new one"
 	case outcomes[onHead].Status == Applied && row.Applied < row.Wanted:
-		row.State, row.Error = Behind, "it had applied the head, but its disk was restored or changed since"
+		row.State, row.Error = Behind, "it had applied the head, but has since been restored, edited or cut off"
 	case outcomes[onHead].Status == Applied && slices.ContainsFunc(outcomes[:onHead], Outcome.mayBeInstalled):
 		row.State, row.Error = Unknown, mayRunLost
 	case outcomes[onHead].Status == Applied:
