@@ -45,6 +45,9 @@ func Hold(path string) error {
 // The caller calls end at least once.
 func (a *agent) beginStep() (end func(), held bool) {
 	end, blocked := showBusy(a.File)
+	if blocked = blocked || a.target.isMarked(holdSuffix); blocked {
+		end() // Hold need not wait while the agent takes note of it.
+	}
 	return end, a.isHeld() || blocked
 }
 

@@ -17,7 +17,12 @@ import (
 
 // after does something in a while, at a moment when the agent waits.
 func (s *site) after(d time.Duration, do func()) {
-	time.AfterFunc(d+time.Microsecond, func() { synctest.Wait(); do() })
+	time.AfterFunc(d+time.Microsecond, func() {
+		synctest.Wait()
+		s.disk.catchUp()
+		do()
+		s.disk.events.Add(1)
+	})
 }
 
 func (s *site) holdAndEdit(contents string) { must.Do(Hold(s.path())); s.edit(contents) }

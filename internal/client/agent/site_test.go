@@ -114,7 +114,10 @@ func (s *site) snapshot(folder string) (restore func()) {
 	return func() { s.byHand(errors.Join(os.RemoveAll(path), os.CopyFS(path, os.DirFS(saved)))) }
 }
 
-func (s *site) note(format string, args ...any) { s.log = append(s.log, fmt.Sprintf(format, args...)) }
+func (s *site) note(format string, args ...any) {
+	s.disk.catchUp()
+	s.log = append(s.log, fmt.Sprintf(format, args...))
+}
 
 func (s *site) expect(what string, got, want any) {
 	if s.t.Helper(); got != want {
@@ -123,6 +126,7 @@ func (s *site) expect(what string, got, want any) {
 }
 
 func (s *site) moment(name string) {
+	s.disk.catchUp()
 	if s.moments++; s.onMoment != nil {
 		s.onMoment()
 	}
@@ -167,7 +171,9 @@ func (s *site) boot(d time.Duration) (lasted bool) {
 	var following sync.WaitGroup
 	defer func() {
 		cancel()
+		s.disk.events.Add(1) // An event may come during this wait.
 		following.Wait()
+		s.disk.catchUp()
 		a.records.close()
 		a.claim.release()
 		switch how := recover().(type) {
@@ -215,6 +221,7 @@ func (s *site) checkDisk() {
 type hookOf struct{ *site }
 
 func (s hookOf) run(cmd *exec.Cmd, _ io.Writer, timeout time.Duration, started, meanwhile func()) error {
+	s.disk.catchUp()
 	contents := s.file()
 	s.starts++
 	started()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -20,7 +21,12 @@ type volatileDisk struct {
 	moment func(name string) // This is called before each operation, and after each sync.
 	full   bool
 	roomy  string // A directory with this prefix is on another disk, which never fills. It is empty for none.
+	// events counts what a test has done on other goroutines, while the agent slept.
+	events atomic.Int64
 }
+
+// catchUp orders those events before what follows. The fake clock alone does not, so each stand-in calls this before it uses the site.
+func (d *volatileDisk) catchUp() { d.events.Load() }
 
 type volatileDir struct {
 	host.Dir
@@ -36,7 +42,7 @@ type volatileFile struct {
 
 // track takes what a directory holds when it is first seen to be durable.
 func (d *volatileDisk) track(dir host.Dir) *volatileDir {
-	if d.dirs[dir.String()] == nil {
+	if d.catchUp(); d.dirs[dir.String()] == nil {
 		names := map[string]*[]byte{}
 		for _, name := range must.Get(dir.List()) {
 			names[name] = new(must.Get(host.ReadFile(dir, name)))
@@ -47,7 +53,7 @@ func (d *volatileDisk) track(dir host.Dir) *volatileDir {
 }
 
 func (d *volatileDisk) replace(dir host.Dir, name, temporary string, fill func(host.File) error) error {
-	if d.full && (d.roomy == "" || !strings.HasPrefix(dir.String(), d.roomy)) {
+	if d.catchUp(); d.full && (d.roomy == "" || !strings.HasPrefix(dir.String(), d.roomy)) {
 		return syscall.ENOSPC
 	}
 	var open host.File
