@@ -25,3 +25,4 @@ One function without I/O, `gate.decide`, now makes every decision. It lets a run
 ## Cost
 
 One look-up for each object of the plan before the first wave and after each, and one more with `--watch`. Each wave stores one more record.
+With the [check of each marker](follower-reports-for-an-appliance.md), three waves over 20,000 agents took 11.6 s in each of two runs, and 5.7 s in one with the command of release 0.4. That was on four cores of a busy machine, and the processor time doubled too.
