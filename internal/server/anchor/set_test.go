@@ -116,3 +116,11 @@ func TestNoRecordNeverMeansANewNode(t *testing.T) {
 	n.set.Describe(&status)
 	must.Equal(t, strings.HasPrefix(status.Problem, "no anchor has a record"), true)
 }
+
+func TestAStartTakesTheHighestRecordOfItsMajority(t *testing.T) {
+	for behind := range 2 {
+		r := newWarmRig(t, 3)
+		r.life(1, 2, behind)
+		r.start(2).joinsWith(2)
+	}
+}
