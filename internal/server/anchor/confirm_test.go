@@ -69,7 +69,7 @@ func TestRestoredAnchorConfirmsNoSupersededClone(t *testing.T) {
 	original.part(2)
 	heal := original.part(0)
 	r.start(1).joinsWith(0).crash()
-	r.restart(r.anchors[0], saved)
+	r.rebootOn(r.anchors[0], saved)
 	heal()
 	r.RunFor(patience)
 	must.Equal(t, original.confirms(), false)

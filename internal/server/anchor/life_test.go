@@ -273,11 +273,16 @@ func TestAnAnchorWaitsForRoomOnItsDisk(t *testing.T) {
 }
 
 func TestInitsWordIsUsedUp(t *testing.T) {
-	r := newUnstartedRig(t, 3)
-	r.reboot(r.anchors...)
-	r.become(warm, r.anchors...)
-	r.reboot(r.anchors...)
-	r.stay(cold, r.anchors...)
+	for _, witnessed := range [][]*machine.Disk{{}, nil} { // Without a witness, a disk that no node has written to looks unused again.
+		r := newUnstartedRig(t, 3)
+		r.witnessed = witnessed
+		r.reboot(r.anchors...)
+		r.become(warm, r.anchors...)
+		for range 2 {
+			r.reboot(r.anchors...)
+			r.stay(cold, r.anchors...)
+		}
+	}
 }
 
 func TestAnUnreadableWitnessIsKeptAsEvidence(t *testing.T) {

@@ -56,8 +56,9 @@ func TestLosingAnyAnchorCostsOneShortWait(t *testing.T) {
 		"cut off": func(n *node, i int) { n.part(i) },
 		"slow":    func(n *node, i int) { n.anchors[i].disk.SyncTime = 20 * time.Millisecond },
 	} {
-		for i := range 3 {
-			n := newRig(t, 3).start().joinsWith(0)
+		for scene := range 6 {
+			i, n := scene%3, newRig(t, 3).start().joinsWith(0)
+			n.busy(time.Duration(scene/3) * 40 * time.Millisecond) // A spare's refresh, which comes at a fixed time, could hide the wait.
 			before, _ := n.busy(time.Second)
 			lose(n, i)
 			if after, worst := n.busy(time.Second); worst > 10*time.Millisecond || after < before*3/4 {
