@@ -76,4 +76,7 @@ The host held back 14 core-seconds. The tails were not traced, so its peak may b
 | eaa35d46, with the release's flags | 13,848 | 29,328 | 16,588 | 31,144 |
 
 One more run of the second build gave no figure in 120 s, and was stopped. A whole run usually takes a minute. The script deletes its log, so the cause is unknown.
-A plain `go build` of e5c3263b had given 32 to 34 MB when idle, which was not looked into.
+A plain `go build` of e5c3263b had given 32 to 34 MB when idle.
+
+A later look found no hang. Four runs at once on two cores, two of them with release 0.4, each spent 132 to 145 s on reaching their last commit, and each agent had the last version within a second of it.
+So a busy machine alone can take the script past 120 s, though the first figure came within a minute in each. The plain build's extra memory was pages of its program file: 28 MB against 7 MB, with 6 MB of anonymous memory in both.

@@ -106,10 +106,12 @@ func TestAChangeEndsRightWheneverThePowerIsCut(t *testing.T) {
 }
 
 func TestARenameThatAKillLeftUnsyncedIsNotReliedOn(t *testing.T) {
-	st := stories[0]
-	for at := range st.play(t, breaks{}) {
-		for _, gap := range []int{10, 15} {
-			st.play(t, breaks{cuts: map[int]cut{at: killed, at + gap: losesEtc}})
+	// The second has no good copy, whose saving also syncs the file's directory.
+	for _, st := range []story{stories[0], {"a first version", false, func(*site) {}, "new", "new", "1 applied", 1}} {
+		for at := range st.play(t, breaks{}) {
+			for _, gap := range []int{10, 15} {
+				st.play(t, breaks{cuts: map[int]cut{at: killed, at + gap: losesEtc}})
+			}
 		}
 	}
 }

@@ -163,6 +163,9 @@ func TestALinkThatWorksWithAnotherFileConfirmsNothing(t *testing.T) {
 	for _, stopped := range []bool{false, true} {
 		atSite(t, within, func(s *site) {
 			s.apply("good")
+			s.onHook = func() {
+				s.expect("it was confirmed before its hook", s.agent.record.State == keeping, false)
+			}
 			if s.commit("cuts"); stopped {
 				s.run(2 * time.Second)
 				mend(s)
