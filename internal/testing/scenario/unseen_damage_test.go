@@ -54,10 +54,9 @@ func TestAStrictStatusFindsDamageThatLeavesOneNodeWithTheLastCopy(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := rot(t)
-			for range 6 { // Two stores are replaced in turn.
-				if c.eventually(func() bool { return len(c.strictProblems()) == 0 }) {
-					break
-				}
+			// Two stores are replaced in turn. Each check adds tables, which nothing compacts here, so checks are few.
+			for end := c.Now() + time.Minute; c.Now() < end && len(c.strictProblems()) > 0; {
+				c.RunFor(patience / 2)
 			}
 			c.awaitStrictStatus()
 			c.c.kill()
