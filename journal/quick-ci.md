@@ -59,7 +59,7 @@ The fixtures passed, and so did the short tests of every package but `e2e`, `fau
 | The load in `e2e` | A closure is excused by its own call's time. The call before it adds only the measured stalls of the test's process, and no longer its whole length. |
 | Twelve checks of `status` | Each asks once. |
 | The quota's growth | Three nodes, and a second commit that must fit. It tries again only if the shard's term has changed. |
-| `TestNobodyGivesWayWhenAllAreSlow` | 40 commits in every run. Of seeds 1 to 33, seed 9 [still makes 38](bugs/all-slow-test-counts-noise.md). |
+| `TestNobodyGivesWayWhenAllAreSlow` | 40 commits in every run. Of seeds 1 to 33, seed 9 made 38, until [the product was changed](bugs/all-slow-test-counts-noise.md). |
 
 `TestTwoFlippedBitsStopNoShardOnDisksThatAreOverHalfFull` shows [that bug's case](bugs/flipped-bit-on-half-full-disk.md). Its first form passed with the rule broken, since a copy's tables took no space on the simulated disk.
 

@@ -25,3 +25,11 @@ We kept neither change to the product. Both leave the spread as wide, and both w
 **Cost.** The test takes four times as long.
 
 **Later.** That fix made the test looser, so it was [replaced](../quick-ci.md#tests-that-are-strict-again).
+
+One seed in 300 then still failed. A leader kept only two entries under way, so a call often waited a whole slow write for room. While a write takes longer than an election time-out, it now keeps four. The test is unchanged.
+
+| Entries under way while writes are slow | Seeds | Fewest commits | Median | Most |
+|---|--:|--:|--:|--:|
+| One, which we tried first | 150 | 34 | 42 | 50 |
+| Two, as before | 300 | 39 | 49 | 60 |
+| Four | 150 | 46 | 56 | 65 |
