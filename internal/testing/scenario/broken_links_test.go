@@ -111,7 +111,7 @@ func TestACallFindsTheOneRelayThatReachesTheLeader(t *testing.T) {
 
 // Node b still hears the leader, and its Raft links work, but it can make no connection on which to forward a call.
 func TestANodeThatHasNoWayToTheLeaderSendsClientsOn(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t, controlOnA) // As the control group's first leader, node b would have made one already.
 	c.BlockDials(c.b.Machine, c.a.Machine)
 	c.BlockDials(c.b.Machine, c.c.Machine)
 	reply := c.send(applianceID, c.b, readRequest()).wait()
