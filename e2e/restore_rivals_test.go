@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
@@ -105,4 +107,20 @@ func TestARestoreNoticesAnotherThoughTheOldAnchorsAreGone(t *testing.T) {
 	safe.run(ok, append(confirmed, "--dir", second)...)
 	one, other := launch(t, restore[len(restore)-1]).admin().put("new", "one"), launch(t, second).admin().put("new", "other")
 	known.Issue(t, "restore-overlooks-another", fmt.Errorf("both %s and %s have committed version 1", one.ID, other.ID))
+}
+
+// The restore waits for the register's lock while the test puts a directory where its last rename will go.
+func TestARestoreThatFailsAtItsLastStepCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	restore := c.restoreArgs()
+	c.each(c.Nodes(), c.Kill)
+	dir, confirmed := restore[len(restore)-1], append(restore, "--confirm", c.admin().token(restore...))
+	lock := must(host.DirAt(c.Path(profile.RegisterDir)).Lock())
+	first := c.admin().spawn(confirmed...)
+	eventually(t, "it has begun to write", func() bool { return must(filepath.Glob(filepath.Join(dir, ".*", "node-*"))) != nil })
+	check(t, os.Mkdir(filepath.Join(dir, profile.AdminFile), 0o700))
+	check(t, lock.Close())
+	first.exits(failed).says("rename")
+	known.Issue(t, "killed-restore-demands-anchors-that-never-were", errors.New(c.admin().run(failed, confirmed...).says("too few of the old anchors").String()))
 }

@@ -108,12 +108,14 @@ func (d dir) sync(name string, keep, lose func()) error {
 		d.waitStalled()
 	}
 	failure := disk.FailNext
-	if disk.FailNext = 0; failure == Lost {
+	if disk.FailNext = 0; failure == Lost || failure == FullAtSync {
 		lose()
 	} else {
 		keep()
 	}
-	if failure != 0 {
+	if failure == FullAtSync {
+		return d.fail("sync", name, syscall.ENOSPC)
+	} else if failure != 0 {
 		return d.fail("sync", name, syscall.EIO)
 	}
 	if disk.OnSync != nil {
@@ -199,7 +201,7 @@ func (h *handle) WriteAt(b []byte, offset int64) (int, error) {
 		return 0, h.fail("write", h.name, syscall.ENOSPC)
 	}
 	var failure Failure
-	if disk.FailNext != 0 && disk.world.Chance(0.5) { // otherwise the sync fails
+	if disk.FailNext != 0 && disk.FailNext != FullAtSync && disk.world.Chance(0.5) { // otherwise the sync fails
 		failure, disk.FailNext = disk.FailNext, 0
 	}
 	if failure != Lost && len(b) > 0 {

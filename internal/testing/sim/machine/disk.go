@@ -16,6 +16,8 @@ type Failure int
 const (
 	Lost Failure = iota + 1
 	StoredAnyway
+	// FullAtSync loses the writes, and reports a full disk only at their sync, as NFS does.
+	FullAtSync
 )
 
 // Disk is one directory, and outlives the processes that use it through Process.Dir.

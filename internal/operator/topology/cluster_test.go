@@ -1,0 +1,28 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestANewNodeGetsNoAnchorsOfAnotherSite(t *testing.T) {
+	var text string
+	for i := range 12 {
+		role, zone := "anchor", "abc"[i%3]
+		if i < 3 {
+			role = "node"
+		}
+		text += fmt.Sprintf("[[%s]]\naddress = '192.0.2.%d:7400'\nzone = '%c'\nanchor_set = '%[3]c'\n", role, i+1, zone)
+	}
+	node := &Machine{Address: "192.0.2.99:7400", Zone: "b"}
+	must.Get(CompleteNode(must.Get(load(t, text)).ClusterMap(), node))
+	var broken error
+	if node.AnchorSet != "b" {
+		broken = errors.New("a node in zone b has got the set of zone " + node.AnchorSet)
+	}
+	known.Issue(t, "replaced-site-leans-on-another-site", broken)
+}
