@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -249,4 +250,33 @@ func TestAFollowerIsToldOfAHoleAndOfEachVersionThatItTook(t *testing.T) {
 	}
 	must.Equal(t, given, len(c.all))
 	s.has(site(7), site(8))
+}
+
+func TestAFollowerNoticesARollbackThoughARetentionHasPassedItsCursor(t *testing.T) {
+	for _, rollsBack := range []bool{false, true} {
+		c := newCluster(t, retaining)
+		c.fill(1, 1)
+		s, restoreAll := c.newSubscriber(), c.saveForFalseWord()
+		c.ends(c.newClient().put("seen"), "v2")
+		must.Get(s.catchUp())
+		if rollsBack {
+			restoreAll()
+			c.fill(2, 2)
+		} else {
+			each(c.nodes, (*server).restart)
+		}
+		c.fill(3, 20)
+		c.RunFor(4 * keepHistory)
+		_, err := s.catchUp()
+		if !rollsBack {
+			must.Equal(t, err, nil)
+			must.Equal(t, s.causes(), "dropped")
+			continue
+		}
+		var unnoticed error
+		if !errors.Is(err, ledgerlock.ErrRolledBack) {
+			unnoticed = errors.New("the follower got only these gaps: " + s.causes())
+		}
+		known.Issue(t, "retention-hides-rollback-from-follower", unnoticed)
+	}
 }
