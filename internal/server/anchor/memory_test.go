@@ -131,5 +131,5 @@ func TestOnLoopbackASkippedMemoryOfRelease04StaysOver(t *testing.T) {
 	if returns(true) {
 		err = errors.New("the old life goes on, without term 2")
 	}
-	known.Issue(t, "loopback-memory-of-0.4-comes-back", err)
+	known.Issue(t, "old-loopback-memory-comes-back", err)
 }
