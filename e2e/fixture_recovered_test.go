@@ -83,6 +83,7 @@ func makeRecoveredFixture(t *testing.T, archive string) {
 	admin, witness := c.admin(), c.member("witness")
 	for _, name := range []string{"witness", "told", "untold"} {
 		admin.run(ok, "enroll", name, "--write", "loss/", "--valid-for", fixtureTerm, "--out", c.member(name).profile)
+		admin.run(ok, "acknowledge", name) // The restore may have lost the name, so it is told of that loss.
 	}
 	saved := witness.with("kept").run(ok, "commit", "loss/config", "-", "--json").stdout.String()
 	check(t, os.WriteFile(c.fleetPath("verdict.json"), []byte(saved), 0o600))
