@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
-	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
