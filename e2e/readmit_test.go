@@ -121,7 +121,7 @@ func TestNarrowingIsRefusedOrTakesEffect(t *testing.T) {
 		c.adminElsewhere().cannotEnroll("a1", narrower...).says("would stay valid")
 	}
 	admin.with("a1\n").run(failed, "enroll", "--list", "-", "--write", "{name}/", "--out", t.TempDir()).says("would stay valid")
-	admin.enroll("a1", "--write", "a", "--write", "shared/").commits("shared/config")
+	admin.enroll("a1", "--write", "a", "--write", "shared/", "--open-prefix").commits("shared/config")
 	wide.commits("a1/config")
 
 	admin.run(ok, "revoke", "a1")

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 )
 
 // corked is the connection under TLS. Between cork and uncork it gathers what is written.
@@ -91,4 +92,35 @@ func getBuffer() *[]byte { return buffers.Get().(*[]byte) }
 func putBuffer(b *[]byte) {
 	*b = (*b)[:0]
 	buffers.Put(b)
+}
+
+// followRecords reports a TLS record that stays incomplete for a moment, since no Read returns for it.
+// Reporting it at once would cost the loop an empty read for each piece of a large frame.
+func (s *goroutineSocket) followRecords(raw *corked) {
+	const moment = 50 * time.Millisecond
+	var within bool // The poller's lock guards this.
+	stalled := time.AfterFunc(moment, func() {
+		s.poller.mu.Lock()
+		defer s.poller.mu.Unlock()
+		if s.withinRecord = within; within && !s.paused {
+			s.announce()
+		}
+	})
+	note, earlier := func() {
+		s.poller.mu.Lock()
+		defer s.poller.mu.Unlock()
+		if within = raw.records.within(); within {
+			stalled.Reset(moment)
+		}
+		if s.withinRecord && !s.paused {
+			s.announce()
+		}
+		s.withinRecord = s.withinRecord && within
+	}, raw.onBytes
+	note()
+	raw.onBytes = func() {
+		if note(); earlier != nil {
+			earlier()
+		}
+	}
 }

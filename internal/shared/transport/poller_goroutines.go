@@ -47,37 +47,6 @@ func (p *goroutinePoller) Add(stream Stream, token uint32) (Socket, error) {
 	return s, nil
 }
 
-// followRecords reports a TLS record that stays incomplete for a moment, since no Read returns for it.
-// Reporting it at once would cost the loop an empty read for each piece of a large frame.
-func (s *goroutineSocket) followRecords(raw *corked) {
-	const moment = 50 * time.Millisecond
-	var within bool // The poller's lock guards this.
-	stalled := time.AfterFunc(moment, func() {
-		s.poller.mu.Lock()
-		defer s.poller.mu.Unlock()
-		if s.withinRecord = within; within && !s.paused {
-			s.announce()
-		}
-	})
-	note, earlier := func() {
-		s.poller.mu.Lock()
-		defer s.poller.mu.Unlock()
-		if within = raw.records.within(); within {
-			stalled.Reset(moment)
-		}
-		if s.withinRecord && !s.paused {
-			s.announce()
-		}
-		s.withinRecord = s.withinRecord && within
-	}, raw.onBytes
-	note()
-	raw.onBytes = func() {
-		if note(); earlier != nil {
-			earlier()
-		}
-	}
-}
-
 func (p *goroutinePoller) Poll(events []Event) []Event {
 	p.mu.Lock()
 	defer p.mu.Unlock()
