@@ -56,10 +56,11 @@ func libraryFor(sh shell) caseClient {
 
 func commandFor(sh shell) caseClient {
 	return func(call caseCall) string {
-		if call.verb == "acknowledge" {
+		switch call.verb {
+		case "acknowledge":
 			sh.run(ok, "reconcile", call.object, "--acknowledge-loss")
 			return "ok"
-		} else if call.verb == "get" {
+		case "get":
 			if get := sh.spawn("get", call.object); get.code() == ok {
 				return get.stdout.String()
 			}
