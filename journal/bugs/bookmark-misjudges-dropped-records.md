@@ -1,6 +1,6 @@
 # A history retention could hide a rollback from a follower, or pass for one
 
-Status: fixed, before any release
+Status: fixed
 
 **Found by:** The first was a stated limit. The second came from asking what the absence of a record had proved when the bookmark was made.
 
@@ -13,7 +13,6 @@ Status: fixed, before any release
 
 **Fix.** A bookmark also names the shard's last receipt or state, which must be there until the horizon passes the cursor. It records its maker's horizon too, and only what that maker would have seen counts against it.
 
-**What is left.** Once the horizon has passed the cursor, both marks may be gone. The next page then has a `dropped` gap.
-We considered storing the index, term and time of each leader's first entry for good, and marking that. It needs no record, and so no seal. But it changes how entries are applied, grows with each election, and misses a rollback that keeps its leader, as snapshots with memory do.
+**What was left.** Once the horizon had passed the cursor, both marks could be gone. [A later fix](retention-hides-rollback-from-follower.md) covers that.
 
 **Test.** `ledger.TestARetentionHidesNoRollbackFromACursorThatItHasNotPassed`, `ledger.TestARecordThatOnlyAnotherReplicaHasDroppedIsNoSignOfARollback`.

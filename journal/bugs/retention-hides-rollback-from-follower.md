@@ -1,30 +1,30 @@
-# A follower misses a rollback once a history retention has passed its cursor
+# A follower missed a rollback once a history retention had passed its cursor
 
-Status: open
+Status: fixed
 
 ## Who found it
 
-A review of the journal. It is what remains of [a bookmark's misjudgement](bookmark-misjudges-dropped-records.md).
+A review of the journal. It is what remained of [a bookmark's misjudgement](bookmark-misjudges-dropped-records.md).
 
 ## How it showed
 
-In the simulator, after an admin's false word, the follower gets only a `dropped` gap, and keeps a version that no longer exists.
+In the simulator, after an admin's false word, the follower got only a `dropped` gap, and kept a version that no longer existed.
 
 ## Cause
 
-A bookmark names records, and the retention has dropped those.
+A bookmark names records, and the retention had dropped those.
 
 ## Fix
 
-We tried listing the index and time at which each leader began in the shard's state, and naming one in the bookmark. That made the test pass.
-The first version also took a leader's round of reads for an entry, and the simulator found the replicas' states apart. The second passed 100 seeds, but has yet to be tested on real processes, so it was left out.
+From feature level 3 on, the shard's state lists the index and time at which each of the last 512 leaders began, and a bookmark names its own. Terms would not do, since a cluster that is put back elects the same term at the same index.
+
+The first version also took a leader's round of reads for an entry, and the simulator found the replicas' states apart.
+The second compared tenures only within an epoch. So once the rolled-back cluster had been restored, the follower went on without a `rewind`.
 
 ## Test
 
-`TestAFollowerNoticesARollbackThoughARetentionHasPassedItsCursor` in `internal/testing/scenario` is expected to fail.
+`scenario.TestAFollowerNoticesARollbackThoughARetentionHasPassedItsCursor`.
 
 ## Cost
 
-None.
-
-Known issue: After a rollback that an admin's word has let through, a follower whose cursor a history retention has passed gets only a `dropped` gap. Compare its heads with a listing.
+Each election changes the state twice. A cursor gets this protection with its first page after the upgrade. After a loss, a cursor that a retention has passed may be rewound further than it had to be.

@@ -15,7 +15,7 @@ import (
 // a record before the position puts it in that one's place, or after it.
 //
 // A history retention may drop that record if it is a closure. So the bookmark also names the last receipt or state, which stays
-// until the horizon has passed the position. From then on, the caller's next page has a gap.
+// until the horizon has passed the position. From then on, the caller's next page has a gap, and only the tenure tells (tenures.go).
 //
 // The records may be of any object, so the bookmark is sealed.
 
@@ -24,6 +24,7 @@ type bookmark struct {
 	Marks [2]recordMark
 	// Horizon is the position before which the bookmark's maker may have dropped records. Another replica may still have those.
 	Horizon uint64
+	Tenure  tenure
 }
 
 // recordMark names a record. The zero value says that there is none.
@@ -67,6 +68,7 @@ func (l *Ledger) resumeAt(s *state, from *pb.RecordsPosition, end uint64) (start
 	}
 	b := new(bookmark)
 	note, _ := s.secret.OpenBookmark(from.Bookmark) // There is nothing to decode after a failure.
+	note = append(note, fixedBytes(tenure{})...)    // Release 0.4 wrote none.
 	if _, err := binary.Decode(note, binary.BigEndian, b); err != nil && from.Epoch < s.Epoch {
 		return 0, nil, nil // A loss that leaves nothing takes the secret too.
 	} else if err != nil {
@@ -77,6 +79,13 @@ func (l *Ledger) resumeAt(s *state, from *pb.RecordsPosition, end uint64) (start
 		return start, b, err
 	} else if found == inDoubt {
 		found, err = l.judgeMark(s, b, receiptOrState, start)
+	}
+	if err == nil && found == inDoubt && start < l.horizon() && b.Tenure != (tenure{}) {
+		if own := s.tenureBefore(start); own == (tenure{}) { // It is too long ago to tell.
+			return 0, nil, nil
+		} else if own != b.Tenure {
+			found = notInChain
+		}
 	}
 	switch {
 	case err != nil || found != notInChain:
@@ -143,6 +152,7 @@ func (l *Ledger) bookmarkAt(s *state, position uint64, earlier *bookmark, met *l
 		}
 	}
 	b.Horizon = l.horizon()
+	b.Tenure = s.tenureBefore(position)
 	return b, nil
 }
 

@@ -20,9 +20,14 @@ func (l *Ledger) noteUse(s *state) (*state, error) {
 	if s.Kept == nil || s.Kept.Used {
 		return s, nil
 	}
+	return l.amend(s, func(shard *pb.ShardState) { shard.Kept.Used = true })
+}
+
+// amend is save for a change that leaves the keys as they are. It returns the state after that.
+func (l *Ledger) amend(s *state, change func(*pb.ShardState)) (*state, error) {
 	next := *s
 	next.ShardState = s.CloneVT()
-	next.Kept.Used = true
+	change(next.ShardState)
 	data, err := next.MarshalVT()
 	if err != nil {
 		return nil, err

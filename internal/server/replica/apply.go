@@ -171,6 +171,9 @@ func (a *applier) apply(e *raftpb.Entry) error {
 	place := a.replica.noteApplying(e)
 	if len(e.Data) > 0 { // A new leader's first entry is empty.
 		serial, err := a.entry.decode(e.GetIndex(), e.Data, place)
+		if err == nil {
+			err = a.machine.Begin(e.GetIndex(), a.entry.TimeMillis)
+		}
 		if err != nil {
 			return err
 		}
@@ -178,6 +181,8 @@ func (a *applier) apply(e *raftpb.Entry) error {
 		if err := a.machine.Apply(&a.entry); err != nil {
 			return err
 		}
+	} else if err := a.machine.Begin(e.GetIndex(), 0); err != nil {
+		return err
 	}
 	a.applied.Store(e.GetIndex())
 	return nil

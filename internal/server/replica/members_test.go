@@ -70,12 +70,18 @@ type stoppedClock struct{ host.Runtime }
 
 func (stoppedClock) Elapsed() time.Duration { return 0 }
 
+// emptyMachine takes only empty entries.
+type emptyMachine struct{ Machine }
+
+func (emptyMachine) Begin(uint64, int64) error { return nil }
+
 // Entries are committed several at a time, and each is finished by itself, as if it had needed the disk. A tick follows each.
 func TestRaftHearsOfEachEntryThatWasFinishedInTheBackground(t *testing.T) {
 	m, storage := soleVoter(&pb.ShardInfo{Version: 6, Members: []*pb.Member{{Replica: 1, Node: 1}, {Replica: 2, Node: 2, Leaving: true}}}, 2)
 	s := must.Get(store.Open(storetest.Config(vfs.NewMem())))
 	defer s.Close()
 	m.Runtime, m.applier.state, m.membership.state = stoppedClock{}, s, s
+	m.applier.machine = emptyMachine{}
 	var settled uint64
 	m.Settled = func(version uint64) { settled = version }
 	for range 20 {

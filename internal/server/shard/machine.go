@@ -52,6 +52,14 @@ func (m *machine) learn(latest *pb.ClusterMap) {
 	m.set.Router.Learn(latest)
 }
 
+// Begin implements replica.Machine.
+func (m *machine) Begin(index uint64, timeMillis int64) error {
+	if m.ledger == nil {
+		return nil
+	}
+	return m.ledger.BeginEntry(ledger.Position{Index: index, TimeMillis: timeMillis})
+}
+
 // Apply implements replica.Machine.
 func (m *machine) Apply(e *replica.Entry) (err error) {
 	at := ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}

@@ -70,7 +70,7 @@ func (x Transfer_Urgency) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transfer_Urgency.Descriptor instead.
 func (Transfer_Urgency) EnumDescriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7, 0}
+	return file_replica_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // ShardState is all of a shard's state that belongs to no one object.
@@ -85,10 +85,11 @@ type ShardState struct {
 	Alarm         string                 `protobuf:"bytes,6,opt,name=alarm,proto3" json:"alarm,omitempty"` // set, for good, by evidence of a rollback
 	Heir          uint32                 `protobuf:"varint,50,opt,name=heir,proto3" json:"heir,omitempty"` // a child that may still need this shard's rows of its range
 	Retention     *Retention             `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
-	Rewrap        *Rewrap                `protobuf:"bytes,70,opt,name=rewrap,proto3" json:"rewrap,omitempty"` // absent unless the root key is being changed
-	Held          bool                   `protobuf:"varint,61,opt,name=held,proto3" json:"held,omitempty"`    // its epoch is new, and has not been released
-	Cuts          []*Cut                 `protobuf:"bytes,62,rep,name=cuts,proto3" json:"cuts,omitempty"`     // one for each accepted loss in its past
-	Level         uint32                 `protobuf:"varint,300,opt,name=level,proto3" json:"level,omitempty"` // the feature level that its log has started, from level 2 on
+	Rewrap        *Rewrap                `protobuf:"bytes,70,opt,name=rewrap,proto3" json:"rewrap,omitempty"`    // absent unless the root key is being changed
+	Held          bool                   `protobuf:"varint,61,opt,name=held,proto3" json:"held,omitempty"`       // its epoch is new, and has not been released
+	Cuts          []*Cut                 `protobuf:"bytes,62,rep,name=cuts,proto3" json:"cuts,omitempty"`        // one for each accepted loss in its past
+	Level         uint32                 `protobuf:"varint,300,opt,name=level,proto3" json:"level,omitempty"`    // the feature level that its log has started, from level 2 on
+	Tenures       []*Tenure              `protobuf:"bytes,780,rep,name=tenures,proto3" json:"tenures,omitempty"` // the latest, oldest first, from level 3 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +215,66 @@ func (x *ShardState) GetLevel() uint32 {
 	return 0
 }
 
+func (x *ShardState) GetTenures() []*Tenure {
+	if x != nil {
+		return x.Tenures
+	}
+	return nil
+}
+
+// Tenure starts a run of entries that one leader made, or of the empty entries between two such runs.
+type Tenure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // that of its first entry, or 0 if that is empty
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenure) Reset() {
+	*x = Tenure{}
+	mi := &file_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenure) ProtoMessage() {}
+
+func (x *Tenure) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
+func (*Tenure) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Tenure) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Tenure) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // Cut is where an accepted loss ended an epoch: the last entry that has come through.
 type Cut struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -227,7 +288,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +300,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +313,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{1}
+	return file_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Cut) GetEpoch() uint32 {
@@ -300,7 +361,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +373,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +386,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{2}
+	return file_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Members) GetShard() uint32 {
@@ -396,7 +457,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +469,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +482,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Swap) GetIncoming() uint64 {
@@ -452,7 +513,7 @@ type Bequest struct {
 
 func (x *Bequest) Reset() {
 	*x = Bequest{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +525,7 @@ func (x *Bequest) String() string {
 func (*Bequest) ProtoMessage() {}
 
 func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +538,7 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
 func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Bequest) GetIndex() uint64 {
@@ -538,7 +599,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +611,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +624,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransferRequest) GetPromise() *Promise {
@@ -681,7 +742,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +754,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +767,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Offer) GetTerm() uint64 {
@@ -829,7 +890,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +902,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +915,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Transfer) GetOffer() *Offer {
@@ -949,7 +1010,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1022,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1035,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Remains) GetLogs() []*Promise {
@@ -1032,7 +1093,7 @@ type VoterSet struct {
 
 func (x *VoterSet) Reset() {
 	*x = VoterSet{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1105,7 @@ func (x *VoterSet) String() string {
 func (*VoterSet) ProtoMessage() {}
 
 func (x *VoterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1118,7 @@ func (x *VoterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
 func (*VoterSet) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VoterSet) GetIndex() uint64 {
@@ -1098,7 +1159,7 @@ type Transfer_Row struct {
 
 func (x *Transfer_Row) Reset() {
 	*x = Transfer_Row{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1171,7 @@ func (x *Transfer_Row) String() string {
 func (*Transfer_Row) ProtoMessage() {}
 
 func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1184,7 @@ func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer_Row.ProtoReflect.Descriptor instead.
 func (*Transfer_Row) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7, 0}
+	return file_replica_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Transfer_Row) GetKey() []byte {
@@ -1153,7 +1214,7 @@ type Transfer_Entry struct {
 
 func (x *Transfer_Entry) Reset() {
 	*x = Transfer_Entry{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1226,7 @@ func (x *Transfer_Entry) String() string {
 func (*Transfer_Entry) ProtoMessage() {}
 
 func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1239,7 @@ func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer_Entry.ProtoReflect.Descriptor instead.
 func (*Transfer_Entry) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7, 1}
+	return file_replica_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *Transfer_Entry) GetIndex() uint64 {
@@ -1221,7 +1282,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\x1a\x0fkept_keys.proto\"\x97\x03\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\x1a\x0fkept_keys.proto\"\xc6\x03\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -1236,7 +1297,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x06rewrap\x18F \x01(\v2\x12.ledgerlock.RewrapR\x06rewrap\x12\x12\n" +
 	"\x04held\x18= \x01(\bR\x04held\x12#\n" +
 	"\x04cuts\x18> \x03(\v2\x0f.ledgerlock.CutR\x04cuts\x12\x15\n" +
-	"\x05level\x18\xac\x02 \x01(\rR\x05level\"_\n" +
+	"\x05level\x18\xac\x02 \x01(\rR\x05level\x12-\n" +
+	"\atenures\x18\x8c\x06 \x03(\v2\x12.ledgerlock.TenureR\atenures\"7\n" +
+	"\x06Tenure\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"_\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1349,61 +1414,63 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_replica_proto_goTypes = []any{
 	(Transfer_Urgency)(0),   // 0: ledgerlock.Transfer.Urgency
 	(*ShardState)(nil),      // 1: ledgerlock.ShardState
-	(*Cut)(nil),             // 2: ledgerlock.Cut
-	(*Members)(nil),         // 3: ledgerlock.Members
-	(*Swap)(nil),            // 4: ledgerlock.Swap
-	(*Bequest)(nil),         // 5: ledgerlock.Bequest
-	(*TransferRequest)(nil), // 6: ledgerlock.TransferRequest
-	(*Offer)(nil),           // 7: ledgerlock.Offer
-	(*Transfer)(nil),        // 8: ledgerlock.Transfer
-	(*Remains)(nil),         // 9: ledgerlock.Remains
-	(*VoterSet)(nil),        // 10: ledgerlock.VoterSet
-	(*Transfer_Row)(nil),    // 11: ledgerlock.Transfer.Row
-	(*Transfer_Entry)(nil),  // 12: ledgerlock.Transfer.Entry
-	(*Keyring)(nil),         // 13: ledgerlock.Keyring
-	(*KeptKeys)(nil),        // 14: ledgerlock.KeptKeys
-	(*Retention)(nil),       // 15: ledgerlock.Retention
-	(*Rewrap)(nil),          // 16: ledgerlock.Rewrap
-	(*Value)(nil),           // 17: ledgerlock.Value
-	(*Promise)(nil),         // 18: ledgerlock.Promise
-	(*ShardInfo)(nil),       // 19: ledgerlock.ShardInfo
-	(*Progress)(nil),        // 20: ledgerlock.Progress
-	(*Kept)(nil),            // 21: ledgerlock.Kept
+	(*Tenure)(nil),          // 2: ledgerlock.Tenure
+	(*Cut)(nil),             // 3: ledgerlock.Cut
+	(*Members)(nil),         // 4: ledgerlock.Members
+	(*Swap)(nil),            // 5: ledgerlock.Swap
+	(*Bequest)(nil),         // 6: ledgerlock.Bequest
+	(*TransferRequest)(nil), // 7: ledgerlock.TransferRequest
+	(*Offer)(nil),           // 8: ledgerlock.Offer
+	(*Transfer)(nil),        // 9: ledgerlock.Transfer
+	(*Remains)(nil),         // 10: ledgerlock.Remains
+	(*VoterSet)(nil),        // 11: ledgerlock.VoterSet
+	(*Transfer_Row)(nil),    // 12: ledgerlock.Transfer.Row
+	(*Transfer_Entry)(nil),  // 13: ledgerlock.Transfer.Entry
+	(*Keyring)(nil),         // 14: ledgerlock.Keyring
+	(*KeptKeys)(nil),        // 15: ledgerlock.KeptKeys
+	(*Retention)(nil),       // 16: ledgerlock.Retention
+	(*Rewrap)(nil),          // 17: ledgerlock.Rewrap
+	(*Value)(nil),           // 18: ledgerlock.Value
+	(*Promise)(nil),         // 19: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 20: ledgerlock.ShardInfo
+	(*Progress)(nil),        // 21: ledgerlock.Progress
+	(*Kept)(nil),            // 22: ledgerlock.Kept
 }
 var file_replica_proto_depIdxs = []int32{
-	13, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
-	14, // 1: ledgerlock.ShardState.kept:type_name -> ledgerlock.KeptKeys
-	15, // 2: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
-	16, // 3: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
-	2,  // 4: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
-	4,  // 5: ledgerlock.Members.swap:type_name -> ledgerlock.Swap
-	4,  // 6: ledgerlock.Members.former_swap:type_name -> ledgerlock.Swap
-	17, // 7: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
-	18, // 8: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	19, // 9: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	20, // 10: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
-	18, // 11: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
-	21, // 12: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
-	7,  // 13: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	11, // 14: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	12, // 15: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	20, // 16: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	12, // 17: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
-	0,  // 18: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
-	9,  // 19: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
-	18, // 20: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
-	10, // 21: ledgerlock.Remains.voter_sets:type_name -> ledgerlock.VoterSet
-	18, // 22: ledgerlock.Remains.ends:type_name -> ledgerlock.Promise
-	4,  // 23: ledgerlock.VoterSet.swap:type_name -> ledgerlock.Swap
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
+	15, // 1: ledgerlock.ShardState.kept:type_name -> ledgerlock.KeptKeys
+	16, // 2: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
+	17, // 3: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
+	3,  // 4: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
+	2,  // 5: ledgerlock.ShardState.tenures:type_name -> ledgerlock.Tenure
+	5,  // 6: ledgerlock.Members.swap:type_name -> ledgerlock.Swap
+	5,  // 7: ledgerlock.Members.former_swap:type_name -> ledgerlock.Swap
+	18, // 8: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	19, // 9: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	20, // 10: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	21, // 11: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
+	19, // 12: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
+	22, // 13: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
+	8,  // 14: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	12, // 15: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	13, // 16: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	21, // 17: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	13, // 18: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
+	0,  // 19: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
+	10, // 20: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
+	19, // 21: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
+	11, // 22: ledgerlock.Remains.voter_sets:type_name -> ledgerlock.VoterSet
+	19, // 23: ledgerlock.Remains.ends:type_name -> ledgerlock.Promise
+	5,  // 24: ledgerlock.VoterSet.swap:type_name -> ledgerlock.Swap
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1422,7 +1489,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,7 +16,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -273,10 +272,12 @@ func TestAFollowerNoticesARollbackThoughARetentionHasPassedItsCursor(t *testing.
 			must.Equal(t, s.causes(), "dropped")
 			continue
 		}
-		var unnoticed error
-		if !errors.Is(err, ledgerlock.ErrRolledBack) {
-			unnoticed = errors.New("the follower got only these gaps: " + s.causes())
-		}
-		known.Issue(t, "retention-hides-rollback-from-follower", unnoticed)
+		must.Equal(t, errors.Is(err, ledgerlock.ErrRolledBack), true)
+
+		// The shard has never halted, so a restore takes its log for the only one.
+		d := c.newDesk()
+		c.switchTo(c.writeFolders(d, d.backUp(false)))
+		must.Get(s.catchUp())
+		must.Equal(t, s.causes(), "dropped loss rewind")
 	}
 }
