@@ -98,7 +98,7 @@ func (a *archivist) disturb() {
 	a.startFollower()
 	random := a.newOperator(1).random
 	rivalry.Go(func() {
-		for first := true; first || sleep(ctx, between(random, time.Second, a.share+2*time.Second)); first = false {
+		for first := ctx.Err() == nil; first || sleep(ctx, between(random, time.Second, a.share+2*time.Second)); first = false {
 			victim := random.IntN(len(a.followers))
 			a.inject("follower killed", victim)
 			a.endFollower(victim)
