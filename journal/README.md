@@ -203,7 +203,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [access-log-only-grows](bugs/access-log-only-grows.md): The access log only grows.
 - [any-writer-reaches-a-plans-root](bugs/any-writer-reaches-a-plans-root.md): Any writer that knows a rollout's ID can take it before it has a plan, and learn its prefix afterwards.
 - [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
-- [childs-entry-called-committed-unanchored](bugs/childs-entry-called-committed-unanchored.md): In one simulated run, a new shard's entry is called committed before a majority has anchored it.
 - [commits-total-misses-restart](bugs/commits-total-misses-restart.md): `commits_total` misses the commits of a leader that restarts before it applies them.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [conflict-ends-backup](bugs/conflict-ends-backup.md): A bucket's answer of a passing conflict ends a backup.
@@ -231,7 +230,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-cannot-see-a-version-without-a-trace](bugs/salvage-cannot-see-a-version-without-a-trace.md): A salvage can't keep a head whose row, record and request are all gone.
 - [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md): Without the anchors, a salvage can apply an entry that never committed.
 - [salvage-misses-unmapped-loss](bugs/salvage-misses-unmapped-loss.md): If no map of an accepted loss is left, a salvage takes nothing from the new shard.
-- [seed-763-never-recovers](bugs/seed-763-never-recovers.md): In one simulated run, the cluster is not healthy a minute after its faults.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [split-pins-shards-on-full-nodes](bugs/split-pins-shards-on-full-nodes.md): A split that runs out of room keeps its shards on the full nodes.
@@ -309,6 +307,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [capped-anchor-named-on-and-off](bugs/capped-anchor-named-on-and-off.md): The status was late to name an anchor with few fsyncs a second.
 - [changed-object-counts-as-unchanged](bugs/changed-object-counts-as-unchanged.md): An object that had changed since the plan counted as unchanged.
 - [child-values-damaged-stops-shard](bugs/child-values-damaged-stops-shard.md): Damaged values made all of a child's store useless.
+- [childs-entry-called-committed-unanchored](bugs/childs-entry-called-committed-unanchored.md): In one simulated run, a new shard's entry is called committed before a majority has anchored it.
 - [chosen-canaries-skip-the-gate](bugs/chosen-canaries-skip-the-gate.md): Waves went on to the whole fleet after chosen canaries had all gone down.
 - [clean-restarts-reject-good-version](bugs/clean-restarts-reject-good-version.md): Three restarts rejected a good version, with the link up all the time.
 - [client-returns-to-useless-node](bugs/client-returns-to-useless-node.md): A client kept coming back to a node that could not serve.
@@ -426,6 +425,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [large-commit-stops-shard-on-slow-links](bugs/large-commit-stops-shard-on-slow-links.md): A large commit kept its shard in elections on slow links.
 - [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
 - [last-store-damaged-salvages-nothing](bugs/last-store-damaged-salvages-nothing.md): A damaged value in a shard's last store makes a salvage take nothing.
+- [late-anchor-add-undoes-replacement](bugs/late-anchor-add-undoes-replacement.md): A late copy of the request that added an anchor undid its replacement.
 - [late-claim-loses-commit](bugs/late-claim-loses-commit.md): A late claim loses an anchored promise.
 - [late-delete-breaks-finished-backup](bugs/late-delete-breaks-finished-backup.md): A late copy of a deletion removed a shard from a finished backup.
 - [late-retention-drops-at-once](bugs/late-retention-drops-at-once.md): A retention of `6m` was taken on trust, and dropped months of contents at once.

@@ -1,6 +1,6 @@
-# In one simulated run, a new shard's entry is called committed before a majority has anchored it
+# The simulator took an unborn child's copy of its parent for the child's own log
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -8,20 +8,20 @@ The simulator, seed 668.
 
 ## How it showed
 
-Entry 32 of a shard that had just been split off was called committed, while its members' anchored promises named no entry.
+Entry 32 of a shard that was being split off was called committed, while its members' anchored promises named no entry.
 
 ## Cause
 
-Untraced. It may be the product or the checker, and may be new since 0.4.
+The checker was wrong. A child's replicas copy the parent's store before the split. Damage put such a copy into quarantine, and a peer asked for it. The offer named entry 32, which the parent had committed and anchored, but the checker looked for it among the child's promises. The asker stays uninitialized after such a copy, as it must.
 
 ## Fix
 
-Not tried.
+Until the split, the checker holds the offer of a quarantined store to the parent's log and promises.
 
 ## Test
 
-`sim.TestSeedsThatStillFail` is expected to fail. A seed repeats only at its own commit.
+Seed 668 passed with that change alone, at the commit at which it failed.
 
 ## Cost
 
-None yet.
+None.

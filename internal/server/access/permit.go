@@ -47,6 +47,9 @@ func permit(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) {
 		allowed = who.Role == pki.Admin || who.Role == pki.Operator
 	case *pb.Request_RotateKeys, *pb.Request_ChangeMap, *pb.Request_UseRoot, *pb.Request_Access, *pb.Request_Resume:
 		allowed = who.Role == pki.Admin
+		if change := request.GetChangeMap(); allowed && len(change.GetAnchors()) > 0 && change.IfVersion == nil { // A late copy of it would undo a replacement.
+			return pb.Reply_INVALID, errors.New("a change of anchors must name the map's version: upgrade the ledgerlock command")
+		}
 	case *pb.Request_NodeStatus, *pb.Request_InstallKeys, *pb.Request_Control, *pb.Request_Probe, *pb.Request_Split,
 		*pb.Request_Retain, *pb.Request_Restate, *pb.Request_Release, *pb.Request_Follow, *pb.Request_NodeEvidence, *pb.Request_Acknowledgements:
 		allowed = who.Role == pki.Node

@@ -20,7 +20,7 @@ func TestALossIsAcceptedAfterItsNodesWereRemoved(t *testing.T) {
 	c.awaitLeader(c.b, c.c)
 	c.ends(beyond.put("v4"), "v4")
 	unused := &pb.AnchorInfo{Name: "unused", Address: "unused", Set: "another"}
-	c.change(&pb.MapChange{Anchors: []*pb.AnchorInfo{unused}, RemoveNode: "b"})
+	c.change(&pb.MapChange{IfVersion: &c.change(nil).Version, Anchors: []*pb.AnchorInfo{unused}, RemoveNode: "b"})
 	must.Equal(t, slices.ContainsFunc(c.change(&pb.MapChange{RemoveNode: "c"}).Anchors, unused.EqualVT), true)
 
 	must.Do(d.acceptLoss())

@@ -21,7 +21,8 @@ func TestARestoredNodeDoesNotJoinReplacedAnchors(t *testing.T) {
 				successor := c.newServer(old.identity, serveAnchor)
 				successor.Name = "new-" + old.Name
 				successor.start()
-				must.Equal(t, c.change(&pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: old.Name, Address: successor.Name}}}) != nil, true)
+				replacement := &pb.MapChange{IfVersion: &c.change(nil).Version, Anchors: []*pb.AnchorInfo{{Name: old.Name, Address: successor.Name}}}
+				must.Equal(t, c.change(replacement) != nil, true)
 				c.RunFor(patience)
 			}
 			c.b.kill()
@@ -37,4 +38,14 @@ func TestARestoredNodeDoesNotJoinReplacedAnchors(t *testing.T) {
 			c.holds(2)
 		})
 	}
+}
+
+// Release 0.4 adds anchors so. A late copy of its request would move a replaced anchor back to its first address.
+func TestAChangeOfAnchorsMustNameTheMapsVersion(t *testing.T) {
+	c := newCluster(t)
+	c.fill(1, 1)
+	addition := &pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: "added", Address: "added", Set: "other"}}}
+	must.Equal(t, c.change(addition) != nil, false)
+	addition.IfVersion = &c.change(nil).Version
+	must.Equal(t, c.change(addition).Anchor("added") != nil, true)
 }

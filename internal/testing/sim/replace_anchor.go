@@ -84,7 +84,7 @@ func (a reshaper) putInPlace(p *program) {
 	m.newest, m.unfilled = p, slices.Clone(m.set.nodes)
 	s.forgets(p)
 	s.start(p)
-	if !a.change(&pb.MapChange{Anchors: []*pb.AnchorInfo{{Name: m.Name, Address: p.listensAt()}}}) {
+	if !a.setAnchors(&pb.AnchorInfo{Name: m.Name, Address: p.listensAt()}) {
 		s.failf("%s was not replaced", m.Name)
 	}
 	m.returnedUnder = nil // From here on a real admin goes to that address too, and gives no help.

@@ -114,6 +114,16 @@ func (a reshaper) change(change *pb.MapChange) bool {
 	return reply.Status == pb.Reply_OK
 }
 
+// setAnchors names the map's version, as the commands do, and tries again whenever another change gets in first.
+func (a reshaper) setAnchors(anchors ...*pb.AnchorInfo) bool {
+	for {
+		version := a.current.Version
+		if done := a.change(&pb.MapChange{IfVersion: &version, Anchors: anchors}); done || a.current.Version == version {
+			return done
+		}
+	}
+}
+
 // sawMap checks that the maps form one history.
 func (s *sim) sawMap(m *pb.ClusterMap) (news bool) {
 	if m != nil && m.Version == s.current.Version && !m.EqualVT(s.current) {
@@ -227,7 +237,7 @@ func (a reshaper) addAnchors() {
 		m.saved = []*data{s.newData(m.Identity)}
 		s.startAfter(m.programs[0], s.elections(0.01, 2))
 	}
-	if !a.change(&pb.MapChange{Anchors: listed}) {
+	if !a.setAnchors(listed...) {
 		s.failf("the anchors %v were not added", listed)
 	}
 	if s.note("reshape: anchor set added"); s.Chance(0.8) {

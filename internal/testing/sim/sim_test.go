@@ -39,10 +39,6 @@ func TestSeeds(t *testing.T) {
 	total := map[string]int{}
 	if *worker {
 		for seed := *first; seed < *first+*seeds; seed++ {
-			if failingSeeds[seed] != "" { // TestSeedsThatStillFail runs it.
-				total["runs"]++
-				continue
-			}
 			fmt.Println(startMark, seed)
 			add(total, run(t, seed).Counts)
 		}
@@ -61,7 +57,7 @@ func TestSeeds(t *testing.T) {
 	next.Store(*first)
 	for range processes {
 		workers.Go(func() {
-			for from := next.Add(batch) - batch; from < end; from = next.Add(batch) - batch {
+			for from := next.Add(batch) - batch; from < end && !stopsEarly(t); from = next.Add(batch) - batch {
 				counts := runWorker(t, from, min(batch, end-from))
 				mu.Lock()
 				add(total, counts)
@@ -91,6 +87,11 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("%d seeds never reached %q", count, rare)
 		}
 	}
+}
+
+// stopsEarly lets -failfast end a run of seeds.
+func stopsEarly(t *testing.T) bool {
+	return t.Failed() && flag.Lookup("test.failfast").Value.String() == "true"
 }
 
 const startMark, countsMark = "#seed", "#counts"

@@ -24,8 +24,9 @@ type entry struct {
 // shardLog is every entry of a shard that was ever sent, as a tree, and the path through it that is committed.
 type shardLog struct {
 	id        uint32
-	born      uint64   // the index of the split that made it
-	voters    []voters // by rising index
+	parent    *shardLog // the shard that it is split from, if any
+	born      uint64    // the index of the split that made it
+	voters    []voters  // by rising index
 	entries   map[point]*entry
 	committed map[uint64]uint64      // terms, by index
 	promises  map[uint64]*pb.Promise // the newest that each replica has anchored

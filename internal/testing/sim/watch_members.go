@@ -60,6 +60,9 @@ func (s *sim) logOf(p *pb.Promise) *shardLog {
 			id: p.Shard, voters: []voters{founders},
 			entries: map[point]*entry{}, committed: map[uint64]uint64{}, promises: map[uint64]*pb.Promise{}, firstSent: map[uint64]int{},
 		}
+		if p.Parent != 0 {
+			s.logs[p.Shard].parent = s.logs[p.Parent]
+		}
 	}
 	s.sawFirstPromise(p)
 	return s.logs[p.Shard]

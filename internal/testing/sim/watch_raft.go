@@ -171,8 +171,12 @@ func (s *sim) transfer(at scene, l *link, frame *pb.Transfer) {
 		if l.sent.term = o.TermAtApplied; o.StoreIndex >= l.sent.index {
 			l.sent = point{o.StoreIndex, o.StoreTerm}
 		}
-		s.sawCommit(s.logs[l.shard], point{o.StoreIndex, o.StoreTerm}, o.StoreIndex)
-		s.sawCommit(s.logs[l.shard], point{o.LastIndex, o.LastTerm}, o.Commit)
+		log := s.logs[l.shard]
+		if o.Aside != 0 && log.parent != nil && log.born == 0 { // Before the split, a child's store is a copy of its parent's.
+			log = log.parent
+		}
+		s.sawCommit(log, point{o.StoreIndex, o.StoreTerm}, o.StoreIndex)
+		s.sawCommit(log, point{o.LastIndex, o.LastTerm}, o.Commit)
 		if s.counts["logs offered"]++; o.Bequest {
 			s.sawBequest(at, s.logs[l.heir], o.StoreIndex)
 		}
