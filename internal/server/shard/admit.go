@@ -49,6 +49,8 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		c.Unavailable("shard %d first serves those who waited for its new leader", g.Id)
 	case !c.Fits(r.Backlog(), g.set.maxQueued()):
 		c.Busy("the shard is overloaded")
+	case c.Request.GetCommit() != nil && g.awaitsPeers(r):
+		g.set.Router.Park(c)
 	case c.Request.GetCommit() != nil && g.overdue():
 		c.Unavailable("the keys of shard %d are long overdue, and it has not heard from the control group", g.Id)
 	default:
@@ -139,7 +141,7 @@ func (s *Set) period() time.Duration {
 
 // overdue reports whether the shard has missed several rotations. It reads no wall clock.
 func (g *Shard) overdue() bool {
-	return g.set.Runtime.Elapsed()-time.Duration(g.keyed.Load()) > g.set.keyDeadline()
+	return g.silence().For > g.set.keyDeadline()
 }
 
 func (s *Set) keyDeadline() time.Duration { return 3*s.period() + time.Minute }

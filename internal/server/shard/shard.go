@@ -16,6 +16,7 @@ package shard
 import (
 	"context"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +72,7 @@ type Set struct {
 	metrics   metrics
 	noting    atomic.Bool  // This is set once noteSilences has been started.
 	restarted atomic.Bool  // This is set once a shard has opened with the keys of an earlier run.
+	statuses  sync.Map     // This has a *sharedStatus for each node that has been asked about a silence.
 	earliest  atomic.Int64 // This is the least date for a new ID, in milliseconds. It only rises.
 
 	quotas      quota.Limits
@@ -139,10 +141,11 @@ type Shard struct {
 	ledger     atomic.Pointer[ledger.Ledger]   // This is nil in the control group.
 	control    atomic.Pointer[pb.ControlState] // This is nil in any other.
 	roots      atomic.Pointer[rootsNeeded]
-	keyed      atomic.Int64  // This is when the shard last heard from the control group.
-	keyedIndex atomic.Uint64 // This is the entry that it heard by, or 0 if that is not known.
-	rotated    atomic.Int64  // This is when it last went from one key generation to another.
-	retained   atomic.Int64  // This is when the shard's clock last moved, or later.
+	keyed      atomic.Int64               // This is when the shard last heard from the control group.
+	keyedIndex atomic.Uint64              // This is the entry that it heard by, or 0 if that is not known.
+	inquiries  atomic.Pointer[[]*inquiry] // These say when its peers last did.
+	rotated    atomic.Int64               // This is when it last went from one key generation to another.
+	retained   atomic.Int64               // This is when the shard's clock last moved, or later.
 	metrics    shardMetrics
 
 	reporting atomic.Bool // This is set while a report to the control group is under way.

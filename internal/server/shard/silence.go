@@ -12,7 +12,7 @@ import (
 )
 
 // A shard that has missed a rotation notes for how long it has heard nothing from the control group, so that a restart
-// doesn't give its keys a new lease. The note is beside the log, since each replica has its own. A lost one only delays the refusal.
+// doesn't give its keys a new lease. The note is beside the log, since each replica has its own. One without a note asks its peers (silence_peers.go).
 // A node that has just restarted may soon stop again, so it notes shorter silences too, and more often.
 
 // silence is such a note.
@@ -39,6 +39,7 @@ func (m *machine) resumeSilence() {
 	if err == nil || m.ledger.Generation() != 0 {
 		m.set.restarted.Store(true)
 	}
+	m.askPeers()
 	if !m.set.noting.Swap(true) {
 		m.set.Goroutines.Go(m.set.noteSilences)
 	}
@@ -70,8 +71,8 @@ func (g *Shard) noteSilence(saved, uptime time.Duration) time.Duration {
 	if l == nil || l.Generation() == 0 {
 		return 0
 	}
-	note := silence{Generation: l.Generation(), Index: g.keyedIndex.Load()}
-	note.For = s.Runtime.Elapsed() - time.Duration(g.keyed.Load())
+	note := g.silence()
+	note.Generation = l.Generation()
 	step := s.period()/4 + 5*time.Second
 	least := s.period() + step
 	if s.restarted.Load() && uptime < least {

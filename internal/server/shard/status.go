@@ -77,6 +77,7 @@ func (g *Shard) describeMetrics() *pb.ReplicaFigures {
 	m := &pb.ReplicaFigures{Commits: g.metrics.commits.Load(), Reads: g.metrics.reads.Load(), New: g.isNew()}
 	if l := g.ledger.Load(); l != nil {
 		m.KeyGeneration, m.Overdue, m.Halted = uint64(l.Generation()), g.overdue(), l.Alarm() != ""
+		m.KeySilenceMs = g.silence().For.Milliseconds()
 	} else if state := g.control.Load(); state != nil {
 		m.KeyGeneration, m.RetiredBelow, m.RotatedMs = state.Keyring.GetActive(), state.RetiredBelow, state.RotatedMs
 		m.KeyringRevision, m.InstalledRevision = state.Keyring.GetRevision(), state.InstalledRevision

@@ -345,12 +345,13 @@ type ReplicaFigures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Commits       uint64                 `protobuf:"varint,1,opt,name=commits,proto3" json:"commits,omitempty"` // answered as leader
 	Reads         uint64                 `protobuf:"varint,2,opt,name=reads,proto3" json:"reads,omitempty"`
-	KeyGeneration uint64                 `protobuf:"varint,3,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // a shard's active one, or the control group's
-	Overdue       bool                   `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"`                                  // the shard refuses commits until it hears from the control group
-	Halted        bool                   `protobuf:"varint,5,opt,name=halted,proto3" json:"halted,omitempty"`                                    // evidence has shown that the shard was rolled back
-	New           bool                   `protobuf:"varint,10,opt,name=new,proto3" json:"new,omitempty"`                                         // a move or a split is still making it, so nothing relies on it yet
-	NoRoom        bool                   `protobuf:"varint,120,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                    // it leads, and refuses commits because too many replicas are short of disk space
-	DiskBytes     uint64                 `protobuf:"varint,121,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`           // about what it takes on its node's disk
+	KeyGeneration uint64                 `protobuf:"varint,3,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`  // a shard's active one, or the control group's
+	Overdue       bool                   `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"`                                   // the shard refuses commits until it hears from the control group
+	KeySilenceMs  int64                  `protobuf:"varint,122,opt,name=key_silence_ms,json=keySilenceMs,proto3" json:"key_silence_ms,omitempty"` // for how long it has not heard from the control group
+	Halted        bool                   `protobuf:"varint,5,opt,name=halted,proto3" json:"halted,omitempty"`                                     // evidence has shown that the shard was rolled back
+	New           bool                   `protobuf:"varint,10,opt,name=new,proto3" json:"new,omitempty"`                                          // a move or a split is still making it, so nothing relies on it yet
+	NoRoom        bool                   `protobuf:"varint,120,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                     // it leads, and refuses commits because too many replicas are short of disk space
+	DiskBytes     uint64                 `protobuf:"varint,121,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`            // about what it takes on its node's disk
 	// The control group's:
 	RetiredBelow      uint64 `protobuf:"varint,6,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"`
 	RotatedMs         int64  `protobuf:"varint,7,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`
@@ -416,6 +417,13 @@ func (x *ReplicaFigures) GetOverdue() bool {
 		return x.Overdue
 	}
 	return false
+}
+
+func (x *ReplicaFigures) GetKeySilenceMs() int64 {
+	if x != nil {
+		return x.KeySilenceMs
+	}
+	return 0
 }
 
 func (x *ReplicaFigures) GetHalted() bool {
@@ -565,12 +573,13 @@ const file_figures_proto_rawDesc = "" +
 	"\x10access_log_bytes\x18\x96\x05 \x01(\x04R\x0eaccessLogBytes\x12\x18\n" +
 	"\awatches\x18( \x01(\rR\awatches\x12,\n" +
 	"\x12disk_reserve_bytes\x18x \x01(\x04R\x10diskReserveBytes\x12$\n" +
-	"\x0eshort_of_space\x18y \x01(\bR\fshortOfSpace\"\x81\x03\n" +
+	"\x0eshort_of_space\x18y \x01(\bR\fshortOfSpace\"\xa7\x03\n" +
 	"\x0eReplicaFigures\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\x04R\acommits\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\x04R\x05reads\x12%\n" +
 	"\x0ekey_generation\x18\x03 \x01(\x04R\rkeyGeneration\x12\x18\n" +
-	"\aoverdue\x18\x04 \x01(\bR\aoverdue\x12\x16\n" +
+	"\aoverdue\x18\x04 \x01(\bR\aoverdue\x12$\n" +
+	"\x0ekey_silence_ms\x18z \x01(\x03R\fkeySilenceMs\x12\x16\n" +
 	"\x06halted\x18\x05 \x01(\bR\x06halted\x12\x10\n" +
 	"\x03new\x18\n" +
 	" \x01(\bR\x03new\x12\x17\n" +

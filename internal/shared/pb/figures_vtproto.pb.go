@@ -139,6 +139,7 @@ func (m *ReplicaFigures) CloneVT() *ReplicaFigures {
 	r.Reads = m.Reads
 	r.KeyGeneration = m.KeyGeneration
 	r.Overdue = m.Overdue
+	r.KeySilenceMs = m.KeySilenceMs
 	r.Halted = m.Halted
 	r.New = m.New
 	r.NoRoom = m.NoRoom
@@ -388,6 +389,9 @@ func (this *ReplicaFigures) EqualVT(that *ReplicaFigures) bool {
 		return false
 	}
 	if this.DiskBytes != that.DiskBytes {
+		return false
+	}
+	if this.KeySilenceMs != that.KeySilenceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -765,6 +769,13 @@ func (m *ReplicaFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeySilenceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySilenceMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.DiskBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBytes))
 		i--
@@ -1031,6 +1042,9 @@ func (m *ReplicaFigures) SizeVT() (n int) {
 	}
 	if m.DiskBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskBytes))
+	}
+	if m.KeySilenceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySilenceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2152,6 +2166,25 @@ func (m *ReplicaFigures) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySilenceMs", wireType)
+			}
+			m.KeySilenceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeySilenceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3302,6 +3335,25 @@ func (m *ReplicaFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySilenceMs", wireType)
+			}
+			m.KeySilenceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeySilenceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -85,3 +85,27 @@ func TestKeysRotateThoughEveryNodeRestartsOften(t *testing.T) {
 		t.Errorf("the keys rotated %d times in four periods", rotations)
 	}
 }
+
+func TestAReplicaThatMissedTheSilenceDoesNotRenewOverdueKeys(t *testing.T) {
+	const period = 20 * time.Second
+	for name, comeBack := range map[string]func(*cluster){
+		"it was down":          func(c *cluster) { c.a.start() },
+		"it is wiped":          func(c *cluster) { c.a.restore(c.empty()) },
+		"its peers start late": func(c *cluster) { c.b.kill(); c.c.kill(); c.a.start(); c.RunFor(patience); c.b.start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithControlApart(t, period)
+			c.fill(1, 1)
+			c.nodes[3].kill()
+			c.a.kill()
+			c.RunFor(3*period + time.Minute + patience)
+			comeBack(c)
+			k := c.newClient()
+			v := c.ends(k.put("v2"), "unknown")
+			c.awaitLeader(c.a)
+			c.ends(k.put("v2", withID(v.ID)), "unknown")
+			c.nodes[3].start()
+			c.ends(k.put("v2", withID(v.ID)), "v2")
+		})
+	}
+}

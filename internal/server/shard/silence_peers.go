@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/replica"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// A replica that was down, or has lost its disk, has no note of a silence. So each time that one joins its group, it asks its peers.
+
+// maxInquiryPause is the longest time between two questions to a peer that has not answered, in election time-outs.
+const maxInquiryPause = 32
+
+// inquiry is what one peer has said of the silence.
+type inquiry struct {
+	wake     host.Signal
+	answered atomic.Bool
+	report   atomic.Pointer[silenceReport] // This is nil until the peer has applied all that the replica's store had.
+}
+
+// silenceReport says that no entry up to an index has brought keys since some time.
+type silenceReport struct {
+	since      time.Duration
+	index      uint64
+	generation proof.KeyGeneration
+}
+
+// silence returns the longest that the replica knows of. A report counts until the replica applies later keys.
+func (g *Shard) silence() silence {
+	now, heardBy := g.set.Runtime.Elapsed(), g.keyedIndex.Load()
+	longest := silence{For: now - time.Duration(g.keyed.Load()), Index: heardBy}
+	for _, q := range g.peerInquiries() {
+		if r := q.report.Load(); r != nil && heardBy <= r.index && now-r.since > longest.For && g.ledger.Load().Generation() <= r.generation {
+			longest.For, longest.Index = now-r.since, r.index
+		}
+	}
+	return longest
+}
+
+func (g *Shard) peerInquiries() []*inquiry {
+	if all := g.inquiries.Load(); all != nil {
+		return *all
+	}
+	return nil
+}
+
+// awaitsPeers reports whether a new leader should hold a commit back until most of its group has answered, and hurries the others.
+// It waits for one election time-out at most, since a link for statuses may be broken.
+func (g *Shard) awaitsPeers(r *replica.Replica) bool {
+	all, answered := g.peerInquiries(), 1
+	for _, q := range all {
+		if q.answered.Load() {
+			answered++
+		}
+	}
+	if 2*answered > len(all)+1 || r.Tenure() > g.set.Election {
+		return false
+	}
+	for _, q := range all {
+		q.wake.Notify()
+	}
+	return true
+}
+
+// askPeers starts the inquiries of a new machine. The replicas of a shard that a split is still making all start together.
+func (m *machine) askPeers() {
+	var all []*inquiry
+	for _, member := range m.Info().Members {
+		if member.Node != m.set.ID && !m.Info().Unborn {
+			q, stored := &inquiry{wake: m.set.Runtime.NewSignal()}, m.store.Stored().Index
+			all = append(all, q)
+			m.set.Goroutines.Go(func() { m.inquire(q, member.Node, stored) })
+		}
+	}
+	m.inquiries.Store(&all)
+}
+
+// inquire asks until the node reports, the machine is replaced, or this replica has timed a whole deadline for itself.
+func (m *machine) inquire(q *inquiry, node uint32, stored uint64) {
+	s := m.set
+	for pause, end := s.Election/4, s.Runtime.Elapsed()+s.keyDeadline(); s.Runtime.Elapsed() < end; pause = min(2*pause, maxInquiryPause*s.Election) {
+		r := m.replica.Load()
+		if r == nil || m.Ledger() != m.ledger || s.Ctx.Err() != nil {
+			return
+		}
+		replicas := s.statusOf(r, node).GetReplicas()
+		if i := slices.IndexFunc(replicas, func(peer *pb.ReplicaStatus) bool { return peer.Shard == m.Id && peer.Joined }); i >= 0 {
+			peer := replicas[i]
+			if peer.Applied >= stored {
+				since := s.Runtime.Elapsed() - time.Duration(peer.Figures.GetKeySilenceMs())*time.Millisecond
+				q.report.Store(&silenceReport{since, peer.Applied, proof.KeyGeneration(peer.Figures.GetKeyGeneration())})
+			}
+			if q.answered.Store(true); peer.Applied >= max(stored, peer.Last) || peer.Applied >= stored && r.Leader() != 0 { // Otherwise it has yet to apply its own log.
+				return
+			}
+		}
+		q.wake.Wait(s.Ctx, pause)
+	}
+}
+
+// sharedStatus lets the many replicas that start together ask a node once.
+type sharedStatus struct {
+	turn    *host.Semaphore // This guards status.
+	fetches atomic.Uint64   // This counts those that have begun.
+	status  *pb.NodeStatus
+}
+
+// statusOf returns a status that a node has given since the call, or nil.
+func (s *Set) statusOf(r *replica.Replica, node uint32) *pb.NodeStatus {
+	found, _ := s.statuses.LoadOrStore(node, &sharedStatus{turn: host.NewSemaphore(s.Runtime, 1)})
+	shared := found.(*sharedStatus)
+	before := shared.fetches.Load()
+	defer shared.turn.Enter(s.Ctx)()
+	if s.Ctx.Err() != nil {
+		return nil
+	}
+	if shared.fetches.CompareAndSwap(before, before+1) {
+		shared.status = r.StatusOf(node)
+	}
+	return shared.status
+}
