@@ -176,3 +176,29 @@ func TestFailingWrites(t *testing.T) {
 		})
 	}
 }
+
+// The newer task is unwound first, and its clean-up wakes the older one. That one must not be run again once it has ended.
+func TestATaskThatIsWokenAsItsProcessDiesIsReusedOnlyOnce(t *testing.T) {
+	w := machine.NewWorld(t, 1)
+	p := w.NewMachine("a").Start(node, func(p *machine.Process) {
+		woken := p.NewSignal()
+		p.Go(func() {
+			defer woken.Notify()
+			host.Sleep(p.Context(), p, time.Hour)
+		})
+		woken.Wait(p.Context(), host.Forever)
+	})
+	w.RunFor(time.Second)
+	p.Kill()
+	w.RunFor(time.Second)
+	var ran [4]bool
+	w.NewMachine("b").Start(node, func(p *machine.Process) {
+		for i := range ran {
+			p.Go(func() { ran[i] = true })
+		}
+		host.Sleep(p.Context(), p, time.Hour)
+	})
+	if w.RunFor(time.Second); ran != [4]bool{true, true, true, true} {
+		t.Errorf("these tasks ran: %v", ran)
+	}
+}

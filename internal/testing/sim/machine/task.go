@@ -116,9 +116,9 @@ func (w *World) block(ctx context.Context, slot **task, timeout time.Duration) {
 	w.wait(ctx, timeout)
 }
 
-// wake ends the wait of a task, which may be nil.
+// wake ends the wait of a task, which may be nil. Only unwind runs those of a dead process, or one would run again after its end.
 func (w *World) wake(t *task) {
-	if t == nil || !t.waiting {
+	if t == nil || !t.waiting || t.process.dead {
 		return
 	}
 	w.cancel(&t.timer)
