@@ -40,11 +40,13 @@ func TestOneSlightlyWrongClockIsCorrected(t *testing.T) {
 func TestNodesFollowWhenMostClocksAreSetSlightly(t *testing.T) {
 	for _, wrong := range []int{2, 3} {
 		c := newCluster(t)
-		each(c.nodes[:wrong], func(s *server) { s.Skew = time.Second })
-		c.RunFor(time.Minute)
-		each(c.nodes, func(s *server) { s.Skew = 0 })
-		c.RunFor(time.Second)
-		each(c.nodes, func(s *server) { c.greetsWithin(0, s) })
+		for range 5 { // A routine survey may fall within one round's second.
+			each(c.nodes[:wrong], func(s *server) { s.Skew = time.Second })
+			c.RunFor(time.Minute)
+			each(c.nodes, func(s *server) { s.Skew = 0 })
+			c.RunFor(time.Second)
+			each(c.nodes, func(s *server) { c.greetsWithin(0, s) })
+		}
 	}
 }
 
