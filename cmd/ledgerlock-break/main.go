@@ -22,7 +22,8 @@ import (
 var (
 	only     = flag.String("run", "", "break only the rules whose names match this regular expression")
 	since    = flag.String("since", "", "break only the rules whose code, test or own file has changed since this `commit`, the latest changes first")
-	limit    = flag.Duration("for", 0, "start no more rules after this long, and list those that are left")
+	shares   = flag.Int("shares", 1, "deal the rules into this many shares, and break only one")
+	share    = flag.Int("share", 0, "the number of that share, counted round and round")
 	most     = flag.Int("most", 0, "start no more than this many rules, and list those that are left")
 	with     = flag.String("with", "", "try only these arguments of go test, in place of each rule's own test, such as './internal/testing/sim -run Seeds'")
 	baseline = flag.Bool("baseline", true, "first check that the tests pass with no rule broken")
@@ -51,10 +52,20 @@ func pick() ([]rule, error) {
 	if rules = slices.DeleteFunc(rules, func(r rule) bool { return !wanted.MatchString(r.name) }); len(rules) == 0 {
 		return nil, fmt.Errorf("no rule matches %q", *only)
 	}
-	if *since == "" {
+	if *shares < 1 || *share < 0 {
+		return nil, errors.New("-shares must be positive, and -share must not be negative")
+	}
+	if rules = shareOf(rules, *share, *shares); *since == "" {
 		return rules, nil
 	}
 	return changedSince(".", *since, rules)
+}
+
+func shareOf(rules []rule, share, shares int) (taken []rule) {
+	for i := share % shares; i < len(rules); i += shares {
+		taken = append(taken, rules[i])
+	}
+	return taken
 }
 
 func run() error {
@@ -88,7 +99,7 @@ func run() error {
 	slots, caught := make(chan struct{}, max(*jobs, 1)), 0
 	for i, r := range rules {
 		slots <- struct{}{}
-		if *limit > 0 && time.Since(started) > *limit || *most > 0 && i == *most {
+		if *most > 0 && i == *most {
 			rules, left = rules[:i], rules[i:]
 			break
 		}
