@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
 func startWithAutoResume(t *testing.T) cluster {
@@ -55,6 +57,23 @@ func TestARestoredClusterKeepsTheOldOneFromResumingByItself(t *testing.T) {
 	eventually(t, "the new cluster finds an old anchor", func() bool { return strings.Contains(c.Log("anchor-1"), "has replaced this cluster") })
 	c.restartsAndRefuses(c.Nodes(), "has replaced this cluster")
 	c.answersNothing("object", v.ID)
+}
+
+func TestAReplacedClusterDoesNotResumeWhileItsSuccessorIsOutOfReach(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c, backup := startWithAutoResume(t), t.TempDir()
+	c.admin().put("object", "v1")
+	c.admin().run(ok, "backup", "create", backup)
+	c.each(c.Machines(), c.PowerOff)
+	successor := c.admin().restored("--from", backup, oldClusterIsOff, "--root-keys", c.Path("node-1/root-keys"))
+	successor.each(successor.Machines(), successor.PowerOff)
+	c.each(c.Machines(), c.restart)
+	logged := func(text string) bool {
+		return slices.ContainsFunc(c.Nodes(), func(node string) bool { return strings.Contains(c.Log(node), text) })
+	}
+	eventually(t, "a node decides whether to resume", func() bool { return logged("resuming without an admin") || logged("has replaced this cluster") })
+	known.Issue(t, "replaced-cluster-resumes-out-of-reach", brokenIf(logged("resuming without an admin"), "the old cluster resumes"))
 }
 
 func TestNewAnchorsHaveAutoResumeIfTheOthersDo(t *testing.T) {

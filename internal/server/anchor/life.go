@@ -101,7 +101,7 @@ func (s *server) resume(remembered *pb.AnchorState) bool {
 	if !standing.Vouches() || place < 0 || quorum.Rank(s.state.Life.GetRank()) > standing.Rank {
 		return false
 	}
-	if !remembered.NamesMemories && s.Memory.Expiry == 0 && s.evidence != pb.DiskEvidence_DISK_OWN { // No later life could have ended it: see UnknownLocation.
+	if !remembered.NamesMemories && s.Memory.Expiry == 0 && (s.Memory.UnnamedEnded || s.evidence != pb.DiskEvidence_DISK_OWN) { // No later life could have deleted it: see UnknownLocation.
 		return false
 	}
 	remembered.Sequence, remembered.Witnessed = s.state.Sequence, s.state.Witnessed

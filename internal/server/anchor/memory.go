@@ -26,9 +26,11 @@ type Memory struct {
 	Uptime func() time.Duration
 	// Expiry ends a life that has had no process for so long, unless it is 0. A cluster that has been stopped then stays so.
 	Expiry time.Duration
+	// UnnamedEnded ends a life that release 0.4 has left in Dir, if that never expires. It must be set once EndMemory has succeeded for UnknownLocation.
+	UnnamedEnded bool
 }
 
-// UnknownLocation stands for wherever release 0.4 has left a memory, which its disk does not say. That can only be left to expire.
+// UnknownLocation stands for wherever release 0.4 has left a memory, which its disk does not say. That can't be deleted, so it must expire or be marked as ended.
 const UnknownLocation = "unknown"
 
 // MemoryExpiry is the usual Memory.Expiry.

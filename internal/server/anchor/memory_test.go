@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -127,9 +126,5 @@ func TestOnLoopbackASkippedMemoryOfRelease04StaysOver(t *testing.T) {
 		return s.state() == warm
 	}
 	must.Equal(t, returns(false), false)
-	var err error
-	if returns(true) {
-		err = errors.New("the old life goes on, without term 2")
-	}
-	known.Issue(t, "old-loopback-memory-comes-back", err)
+	must.Equal(t, returns(true), false)
 }

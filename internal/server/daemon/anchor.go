@@ -30,7 +30,9 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 	endMemory := func(base string) error {
 		if base != anchor.UnknownLocation {
 			return folder.EndMemory(base, f.Credentials.CA, f.Credentials.Identity.Name)
-		} else if left := time.Until(expired); left > 0 && !onLoopback(f) {
+		} else if onLoopback(f) {
+			return folder.EndUnnamedMemory(f.Credentials)
+		} else if left := time.Until(expired); left > 0 {
 			return fmt.Errorf("release 0.4 has not recorded where, so try again in %s", left.Truncate(time.Second)+time.Second)
 		}
 		return nil
@@ -49,7 +51,7 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 		return anchor.Serve(ctx, c)
 	}
 	defer func() { _ = lock.Close() }()
-	c.Memory = &anchor.Memory{Dir: memory, Location: base, Uptime: folder.Uptime}
+	c.Memory = &anchor.Memory{Dir: memory, Location: base, Uptime: folder.Uptime, UnnamedEnded: folder.UnnamedMemoryEnded(base, f.Credentials)}
 	c.Memory.Remake = func() error {
 		_ = lock.Close() // The directory that it locks may be gone.
 		_, renewed, err := folder.OpenMemory(base, f.Credentials)
