@@ -1,6 +1,6 @@
 # Very frequent rotations keep a change of the root key from finishing
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -13,12 +13,15 @@ With `rotate_every` at 50 ms and a network delay of 60 ms, `keys root use` timed
 ## Cause
 
 A shard rewraps its old keys only in an entry that brings no new generation. If installing keys takes longer than the period, every entry brings one.
-The scheduler also waits for all shards to have the newest generation at once.
 
 ## Fix
 
-None yet. Rewrapping in a rotation changes how an entry is applied, so it needs a new feature level.
+From feature level 3 on, an entry that rotates also takes the next step of the rewrapping. The scheduler already counts a revision as installed under whichever generation.
 
 ## Test
 
-`ledger.TestAChangeOfRootKeyEndsThoughEveryEntryBringsARotation` is expected to fail. It does not cover the scheduler's wait.
+`ledger.TestAChangeOfRootKeyEndsThoughEveryEntryBringsARotation`.
+
+## Cost
+
+None measured.

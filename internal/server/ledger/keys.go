@@ -52,6 +52,9 @@ func (l *Ledger) rotate(s *state, keyring *pb.Keyring, at Position) error {
 	} else if err := l.retire(shard, s.Keyring, point); err != nil {
 		return err
 	}
+	if shard.Level >= rewrapInRotationLevel {
+		return l.rewrapAndSave(shard)
+	}
 	return l.save(shard)
 }
 

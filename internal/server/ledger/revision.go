@@ -11,6 +11,9 @@ import (
 // One entry wraps so many keys afresh, below level 2 and from then on. That keeps commits from waiting for years of them.
 const unpagedRewrapStep, rewrapStep = 256, 1024
 
+// rewrapInRotationLevel is the feature level from which an entry that rotates also goes on with a change of root key.
+const rewrapInRotationLevel = 3
+
 func rootOf(shard *pb.ShardState) string { return seal.RootOf(shard.Keyring.Secret) }
 
 // adopt gives a shard a later keyring. If that is under another root key, the old generations have to follow.
@@ -54,6 +57,11 @@ func (l *Ledger) revise(s *state, keyring *pb.Keyring) error {
 			return err
 		}
 	}
+	return l.rewrapAndSave(shard)
+}
+
+// rewrapAndSave takes the next step of any change of root key, and saves the state.
+func (l *Ledger) rewrapAndSave(shard *pb.ShardState) error {
 	// A child copies the old generations' keys from any later state of its parent, so they stay as they are until it has.
 	if shard.Rewrap != nil && shard.Heir == 0 {
 		if err := l.rewrapSome(shard); err != nil {

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -24,11 +22,5 @@ func TestAChangeOfRootKeyEndsThoughEveryEntryBringsARotation(t *testing.T) {
 		rotate()
 		must.Do(s.apply(install(s.keyring)))
 	}
-	var broken error
-	if s.Installed() == nil {
-		broken = errors.New("the change is unfinished after 100 entries")
-	}
-	must.Do(s.apply(install(s.keyring))) // One entry without a rotation is enough.
 	must.Equal(t, s.Installed() != nil, true)
-	known.Issue(t, "root-change-starved-by-rotations", broken)
 }
