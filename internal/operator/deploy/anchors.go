@@ -168,7 +168,7 @@ func (r *Resizer) replaceAnchor(ctx context.Context, status *pb.ClusterStatus, d
 		if err != nil {
 			return nil, err
 		}
-		successor = &pb.AnchorInfo{Name: a.Name, Address: a.Address, Moves: old.Moves + 1}
+		successor = &pb.AnchorInfo{Name: a.Name, Address: a.Address, Moves: m.MovesOfSuccessor(old)}
 		change.Anchors = []*pb.AnchorInfo{successor}
 		return change, nil
 	})

@@ -85,8 +85,8 @@ func TestEveryReplacementCountsAsOneMove(t *testing.T) {
 	g, r := newControlGroup(t)
 	for i, address := range []string{"", "127.0.0.1:7501", ""} {
 		g.overtake = func(own *pb.MapChange) { must.Get(g.apply(t.Context(), own)) } // The first reply is lost.
-		must.Equal(t, must.Get(replaceFirst(t, r, t.TempDir(), address)), uint32(i+1))
-		must.Equal(t, g.current.Anchor("anchor-1").Moves, uint32(i+1))
+		must.Equal(t, must.Get(replaceFirst(t, r, t.TempDir(), address)), uint32(i+1)<<16)
+		must.Equal(t, g.current.Anchor("anchor-1").Moves, uint32(i+1)<<16)
 	}
 }
 
@@ -98,4 +98,14 @@ func TestAReplacementThatAnotherOvertakesLeavesNoFolder(t *testing.T) {
 	must.Fail(t, err, "meanwhile")
 	must.Do(MustBeFree(filepath.Join(dir, "anchor-1")))
 	must.Equal(t, g.current.Anchor("anchor-1").Address, "127.0.0.1:7502")
+}
+
+func TestAReplacedAnchorsMovesDoNotUnseatItsSuccessor(t *testing.T) {
+	g, r := newControlGroup(t)
+	must.Get(replaceFirst(t, r, t.TempDir(), "127.0.0.1:7501"))
+	for moves := range uint32(4) { // The old folder was given so many, which the map never had.
+		must.Equal(t, moves < g.current.Anchor("anchor-1").Moves, true)
+		must.Get(g.apply(t.Context(), &pb.MapChange{Readdress: pb.Addresses{{Name: "anchor-1", Address: "127.0.0.1:7502", Moves: moves}}}))
+		must.Equal(t, g.current.Anchor("anchor-1").Address, "127.0.0.1:7501")
+	}
 }

@@ -107,22 +107,19 @@ func (d draft) checkFree(name, address string, self any) error {
 	return nil
 }
 
-// replacementLevel is the feature level from which an anchor that is replaced at its own address counts as moved, and none changes its set.
-const replacementLevel = 3
-
 func (d draft) setAnchors(anchors []*pb.AnchorInfo) error {
 	for _, a := range anchors {
 		old := d.Anchor(a.Name)
 		if err := d.checkFree(a.Name, a.Address, old); err != nil {
 			return err
 		}
-		switch strict := d.LevelInUse() >= replacementLevel; {
+		switch strict := d.LevelInUse() >= pb.ReplacementLevel; {
 		case old == nil:
 			d.Anchors = append(d.Anchors, &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: a.Set})
 		case strict && a.Set != "" && a.Set != old.Set:
 			return fmt.Errorf("the name %s is taken, by an anchor of another set", a.Name)
 		case old.Address != a.Address, strict && a.Moves > old.Moves:
-			old.Address, old.Moves = a.Address, old.Moves+1
+			old.Address, old.Moves = a.Address, d.MovesOfSuccessor(old)
 		}
 	}
 	return nil

@@ -75,7 +75,7 @@ func (a reshaper) putInPlace(p *program) {
 	s, m := a.sim, p.member
 	m.returnedUnder = nil
 	next := s.current.AnchorSetOf(m.Name)
-	next.Anchors[next.Place(m.Name)] = &pb.AnchorInfo{Name: m.Name, Address: p.listensAt(), Moves: s.current.Anchor(m.Name).Moves + 1}
+	next.Anchors[next.Place(m.Name)] = &pb.AnchorInfo{Name: m.Name, Address: p.listensAt(), Moves: s.current.MovesOfSuccessor(s.current.Anchor(m.Name))}
 	if p.process == nil {
 		p.folderSet = next
 	} else {
