@@ -42,6 +42,8 @@ type NodeStatus struct {
 	Leaving     bool          `json:"leaving,omitempty"` // Leaving is set while the node is being removed.
 	Problem     string        `json:"problem,omitempty"`
 	Silent      bool          `json:"silent,omitempty"` // Silent is set if the node does not answer at all.
+	New         bool          `json:"new,omitempty"`    // New is set from the node's addition until its first start.
+	AnchorSet   string        `json:"anchor_set,omitempty"`
 	Incarnation uint64        `json:"incarnation"`
 	Connections int           `json:"connections"`
 	CPU         time.Duration `json:"cpu_ns"` // CPU is the processor time that the node's process has used so far.
@@ -77,6 +79,7 @@ type AnchorStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
+	Set     string `json:"set,omitempty"`
 	Silent  bool   `json:"silent,omitempty"` // Silent is set if some of its nodes answer, and none of them reaches it.
 	Problem string `json:"problem,omitempty"`
 	// Slow is set while it is much slower than the others of its set.
@@ -185,7 +188,12 @@ func (c *Client) statusOf(m *pb.ClusterStatus) *Status {
 		s.Keys.RotatedAt = time.UnixMilli(m.RotatedMs).UTC()
 	}
 	for _, info := range m.GetMap().GetNodes() {
-		s.Nodes = append(s.Nodes, nodeStatus(info, pb.ByID(m.Nodes, info.Id)))
+		node := nodeStatus(info, pb.ByID(m.Nodes, info.Id))
+		node.New = m.Map.IsNew(info.Name)
+		if anchors := m.Map.AnchorsOf(info); len(anchors) > 0 {
+			node.AnchorSet = anchors[0].GetSet()
+		}
+		s.Nodes = append(s.Nodes, node)
 	}
 	for _, info := range m.GetMap().GetAnchors() {
 		s.Anchors = append(s.Anchors, anchorStatus(m, info))
@@ -237,7 +245,7 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 func anchorStatus(m *pb.ClusterStatus, info *pb.AnchorInfo) AnchorStatus {
 	review := m.ReviewAnchor(m.Map, info.Name)
 	return AnchorStatus{
-		Name: info.Name, Address: info.Address, Zone: info.Zone, Silent: review.Reported && !review.Answers,
+		Name: info.Name, Address: info.Address, Zone: info.Zone, Set: info.Set, Silent: review.Reported && !review.Answers,
 		Problem: anchorProblem(review, m.AnchorRisk(m.Map, info.Name)), Slow: anchorSlowness(m, info.Name),
 	}
 }

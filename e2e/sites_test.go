@@ -103,6 +103,7 @@ func TestALostSiteIsReplacedByTheCommandsThatStatusPrints(t *testing.T) {
 	c.admin().run(ok, strings.Fields(last)...)
 	c.admin().run(ok, "status", "--strict", "--wait", patience.String()).hasRow("zone-2", "2 of 3", "6 of 9", "serves", "pauses", "serves", "serves")
 	c.awaitLeadersOn("node-4")
+	eventually(t, "node-4 is no longer new", func() bool { return !strings.Contains(c.admin().run(ok, "status", "--json").stdout.String(), `"new"`) })
 
 	c.each(c.InZone("zone-2"), c.PowerOff) // Now the new site is needed.
 	l.progress()

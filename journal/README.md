@@ -207,7 +207,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [conflict-ends-backup](bugs/conflict-ends-backup.md): A bucket's answer of a passing conflict ends a backup.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md): An agent that is cut off can go back to a version that the cluster has lost meanwhile.
-- [dead-spare-hides-from-site-commands](bugs/dead-spare-hides-from-site-commands.md): Status takes a lost site's dead, empty node for its replacement.
 - [distant-rollout-takes-more-round-trips](bugs/distant-rollout-takes-more-round-trips.md): A distant client's rollout takes more round trips than it should.
 - [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exits if a full disk shows only at the sync.
 - [killed-restore-demands-anchors-that-never-were](bugs/killed-restore-demands-anchors-that-never-were.md): A restore that ends during its last renames can't be repeated without the admin's word.
@@ -222,11 +221,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
-- [replaced-site-leans-on-another-site](bugs/replaced-site-leans-on-another-site.md): The commands for a lost site put its new node on another site's anchors.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
-- [retention-hides-rollback-from-follower](bugs/retention-hides-rollback-from-follower.md): A follower misses a rollback once a history retention has passed its cursor.
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md): A returning fleet that fills the network costs shards their leaders.
-- [root-change-starved-by-rotations](bugs/root-change-starved-by-rotations.md): Very frequent rotations keep a change of the root key from finishing.
 - [salvage-cannot-see-a-version-without-a-trace](bugs/salvage-cannot-see-a-version-without-a-trace.md): A salvage can't keep a head whose row, record and request are all gone.
 - [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md): Without the anchors, a salvage can apply an entry that never committed.
 - [salvage-misses-unmapped-loss](bugs/salvage-misses-unmapped-loss.md): If no map of an accepted loss is left, a salvage takes nothing from the new shard.
@@ -345,6 +341,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [days-wrapper-hides-bare-minutes](bugs/days-wrapper-hides-bare-minutes.md): A wrapper for durations turned off the check for months.
 - [dead-calls-clog-the-uplink](bugs/dead-calls-clog-the-uplink.md): Calls that had timed out were still uploaded.
 - [dead-node-is-replaced-by-full-one](bugs/dead-node-is-replaced-by-full-one.md): Removing a dead node never ended, since its replica was sent to a full one.
+- [dead-spare-hides-from-site-commands](bugs/dead-spare-hides-from-site-commands.md): Status takes a lost site's dead, empty node for its replacement.
 - [delete-refuses-damaged-object](bugs/delete-refuses-damaged-object.md): `delete` refused an object whose contents were damaged.
 - [delete-with-id-stays-unknown](bugs/delete-with-id-stays-unknown.md): A repeated `delete --id` stayed unknown once another client had deleted the object.
 - [deletion-passes-for-a-reverts](bugs/deletion-passes-for-a-reverts.md): A plain deletion under a rollout's ID can pass for a revert's.
@@ -459,6 +456,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [move-misses-shared-host](bugs/move-misses-shared-host.md): `move` put an anchor on a node's host.
 - [move-undone-leaves-peers-dialing](bugs/move-undone-leaves-peers-dialing.md): After a move was undone, the peers went on dialing the abandoned address.
 - [moved-anchor-is-never-found](bugs/moved-anchor-is-never-found.md): An anchor that was moved as the manual says was never found again.
+- [moved-anchor-unseats-its-successor](bugs/moved-anchor-unseats-its-successor.md): An anchor that was moved and then replaced kept unseating its successor.
 - [moved-calls-crowd-the-next-node](bugs/moved-calls-crowd-the-next-node.md): Calls for a leaderless shard held up the others again at each change of node.
 - [moved-node-unreachable-without-quorum](bugs/moved-node-unreachable-without-quorum.md): A node that had moved was never reached if another was down.
 - [names-share-live-bytes](bugs/names-share-live-bytes.md): Two names with one hash share a limit on live bytes.
@@ -561,6 +559,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [repeated-plan-drops-its-waves](bugs/repeated-plan-drops-its-waves.md): A repeated plan confirmed waves that it dropped.
 - [repeated-revert-starts-over-at-its-rate](bugs/repeated-revert-starts-over-at-its-rate.md): A repeated revert spent its rate on objects that were done.
 - [replaced-anchors-on-snapshots](bugs/replaced-anchors-on-snapshots.md): Replaced anchors that run on from snapshots can mislead a restored node.
+- [replaced-site-leans-on-another-site](bugs/replaced-site-leans-on-another-site.md): The commands for a lost site put its new node on another site's anchors.
 - [rerun-from-combined-forks-replicas](bugs/rerun-from-combined-forks-replicas.md): An accept-loss that went on from another backup forked the replicas.
 - [resealed-attempt-waits-for-itself](bugs/resealed-attempt-waits-for-itself.md): After a rotation, a large commit on a thin link waited for its own next attempt.
 - [resolve-closes-misspelt-object](bugs/resolve-closes-misspelt-object.md): The library's Resolve gave a signed "closed" for a misspelt object.
@@ -592,11 +591,13 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restored-trial-undoes-later-versions](bugs/restored-trial-undoes-later-versions.md): A record from a snapshot made an agent go back too far.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.
+- [retention-hides-rollback-from-follower](bugs/retention-hides-rollback-from-follower.md): A follower misses a rollback once a history retention has passed its cursor.
 - [retired-ca-strands-an-appliance](bugs/retired-ca-strands-an-appliance.md): Retiring a CA shut out the joined appliances that were off, without a word.
 - [retried-id-slows-its-shard](bugs/retried-id-slows-its-shard.md): Many attempts of one ID slowed the whole shard, and its restart.
 - [returned-appliance-stays-off](bugs/returned-appliance-stays-off.md): An appliance that returned and was cut off still counted as off.
 - [returned-log-loses-last-copy](bugs/returned-log-loses-last-copy.md): A node deleted the last copy of contents from a log that was put back.
 - [returning-anchor-unseats-its-successor](bugs/returning-anchor-unseats-its-successor.md): An anchor that was replaced under the same DNS name kept unseating its successor.
+- [returning-replica-renews-overdue-keys](bugs/returning-replica-renews-overdue-keys.md): A replica that had been down committed again under overdue keys.
 - [revert-deletes-a-recreated-object](bugs/revert-deletes-a-recreated-object.md): A revert deleted an object that its rollout had made again.
 - [revert-leaves-a-canary-of-its-rollout](bugs/revert-leaves-a-canary-of-its-rollout.md): A revert left a version that its rollout had counted as its own.
 - [revert-never-ends-over-damage](bugs/revert-never-ends-over-damage.md): A revert over damaged contents asked to be run again, for ever.
@@ -615,6 +616,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [rollouts-listed-out-of-order](bugs/rollouts-listed-out-of-order.md): After a restore, the rollouts were listed in a random order.
 - [rollouts-overlook-lost-versions](bugs/rollouts-overlook-lost-versions.md): After a loss, a revert and a rollout succeeded while appliances kept the lost version.
 - [root-agent-check-blocks-user](bugs/root-agent-check-blocks-user.md): Root's agent, ended during a check, kept the user's agent from installing anything.
+- [root-change-starved-by-rotations](bugs/root-change-starved-by-rotations.md): Very frequent rotations keep a change of the root key from finishing.
 - [root-command-locks-program-out](bugs/root-command-locks-program-out.md): A command that ran as root took a program's state directory away.
 - [root-makes-state-directory-its-own](bugs/root-makes-state-directory-its-own.md): A command that ran as root made a state directory that its user could not enter.
 - [root-shard-list-takes-register](bugs/root-shard-list-takes-register.md): Root's `shard list` took `ca.register/` from the profile's owner.
@@ -676,6 +678,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [simulated-cluster-did-not-recover](bugs/simulated-cluster-did-not-recover.md): A shard whose majority needs a far node keeps no leader.
 - [simulated-faults-destroy-every-copy](bugs/simulated-faults-destroy-every-copy.md): The simulator's faults can destroy every copy of some contents.
 - [simulated-operator-waits-for-unknown-replica](bugs/simulated-operator-waits-for-unknown-replica.md): The simulated operator waited for a replica that no node knew of.
+- [simulator-reuses-a-task-twice](bugs/simulator-reuses-a-task-twice.md): The simulator gave one task to two goroutines after a kill.
 - [simulator-took-a-removed-nodes-root-key](bugs/simulator-took-a-removed-nodes-root-key.md): The simulator took a root key from a removed node.
 - [site-lost-during-move](bugs/site-lost-during-move.md): A site that was lost while a replica moved within it stopped that shard.
 - [six-anchors-split-brain](bugs/six-anchors-split-brain.md): Two halves of six anchors both serve.

@@ -1,6 +1,6 @@
 # Status takes a lost site's dead, empty node for its replacement
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,12 +16,14 @@ Every node without replicas counts as one that has just been added, and has yet 
 
 ## Fix
 
-Not made. Counting every silent node as lost would advise the removal of the one that has just been added. The status needs the fact that a node has run, which its anchors have.
+`node add` marks the node as new in the map, and the node deletes the mark when it first runs. Any other silent node is lost.
+
+Counting every silent node as lost would advise the removal of the one that has just been added. The anchors know whether a node has run, but they may be gone with its site.
 
 ## Test
 
-`cli.TestADeadNodeWithNoReplicaIsNotTakenForAReplacement` is expected to fail.
+`cli.TestADeadNodeWithNoReplicaIsNotTakenForAReplacement`, and `e2e.TestALostSiteIsReplacedByTheCommandsThatStatusPrints` for the mark.
 
 ## Cost
 
-None yet.
+One more change of the map for each added node.

@@ -1,6 +1,6 @@
 # The commands for a lost site put its new node on another site's anchors
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,12 +16,12 @@ The advice names only anchors that a live node reports, and `node add` picks the
 
 ## Fix
 
-Not tried.
+For a set that only lost nodes use, `status` prints `anchor add`, `--anchor-set` and `anchor remove`. Unasked, `node add` takes no set with half of its anchors in one other zone, unless the cluster has only that set.
 
 ## Test
 
-`topology.TestANewNodeGetsNoAnchorsOfAnotherSite` is expected to fail.
+`topology.TestANewNodeGetsNoAnchorsOfAnotherSite` and `cli.TestASetThatOnlyLostNodesUseIsReplacedWithThem`.
 
 ## Cost
 
-None yet.
+Nobody reports on such a set, so the advice replaces it even if its anchors still run.

@@ -146,7 +146,8 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 	if err := writeFile(note, nil); err != nil {
 		return err
 	}
-	if c.clusterMap, err = r.Change(ctx, &pb.MapChange{AddNode: info, KnowsSpareRoom: m.Settings.SpareRoom}); err == nil {
+	addition := &pb.MapChange{AddNode: info, KnowsSpareRoom: m.Settings.SpareRoom, Values: []*pb.Value{pb.MarkNew(node.Name)}}
+	if c.clusterMap, err = r.Change(ctx, addition); err == nil {
 		err = c.install(dir, pki.Node, node)
 	}
 	if err != nil {

@@ -80,7 +80,7 @@ func (t *Topology) CheckMachines() error {
 	return nil
 }
 
-// CompleteNode picks the next name, a free port in a cluster on loopback, and the anchor set with the fewest nodes.
+// CompleteNode picks the next name, a free port in a cluster on loopback, and an anchor set.
 func CompleteNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
 	t := Of(m)
 	if node.Name == "" {
@@ -98,11 +98,9 @@ func CompleteNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
 	if i := slices.IndexFunc(t.Nodes, func(n Machine) bool { return n.Name == node.Name && n.Address == node.Address }); i >= 0 {
 		node.AnchorSet, t.Nodes = t.Nodes[i].AnchorSet, slices.Delete(t.Nodes, i, i+1) // An earlier try was cut short.
 	} else if node.AnchorSet == "" {
-		users := map[string]int{}
-		for _, n := range t.Nodes {
-			users[n.AnchorSet]++
+		if node.AnchorSet, err = t.anchorSetFor(node.Zone); err != nil {
+			return nil, err
 		}
-		node.AnchorSet = slices.MinFunc(t.Anchors, func(a, b Machine) int { return cmp.Compare(users[a.AnchorSet], users[b.AnchorSet]) }).AnchorSet
 	}
 	if node.Zone == "" && len(m.Nodes) > 0 && m.Nodes[0].Zone != "" {
 		return nil, fmt.Errorf("the cluster's nodes have zones, such as %q: give --zone", m.Nodes[0].Zone)
@@ -113,6 +111,28 @@ func CompleteNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
 	}
 	*node = t.Nodes[len(t.Nodes)-1]
 	return &pb.NodeInfo{Name: node.Name, Address: node.Address, Zone: node.Zone, Anchors: t.AnchorsIn(node.AnchorSet)}, err
+}
+
+// anchorSetFor picks the set with the fewest nodes. If there is a choice, it leaves out those that the loss of another zone would stop.
+func (t *Topology) anchorSetFor(zone string) (string, error) {
+	users, size, inZone := map[string]int{}, map[string]int{}, map[[2]string]int{}
+	for _, n := range t.Nodes {
+		users[n.AnchorSet]++
+	}
+	for _, a := range t.Anchors {
+		size[a.AnchorSet]++
+		inZone[[2]string{a.AnchorSet, a.Zone}]++
+	}
+	fit := slices.Clone(t.Anchors)
+	for _, a := range t.Anchors {
+		if len(size) > 1 && zone != "" && a.Zone != "" && a.Zone != zone && 2*inZone[[2]string{a.AnchorSet, a.Zone}] >= size[a.AnchorSet] {
+			fit = slices.DeleteFunc(fit, func(other Machine) bool { return other.AnchorSet == a.AnchorSet })
+		}
+	}
+	if len(fit) == 0 {
+		return "", fmt.Errorf("every set of anchors depends on a zone other than %q: make one with anchor add, or give --anchor-set", zone)
+	}
+	return slices.MinFunc(fit, func(a, b Machine) int { return cmp.Compare(users[a.AnchorSet], users[b.AnchorSet]) }).AnchorSet, nil
 }
 
 // removedAnchorPrefix starts the names of the map's values that keep a removed anchor's name from being used again.

@@ -1,11 +1,9 @@
 package topology
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -20,9 +18,7 @@ func TestANewNodeGetsNoAnchorsOfAnotherSite(t *testing.T) {
 	}
 	node := &Machine{Address: "192.0.2.99:7400", Zone: "b"}
 	must.Get(CompleteNode(must.Get(load(t, text)).ClusterMap(), node))
-	var broken error
-	if node.AnchorSet != "b" {
-		broken = errors.New("a node in zone b has got the set of zone " + node.AnchorSet)
-	}
-	known.Issue(t, "replaced-site-leans-on-another-site", broken)
+	must.Equal(t, node.AnchorSet, "b")
+	_, err := CompleteNode(must.Get(load(t, text)).ClusterMap(), &Machine{Address: "192.0.2.99:7400", Zone: "d"})
+	must.Fail(t, err, "anchor add")
 }

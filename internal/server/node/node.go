@@ -155,6 +155,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.watchHealth)
 	n.Goroutines.Go(n.cluster.Gossip)
 	n.Goroutines.Go(n.cluster.RecordAddresses)
+	n.Goroutines.Go(n.cluster.RecordFirstStart)
 	n.Goroutines.Go(n.time.Run)
 	n.Goroutines.Go(n.resume.Run)
 	n.Goroutines.Go(n.shards.FinishSplits)
