@@ -1,6 +1,6 @@
-# If no map of an accepted loss is left, a salvage takes nothing from the new shard
+# If no map of an accepted loss was left, a salvage took nothing from the new shard
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,17 +12,18 @@ A loss was accepted, and the new shard confirmed 11 commits. Every node but one 
 
 ## Cause
 
-A salvage takes its shards from a map, and from [the splits that a parent's copy shows](restored-parent-drops-childs-range.md). The shard that was lost knows nothing of its successor.
+A salvage takes its shards from a map, and from [the splits that a parent's copy shows](restored-parent-drops-childs-range.md). The shard that was lost knows nothing of its successor. A successor's log can be replayed only with its epoch, its range and the entry at which the epoch starts, and only the map had those.
 
 ## Fix
 
-None has been tried yet. A successor's log can be replayed only with its epoch, its range and the entry at which the epoch starts. Until its first checkpoint, only the map has those, and a guess could give a receipt other bytes.
-A replica should keep its shard's record of the loss in its store, and offer that to a salvage.
+Each store of a shard that a loss or a split has made keeps a map in its own directory. A node that starts with a store whose shard its own map lacks learns that one.
+
+We considered a row in the store with only the shard's record of the loss. It would be missing until the first checkpoint, and the salvage would have had to make up a map around it.
 
 ## Test
 
-`scenario.TestASalvageTakesASuccessorThatNoMapIsLeftOf`, which is expected to fail.
+`scenario.TestASalvageTakesASuccessorThatNoMapIsLeftOf`.
 
 ## Cost
 
-None.
+One file in each such store, which is written twice. If the disk has no room for it, the node warns, and writes it when it next opens the store.

@@ -127,6 +127,7 @@ type hosted struct {
 func (h *Host) Run(logs map[uint32]*wal.Record) error {
 	h.lastLogged.Store(slices.Max(append(slices.Collect(maps.Keys(logs)), control.Group)))
 	h.evidence.Store(evidenceIn(logs))
+	h.learnMapsOfStores()
 	if h.ReadOnly {
 		h.Logger.Error("the disk is read-only, so this node only offers it for a salvage")
 		h.offerDisk(h.Ctx, logs)
@@ -144,6 +145,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 		}
 	}
 	h.Start(func() error { return h.Log.Run(h.Ctx, h.Anchors, record) })
+	earlier := h.Map()
 	h.startReplicas(record.Promises, logs)
 	clear(logs)
 	h.joined.Store(true)
@@ -171,6 +173,8 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 				return err
 			}
 		}
+		h.keepSettledMaps(earlier, m)
+		earlier = m
 	}
 	return nil
 }
@@ -279,6 +283,7 @@ func (h *Host) diskConfig(promise *pb.Promise) replica.Config {
 	stores := h.Stores
 	stores.Dir, stores.Logger, stores.Log = h.StoreFS.PathJoin(h.StoreDir, storeName(promise)), h.Logger.With("shard", promise.Shard), h.WAL.Pins(promise.Shard)
 	stores.Shard, stores.KeepReplaced = promise.Shard, h.keepReplaced
+	stores.Opened = func(dir string) { h.keepMapIn(dir, promise.Shard) }
 	stores.Authentic = func(name string, data []byte) [][]byte { return ledger.AuthenticKeys(h.RootKeys.Current(), name, data) }
 	if h.Runtime == host.Real { // Compactions and flushes run in Pebble's own goroutines, which a simulated runtime can't suspend.
 		compactions := h.background.NewJob()

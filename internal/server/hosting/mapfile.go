@@ -36,16 +36,25 @@ func readMap(logDir host.Dir, name string) (*pb.ClusterMap, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !host.Damaged(err) { // A bad sector is damage like any other.
 		return nil, fmt.Errorf("cannot read the map: %w", err)
 	}
+	return decodeMap(data), nil
+}
+
+// decodeMap returns nil for a file that is damaged.
+func decodeMap(data []byte) *pb.ClusterMap {
 	m := new(pb.ClusterMap)
 	if len(data) > crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) && m.UnmarshalVT(data[crc32.Size:]) == nil {
-		return m, nil
+		return m
 	}
-	return nil, nil
+	return nil
+}
+
+func encodeMap(m *pb.ClusterMap) ([]byte, error) {
+	data, err := m.MarshalVT()
+	return append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...), err
 }
 
 func (h *Host) saveMap(m *pb.ClusterMap) error {
-	data, err := m.MarshalVT()
-	data = append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...)
+	data, err := encodeMap(m)
 	for _, name := range []string{mapFile, spareMapFile} {
 		if err == nil {
 			err = host.WriteFile(h.LogDir, name, data)

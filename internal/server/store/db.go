@@ -68,6 +68,8 @@ type Config struct {
 	Authentic func(name string, data []byte) [][]byte
 	// KeepReplaced is told when a store has been kept for the shards that were split off. It must pin the segments.
 	KeepReplaced func()
+	// Opened is given the directory of each store that has been opened for writing. It may be nil.
+	Opened func(dir string)
 	// Uncompacted is for a store whose compactions have met damage. It makes none, and takes checkpoints until its tables are too many.
 	Uncompacted bool
 }

@@ -70,6 +70,9 @@ func Open(c Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
+	if c.Opened != nil {
+		c.Opened(c.Dir)
+	}
 	s.loadObjects()
 	return s, nil
 }

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,15 +9,25 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-// loseMap deletes both copies of a stopped node's saved map.
+// loseMap takes every map from a stopped node, those of its stores too.
 func (s *server) loseMap() {
+	s.loseSavedMap()
+	for _, name := range slices.Sorted(slices.Values(must.Get(s.store.List("store")))) {
+		if _, err := s.store.Stat("store/" + name + "/MAP"); err == nil {
+			s.move("store/"+name+"/MAP", "gone-map")
+		}
+	}
+}
+
+// loseSavedMap deletes both copies of the map that are beside a stopped node's log.
+func (s *server) loseSavedMap() {
 	s.disk.Delete("0-map")
 	s.disk.Delete("0-map-spare")
 }
@@ -79,14 +88,11 @@ func TestASalvageNamesAShardThatNoMapIsLeftOf(t *testing.T) {
 
 func TestASalvageTakesASuccessorThatNoMapIsLeftOf(t *testing.T) {
 	c, old := afterAcceptedLoss(t)
-	c.b.loseMap()
+	c.b.loseSavedMap()
 	c.b.start()
 	c.c.restore(old)
-	var broken error
-	if c.newDesk().backUp(true).Parts[0].LogOf().Id != 2 {
-		broken = errors.New("it takes nothing from the successor's intact store")
-	}
-	known.Issue(t, "salvage-misses-unmapped-loss", broken)
+	c.salvagesNewEpoch()
+	must.Equal(t, control.ReleaseOf(c.newDesk().backUp(true).Map, 2) != nil, true)
 }
 
 // Only a has heard of the new epoch, and it has no replica of the old shard.
