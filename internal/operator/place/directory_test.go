@@ -54,3 +54,17 @@ func TestAnArchiveIsNotStartedAgainBeneathItsMountPoint(t *testing.T) {
 	must.Do(os.RemoveAll(dir))
 	must.Do(backup.Put(t.Context(), must.Get(place.OpenArchive(dir, state, true)), "1", nil))
 }
+
+func TestAnArchiveDoesNotGoOnWhereItWasCopiedFrom(t *testing.T) {
+	dir, stateDir := filepath.Join(t.TempDir(), "archive"), t.TempDir()
+	runAndPut := func(name string) error {
+		return backup.Put(t.Context(), must.Get(place.OpenArchive(dir, func() (string, error) { return stateDir, nil }, false)), name, nil)
+	}
+	must.Do(runAndPut("1"))
+	must.Do(os.Rename(dir, dir+"-beneath"))
+	must.Do(os.CopyFS(dir, os.DirFS(dir+"-beneath")))
+	must.Do(runAndPut("2"))
+	must.Do(os.Rename(dir, dir+"-unmounted"))
+	must.Do(os.Rename(dir+"-beneath", dir))
+	must.Fail(t, runAndPut("3"), "mount its disk")
+}

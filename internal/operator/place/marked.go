@@ -2,6 +2,7 @@ package place
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,16 +18,21 @@ import (
 )
 
 // A path leads to another directory while its disk is not mounted, and what is written there is hidden by the next mount.
-// So an archiver leaves a mark in its directory, records in its state directory that it has, and from then on requires the mark.
+// So an archiver leaves a mark in its directory, records that in its state directory, and from then on requires the mark.
+// Each run leaves a new one, so the directory from which an archive was moved or copied never passes for it again.
 
-const markName = ".ledgerlock-archive"
+// marksDir has an empty file for each mark, with a random name. The old ones stay, since other archivers may require them.
+const marksDir = ".ledgerlock-archive"
 
 // markedTree is a tree that fails every call while it lacks its mark.
 type markedTree struct {
 	tree
 	stateDir, record string
 
-	mu     sync.Mutex
+	mu sync.Mutex
+	// required is the mark's name. It is empty while any directory will do.
+	required string
+	// marked says that this run has made the mark.
 	marked bool
 }
 
@@ -44,10 +50,13 @@ func OpenArchive(where string, findStateDir func() (string, error), anew bool) (
 		return nil, err
 	}
 	t := &markedTree{tree: tree(where), stateDir: stateDir, record: fmt.Sprintf("archive-%x", sha256.Sum256([]byte(path)))}
-	if _, err = os.Stat(filepath.Join(stateDir, t.record)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	recorded, err := os.ReadFile(filepath.Join(stateDir, t.record))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	t.marked = err == nil && !anew
+	if !anew {
+		t.required = string(recorded)
+	}
 	return t, nil
 }
 
@@ -55,7 +64,7 @@ func OpenArchive(where string, findStateDir func() (string, error), anew bool) (
 func (t *markedTree) check() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if _, err := os.Stat(t.path(markName)); t.marked && err != nil {
+	if _, err := os.Stat(filepath.Join(t.path(marksDir), t.required)); t.required != "" && err != nil {
 		// The cause is not wrapped, since callers would take it for a missing object.
 		return fmt.Errorf("%s is not the directory that has this archiver's archive: mount its disk, or start a new one there with --new-base (%s)", t, err.Error())
 	}
@@ -69,21 +78,30 @@ func (t *markedTree) mark() error {
 	if t.marked {
 		return nil
 	}
-	for _, path := range []string{t.path(markName), filepath.Join(t.stateDir, t.record)} {
-		dir, err := host.OpenDir(filepath.Dir(path))
-		if err == nil {
-			err = errors.Join(os.WriteFile(path, nil, 0o600), dir.SyncDir())
-		}
-		if err != nil {
-			return err
-		}
+	name := rand.Text()
+	if err := writeDurably(t.path(marksDir), name, ""); err != nil {
+		return err
 	}
-	t.marked = true
+	if err := writeDurably(t.stateDir, t.record, name); err != nil {
+		return err
+	}
+	t.required, t.marked = name, true
 	return nil
 }
 
+func writeDurably(path, name, text string) error {
+	dir, err := host.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return host.WriteFile(dir, name, []byte(text))
+}
+
 func (t *markedTree) Create(ctx context.Context, name string, fill func(io.Writer) error) error {
-	if err := errors.Join(t.mark(), t.check()); err != nil {
+	if err := t.check(); err != nil {
+		return err
+	}
+	if err := t.mark(); err != nil {
 		return err
 	}
 	return t.tree.Create(ctx, name, fill)
