@@ -140,6 +140,8 @@ type RestoreOptions struct {
 	UseRootKey string
 	// UseReplacedCA goes on under the profile's CA, though another has replaced it.
 	UseReplacedCA bool
+	// UndoLosses goes on from a source with entries that an accepted loss has given up.
+	UndoLosses bool
 	// These replace the backup's retentions, unless they are nil. A retention that was lengthened without this admin's knowledge
 	// has to be given here, since the cluster starts to drop history before an admin could change it.
 	ContentsRetention, HistoryRetention *time.Duration
@@ -187,6 +189,10 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Sou
 	}
 	if err := r.checkCA(admin.Credentials.CA, o); err != nil {
 		return nil, err
+	}
+	if err := rescue.CheckGivenUp(r.Backup, r.Access.Acts); err != nil && !o.UndoLosses {
+		return nil, fmt.Errorf("%w. Use a source from after that loss, or one that ends no later, as an archive may with --up-to. "+
+			"If there is none, add --undo-losses, and check for changes that were made twice", err)
 	}
 	if r.LastSeen, err = r.registrar.Machines(); err != nil {
 		return nil, err

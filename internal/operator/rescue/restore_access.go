@@ -27,6 +27,8 @@ type Access struct {
 	Machines *pb.ClusterMap
 	// RootKeys are the IDs of those that were put in use after the backup, in order.
 	RootKeys []string
+	// Acts are what admins did to the backup's cluster after the backup. They end where a restore has replaced that cluster.
+	Acts []*pb.Act
 	// Revoked is the number of names that have ever been revoked.
 	Revoked int
 	// Latest is the highest number that a change is known to have had.
@@ -38,6 +40,7 @@ type Access struct {
 
 	hashes   []uint64           // These are the short hashes of the changes.
 	complete bool               // The log goes on from the backup's, with no gap.
+	replaced bool               // A restore has followed the backup.
 	others   []*pb.AccessChange // These are yet to be appended: an older cluster's register, and entries from outside the log.
 }
 
@@ -114,6 +117,10 @@ func (a *Access) takeSettings(m *pb.ClusterMap, change *pb.AccessChange, retenti
 	}
 	if change.Machines != nil {
 		a.Machines = change.Machines
+	}
+	a.replaced = a.replaced || change.Event == pb.AccessChange_RESTORE || change.Event == pb.AccessChange_UNPROVEN_RESTORE
+	if !a.replaced {
+		a.Acts = append(a.Acts, change.Acts...)
 	}
 }
 

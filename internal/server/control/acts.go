@@ -125,7 +125,11 @@ func (a *acts) compareShards(change *pb.MapChange, before, after *pb.ClusterMap)
 	for _, s := range after.Shards {
 		switch {
 		case s.Id >= firstNew && s.Loss != nil:
-			a.add("accepted_loss", s.Loss.Lost, "new_shard", s.Id, "epoch", s.Loss.Epoch, "last_entry_kept", s.Loss.Index)
+			details := []any{"new_shard", s.Id, "epoch", s.Loss.Epoch, "last_entry_kept", s.Loss.Index}
+			if s.Loss.Shard != s.Loss.Lost && before.LevelInUse() >= seedLevel {
+				details = append(details, "log_of_shard", s.Loss.Shard)
+			}
+			a.add("accepted_loss", s.Loss.Lost, details...)
 		case s.Id >= firstNew:
 			a.add("split_shard", s.Parent, "new_shard", s.Id)
 		case s.Loss != nil && len(change.GetValues()) > 0 && Held(before, s) && !Held(after, s):

@@ -1,0 +1,33 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+)
+
+func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	admin, saved := c.admin(), map[string]string{}
+	admin.put("config", "kept")
+	c.each(c.Machines(), c.Kill)
+	c.each(c.Machines(), func(name string) (err error) { saved[name], err = c.SaveData(name); return err })
+	c.each(c.Machines(), c.restart)
+	admin.put("config", "given up")
+	restore := c.restoreArgs()
+	c.each(c.Machines(), c.Kill)
+	c.each(c.Machines(), func(name string) error { return c.RestoreData(name, saved[name]) })
+	check(t, c.HideRestore(patient(t)))
+	c.each(c.Machines(), c.restart)
+	admin.run(failed, "get", "config").says("rolled back")
+	salvage := t.TempDir()
+	admin.run(ok, "backup", "create", salvage, "--salvage")
+	accept := []string{"accept-loss", "1", "--from", salvage}
+	admin.run(ok, append(accept, "--confirm", admin.token(accept...))...)
+
+	c.each(c.Nodes(), c.Kill)
+	admin.run(failed, restore...).says("was given up", "--undo-losses")
+	restore = append(restore, "--undo-losses", oldClusterIsOff)
+	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
+}

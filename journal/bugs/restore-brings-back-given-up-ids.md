@@ -1,0 +1,29 @@
+# A restore brought back a verdict that an accepted loss had given up
+
+Status: fixed
+
+## Who found it
+
+Independent testing of the operator's tools, on release 0.4.
+
+## How it showed
+
+A loss was accepted from a backup that was older than the archive, and the cluster was then restored from that archive. An ID went from `committed` to unable to commit, and back to `committed`.
+
+## Cause
+
+`accept-loss` refuses such a source, but `restore` had no check.
+
+## Fix
+
+`restore` reads the losses that followed its source from the admin's copy of the access log, and refuses a part that reaches beyond one. `--undo-losses` is for an admin who has no other source. A loss that goes on from an ancestor's log now records that shard in the admin log.
+
+A loss that neither the source nor the admin's copy records can't be seen. The restore then finds its access log unproven, and serves no client until the admin confirms it. A second restore from a later source is not refused: it replaces the first restored cluster as a whole.
+
+## Test
+
+`e2e.TestARestoreRefusesWhatALossHasGivenUp` and `rescue.TestASourceIsRefusedIfALaterLossHasGivenUpItsEntries`.
+
+## Cost
+
+Such a restore needs an earlier source, which may have less of the other shards, or the new flag.
