@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
@@ -122,5 +122,45 @@ func TestARestoreThatFailsAtItsLastStepCanBeRepeated(t *testing.T) {
 	check(t, os.Mkdir(filepath.Join(dir, profile.AdminFile), 0o700))
 	check(t, lock.Close())
 	first.exits(failed).says("rename")
-	known.Issue(t, "killed-restore-demands-anchors-that-never-were", errors.New(c.admin().run(failed, confirmed...).says("too few of the old anchors").String()))
+	check(t, os.Remove(filepath.Join(dir, profile.AdminFile)))
+	c.admin().run(failed, append(confirmed, "--history-retention", "0")...).says("was interrupted", "--confirm=")
+	c.admin().run(ok, confirmed...)
+	launch(t, dir).admin().put("new", "one")
+}
+
+// The restore is killed while it waits to write the lineage, when the old anchors name it already.
+func TestARestoreThatIsKilledBeforeItsRecordCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	restore := c.restoreArgs()
+	c.each(c.Nodes(), c.Kill)
+	dir, confirmed := restore[len(restore)-1], append(restore, "--confirm", c.admin().token(restore...))
+	newRegister := must(must(host.OpenDir(filepath.Join(dir, profile.RegisterDir))).Lock())
+	first, rescuer := c.admin().spawn(confirmed...), must(deploy.Rescuer(c.AdminProfile(), func(string) {}))
+	defer rescuer.Close()
+	retirement := func() *pb.Retirement {
+		return rescuer.FindOld(patient(t), must(folder.Read(c.Path("node-1"))).Map).Anchors[0].Report.Retirement
+	}
+	eventually(t, "it has retired an anchor", func() bool { return retirement() != nil })
+	oldRegister := must(host.DirAt(c.Path(profile.RegisterDir)).Lock())
+	check(t, newRegister.Close())
+	eventually(t, "that anchor names it", func() bool { return len(retirement().GetSuccessors()) > 0 })
+	check(t, first.Kill())
+	first.code()
+	check(t, oldRegister.Close())
+	c.admin().run(ok, confirmed...)
+	launch(t, dir).admin().put("new", "one")
+}
+
+func TestTheWordThatTheOldClusterIsOffCoversNoRestoreThatThePlanDidNotShow(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	restore, safe := append(c.restoreArgs(), oldClusterIsOff), newShell(t, c.safeCopy())
+	c.each(c.Nodes(), c.Kill)
+	token := safe.token(restore...)
+	c.admin().run(ok, append(restore, "--confirm", token)...)
+	restore = append(restore, "--dir", t.TempDir())
+	c.admin().run(failed, append(restore, "--confirm", token)...).says("does not confirm", "ANY EARLIER RESTORE")
+	safe.run(failed, append(restore, "--confirm", token)...).says("does not confirm", "ANY EARLIER RESTORE")
+	safe.run(ok, append(restore, "--confirm", safe.token(restore...))...)
 }

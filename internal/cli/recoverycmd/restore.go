@@ -3,10 +3,12 @@ package recoverycmd
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
@@ -79,6 +81,13 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	if err != nil {
 		return err
 	}
+	if f.options.Request = givenFlags(cmd); f.confirm != "" {
+		if finished, err := deploy.FinishRestore(c.Ctx, profile, f.layout.Dir, f.options.Request); err != nil {
+			return err
+		} else if finished != nil {
+			return f.reportFinished(cmd, t, finished)
+		}
+	}
 	if cmd.Flags().Changed("contents-retention") {
 		f.options.ContentsRetention = new(f.layout.KeepContents.Duration())
 	}
@@ -114,6 +123,7 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 			return err
 		}
 		unended = r.CheckEnding()
+		confirmed = confirmed && (!r.OldClusterIsOff || f.confirm == f.token(r)) // Without that word, each rival has to be retired.
 	}
 	if !confirmed {
 		return f.preview(cmd, r, source, taken, unended)
@@ -131,9 +141,39 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	return f.layout.Report(cmd, f.ClientFlags, t)
 }
 
+// givenFlags lists those that say which cluster a command is to make.
+func givenFlags(cmd *cobra.Command) string {
+	var given []string
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if !slices.Contains([]string{"dir", "json", "old-cluster-is-off", "profile", "state", "timeout"}, flag.Name) {
+			given = append(given, "--"+flag.Name+"="+cli.Quote(flag.Value.String()))
+		}
+	})
+	return strings.Join(given, " ")
+}
+
+// reportFinished prints what an interrupted restore would have.
+func (f *restoreFlags) reportFinished(cmd *cobra.Command, t *topology.Topology, finished *deploy.Attempt) error {
+	t.Tag(finished.Tag)
+	if err := t.Complete(); err != nil {
+		return err
+	}
+	if finished.Unconfirmed {
+		cli.Note(cmd, "%s", confirmationNeeded(new(rescue.Access)))
+	}
+	return f.layout.Report(cmd, f.ClientFlags, t)
+}
+
+func (f *restoreFlags) token(r *deploy.Restore) string {
+	if f.options.Rehearsal {
+		return restoreToken(r.Backup, true)
+	}
+	return restoreToken(r.Backup, false) + rivalsToken(r.Rivals(), r.Unknown())
+}
+
 // preview prints what is missing, and returns the error that asks for the token. Unended is why the old cluster can't be ended, or nil.
 func (f *restoreFlags) preview(cmd *cobra.Command, r *deploy.Restore, source rescue.Source, taken time.Time, unended error) error {
-	token, consequences := restoreToken(r.Backup, f.options.Rehearsal), rehearsalConsequences
+	token, consequences := f.token(r), rehearsalConsequences
 	if !f.options.Rehearsal {
 		consequences = lossConsequences + "\n" + describeEnding(r) + " If this is only practice, add --rehearsal."
 	}
@@ -148,11 +188,15 @@ func (f *restoreFlags) preview(cmd *cobra.Command, r *deploy.Restore, source res
 // describeEnding says what becomes of the old cluster.
 func describeEnding(r *deploy.Restore) string {
 	text := "The old cluster must never serve again."
+	if tags := r.Rivals(); len(tags) > 0 {
+		text += " NOR MAY THE CLUSTER OF ANY EARLIER RESTORE: " + cli.Harmless(strings.Join(tags, ", ")) + "."
+	}
 	if names := r.Retiring(); len(names) > 0 {
 		text += " It will retire " + strings.Join(names, ", ") + " for good."
 	}
 	if names := r.Unreached(); len(names) > 0 {
-		text += " Only your word can end " + strings.Join(names, ", ") + ", which can't be reached."
+		text += " Only your word can end " + strings.Join(names, ", ") + ", which can't be reached." +
+			" Without them it is UNKNOWN whether the cluster has been restored from another copy of the admin's directory: ask whoever has one."
 	}
 	if unknown := r.Unknown(); unknown != "" {
 		text += " Only your word can end " + unknown + ", whose addresses are not known here."

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -11,6 +12,9 @@ import (
 
 // restoreTokenTime is the layout of the time that starts a restore's token.
 const restoreTokenTime = "after-20060102T150405Z"
+
+// rivalsFollow parts the two halves of a token.
+const rivalsFollow = "-0"
 
 // restoreToken is how an admin confirms what a source lacks. A salvage and its combination with a backup have one time, so a digest of the parts follows.
 func restoreToken(b *pb.Backup, rehearsal bool) string {
@@ -22,9 +26,18 @@ func restoreToken(b *pb.Backup, rehearsal bool) string {
 	return fmt.Sprintf("%s%010d", time.UnixMilli(b.TakenMs).UTC().Format(restoreTokenTime), binary.BigEndian.Uint32(digest[:]))
 }
 
+// rivalsToken ends the token of a restore that has found other clusters than the first, or machines that it does not know.
+func rivalsToken(rivals []string, unknown string) string {
+	if len(rivals) == 0 && unknown == "" {
+		return ""
+	}
+	digest := sha256.Sum256(fmt.Append(nil, rivals, unknown))
+	return fmt.Sprintf("%s%010d", rivalsFollow, binary.BigEndian.Uint32(digest[:]))
+}
+
 // confirmsRestore reports whether a token is that of a source. A rehearsal's confirms no real restore.
 func confirmsRestore(token string, b *pb.Backup, isArchive, rehearsal bool) bool {
-	if token == restoreToken(b, false) || token == restoreToken(b, rehearsal) {
+	if token, _, _ = strings.Cut(token, rivalsFollow); token == restoreToken(b, false) || token == restoreToken(b, rehearsal) {
 		return true
 	}
 	// An archive goes on growing beside a rehearsal.

@@ -56,11 +56,8 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 		return nil, err
 	}
 	defer lock.Close()
-	names := []string{profile.CAFile, profile.CAKeyFile}
-	for _, m := range t.All {
-		names = append(names, m.Name)
-	}
-	names = append(names, profile.AdminFile) // The admin's profile comes last, so where it exists, the cluster is whole.
+	usable := append(machineNames(t), profile.AdminFile) // The admin's profile comes last, so where it exists, the cluster is whole.
+	names := append(caFiles(), usable...)
 	for _, name := range slices.Backward(names) {
 		if err := MustBeFree(filepath.Join(dir, name)); err != nil {
 			return nil, err
@@ -70,7 +67,12 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 	if err := os.RemoveAll(scratch); err != nil {
 		return nil, err
 	}
-	defer func() { _ = os.RemoveAll(scratch) }()
+	repeatable := false
+	defer func() {
+		if !repeatable {
+			_ = os.RemoveAll(scratch)
+		}
+	}()
 	c, err := begin(scratch)
 	if err != nil {
 		return nil, err
@@ -81,11 +83,20 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 		return nil, err
 	}
 	record := lineage.File{Dir: dir, CA: c.issuer.CA}
-	err = c.writeLineage(record)
-	for i := 0; i < len(names) && err == nil; i++ {
-		err = os.Rename(filepath.Join(scratch, names[i]), filepath.Join(dir, names[i]))
+	var all *lineage.Lineage
+	if err = moveAll(scratch, dir, caFiles()); err == nil { // No machine can start from these.
+		all, err = c.enterLineage(dir)
 	}
-	if err = cmp.Or(err, top.SyncDir()); err != nil {
+	recorded := err == nil && c.succeed != nil
+	if err == nil {
+		err = record.Write(all)
+	}
+	if err == nil {
+		err = moveAll(scratch, dir, usable)
+	}
+	if repeatable = err != nil && recorded; repeatable {
+		return nil, fmt.Errorf("%w. The cluster has been made: mend that, and repeat the command to finish it", err)
+	} else if err != nil {
 		for _, name := range names {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 		}
@@ -96,17 +107,32 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 	return admin, nil
 }
 
-// writeLineage records that the cluster has yet to start, after those that it replaces.
-func (c newCluster) writeLineage(f lineage.File) error {
-	own, err := lineage.New(c.clusterMap, f.Dir)
-	all := &lineage.Lineage{Clusters: []*lineage.Cluster{own}}
+func caFiles() []string { return []string{profile.CAFile, profile.CAKeyFile} }
+
+func machineNames(t *topology.Topology) (names []string) {
+	for _, m := range t.All {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
+// moveAll durably moves some entries of one directory to another, in their order.
+func moveAll(from, to string, names []string) error {
+	for _, name := range names {
+		if err := os.Rename(filepath.Join(from, name), filepath.Join(to, name)); err != nil {
+			return err
+		}
+	}
+	return host.DirAt(to).SyncDir()
+}
+
+// enterLineage returns a lineage in which the cluster has yet to start, after those that it replaces. It records that in theirs.
+func (c newCluster) enterLineage(dir string) (*lineage.Lineage, error) {
+	own, err := lineage.New(c.clusterMap, dir)
 	if err == nil && c.succeed != nil {
-		all, err = c.succeed(own)
+		return c.succeed(own)
 	}
-	if err != nil {
-		return err
-	}
-	return f.Write(all)
+	return &lineage.Lineage{Clusters: []*lineage.Cluster{own}}, err
 }
 
 func (c newCluster) write(dir string, t *topology.Topology) (*profile.Profile, error) {

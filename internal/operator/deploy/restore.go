@@ -118,7 +118,7 @@ type Restore struct {
 	notes        rootNotes
 	backedUpKey  string
 	source       rescue.Source
-	dir          string
+	dir, request string
 	seedsLock    io.Closer
 	tag          string
 	registrar    *enrolment.Registrar
@@ -130,6 +130,8 @@ type Restore struct {
 type RestoreOptions struct {
 	// Dir is where Write will make the cluster. It is empty if the restore is only to be shown.
 	Dir string
+	// Request is the command's flags. Only a repeat with the same ones finishes a restore that was interrupted.
+	Request string
 	// Rehearsal gives the new cluster a CA of its own, so that it can neither pass for the real one nor harm it.
 	Rehearsal bool
 	// OldClusterIsOff is the admin's word that no machine of the old cluster will ever run again.
@@ -153,7 +155,7 @@ type RestoreOptions struct {
 
 // PrepareRestore checks that a backup is intact, and goes with an admin's profile and a file of root keys. The result must be closed.
 func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Source, o RestoreOptions) (_ *Restore, err error) {
-	r := &Restore{source: from, dir: o.Dir, tag: strings.ToLower(rand.Text()[:topology.TagLength])}
+	r := &Restore{source: from, dir: o.Dir, request: o.Request, tag: strings.ToLower(rand.Text()[:topology.TagLength])}
 	defer func() {
 		if err != nil {
 			r.Close()
@@ -325,7 +327,17 @@ func (r *Restore) Write(ctx context.Context, t *topology.Topology) error {
 				return c, err
 			}
 			c.clusterMap.AddOldAnchors(r.unreached())
-			c.succeed = func(successor *lineage.Cluster) (*lineage.Lineage, error) { return r.recordSuccessor(ctx, successor) }
+			c.succeed = func(successor *lineage.Cluster) (*lineage.Lineage, error) {
+				all, err := r.recordSuccessor(ctx, successor)
+				if err != nil { // Some anchors may name it all the same.
+					return nil, errors.Join(err, abandon(ctx, r.record, r.tag))
+				}
+				return all, nil
+			}
+			attempt := Attempt{Tag: r.tag, Request: r.request, Machines: machineNames(t), Unconfirmed: r.Access.NeedsConfirmation()}
+			if err := attempt.write(scratch); err != nil {
+				return c, err
+			}
 		}
 		if err := r.writeAccess(ctx, c.clusterMap, scratch, adminPath); err != nil {
 			return c, err

@@ -87,7 +87,18 @@ func (e *ending) successors() (tags []string) {
 			tags = append(tags, a.Report.Retirement.GetSuccessors()...)
 		}
 	}
-	return slices.DeleteFunc(tags, e.knowsCluster)
+	return slices.DeleteFunc(tags, func(tag string) bool { return e.knowsCluster(tag) || slices.Contains(e.known.Abandoned, tag) })
+}
+
+// Rivals returns the tags of the other restores whose clusters have not been ended. OldClusterIsOff speaks only for those that the admin was shown.
+func (e *ending) Rivals() []string {
+	tags := e.successors()
+	for _, c := range e.known.Clusters {
+		if c.Restore != "" && c.Ended.IsZero() {
+			tags = append(tags, c.Restore)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(tags)))
 }
 
 // Unknown describes machines that the old anchors know of, and that the restore has no address for. It is empty if there are none.

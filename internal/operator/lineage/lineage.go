@@ -35,6 +35,8 @@ type Lineage struct {
 	Clusters []*Cluster `json:"clusters"`
 	// Begun has the tags of the restores that have set out to retire anchors. One that made a cluster is also among the clusters.
 	Begun []string `json:"begun,omitempty"`
+	// Abandoned has the tags of those that are known to have ended before any of their machines' folders appeared.
+	Abandoned []string `json:"abandoned,omitempty"`
 	// EndedAnchors are those that a restore has retired, or was told are off for good.
 	EndedAnchors []string `json:"ended_anchors,omitempty"`
 }

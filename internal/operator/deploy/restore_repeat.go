@@ -1,0 +1,94 @@
+package deploy
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// A restore has made its cluster once the lineage has that, and only then moves the machines' folders into place.
+// So a repeat finishes an attempt that got so far. Of any other it records that no machine has appeared, since the old anchors may name it.
+
+// attemptFile is in unfinishedDir.
+const attemptFile = ".attempt"
+
+// Attempt is what a restore notes beside the folders that it is writing.
+type Attempt struct {
+	Tag string `json:"tag"`
+	// Request is as in RestoreOptions.
+	Request  string   `json:"request"`
+	Machines []string `json:"machines"`
+	// Unconfirmed says that the cluster will wait for its admin to confirm its access.
+	Unconfirmed bool `json:"unconfirmed"`
+}
+
+func (a Attempt) write(scratch string) error {
+	data, err := json.Marshal(a)
+	if err != nil {
+		return err
+	}
+	return host.WriteFile(host.DirAt(scratch), attemptFile, data)
+}
+
+// FinishRestore settles the attempt that was interrupted in a directory, if any. It returns that if the directory now has its cluster.
+func FinishRestore(ctx context.Context, admin *profile.Profile, dir, request string) (*Attempt, error) {
+	scratch, top := filepath.Join(dir, unfinishedDir), host.DirAt(dir)
+	if MustBeFree(filepath.Join(scratch, attemptFile)) == nil {
+		return nil, nil
+	}
+	lock, err := top.Lock()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	a, record := new(Attempt), lineageOf(admin)
+	data, err := os.ReadFile(filepath.Join(scratch, attemptFile))
+	if err == nil {
+		err = json.Unmarshal(data, a)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the note of the interrupted restore in %s: %w", scratch, err)
+	}
+	known, err := record.Read()
+	if err != nil {
+		return nil, err
+	}
+	moved := func(name string) bool { return MustBeFree(filepath.Join(scratch, name)) == nil }
+	switch made := known.Find(a.Tag); {
+	case made == nil && !slices.ContainsFunc(a.Machines, moved):
+		if err := abandon(ctx, record, a.Tag); err != nil {
+			return nil, err
+		}
+		return nil, moveAll(dir, scratch, slices.DeleteFunc(caFiles(), func(name string) bool { return !moved(name) }))
+	case made == nil:
+		return nil, fmt.Errorf("a restore into %s was interrupted: repeat it with the same profile, or empty that directory", dir)
+	case !made.Ended.IsZero():
+		return nil, fmt.Errorf("%s has an unfinished cluster, which a later restore has replaced: empty that directory", dir)
+	case a.Request != request:
+		return nil, fmt.Errorf("a restore into %s was interrupted once it had made its cluster: to finish it, repeat it with %s", dir, a.Request)
+	}
+	if err := (lineage.File{Dir: dir, CA: record.CA}).Write(known); err != nil {
+		return nil, err
+	}
+	if err := moveAll(scratch, dir, slices.DeleteFunc(append(slices.Clone(a.Machines), profile.AdminFile), moved)); err != nil {
+		return nil, err
+	}
+	return a, errors.Join(os.RemoveAll(scratch), os.RemoveAll(filepath.Join(dir, seedsDir)))
+}
+
+// abandon records that a restore has made no cluster, and never will.
+func abandon(ctx context.Context, record lineage.File, tag string) error {
+	_, err := record.Change(ctx, func(l *lineage.Lineage) error {
+		l.Abandoned = append(l.Abandoned, tag)
+		return nil
+	})
+	return err
+}
