@@ -11,6 +11,8 @@ func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {
 	c := start(t, local.Options{Shards: 1})
 	admin, saved := c.admin(), map[string]string{}
 	admin.put("config", "kept")
+	monday := t.TempDir()
+	admin.run(ok, "backup", "create", monday)
 	c.each(c.Machines(), c.Kill)
 	c.each(c.Machines(), func(name string) (err error) { saved[name], err = c.SaveData(name); return err })
 	c.each(c.Machines(), c.restart)
@@ -21,9 +23,7 @@ func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {
 	check(t, c.HideRestore(patient(t)))
 	c.each(c.Machines(), c.restart)
 	admin.run(failed, "get", "config").says("rolled back")
-	salvage := t.TempDir()
-	admin.run(ok, "backup", "create", salvage, "--salvage")
-	accept := []string{"accept-loss", "1", "--from", salvage}
+	accept := []string{"accept-loss", "1", "--from", monday}
 	admin.run(ok, append(accept, "--confirm", admin.token(accept...))...)
 
 	c.each(c.Nodes(), c.Kill)

@@ -1,6 +1,6 @@
-# A restore that ends during its last renames can't be repeated without the admin's word
+# A restore that ended during its last renames could not be repeated without the admin's word
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,16 +12,18 @@ The repeat asked for the anchors of the first attempt, which had never run. Only
 
 ## Cause
 
-The new cluster is recorded before its folders appear.
+The new cluster is recorded before its folders appear, and the manual said to empty the directory.
 
 ## Fix
 
-Not made. Recording it afterwards leaves a moment in which a usable cluster is unknown, which is worse. A mark for an unfinished cluster is unsafe in a copy of the directory. A repeat that finishes the first attempt's renames would close it.
+A restore notes its tag and its flags beside the unfinished folders. If the cluster has been recorded, a repeat with the same flags finishes the renames. Otherwise no machine's folder has appeared, and the repeat records the attempt as abandoned, so that old anchors which name it are no obstacle. The CA's files, from which nothing can start, now appear before the record. The manual no longer says to empty the directory.
+
+Recording the cluster after the renames would leave a moment in which a usable cluster is unknown. A directory that was emptied after the record looks like one whose folders were taken to their hosts, so that still needs the admin's word.
 
 ## Test
 
-`e2e.TestARestoreThatFailsAtItsLastStepCanBeRepeated` is expected to fail.
+`e2e.TestARestoreThatFailsAtItsLastStepCanBeRepeated` and `e2e.TestARestoreThatIsKilledBeforeItsRecordCanBeRepeated`.
 
 ## Cost
 
-None yet.
+A restore that fails in its last step leaves its files. The lineage has a new list.

@@ -199,6 +199,9 @@ func (f *Follower) survey(ctx context.Context) (ready, next *tip, _ error) {
 		case err != nil:
 			return nil, nil, err
 		case id.epoch < epoch:
+		case t.ready() && next.Number == 0 && next.Base > id.number+1: // It follows one that has been given up.
+			next, err = f.emptyTipByShard(ctx, next.base())
+			return t, next, err
 		case t.ready():
 			return t, next, nil
 		case newest:

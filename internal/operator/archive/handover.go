@@ -23,7 +23,12 @@ type handover struct {
 
 // lacks reports whether a range of the new base is behind the goal.
 func (h *handover) lacks(r *pb.ArchiveState_Range) bool {
-	return h != nil && h.goal != nil && slices.ContainsFunc(rangesIn(h.goal.state, r.Position), func(old *pb.ArchiveState_Range) bool {
+	return h != nil && h.goal != nil && isBehind(r, h.goal.state)
+}
+
+// isBehind reports whether another state of the same epoch has a later cut of any of a range.
+func isBehind(r *pb.ArchiveState_Range, other *pb.ArchiveState) bool {
+	return slices.ContainsFunc(rangesIn(other, r.Position), func(old *pb.ArchiveState_Range) bool {
 		// A child's ID is above its parent's.
 		return r.Cut.GetShard() < old.Cut.GetShard() || r.Cut.GetIndex() < old.Cut.GetIndex()
 	})

@@ -2,18 +2,55 @@ package archive
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// An accepted loss ends a base, and the new epoch's base can't become ready while any shard refuses. A reader therefore lays it over
+// An accepted loss ends a base, and so does damage. The next base can't become ready while any shard refuses. A reader therefore lays it over
 // the one before: each range comes from the newest base that has a cut of it, and the map and the access log come from the newest of all.
 
+// layersJoin is between the segments in a name that says where each of several layers ends, the newest first.
+const layersJoin = "-over-"
+
+// mayLieOver reports whether a base that is not ready may have more than the one before it, which is of an epoch.
+// Within one epoch the old base goes on until the new one is ready, unless a follower has given it up. Only then does the new one start with bounds.
+func (s source) mayLieOver(ctx context.Context, t *tip, epoch uint32) (bool, error) {
+	if t.Epoch != epoch || t.state.Confirmation == nil {
+		return t.state.Confirmation != nil, nil
+	}
+	first, err := s.read(ctx, t.base(), 1, headerOnly)
+	return err == nil && len(first.FirstBounds) > 0, err
+}
+
+// withLaterLayers adds, to the name of a segment from before some damage, those of the bases that were begun after the damaged one.
+func (s source) withLaterLayers(ctx context.Context, name, damaged string) string {
+	under, _, found := parseName(name)
+	bases, _ := listBases(ctx, s.store) // The result is only advice.
+	for _, id := range bases {
+		if !found || id.prefix() < damaged {
+			continue
+		}
+		if t, err := s.lastTip(ctx, id); err == nil && !t.ready() {
+			if may, _ := s.mayLieOver(ctx, t, under.epoch); may {
+				name, under = t.name()+layersJoin+name, id
+			}
+		}
+	}
+	return name
+}
+
 // layOver returns the archive as of a base that is not ready, or nil if that adds nothing to the one under it.
-// Within one epoch the old base goes on until the new one is ready. A restored cluster has other shards than the one that it replaces.
+// A restored cluster has other shards than the one that it replaces.
 func (b *Base) layOver(ctx context.Context, t *tip) (*Base, error) {
-	if t.Epoch == b.tip.Epoch || t.state.Confirmation == nil {
+	behind := func(r *pb.ArchiveState_Range) bool { return r.Cut != nil && isBehind(r, b.state) }
+	if may, err := b.mayLieOver(ctx, t, b.tip.Epoch); err != nil {
+		return nil, b.explain(ctx, err)
+	} else if !may {
 		return nil, nil
+	}
+	if t.Epoch == b.tip.Epoch && (slices.ContainsFunc(t.state.Ranges, behind) || t.state.GetMapVersion() < b.Backup.Map.Version) {
+		return nil, nil // Another follower still goes on with the old one.
 	}
 	m, err := b.readMap(ctx, t)
 	if err != nil {

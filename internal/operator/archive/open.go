@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
@@ -106,16 +107,30 @@ func (s source) openTip(ctx context.Context, rt host.Runtime, t *tip) (*Base, er
 	return under.layOver(ctx, t)
 }
 
-// OpenAt returns a base as it was when a segment had been written.
+// OpenAt returns a base as it was when a segment had been written. The name may also say where the layers under it end.
 func OpenAt(ctx context.Context, rt host.Runtime, store backup.Store, ca *pki.CA, name string, options ...Option) (*Base, error) {
 	s := newSource(store, ca, options...)
-	id, number, ok := parseName(name)
+	top, lower, layered := strings.Cut(name, layersJoin)
+	id, number, ok := parseName(top)
 	if !ok {
 		return nil, fmt.Errorf("%q is not the name of a segment, such as %s", name, baseID{0, 1}.segment(1))
 	}
 	t, err := s.tipAt(ctx, id, number)
 	if err != nil {
 		return nil, s.explain(ctx, err)
+	}
+	if layered {
+		under, err := OpenAt(ctx, rt, store, ca, lower, options...)
+		if err != nil {
+			return nil, err
+		} else if under.tip.base().String() >= id.String() {
+			return nil, fmt.Errorf("%s is of no later base than %s", top, lower)
+		}
+		over, err := under.layOver(ctx, t)
+		if over != nil {
+			over.Name = name
+		}
+		return cmp.Or(over, under), err
 	}
 	b, err := s.openTip(ctx, rt, t)
 	if b == nil && err == nil {
@@ -144,7 +159,7 @@ func (b *Base) LastBeforeSplit(ctx context.Context, first, last uint64) (name st
 // explain names the store in an error. If that is damage, it also looks for a segment to fall back on.
 func (s source) explain(ctx context.Context, err error) error {
 	if damage, ok := errors.AsType[*DamagedError](err); ok {
-		damage.LastSound = s.soundBefore(ctx, damage.Segment)
+		damage.LastSound = s.withLaterLayers(ctx, s.soundBefore(ctx, damage.Segment), damage.Segment)
 	}
 	return fmt.Errorf("%s: %w", s.store, err)
 }

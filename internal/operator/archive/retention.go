@@ -29,6 +29,10 @@ func (f *Follower) tend(ctx context.Context) error {
 	for host.Sleep(ctx, f.Runtime, glanceEvery) {
 		t, _ := f.newestReady()
 		if t == nil {
+			if now := f.Runtime.Elapsed(); now >= nextAudit { // The base that is being made may need the room.
+				nextAudit = now + f.auditPeriod()
+				f.complain(ctx, f.dropOld(ctx, nil))
+			}
 			continue
 		} else if t.base() != base {
 			base, scrubbed, nextAudit = t.base(), 0, 0
@@ -39,7 +43,7 @@ func (f *Follower) tend(ctx context.Context) error {
 		}
 		if now := f.Runtime.Elapsed(); err == nil && now >= nextAudit {
 			if err = f.audit(ctx, emptyTip(base), t); err == nil {
-				nextAudit = now + min(auditEvery, max(f.Keep/4, refreshEvery))
+				nextAudit = now + f.auditPeriod()
 				f.complain(ctx, f.dropOld(ctx, t))
 			}
 		}
@@ -53,6 +57,8 @@ func (f *Follower) tend(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (f *Follower) auditPeriod() time.Duration { return min(auditEvery, max(f.Keep/4, refreshEvery)) }
 
 // checkNewest makes sure that Open would get past every later base. A follower that has given a base up makes the next without closing it.
 // One that this follower has given up does not count, since it is making a successor for that.
@@ -74,14 +80,18 @@ func (f *Follower) checkNewest(ctx context.Context, base baseID) error {
 }
 
 // dropOld deletes the bases before the newest that has been ready for the retention. Only times that nodes have signed count.
-// The time in the archive would not do, since it stands still while the store is full.
+// The time in the archive would not do, since it stands still while the store is full. Current is nil while the follower has no base that is ready.
 func (f *Follower) dropOld(ctx context.Context, current *tip) error {
 	_, now, err := f.askEpoch(ctx)
 	if err != nil {
 		return err
 	}
 	bases, err := listBases(ctx, f.Store)
-	for i := slices.Index(bases, current.base()); i > 0 && err == nil; i-- {
+	last := len(bases) - 1
+	if current != nil {
+		last = slices.Index(bases, current.base())
+	}
+	for i := last; i > 0 && err == nil; i-- {
 		var kept *tip
 		if kept, err = f.lastTip(ctx, bases[i]); isDamage(err) {
 			err = nil

@@ -36,6 +36,9 @@ func (b *Base) RewindTo(ctx context.Context, shard *pb.ShardInfo) (*Base, error)
 // findCut returns the first such state of one base, or nil. A later one may have a split of the range.
 func (b *Base) findCut(ctx context.Context, id baseID, shard *pb.ShardInfo) (found *tip, err error) {
 	last := b.tip
+	for layer := b.under; layer != nil && id != last.base(); layer = layer.under {
+		last = layer.tip
+	}
 	if id != last.base() {
 		last, err = b.lastTip(ctx, id)
 	}

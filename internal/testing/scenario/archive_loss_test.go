@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"testing"
 	"time"
@@ -92,13 +93,7 @@ func TestAnInterruptedLossGoesOnFromWhatTheArchiveHadThen(t *testing.T) {
 // Shards 1 to 3 need node c for a majority. Their losses are accepted in turn, and the first shard's comes last.
 func TestHealthyShardsAreArchivedAfterALossWhileAnotherShardRefuses(t *testing.T) {
 	for accepted := uint32(1); accepted <= 3; accepted++ {
-		c := newChronicle(t, withShards(4), func(m *pb.ClusterMap) {
-			m.Settings.Replicas = 2
-			for i, nodes := range [][2]uint32{{1, 3}, {2, 3}, {1, 3}, {1, 2}} {
-				s := m.Shards[i+1]
-				s.Members = []*pb.Member{s.MemberOn(nodes[0]), s.MemberOn(nodes[1])}
-			}
-		})
+		c := newChronicle(t, withShards(4), onlyTheLastWithoutC)
 		v := c.newVault()
 		v.follow(smallPages)
 		c.c.kill()
@@ -115,4 +110,63 @@ func TestHealthyShardsAreArchivedAfterALossWhileAnotherShardRefuses(t *testing.T
 		c.restoreFrom(v.read())
 		c.lacksExactly(nil)
 	}
+}
+
+// onlyTheLastWithoutC gives each of four shards two replicas.
+func onlyTheLastWithoutC(m *pb.ClusterMap) {
+	m.Settings.Replicas = 2
+	for i, nodes := range [][2]uint32{{1, 3}, {2, 3}, {1, 3}, {1, 2}} {
+		s := m.Shards[i+1]
+		s.Members = []*pb.Member{s.MemberOn(nodes[0]), s.MemberOn(nodes[1])}
+	}
+}
+
+func TestHealthyShardsAreArchivedAfterDamageWhileAnotherShardRefuses(t *testing.T) {
+	for _, hole := range []bool{false, true} {
+		c := newChronicle(t, withShards(4), onlyTheLastWithoutC)
+		v := c.newVault()
+		v.follow(keepAll)
+		c.c.kill()
+		c.RunFor(patience)
+		putHealthy := func() {
+			for i, verdict := range c.verdicts {
+				if verdict.Receipt.Shard == 4 {
+					c.put(i)
+					c.RunFor(time.Second)
+				}
+			}
+			c.RunFor(3 * patience)
+		}
+		sound, putBack := len(v.names()), v.snapshot()
+		if putHealthy(); hole {
+			v.replace(v.names()[sound], nil)
+		} else {
+			putBack()
+		}
+		c.RunFor(3 * patience)
+		putHealthy()
+		u, err := v.readAt("")
+		if damage, damaged := errors.AsType[*archive.DamagedError](err); hole {
+			must.Equal(t, damaged, true)
+			u, err = v.readAt(damage.LastSound)
+		}
+		must.Do(err)
+		c.restoreFrom(u)
+		c.lacksExactly(nil)
+	}
+}
+
+func TestAnOldBaseGoesWhileANewEpochHasNoRoomForItsFirst(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	v := c.newVault()
+	v.follow(keepAll).Kill()
+	second := v.follow(archive.Config{Keep: keepAll.Keep, NewBase: true})
+	c.RunFor(patience)
+	second.Kill()
+	c.lose()
+	must.Equal(t, v.bases(), "0/1 0/2")
+	v.Full = true
+	v.follow(archive.Config{Keep: time.Minute})
+	c.RunFor(3 * time.Minute)
+	must.Equal(t, v.bases(), "0/2")
 }
