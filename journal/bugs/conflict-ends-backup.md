@@ -1,6 +1,6 @@
-# A bucket's answer of a passing conflict ends a backup
+# A bucket's answer of a passing conflict ended a backup
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,12 +16,12 @@ Neither the S3 library nor the store repeated a request after that answer.
 
 ## Fix
 
-The store now repeats the request up to five times. That mends objects of up to 8 MiB. For a larger one, Amazon's documents ask for a whole new upload, and the store no longer has the bytes. The backup would have to copy that shard again, which we have not tried.
+The store repeats the request up to five times. That mends objects of up to 8 MiB. For a larger one, Amazon's documents ask for a whole new upload, and the store no longer has the bytes. It says so to its caller, and `backup create` and `backup combine` then remove their files and start again, up to twice.
 
 ## Test
 
-`place.TestAWriteThatMeetsAConflictIsRepeated`. `TestAnUploadInPartsThatAConflictHasEndedIsBegunAgain` is expected to fail.
+`place.TestAWriteThatMeetsAConflictIsRepeated`, `place.TestAnUploadInPartsThatAConflictHasEndedIsBegunAgain` and `e2e.TestABackupOutlastsAConflictThatEndsAnUploadInParts`.
 
 ## Cost
 
-A lasting conflict is reported about three seconds later.
+A lasting conflict is reported some seconds later. After a conflict on a large object, every shard is copied again.

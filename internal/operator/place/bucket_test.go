@@ -22,7 +22,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 )
@@ -212,7 +211,9 @@ func TestAnUploadInPartsThatAConflictHasEndedIsBegunAgain(t *testing.T) {
 		}
 		return objects.None
 	})
-	known.Issue(t, "conflict-ends-backup", backup.Put(t.Context(), s, "large", random(severalParts)))
+	data := random(severalParts)
+	must.Do(backup.Put(t.Context(), s, "large", data))
+	must.Equal(t, bytes.Equal(read(t, s, "large"), data), true)
 }
 
 func TestNoBackupIsWrittenWhereADeletionMayStillArrive(t *testing.T) {

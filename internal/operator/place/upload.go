@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -43,7 +45,7 @@ func (b *bucket) Create(ctx context.Context, name string, fill func(io.Writer) e
 	if err := checkName(name); err != nil {
 		return err
 	}
-	if err := b.testCondition(ctx); err != nil {
+	if err := backup.PastConflicts(func() error { return b.testCondition(ctx) }); err != nil {
 		return b.explain("", err)
 	}
 	u := b.newUpload(ctx, name)
@@ -166,6 +168,7 @@ func (u *upload) sendPart() (err error) {
 // finish gives the object its name, or fails with fs.ErrExist if another call has done so.
 func (u *upload) finish() error {
 	err := u.complete()
+	conflicted := minio.ToErrorResponse(err).StatusCode == http.StatusConflict
 	for tries := 1; minio.ToErrorResponse(err).StatusCode == http.StatusConflict && tries < conflictTries; tries++ {
 		host.Sleep(u.ctx, host.Real, host.Jitter(conflictPause<<tries))
 		err = u.complete()
@@ -174,10 +177,12 @@ func (u *upload) finish() error {
 	case http.StatusPreconditionFailed, http.StatusConflict, http.StatusNotFound: // A completed upload is not found again.
 		info, unknown := u.client.StatObject(u.ctx, u.name, u.key(), minio.StatObjectOptions{})
 		if unknown != nil {
-			if minio.ToErrorResponse(unknown).StatusCode == http.StatusNotFound {
-				return err
+			if minio.ToErrorResponse(unknown).StatusCode != http.StatusNotFound {
+				return unknown
+			} else if conflicted && u.id != "" {
+				return fmt.Errorf("%w: %w", backup.ErrConflict, err)
 			}
-			return unknown
+			return err
 		}
 		if info.Metadata.Get(tokenHeader) != u.token {
 			return fs.ErrExist

@@ -45,7 +45,7 @@ func (a *Admin) Backup(ctx context.Context, dir backup.Place, scope Scope) (*pb.
 	a.splits, a.anchored = map[uint32]split{}, nil
 	for sameMap, version := 0, uint64(0); ; {
 		b := &pb.Backup{Rehearsal: a.CA.Rehearsal() != ""}
-		err := a.copyAll(ctx, dir, scope, b)
+		err := backup.PastConflicts(func() error { return a.copyAll(ctx, dir, scope, b) })
 		if errors.Is(err, errUselessLogs) || errors.Is(err, errUnmappedSplit) {
 			continue
 		} else if !errors.Is(err, errReshaped) {

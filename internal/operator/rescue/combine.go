@@ -19,7 +19,11 @@ type loaded struct {
 // Combine writes a backup that has, for each shard, the part of two backups that reaches further, with any contents and records that it lacks
 // and the other has. It has the newer map.
 // A restore takes one backup, and a salvage may lack a shard that an earlier backup has.
-func Combine(dir, one, other backup.Place) (err error) {
+func Combine(dir, one, other backup.Place) error {
+	return backup.PastConflicts(func() error { return combine(dir, one, other) })
+}
+
+func combine(dir, one, other backup.Place) (err error) {
 	newer, older := loaded{dir: one}, loaded{dir: other}
 	if newer.Backup, err = Load(one); err != nil {
 		return err

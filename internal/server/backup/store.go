@@ -43,10 +43,25 @@ type Object struct {
 
 // Put creates an object with the given bytes.
 func Put(ctx context.Context, s Store, name string, data []byte) error {
-	return s.Create(ctx, name, func(w io.Writer) error {
-		_, err := w.Write(data)
-		return err
+	return PastConflicts(func() error {
+		return s.Create(ctx, name, func(w io.Writer) error {
+			_, err := w.Write(data)
+			return err
+		})
 	})
+}
+
+// ErrConflict means that a passing conflict has ended an upload whose bytes the store no longer has. It has made no object.
+var ErrConflict = errors.New("the upload has to be begun again")
+
+// PastConflicts does some work again, a few times, while it fails with ErrConflict. The work must leave nothing behind when it fails.
+func PastConflicts(work func() error) (err error) {
+	for range 3 {
+		if err = work(); !errors.Is(err, ErrConflict) {
+			break
+		}
+	}
+	return err
 }
 
 // lockName is the object that keeps other writers away from a Place in a Store. A writer that is killed leaves it behind.
