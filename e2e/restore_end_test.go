@@ -95,7 +95,8 @@ func TestARestoreNoticesAnotherThatIsNewerThanItsFiles(t *testing.T) {
 
 	confirmed = append(confirmed, "--dir", t.TempDir())
 	safe.run(failed, confirmed...).says("the cluster that the restore", oldClusterIsOff)
-	safe.run(ok, append(confirmed, oldClusterIsOff)...)
+	restore = append(restore, "--dir", t.TempDir(), oldClusterIsOff)
+	safe.run(ok, append(restore, "--confirm", safe.token(restore...))...)
 }
 
 func TestARestoreNoticesASetOfAnchorsThatIsNewerThanItsFiles(t *testing.T) {
@@ -146,7 +147,8 @@ func TestASecondRestoreEndsTheFirst(t *testing.T) {
 	if refused := admin.run(failed, confirmed...).says("start " + first.Anchors()[0]); refused.said("anchor-1,") {
 		t.Errorf("it asks for the original, which has ended: %s", refused)
 	}
-	admin.run(ok, append(confirmed, oldClusterIsOff)...)
+	restore = append(restore, "--dir", second, oldClusterIsOff)
+	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
 	v := launch(t, second).admin().put("object", "v1")
 
 	first.each(first.Machines(), first.restart)
