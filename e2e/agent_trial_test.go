@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
 const failsOnBad = `! grep bad "$LEDGERLOCK_FILE"`
@@ -189,11 +188,13 @@ func TestAgentGoesBackToAVersionThatThePreviousReleaseApplied(t *testing.T) {
 	a.commit("bad")
 	agent = a.agent(failsOnBad, "--report", "status")
 	a.reported("2 failed hook back to 1, 1 applied")
+	a.commit("three")
+	a.reported("3 applied, 2 failed hook back to 1, 1 applied")
 	agent.terminate()
 
-	a.commit("three")
-	old.agent(failsOnBad).willSay("was last given version 1")
-	a.ran("1=one 2=bad 2=bad 2=bad 1=one 3=three")
+	a.commit("four")
+	old.agent(failsOnBad).willSay("was last given version 3")
+	a.ran("1=one 2=bad 2=bad 2=bad 1=one 3=three 4=four")
 }
 
 func TestAnAgentOfRelease03LeavesARejectedVersionAlone(t *testing.T) {
@@ -211,11 +212,8 @@ func TestAnAgentOfRelease03LeavesARejectedVersionAlone(t *testing.T) {
 	a.shell = a.using(previous)
 	old := a.agent(failsOnBad)
 	eventually(t, "it has ended, or changed the file", func() bool { return !old.Running() || textOf(a.file) != "one" })
-	var broken error
-	if text := textOf(a.file); text != "one" {
-		broken = fmt.Errorf("the file holds %q", text)
-	}
-	known.Issue(t, "old-agent-installs-rejected-version", broken)
+	a.fileHolds("one")
+	old.says("has format 2")
 }
 
 func TestATechnicianHoldsTheFileAndReleasesIt(t *testing.T) {

@@ -6,8 +6,8 @@ A failed hook left the bad file in place. A change that cut the uplink could not
 
 ## One record with six states
 
-`internal/client/agent/states.go` has the states. The record's top level still means "what the file is to hold", so going back is an ordinary change by the same four steps,
-and the previous release reads the record, as format 1. The follower is not told of going back. It keeps the rejected version as its base for differences, and starts from the good one after a restart.
+`internal/client/agent/states.go` has the states. The record's top level still means "what the file is to hold", so going back is an ordinary change by the same four steps.
+The follower is not told of going back. It keeps the rejected version as its base for differences, and starts from the good one after a restart.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|

@@ -47,7 +47,7 @@ func (a *agent) admit(ctx context.Context) error {
 		return fmt.Errorf("%s was not installed: %w", head.name(), err)
 	}
 	if err = a.install(head, r.try(next, good, a.ConfirmWithin), contents); r.Head == head.Head {
-		a.checked, a.announced, a.skipped, a.trial = nil, nil, 0, trial{vouched: head.withdrawals}
+		a.checked, a.announced, a.skipped, a.trial = nil, nil, 0, trial{vouched: head.withdrawals, hadLink: true}
 	}
 	return err
 }

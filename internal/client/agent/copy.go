@@ -144,11 +144,11 @@ func (t *target) removeFolder() error {
 
 // tidyFolder removes what the saved record does not need. A copy that a hold has made stays for as long as the hold.
 func (a *agent) tidyFolder() error {
-	t, good := &a.target, a.record.copied()
+	t, needed := &a.target, a.record.copies()
 	if t.former != "" && !isClaimed(t.former) {
 		_ = t.at(t.former).removeFolder() // That directory may be gone, or read-only by now.
 	}
-	if t.former = ""; !exists(t.folder()) || good != nil && len(t.spareCopies(good.Contents)) == 0 {
+	if t.former = ""; !exists(t.folder()) || needed != nil && len(t.spareCopies(needed...)) == 0 {
 		return nil
 	}
 	end, held := a.beginStep()
@@ -156,8 +156,8 @@ func (a *agent) tidyFolder() error {
 	switch {
 	case held:
 		return nil
-	case good == nil:
+	case needed == nil:
 		return t.removeFolder()
 	}
-	return t.removeFromFolder(t.spareCopies(good.Contents)...)
+	return t.removeFromFolder(t.spareCopies(needed...)...)
 }

@@ -60,6 +60,9 @@ func lastSurvivor(ctx context.Context, s source, versions []ledgerlock.Head) (*e
 // If the link is tested, anything with which it works is better than nothing, even no file or a version whose hook fails.
 func (a *agent) lastGood(ctx context.Context, next entry) (*entry, []byte, error) {
 	r, anything := a.record, a.ConfirmWithin > 0
+	if r.State == keeping { // Its version has succeeded, even if it awaits its last test of the link.
+		r.Good = nil
+	}
 	switch {
 	case r.Good != nil && a.contents != nil:
 		return r.Good, a.good, nil
@@ -160,5 +163,6 @@ func mayBeLost(ctx context.Context, s source, good entry, epoch uint32) (bool, e
 }
 
 func (a *agent) noteLost(good *entry) {
+	a.record.Earlier = nil
 	a.Note("the cluster may have lost %s, so the agent will not go back to that", good.name())
 }

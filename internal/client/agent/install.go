@@ -14,7 +14,7 @@ func (a *agent) lookAfterFile() {
 	if a.dropWithdrawn(); a.contents != nil && !a.isHeld() && !a.awaitsHead() {
 		a.attempt(&a.writes, func() error { return a.failed(a.record.Version, "write", a.write()) })
 	}
-	if a.doubtsGood() {
+	if a.forgetEarlierAfterLoss(); a.doubtsGood() {
 		a.attempt(&a.doubts, a.settleDoubt)
 	}
 }

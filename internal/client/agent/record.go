@@ -17,8 +17,19 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// format numbers the record's format.
-const format = 1
+// A record has the higher format only while it guards the file against a version: during a trial that can go back, and
+// after going back. Earlier releases would install a rejected version or miss the good copy, and so must refuse it.
+const (
+	plainFormat = 1
+	format      = 2
+)
+
+func (r *record) lowestFormat() int {
+	if r.countsRuns() || r.wentBack() || len(r.Rejected) > 0 {
+		return format
+	}
+	return plainFormat
+}
 
 const (
 	recordName = "record.json"
@@ -168,7 +179,7 @@ func (r *records) touched() bool {
 // save returns once the record is durable, with the good contents that it names. Those are nil if they are not known.
 // It writes nothing that is there already. No trial is recorded without its copy, but any other record goes wherever there is room.
 func (r *records) save(next record, good []byte) (err error) {
-	next.Format, next.Serial = format, r.saved.Serial
+	next.Format, next.Serial = next.lowestFormat(), r.saved.Serial
 	t, copied := r.kept, next.copied()
 	hasCopy := copied != nil && good != nil // A record whose copy is gone may be from a snapshot, so it starts no mirror.
 	if reflect.DeepEqual(next, r.saved) && r.seen != nil && (!hasCopy || t.mirrorSize() > 0) {

@@ -65,7 +65,7 @@ func TestATrialOfThePreviousReleaseGoesBackToItsCopy(t *testing.T) {
 		s.commit("cuts")
 		s.run(2 * time.Second)
 		r, records := must.Get(s.agent.records.load()), s.agent.records
-		r.Serial, r.Succeeded = 0, nil
+		r.Format, r.Serial, r.Succeeded = plainFormat, 0, nil
 		must.Do(os.WriteFile(records.file(), r.encode(), 0o600))
 		must.Do(os.WriteFile(records.oldCopy(), []byte("good"), 0o600))
 		s.byHand(os.RemoveAll(s.agent.target.folder()))

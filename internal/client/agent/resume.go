@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"time"
@@ -30,8 +31,9 @@ func (a *agent) resume(cluster string) error {
 		return err
 	}
 	a.mirrored = r.Serial > 0 && a.target.loadMirror().Serial == r.Serial
-	if r.awaitsLastTest() { // The appliance may have been off for long, or moved, so a missing link now says nothing about its version.
-		r.accept()
+	a.lastTest = time.Now().Add(cmp.Or(a.ConfirmWithin, r.Within))
+	if r.awaitsLastTest() && !a.mirrored { // The record may be from a snapshot.
+		r.endTests()
 	} else if r.Doubted {
 		a.vouched = -1
 	}

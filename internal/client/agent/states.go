@@ -18,8 +18,10 @@ import (
 //	           ── no connection does in time ──────────────────▶ returning
 //	keeping ───── no connection does in the last test ─────────▶ returning
 //	returning ─── a new connection reaches the cluster ────────▶ rejected
+//	          ─── none does, and there is an earlier version ──▶ returning
 //	          ─── none does in time, or for once only late ────▶ postponed
 //	rejected ──── the user asks for another try ───────────────▶ postponed
+//	rejected, postponed ── the last test fails ────────────────▶ returning
 //
 // The record holds no time of day. It counts each run and each wait before that begins, so one that a crash cuts short
 // counts as failed, and a version that keeps rebooting the machine is given up too. See journal/going-back.md.
@@ -47,6 +49,8 @@ const (
 	maxRejected = 64
 	// maxSucceeded bounds the earlier good versions that are remembered.
 	maxSucceeded = 16
+	// maxEarlier bounds the copies that are kept beside the good version's.
+	maxEarlier = 7
 )
 
 // entry is some contents for the file. Version 0 stands for what the agent found there, and zero Contents for no file.
@@ -70,7 +74,7 @@ type record struct {
 	State    state             `json:"state"`
 	Within   time.Duration     `json:"confirm_within_ns,omitzero"` // This was ConfirmWithin when the latest trial began.
 	Runs     int               `json:"runs,omitzero"`              // These runs of the trial's hook have begun, and not succeeded.
-	Waits    int               `json:"waits,omitzero"`             // These waits of the trial for the link have begun.
+	Waits    int               `json:"waits,omitzero"`             // These waits for the link have begun, and not succeeded.
 	Good     *entry            `json:"good,omitzero"`
 	Left     *setback          `json:"left,omitzero"`
 	Rejected []ledgerlock.Hash `json:"rejected,omitzero"` // These are hashes of versions, not of contents.
@@ -78,6 +82,9 @@ type record struct {
 	Succeeded []ledgerlock.Head `json:"succeeded,omitzero"`
 	// Doubted means that the cluster has told of a loss, and has yet to say whether it still has Good.
 	Doubted bool `json:"doubted,omitzero"`
+	// Earlier has what the agent goes back to next, oldest first, if the link does not work with the good version either.
+	// It is empty unless that version was replaced before its last test of the link.
+	Earlier []entry `json:"earlier,omitempty"`
 }
 
 // setback is a version that the agent has gone back from.
@@ -100,7 +107,9 @@ func (r *record) outOfRuns() bool { return r.countsRuns() && r.Runs >= maxTries 
 
 func (r *record) countsRuns() bool { return r.Good != nil && r.onTrial() }
 
-func (r *record) awaitsLastTest() bool { return r.Good != nil && r.State == keeping }
+func (r *record) awaitsLastTest() bool {
+	return (r.Good != nil || len(r.Earlier) > 0) && !r.onTrial() && r.State != returning
+}
 
 func (r *record) rejects(v Version) bool { return slices.Contains(r.Rejected, v.Hash) }
 
@@ -117,13 +126,32 @@ func (r *record) copied() *entry {
 	return r.Good
 }
 
+// copies returns the SHA-256 of all the contents that are kept in the recovery folder.
+func (r *record) copies() (sums []ledgerlock.Hash) {
+	if good := r.copied(); good != nil {
+		sums = append(sums, good.Contents)
+		for _, e := range r.Earlier {
+			sums = append(sums, e.Contents)
+		}
+	}
+	return sums
+}
+
 // try returns the record that begins a trial.
 func (r *record) try(next entry, good *entry, within time.Duration) record {
 	succeeded := r.Succeeded
 	if r.State == keeping && r.Version.Version > 0 {
 		succeeded = slices.Concat(succeeded[max(len(succeeded)+1-maxSucceeded, 0):], []ledgerlock.Head{r.Head})
 	}
-	return record{entry: next, Cluster: r.Cluster, State: trying, Within: within, Good: good, Left: r.Left, Rejected: r.Rejected, Succeeded: succeeded}
+	earlier := slices.Clone(r.Earlier)
+	if r.State == keeping && r.Good != nil {
+		earlier = append(earlier[max(len(earlier)+1-maxEarlier, 0):], *r.Good)
+	}
+	earlier = slices.DeleteFunc(earlier, func(e entry) bool { return good == nil || within == 0 || e.Epoch != next.Epoch })
+	return record{
+		entry: next, Cluster: r.Cluster, State: trying, Within: within, Good: good, Earlier: earlier,
+		Left: r.Left, Rejected: r.Rejected, Succeeded: succeeded,
+	}
 }
 
 func (r *record) hookSucceeded() {
@@ -145,12 +173,19 @@ func (r *record) accept() {
 	*r = record{entry: r.entry, Cluster: r.Cluster, Replaces: r.Replaces, Done: r.Done, State: keeping, Succeeded: r.Succeeded}
 }
 
-// linkWorks ends a test of the link. The good version stays for a last test, since a change may be slow to take effect.
+// linkWorks ends the first test of the link. The good version stays for a last test, since a change may be slow to take effect.
 // An applied version is never taken back in favour of nothing.
 func (r *record) linkWorks() {
 	was := *r
-	if r.accept(); was.State == confirming && was.Within > settleTime && was.Good != nil && !was.Good.isBlank() {
-		r.Good, r.Within = was.Good, was.Within
+	if r.accept(); was.Within > settleTime && was.Good != nil && !was.Good.isBlank() {
+		r.Good, r.Earlier, r.Within = was.Good, was.Earlier, was.Within
+	}
+}
+
+// endTests gives up what the agent has kept for the last test of the link.
+func (r *record) endTests() {
+	if r.Earlier, r.Waits = nil, 0; r.State == keeping {
+		r.accept()
 	}
 }
 
@@ -160,7 +195,10 @@ func (r *record) goBack(step, why string) {
 	if r.Left != nil && r.Left.Head == left.Head {
 		left.Times, left.Late = left.Times+r.Left.Times, r.Left.Late
 	}
-	*r = record{entry: *r.Good, Cluster: r.Cluster, State: returning, Within: r.Within, Left: left, Rejected: r.Rejected, Succeeded: r.Succeeded}
+	*r = record{
+		entry: *r.Good, Cluster: r.Cluster, State: returning, Within: r.Within, Earlier: r.Earlier,
+		Left: left, Rejected: r.Rejected, Succeeded: r.Succeeded,
+	}
 }
 
 func (r *record) reject() {

@@ -27,7 +27,9 @@ type trial struct {
 	vouched     int64     // This was the count of withdrawals when the cluster last had the good version.
 	doubts      retry     // This paces the questions about that.
 	linked      bool      // The cluster was reached while the version's contents were unknown, so they or newer ones will come.
-	lastTest    time.Time // The link is tested once more then.
+	hadLink     bool      // A test of the link has succeeded during this process.
+	tested      time.Time // The latest test of the link ended then.
+	lastTest    time.Time // The link is tested a last time then.
 	nextTry     time.Time // A postponed version waits until then, by the monotonic clock.
 }
 
@@ -88,9 +90,8 @@ func (a *agent) awaitLink(ctx context.Context) {
 	case r.State == confirming, r.State == trying && r.Within > 0 && r.Good != nil && a.contents == nil && !a.linked:
 		a.lastTest = time.Now().Add(within)
 		a.confirm(ctx, settleTime, limit) // An earlier process may have run the hook a moment ago.
-	case r.awaitsLastTest() && r.Done && !time.Now().Before(a.lastTest):
-		r.Waits = 0
-		a.confirm(ctx, 0, limit)
+	case r.awaitsLastTest() && (r.Done || a.hooked || a.contents == nil):
+		a.retest(ctx, within, limit)
 	}
 }
 
@@ -100,7 +101,7 @@ func (a *agent) confirm(ctx context.Context, delay, limit time.Duration) {
 	r.Waits++
 	a.saveOrNote()
 	var err error
-	hurried := cutShort >= maxTries && r.Good != nil
+	hurried := cutShort >= maxTries && (r.Good != nil || r.awaitsLastTest())
 	if hurried { // A watchdog may keep restarting a machine that is cut off, so the link must now work at once.
 		limit = min(limit, settleTime+contactTimeout)
 		err = a.reach(ctx, 0, max(contactTimeout>>(2*(cutShort-maxTries)), lookEvery))
@@ -124,7 +125,11 @@ func (a *agent) confirm(ctx context.Context, delay, limit time.Duration) {
 			a.Note("%v; it stays, since there is nothing to go back to", err)
 		}
 	case r.State != trying:
-		r.linkWorks()
+		if a.hadLink, a.tested, r.Waits = true, time.Now(), 0; r.State == confirming {
+			r.linkWorks()
+		} else if !a.tested.Before(a.lastTest) {
+			r.endTests()
+		}
 		a.saveOrNote()
 	default:
 		a.linked = true
@@ -139,8 +144,10 @@ func (a *agent) judgeReturn(ctx context.Context, limit time.Duration) {
 		return
 	}
 	began := time.Now()
-	switch err := a.reach(ctx, 0, limit); {
+	err := a.reach(ctx, 0, limit)
+	switch a.hadLink = err == nil; {
 	case errors.Is(err, errInterrupted):
+	case err != nil && a.goBack("confirm", fmt.Errorf("no new connection reached the cluster within %s after going back to %s: %w", limit, r.name(), err)):
 	case err == nil && (time.Since(began) <= promptReturn || r.Left.Late):
 		r.reject()
 		a.saveOrNote()
@@ -187,13 +194,18 @@ func (a *agent) reach(ctx context.Context, delay, limit time.Duration) error {
 
 // goBack makes the good version the one to keep, and reports whether there is one.
 func (a *agent) goBack(step string, cause error) bool {
-	r := a.record
-	if r.Good == nil || a.good == nil || a.doubtsGood() {
+	a.forgetEarlierAfterLoss()
+	r, good := a.record, a.good
+	if r.wentBack() {
+		good = a.takeEarlier(&r)
+	}
+	if r.Good == nil || good == nil || a.doubtsGood() {
 		return false
 	}
 	a.Note("%v; going back to %s", cause, r.Good.name())
 	r.goBack(step, describe(cause))
-	a.keep(kept{record: r, contents: a.good, good: a.good, inChain: a.vouched})
+	a.keep(kept{record: r, contents: good, good: good, inChain: a.vouched})
+	a.lastTest = time.Now().Add(r.Within)
 	a.head, a.heldBack, a.hookEdits = cmp.Or(a.head, a.heldBack), nil, false
 	return true
 }

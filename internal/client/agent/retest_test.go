@@ -1,0 +1,89 @@
+//go:build unix
+
+package agent
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// cutLate has the link cut some time from now, for as long as the hook's last run was on contents that say "late".
+func (s *site) cutLate(d time.Duration) {
+	at := time.Now().Add(d)
+	s.onHook = func() { s.locked(func() { s.linkCut, s.sparedUntil = strings.Contains(s.file(), "late"), at }) }
+}
+
+// settledSite has applied "good", which has passed its last test of the link.
+func settledSite(t *testing.T, script func(s *site)) {
+	atSite(t, time.Minute, func(s *site) {
+		s.commit("good")
+		s.run(2 * time.Minute)
+		script(s)
+	})
+}
+
+func TestAFailureGoesBackToAVersionThatAwaitsItsLastTest(t *testing.T) {
+	for bad, step := range map[string]string{"fails": "hook", "cuts": "confirm"} {
+		settledSite(t, func(s *site) {
+			s.commit("new")
+			s.after(10*time.Second, func() { s.commit(bad) })
+			s.run(10 * time.Minute)
+			s.expect("the end", s.file()+": "+s.reported(), fmt.Sprint("new: 3 failed ", step, ", back to 2"))
+			s.expect("the copies", len(s.agent.target.spareCopies()), 1)
+		})
+	}
+}
+
+func TestARestartDoesNotCallOffTheLastTest(t *testing.T) {
+	for _, restart := range []time.Duration{10 * time.Second, 50 * time.Second, 80 * time.Second} {
+		settledSite(t, func(s *site) {
+			s.cutLate(30 * time.Second)
+			s.commit("late")
+			s.run(restart)
+			s.run(5 * time.Minute)
+			s.ends("good", "good, late, good", "2 failed confirm, back to 1")
+		})
+	}
+}
+
+func TestAWatchdogCannotPutOffGoingBackFromALateCut(t *testing.T) {
+	settledSite(t, func(s *site) {
+		s.cutLate(10 * time.Second)
+		s.commit("late")
+		for range maxTries + 2 {
+			s.run(30 * time.Second)
+		}
+		s.ends("good", "good, late, good", "2 failed confirm, back to 1")
+	})
+}
+
+func TestNewerVersionsDoNotCallOffTheLastTest(t *testing.T) {
+	for _, newer := range [][]string{{"late too"}, {"fails"}, {"late too", "late again"}} {
+		for _, cut := range []time.Duration{12 * time.Second, 50 * time.Second} {
+			settledSite(t, func(s *site) {
+				s.cutLate(cut)
+				s.commit("late")
+				for i, contents := range newer {
+					s.after(time.Duration(i+1)*10*time.Second, func() { s.commit(contents) })
+				}
+				s.run(20 * time.Minute)
+				s.expect("the end", fmt.Sprint(s.file(), s.applied(), s.outcome.Version, s.outcome.RolledBack), fmt.Sprint("good", 1, len(s.chain), true))
+			})
+		}
+	}
+}
+
+func TestAnAgentGoesBackNoFurtherOnceItHasHeardOfALoss(t *testing.T) {
+	settledSite(t, func(s *site) {
+		s.commit("lost")
+		s.run(2 * time.Minute)
+		s.cutLate(50 * time.Second)
+		s.commit("late")
+		s.after(10*time.Second, func() { s.commit("fails") })
+		s.after(30*time.Second, func() { s.lose(1) })
+		s.run(10 * time.Minute)
+		s.expect("the file", s.file(), "late")
+	})
+}

@@ -1,0 +1,27 @@
+# A version that failed soon after another took the agent back by two
+
+Status: fixed
+
+## Who found it
+
+A review of the agent's last test of the link, before its release.
+
+## How it showed
+
+With `--confirm-within 1m`, version 2 was applied, and version 3 failed 10 s later. The agent went back to version 1, and stayed there.
+
+## Cause
+
+The record names version 1 as the good one until version 2 has had its last test. A new trial took that for the good version of an unfinished trial, and inherited it.
+
+## Fix
+
+An applied version is the next trial's good one. The version before it is kept apart, in case [the link fails late](late-cut-strands-appliance.md).
+
+## Test
+
+`agent.TestAFailureGoesBackToAVersionThatAwaitsItsLastTest`. Earlier tests missed it, since they restart the agent between versions.
+
+## Cost
+
+None.
