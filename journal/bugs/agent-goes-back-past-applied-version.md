@@ -4,7 +4,7 @@ Status: fixed
 
 ## Who found it
 
-A review of the agent's last test of the link, before its release.
+A review of the agent's last test of the link, before its release, and independent testing of the agent.
 
 ## How it showed
 

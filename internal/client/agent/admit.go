@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -35,13 +36,13 @@ func (a *agent) admit(ctx context.Context) error {
 	}
 	next := entry{head.Version, sha256.Sum256(head.contents)}
 	good, contents, err := a.chooseGood(ctx, next)
-	if a.skips(head) {
+	if a.skips(ctx, head) {
 		return errInterrupted
 	}
 	if err == nil && a.ConfirmWithin > 0 {
 		err = a.testLink(ctx, head, good)
 	}
-	if a.skips(head) {
+	if a.skips(ctx, head) {
 		return errInterrupted
 	} else if err != nil {
 		return fmt.Errorf("%s was not installed: %w", head.name(), err)
@@ -53,21 +54,36 @@ func (a *agent) admit(ctx context.Context) error {
 }
 
 // maxSkips bounds the versions in a row that are dropped after their checks, so that a busy object can't starve a slow check.
-const maxSkips = 3
+// Versions that have been reverted have a higher bound, which only an object that keeps changing back and forth reaches.
+const maxSkips, maxRevertedSkips = 3, 8
 
 // skips reports whether a newer version has come during an offer's admission, and takes its place.
 // One that asks for the contents that the file has, as a revert does, always takes it.
-func (a *agent) skips(o *offer) bool {
+func (a *agent) skips(ctx context.Context, o *offer) bool {
 	select {
 	case newer := <-a.newest:
 		a.receive(newer)
 	default:
 	}
-	if a.head == o || a.skipped >= maxSkips && a.head != nil && sha256.Sum256(a.head.contents) != a.record.Contents {
+	if a.head == o || a.skipped >= maxSkips && a.head != nil && sha256.Sum256(a.head.contents) != a.record.Contents && !a.isReverted(ctx, o) {
 		return false
 	}
 	a.skipped++
 	return true
+}
+
+// isReverted reports whether the version after an offer has put back the one before it, or the cluster has not answered.
+func (a *agent) isReverted(ctx context.Context, o *offer) (reverted bool) {
+	if a.skipped >= maxRevertedSkips || o.Version.Version == 1 {
+		return false
+	}
+	err := a.await(ctx, fetchTimeout, func(ctx context.Context) error {
+		before, noBefore := a.source.fetch(ctx, o.Version.Version-1)
+		after, noAfter := a.source.fetch(ctx, o.Version.Version+1)
+		reverted = noBefore == nil && noAfter == nil && bytes.Equal(before.contents, after.contents) && !bytes.Equal(o.contents, after.contents)
+		return ctx.Err()
+	})
+	return err != nil || reverted
 }
 
 func (a *agent) isPostponed(o *offer) bool {

@@ -50,7 +50,12 @@ func (a *agent) announce() {
 		}
 		return
 	}
-	if r.Done && a.placed && a.writes.pause == 0 && !r.onTrial() {
+	if r.State == returning || r.State == postponed && !r.Suspect.IsZero() { // The report may still say that it was applied.
+		a.tell(outcome(r.Left.Version, fleet.Confirming))
+	}
+	if r.awaitsLastTest() && r.Done && r.Hash == r.Suspect {
+		a.tell(outcome(r.Version, fleet.Confirming))
+	} else if r.Done && a.placed && a.writes.pause == 0 && !r.onTrial() {
 		a.tell(outcome(r.Version, fleet.Applied))
 	}
 	if r.State == rejected && (r.Done || a.hooked) {

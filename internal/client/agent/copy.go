@@ -82,8 +82,22 @@ func (t *target) saveCopy(sum ledgerlock.Hash, contents []byte) error {
 	} else if t.loadCopy(sum) != nil {
 		return t.disk.sync(dir) // An agent that was killed may have come only as far as the rename.
 	}
-	temporary := fmt.Sprint(copyPrefix, "by-", os.Getpid()) // The agent and "local hold" may both be saving one.
-	return t.disk.replace(dir, copyName(sum), temporary, func(f host.File) error {
+	return t.writeCopy(dir, copyName(sum), contents)
+}
+
+// heldCopy is where "local hold" leaves its copy. That is not in the folder, since the command can't know which user the agent runs as.
+func (t *target) heldCopy() string { return t.folder() + "-held" }
+
+// saveHeldCopy keeps a copy that is there already, since the file may have been edited since.
+func (t *target) saveHeldCopy(contents []byte) error {
+	if exists(t.heldCopy()) {
+		return nil
+	}
+	return t.writeCopy(host.DirAt(filepath.Dir(t.path)), filepath.Base(t.heldCopy()), contents)
+}
+
+func (t *target) writeCopy(dir host.Dir, name string, contents []byte) error {
+	return t.disk.replace(dir, name, name+".tmp", func(f host.File) error {
 		_, err := f.WriteAt(contents, 0)
 		if err == nil && t.access != nil {
 			err = t.access.Apply(f)
@@ -142,13 +156,21 @@ func (t *target) removeFolder() error {
 	return t.disk.remove(host.DirAt(filepath.Dir(t.path)), filepath.Base(t.folder()))
 }
 
+func (t *target) removeHeldCopy() error {
+	if !exists(t.heldCopy()) {
+		return nil
+	}
+	return t.disk.remove(host.DirAt(filepath.Dir(t.path)), filepath.Base(t.heldCopy()))
+}
+
 // tidyFolder removes what the saved record does not need. A copy that a hold has made stays for as long as the hold.
 func (a *agent) tidyFolder() error {
 	t, needed := &a.target, a.record.copies()
 	if t.former != "" && !isClaimed(t.former) {
-		_ = t.at(t.former).removeFolder() // That directory may be gone, or read-only by now.
+		_ = errors.Join(t.at(t.former).removeFolder(), t.at(t.former).removeHeldCopy()) // That directory may be gone, or read-only by now.
 	}
-	if t.former = ""; !exists(t.folder()) || needed != nil && len(t.spareCopies(needed...)) == 0 {
+	wasHeld := exists(t.heldCopy())
+	if t.former = ""; !wasHeld && (!exists(t.folder()) || needed != nil && len(t.spareCopies(needed...)) == 0) {
 		return nil
 	}
 	end, held := a.beginStep()
@@ -157,7 +179,7 @@ func (a *agent) tidyFolder() error {
 	case held:
 		return nil
 	case needed == nil:
-		return t.removeFolder()
+		return errors.Join(t.removeHeldCopy(), t.removeFolder())
 	}
-	return t.removeFromFolder(t.spareCopies(needed...)...)
+	return errors.Join(t.removeHeldCopy(), t.removeFromFolder(t.spareCopies(needed...)...))
 }

@@ -106,7 +106,12 @@ func (a *agent) finish() error {
 	}
 	r := &a.record
 	if !r.Done {
-		if err := a.runCountedHook(); errors.Is(err, errInterrupted) {
+		isNews := a.rewritten
+		err := a.runCountedHook()
+		if r.awaitsLastTest() && (isNews || err == nil) { // The contents get their whole time to take effect again.
+			a.lastTest = time.Now().Add(r.Within)
+		}
+		if errors.Is(err, errInterrupted) {
 			return nil
 		} else if err != nil {
 			return a.failed(r.Version, "hook", err)

@@ -34,8 +34,8 @@ func Hold(path string) error {
 			return fmt.Errorf("%s is held, but its agent has not finished writing it in %s: run this again before you edit it", t.path, holdPatience)
 		}
 	}
-	if contents, sum, unread := t.contents(); err == nil && unread == nil && len(contents) <= ledgerlock.MaxContents {
-		_ = t.saveCopy(sum, contents) // A full disk must not prevent a hold. The agent can also fetch the contents.
+	if contents, sum, unread := t.contents(); err == nil && unread == nil && !sum.IsZero() && len(contents) <= ledgerlock.MaxContents {
+		_ = t.saveHeldCopy(contents) // A full disk must not prevent a hold. The agent can also fetch the contents.
 	}
 	return err
 }
@@ -139,7 +139,7 @@ func (a *agent) beginHold() {
 	if err := a.target.saveCopy(a.record.Contents, a.contents); err != nil {
 		a.Note("cannot keep a copy of %s for the release: %v", a.record.name(), err)
 	}
-	if a.record.onTrial() {
+	if a.record.onTrial() || a.record.awaitsLastTest() {
 		a.placed, a.edited = false, true
 		a.record.fileChanged()
 		a.saveOrNote()

@@ -232,3 +232,31 @@ func TestAnEditIsNotTakenForALaterVersionWhileTheMirrorVouchesForTheRecord(t *te
 		s.expect("the report", s.reported(), "4 failed hook, back to 1")
 	})
 }
+
+func TestARevertedVersionIsSkippedHoweverManyCameBeforeIt(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("good")
+		s.checkTakes = 4 * time.Second
+		s.commit("a")
+		for i, contents := range []string{"b", "c", "bad", "c"} {
+			s.after(time.Duration(2+5*i)*time.Second, func() { s.commit(contents) })
+		}
+		s.run(time.Minute)
+		s.ends("c", "good, c", "6 applied")
+	})
+}
+
+// The folder would belong to the file's owner of that moment, and could shut the agent's user out.
+func TestAHoldMakesNoFolder(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("good")
+		s.holdAndEdit("mended")
+		s.holdAndEdit("mended again")
+		s.expect("there is a folder", exists(s.agent.target.folder()), false)
+		s.release()
+		s.outage(time.Hour)
+		s.run(time.Minute)
+		s.expect("the file", s.file(), "good")
+		s.expect("the entries of its directory", len(must.Get(os.ReadDir(s.root+"/etc"))), 1)
+	})
+}

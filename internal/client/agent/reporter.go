@@ -176,10 +176,11 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 			watch(r.Report, r.last.Head())
 		}
 		if ledgerlock.Version(newest.Load()) > r.last.Head().Version {
-			if err := r.restateFailures(ctx, client); err != nil {
+			if r.last, err = client.Get(ctx, r.Report); err != nil {
 				return err
 			}
 		}
+		r.restateWorse()
 		upToDate()
 		select {
 		case <-r.wake:
@@ -189,23 +190,27 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 	}
 }
 
-// restateFailures follows another writer's change of the report. That is a clone's, whose success must not hide this agent's failure.
-// Only failures are stated again, so two agents don't take turns for ever.
-func (r *reporter) restateFailures(ctx context.Context, client *ledgerlock.Client) (err error) {
-	if r.last, err = client.Get(ctx, r.Report); err != nil {
-		return err
-	}
+// gravity orders the statuses, from the best to the worst.
+var gravity = []fleet.State{fleet.Applied, fleet.Confirming, fleet.Held, fleet.Failed}
+
+// restateWorse owes again whatever the report makes look better than it is here. That is a clone's doing, which may have left since.
+// Only what is worse is stated again, so two agents don't take turns for ever.
+func (r *reporter) restateWorse() {
+	outcomes := fleet.ParseReport(r.last.Contents, r.Object)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, reported := range fleet.ParseReport(r.last.Contents, r.Object) {
+	for _, reported := range outcomes {
 		for _, own := range r.told {
-			if own.Hash == reported.Hash && own.Status == fleet.Failed && reported.Status != fleet.Failed && !slices.Contains(r.owed, own) {
+			if own.Hash == reported.Hash && slices.Index(gravity, own.Status) > slices.Index(gravity, reported.Status) && !slices.Contains(r.owed, own) {
 				r.owed = append(r.owed, own)
 				r.notify()
 			}
 		}
 	}
-	return nil
+	if r.standing != nil && fleet.LastApplied(outcomes) > r.standing.Applied {
+		r.owesStanding = true
+		r.notify()
+	}
 }
 
 var errNoNews = errors.New("the report has all of that")

@@ -65,11 +65,18 @@ func (a *agent) resume(cluster string) error {
 
 // findCopy also looks where a link led before. If the file is gone, it takes the file's access from the copy, which has the same.
 func (a *agent) findCopy(sum ledgerlock.Hash) []byte {
-	t, path := &a.target, a.target.copyFile(sum)
+	t, path := &a.target, a.target.likeliestCopy(sum)
 	if t.former != "" && !exists(path) {
-		path = t.at(t.former).copyFile(sum)
+		path = t.at(t.former).likeliestCopy(sum)
 	} else if t.seen == nil {
 		t.takeAccess(path)
 	}
 	return t.readCopy(path, sum)
+}
+
+func (t *target) likeliestCopy(sum ledgerlock.Hash) string {
+	if !exists(t.copyFile(sum)) && t.readCopy(t.heldCopy(), sum) != nil {
+		return t.heldCopy()
+	}
+	return t.copyFile(sum)
 }

@@ -87,3 +87,31 @@ func TestAnAgentGoesBackNoFurtherOnceItHasHeardOfALoss(t *testing.T) {
 		s.expect("the file", s.file(), "late")
 	})
 }
+
+func TestARepairBeforeTheLastTestMakesNoVersionGood(t *testing.T) {
+	for _, edit := range []string{"late", "mended"} {
+		settledSite(t, func(s *site) {
+			s.onHook = func() {
+				s.locked(func() { s.linkCut, s.sparedUntil = s.file() == "late", time.Now().Add(20*time.Second) })
+			}
+			s.commit("late")
+			s.after(30*time.Second, func() { s.holdAndEdit(edit); s.locked(func() { s.linkCut = false }) })
+			s.after(2*time.Minute, s.release)
+			s.run(10 * time.Minute)
+			s.ends("good", "good, late, late, good", "2 failed confirm, back to 1")
+		})
+	}
+}
+
+func TestAVersionThatWasTakenBackIsAppliedOnlyOnceItPassesALastTest(t *testing.T) {
+	settledSite(t, func(s *site) {
+		s.commit("new")
+		s.after(30*time.Second, func() { s.outage(2 * time.Minute) })
+		var reports []string
+		for _, at := range []time.Duration{20, 160, 240, 300} {
+			s.after(at*time.Second, func() { s.locked(func() { reports = append(reports, s.file()+": "+s.reported()) }) })
+		}
+		s.run(10 * time.Minute)
+		s.expect("the reports", strings.Join(reports, ", "), "new: 2 applied, good: 2 confirming, new: 2 confirming, new: 2 applied")
+	})
+}

@@ -85,6 +85,8 @@ type record struct {
 	// Earlier has what the agent goes back to next, oldest first, if the link does not work with the good version either.
 	// It is empty unless that version was replaced before its last test of the link.
 	Earlier []entry `json:"earlier,omitempty"`
+	// Suspect is the hash of a version that has failed its last test. It counts as applied again only once it has passed one.
+	Suspect ledgerlock.Hash `json:"suspect,omitzero"`
 }
 
 // setback is a version that the agent has gone back from.
@@ -150,7 +152,7 @@ func (r *record) try(next entry, good *entry, within time.Duration) record {
 	earlier = slices.DeleteFunc(earlier, func(e entry) bool { return good == nil || within == 0 || e.Epoch != next.Epoch })
 	return record{
 		entry: next, Cluster: r.Cluster, State: trying, Within: within, Good: good, Earlier: earlier,
-		Left: r.Left, Rejected: r.Rejected, Succeeded: succeeded,
+		Left: r.Left, Rejected: r.Rejected, Succeeded: succeeded, Suspect: r.Suspect,
 	}
 }
 
@@ -178,7 +180,7 @@ func (r *record) accept() {
 func (r *record) linkWorks() {
 	was := *r
 	if r.accept(); was.Within > settleTime && was.Good != nil && !was.Good.isBlank() {
-		r.Good, r.Earlier, r.Within = was.Good, was.Earlier, was.Within
+		r.Good, r.Earlier, r.Within, r.Suspect = was.Good, was.Earlier, was.Within, was.Suspect
 	}
 }
 
@@ -191,13 +193,16 @@ func (r *record) endTests() {
 
 // goBack ends a trial that has failed. Good must not be nil.
 func (r *record) goBack(step, why string) {
+	if r.State == keeping {
+		r.Suspect = r.Hash
+	}
 	left := &setback{entry: r.entry, Step: step, Error: why, Times: 1}
 	if r.Left != nil && r.Left.Head == left.Head {
 		left.Times, left.Late = left.Times+r.Left.Times, r.Left.Late
 	}
 	*r = record{
 		entry: *r.Good, Cluster: r.Cluster, State: returning, Within: r.Within, Earlier: r.Earlier,
-		Left: left, Rejected: r.Rejected, Succeeded: r.Succeeded,
+		Left: left, Rejected: r.Rejected, Succeeded: r.Succeeded, Suspect: r.Suspect,
 	}
 }
 
@@ -209,6 +214,6 @@ func (r *record) reject() {
 // pardon lets every rejected version be tried again.
 func (r *record) pardon() {
 	if r.Rejected = nil; r.State == rejected {
-		r.State = postponed
+		r.State, r.Suspect = postponed, ledgerlock.Hash{}
 	}
 }

@@ -86,6 +86,7 @@ func (a *agent) awaitLink(ctx context.Context) {
 	within := cmp.Or(a.ConfirmWithin, r.Within)
 	switch limit := max(within, settleTime+within/2); {
 	case r.State == returning && (r.Done || a.hooked || a.contents == nil):
+		a.lastTest = time.Now().Add(within)
 		a.judgeReturn(ctx, limit)
 	case r.State == confirming, r.State == trying && r.Within > 0 && r.Good != nil && a.contents == nil && !a.linked:
 		a.lastTest = time.Now().Add(within)
@@ -127,7 +128,7 @@ func (a *agent) confirm(ctx context.Context, delay, limit time.Duration) {
 	case r.State != trying:
 		if a.hadLink, a.tested, r.Waits = true, time.Now(), 0; r.State == confirming {
 			r.linkWorks()
-		} else if !a.tested.Before(a.lastTest) {
+		} else if !a.tested.Before(a.lastTest) && (r.Done || !a.rewritten) {
 			r.endTests()
 		}
 		a.saveOrNote()
@@ -205,7 +206,6 @@ func (a *agent) goBack(step string, cause error) bool {
 	a.Note("%v; going back to %s", cause, r.Good.name())
 	r.goBack(step, describe(cause))
 	a.keep(kept{record: r, contents: good, good: good, inChain: a.vouched})
-	a.lastTest = time.Now().Add(r.Within)
 	a.head, a.heldBack, a.hookEdits = cmp.Or(a.head, a.heldBack), nil, false
 	return true
 }

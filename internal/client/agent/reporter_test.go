@@ -1,0 +1,30 @@
+package agent
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestClonesAgreeOnTheWorseOfTheirReports(t *testing.T) {
+	head := Version{Head: ledgerlock.Head{Version: 2, Hash: ledgerlock.Hash{2}}}
+	for _, worse := range []fleet.Outcome{outcome(head, fleet.Held), outcome(head, fleet.Confirming), failure(head, "check", "invalid")} {
+		own, clone := &reporter{Config: Config{Report: "status"}}, &reporter{Config: Config{Report: "status"}}
+		own.tell(fleet.Standing{Applied: 1}, worse)
+		clone.tell(fleet.Standing{Applied: 2}, outcome(head, fleet.Applied))
+		var report []byte
+		commits := 0
+		for _, r := range []*reporter{own, clone, own, clone, own} {
+			r.last.Contents = report
+			if r.restateWorse(); r.owes() {
+				report, commits = must.Get(r.extend(report, news{r.owed, r.standing})), commits+1
+				r.owed, r.owesStanding = nil, false
+			}
+		}
+		outcomes := fleet.ParseReport(report, "")
+		must.Equal(t, fmt.Sprint(outcomes[0].Status, fleet.LastApplied(outcomes), commits), fmt.Sprint(worse.Status, 1, 3))
+	}
+}
