@@ -37,7 +37,7 @@ func TestANewAgentTakesUpTheRenewalOfAProfileThatHadExpired(t *testing.T) {
 	outlive(shelved.ownCredentials().Identity.Expires)
 	a.profile = shelved.profile
 	a.agent("").willSay("will keep trying")
-	c.admin().run(ok, "renew", a.profile)
+	c.admin().run(ok, "renew", a.profile, "--valid-for", "1h") // By default it would last 2 s again.
 	a.ran("1=one")
 }
 
