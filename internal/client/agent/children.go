@@ -24,6 +24,9 @@ const relayScript = `cat || cat >&2 || while read -r line; do :; done`
 // If its input ends first, the agent has died, and the command must not go on beside the next agent's.
 const watchdogScript = `read -r pid && { read -r ended || kill -s KILL -- "-$pid" "$pid"; }`
 
+// enlistScript gives the watchdog its process ID, and then becomes the command. The agent could die before it had done that itself.
+const enlistScript = `echo $$ >&3; exec "$0" "$@" 3>&-`
+
 // The agent waits this long for the end of a command's output, which a daemon that the command has started may hold open.
 // The output of a failure is worth a longer wait, since it goes into the report.
 const outputWait, failureOutputWait = 100 * time.Millisecond, 3 * time.Second
@@ -47,20 +50,20 @@ func (r *runner) run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, sta
 	if err != nil {
 		return err
 	}
-	cmd.Stdout, cmd.Stderr = relay, relay
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = relay, relay, []*os.File{watchdog}
+	cmd.Args = append([]string{cmd.Path, "-c", enlistScript}, cmd.Args...)
 	if err := errors.Join(cmd.Start(), relay.Close()); err != nil {
 		return err
 	}
 	defer func() { _ = cmd.Process.Release() }()
 	pid := cmd.Process.Pid
-	_, _ = fmt.Fprintln(watchdog, pid) // A watchdog that has been killed is no reason to fail the command.
 	started()
 	status, err := waitFor(pid, timeout, meanwhile)
 	timedOut := errors.Is(err, errStillRunning)
 	if timedOut && !kill(pid) {
 		r.survivor = pid
 	}
-	_, _ = fmt.Fprintln(watchdog, "ended")
+	_, _ = fmt.Fprintln(watchdog, "ended") // A watchdog that has been killed is no reason to fail the command.
 	wait := outputWait
 	if status.ExitStatus() != 0 {
 		wait = failureOutputWait
@@ -90,7 +93,7 @@ func shell(script string, args ...string) *exec.Cmd {
 }
 
 // startWatchdog returns the input of a shell that runs watchdogScript.
-func startWatchdog() (io.WriteCloser, error) {
+func startWatchdog() (*os.File, error) {
 	output, input, err := os.Pipe()
 	if err != nil {
 		return nil, err
