@@ -233,7 +233,6 @@ func (h *Heads) apply(fields []byte) {
 		h.keepUnjudged()
 		h.proven, h.carried, h.proof, h.cursor, h.displaced, h.losses = proof.Head{}, 0, nil, proof.Head{}, nil, losses
 	}
-	h.cursor = later(h.cursor, parseHead(fields))
 	logged, itsProof := parseHead(fields[headSize:]), fields[headsSize:]
 	log := h.directory.logs.Load()
 	if h.meet(logged, itsProof); h.yieldsTo(logged, itsProof) {

@@ -32,7 +32,7 @@ type kind byte
 const (
 	kindIntent      kind = iota + 1 // ID, request
 	kindSettled                     // ID
-	kindHeads                       // an earlier release's cursor or zeros, proven head (each a version and a hash), losses (4 bytes), that head's proof
+	kindHeads                       // a head that is not read, proven head (each a version and a hash), losses (4 bytes), that head's proof
 	kindCertificate                 // a signing certificate that proofs name; no object
 	kindNodes                       // a pb.NodeList; no object
 	kindCursor                      // the cursor, losses (4 bytes); it follows the object's heads

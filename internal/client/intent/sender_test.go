@@ -135,10 +135,15 @@ func TestTheSideFilesOfThePreviousReleaseAreMerged(t *testing.T) {
 	})
 }
 
-func TestTheCursorOfAnEarlierReleaseIsKept(t *testing.T) {
+// Release 0.3 kept a program's cursor with the heads, and the command's in a record of its own.
+func TestOnlyTheCommandsCursorOfAnEarlierReleaseIsKept(t *testing.T) {
 	first, second := New(host.Real, cluster, nil), New(host.Real, cluster, nil)
 	first.apply(kindHeads, object, append(appendHead(appendHead(nil, head(3)), head(5)), 0, 0, 0, 0))
-	if scan(rewritten(t, first), second.apply); second.Heads(object).Mark().Head != head(3) {
+	if cursor := first.Heads(object).Mark().Head; cursor.Version != 0 {
+		t.Errorf("the program's cursor %v has become the command's", cursor)
+	}
+	first.apply(kindCursor, object, append(appendHead(nil, head(4)), 0, 0, 0, 0))
+	if scan(rewritten(t, first), second.apply); second.Heads(object).Mark().Head != head(4) {
 		t.Errorf("the cursor is %v", second.Heads(object).Mark().Head)
 	}
 }
