@@ -114,6 +114,6 @@ func TestGatewayClosesACreationWhoseIDIsKnownElsewhere(t *testing.T) {
 	t.Parallel()
 	g := start(t, local.Options{Nodes: 1}).admin().gateway(socketPath(t))
 	id := g.put("a", g.newID(), "one").verdict().ID
-	g.curl("/v1/resolve/b?id="+id, "-X", "POST").is(http.StatusNotFound, "creation")
+	g.curl("/v1/resolve/b?id="+id, "-X", "POST").is(http.StatusBadRequest, "creation", `"outcome":"unknown"`)
 	g.curl("/v1/resolve/b?creation=true&id="+id, "-X", "POST").is(http.StatusConflict)
 }

@@ -88,6 +88,9 @@ func problemOf(err error) problem {
 
 func (p problem) about(v ledgerlock.Verdict) problem {
 	p.Outcome, p.Object, p.ID = ledgerlock.Unknown.String(), v.Object, v.ID
+	if p.status == http.StatusNotFound { // That would pass for proof that nothing had committed.
+		p.status = http.StatusBadRequest
+	}
 	return p
 }
 
