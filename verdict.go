@@ -147,6 +147,9 @@ func (f *fact) verdictOn(mine contents) Verdict {
 	v := f.verdict()
 	if !f.Concerns(mine.digest, mine.change) {
 		v.Outcome, v.rejected = Reused, &contents{mine.digest, mine.change}
+		if mine.digest == f.Digest && !mine.change.IsZero() { // Only the change was turned away. These contents are the ID's own.
+			v.rejected.digest = Hash{}
+		}
 	}
 	return v
 }

@@ -52,7 +52,11 @@ func TestVerifyTakesContentsOnlyWhereASignatureProvesTheirOutcome(t *testing.T) 
 	check(t, json.Unmarshal([]byte(committed), &shown))
 	for _, digest := range []string{shown.Receipt.Digest, strings.Repeat("22", 32)} {
 		edited := strings.Replace(committed, `"committed"`, fmt.Sprintf(`"reused","rejected":{"digest":%q,"change":%q}`, digest, strings.Repeat("11", 32)), 1)
-		verify(failed, edited, "--contents", mine).says("these very contents")
+		if refused := verify(failed, edited, "--contents", mine); digest == shown.Receipt.Digest {
+			verify(failed, edited).says("rejected")
+		} else {
+			refused.says("these very contents")
+		}
 	}
 	turnedAway := sh.run(reused, "commit", "a", other, "--id", id, "--json").stdout.String()
 	verify(reused, turnedAway).says("no signature shows which were turned away")

@@ -1,6 +1,6 @@
 // Verdicts as values. Their fields are those of the JSON form.
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { type Bytes, equal, hex, inFull } from "./bytes.js";
+import { type Bytes, EMPTY, equal, hex, inFull } from "./bytes.js";
 import { check } from "./errors.js";
 import { type Proof, ProofSchema } from "./gen/client_pb.js";
 import { formatId } from "./names.js";
@@ -88,7 +88,9 @@ export function judge({ statement, proof }: Proven, ours?: Digests): ProvenVerdi
   const closure = kind === "closure" && reason && { reason, head: position, ...decision(statement) };
 
   if (ours && !concerns(statement, ours)) {
-    const rejected = presentHashes({ digest: ours.digest, change: ours.change });
+    // If an Update made the ID's own contents, only its change was turned away.
+    const onlyChange = ours.change.some(Boolean) && equal(ours.digest, statement.digest);
+    const rejected = presentHashes({ digest: onlyChange ? EMPTY : ours.digest, change: ours.change });
     return { outcome: "reused", ...change, ...(receipt && { receipt }), ...(closure && { closure }), rejected, proof: exported };
   }
   if (receipt) return { outcome: "committed", ...change, receipt, proof: exported };
