@@ -119,6 +119,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 		c.pool.RememberHome(c.state)
 	}
 	c.pool.RememberProofs(c.state.LatestProofs)
+	c.pool.RememberAcknowledgement(c.state.Acknowledgement(c.identity.Name).Get)
 	if c.intents == nil {
 		c.intents = c.state
 	}

@@ -36,12 +36,12 @@ type LossError struct {
 	Epoch uint32
 
 	statement *fact
-	forName   bool // The cluster serves this client's name only once that has acknowledged the epoch.
+	forName   bool // The cluster serves this client only once it has acknowledged the epoch.
 }
 
 func (e *LossError) Error() string {
 	if e.AnyObject {
-		return e.Summary() + `; the application must acknowledge that, as "ledgerlock acknowledge" does`
+		return e.Summary() + `; the application must acknowledge that, as "reconcile --acknowledge-loss" does for one machine, and "ledgerlock acknowledge" for all with this name`
 	}
 	return fmt.Sprintf("%s, and this client has proof of version %d; "+
 		"the application must acknowledge that, as reconcile --acknowledge-loss does", e.Summary(), e.Lost.Version)
@@ -68,7 +68,7 @@ func (e *LossError) Is(target error) bool { return target == ErrLost }
 func (e *LossError) Proof() []byte { return Verdict{fact: e.statement}.Proof() }
 
 // AcknowledgeLoss makes the client forget its proof of the lost versions, so that the object can be used again.
-// It also tells the cluster that this client's name knows of the loss. That lasts, and covers all the name's objects, so check them all.
+// The state directory keeps the acknowledgement, which covers all objects, so check them all. Another machine with this name is still told.
 //
 // Their IDs are too old to tell, and can never commit again, so a change that is still wanted needs a new ID.
 // Every session from before the loss is fenced. MissedSince fails with ErrNotFound for an applied head that was lost.
@@ -86,12 +86,15 @@ func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 	if !loss.forName || c.told != nil {
 		return nil
 	}
-	_, err := c.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: loss.Epoch})
+	answer, err := c.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: loss.Epoch, ForMachine: true})
+	if own := answer.GetToKeep(); own != nil {
+		c.state.Acknowledgement(c.identity.Name).Keep(own.CloneVT())
+	}
 	return err
 }
 
-// AcknowledgeLosses is AcknowledgeLoss for an application that has heard of them in another way. It returns the epoch of the last loss,
-// or 0 if there is none to acknowledge. A proof of a lost version still brings its own LossError.
+// AcknowledgeLosses acknowledges for every machine with this client's name, so none of them is told. The cluster keeps that.
+// It returns the epoch of the last loss, or 0 if there is none to acknowledge. A proof of a lost version still brings its own LossError.
 func (c *Client) AcknowledgeLosses(ctx context.Context) (epoch uint32, _ error) {
 	answer, err := c.pool.Acknowledge(ctx, new(pb.Acknowledge))
 	if epoch = answer.GetLatest(); epoch > 0 {

@@ -338,6 +338,7 @@ func (c *Client) list(ctx context.Context, prefix, after string, kinds *pb.List)
 		if len(prefix) > MaxObjectName || len(after) > MaxObjectName {
 			err = fmt.Errorf("%w: an object name has at most %d bytes", ErrInvalid, MaxObjectName)
 		}
+		_ = c.state.Refresh(ctx) // A listing needs only the acknowledgement of a loss, and without that is told again.
 		shards := listing.Source{Runtime: c.rt, Pool: c.pool, Refusal: (&call{Client: c}).refusal}
 		for more := true; more && err == nil && len(prefixes) > 0; prefixes = prefixes[1:] {
 			all := kinds.CloneVT()

@@ -79,6 +79,6 @@ An empty file is replaced all the same, since users make one to set its mode. So
 
 ## What remains
 
-Nobody can say which versions a name had seen. Machines that share a name are told once between them. A name that is enrolled offline after the loss is told too, since nothing shows when it was made.
+Nobody can say which versions a name had seen. Machines that share a name were told once between them, until [each kept its own acknowledgement](bugs/shared-name-is-told-once.md). A name that is enrolled offline after the loss is told too, since nothing shows when it was made.
 So is a second certificate of a new name, and one that a repeat of an interrupted `enroll` makes.
 And so is [every name after a restore that may have lost some](bugs/lost-name-counts-as-new.md).

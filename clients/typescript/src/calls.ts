@@ -173,7 +173,8 @@ export class Calls {
         continue;
       }
       const seenEpoch = seen && vouched && sameHead(vouched.head, seen.statement.head) ? vouched.epoch : seen && heads.epochOf(seen);
-      const request = { object, call: next(), seen: seen?.statement.head, seenEpoch, keyGeneration: this.#keys?.active, ...fields };
+      const ownAcknowledgement = this.cluster.notices.own;
+      const request = { object, call: next(), seen: seen?.statement.head, seenEpoch, keyGeneration: this.#keys?.active, ownAcknowledgement, ...fields };
       const reply = await nodes.ask(request, deadline);
       this.cluster.races.noteReply(object);
       // Another call has heard from a later epoch meanwhile, so this answer may be of a lost version.
@@ -210,7 +211,7 @@ export class Calls {
     const { statement: seen, proof } = evidence;
     const { object, deadline } = this;
     const { nodes, heads } = this.cluster;
-    const reply = await nodes.ask({ object, call: { case: "evidence", value: proof } }, deadline);
+    const reply = await nodes.ask({ object, ownAcknowledgement: this.cluster.notices.own, call: { case: "evidence", value: proof } }, deadline);
     if (reply.status !== Status.OK) throw statusError(reply);
     if (reply.proofs.length === 0) {
       heads.vouch(evidence);

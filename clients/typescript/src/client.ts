@@ -60,7 +60,7 @@ export class Client {
     const intents = await Intents.open(resolvePath(directory, "intents"));
     const heads = new Heads(resolvePath(directory, "heads"), trust);
     const nodes = new Nodes(profile, () => heads.latestProofs());
-    return new Client({ nodes, trust, heads, notices: new Notices(nodes), races: new Races() }, intents);
+    return new Client({ nodes, trust, heads, notices: new Notices(nodes, resolvePath(directory, "acknowledged.json")), races: new Races() }, intents);
   }
 
   /** Mints an ID for a change to this object, dated by the authority's clock. */
@@ -117,8 +117,8 @@ export class Client {
   }
 
   /**
-   * After a `LossError`, forgets any lost head, so that calls on the object work again. It also tells the cluster that this client's name
-   * knows of the loss, which covers all its objects. If that fails, or is not awaited, the next call tells the cluster.
+   * After a `LossError`, forgets any lost head, so that calls on the object work again. It also acknowledges the loss for this
+   * state directory, which covers all objects. That needs the cluster, so if it fails, or is not awaited, the next call does it.
    * Each call that got the error may acknowledge it.
    */
   acknowledgeLoss(object: string, { timeoutMs = 30_000 }: CallOptions = {}): Promise<void> {

@@ -141,11 +141,13 @@ test("a name is told of a restore whatever its state, until it acknowledges", as
   await restored.confirmAccess();
 
   const notice = { name: "LossError", object: "app/a", seenVersion: 0n, uncertain: true };
-  const client = await openClient(t, restored.profile);
+  const state = newPath();
+  const client = await openClient(t, restored.profile, state);
   await assert.rejects(client.get("app/a"), notice);
   await assert.rejects(client.commit("app/b", ONE).then((verdict) => { throw new Error(expectOutcome(verdict, "unknown").cause); }), /any object/);
   await client.acknowledgeLoss("app/a");
-  await expectHead(await openClient(t, restored.profile), "app/a", 1n, ONE);
+  await expectHead(await openClient(t, restored.profile, state), "app/a", 1n, ONE);
+  await assert.rejects((await openClient(t, restored.profile)).get("app/a"), notice); // This stands for another machine with the name.
 
   await restored.run(["enroll", "other", "--read", "app/", "--out", other]);
   const hasty = await openClient(t, other);

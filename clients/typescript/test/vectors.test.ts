@@ -159,7 +159,7 @@ test("a read", async (t) => {
       return Promise.resolve(reply);
     },
   };
-  const cluster = { nodes: nodes as Nodes, trust, heads: new Heads(directory, trust), notices: new Notices(nodes as Nodes), races: new Races() };
+  const cluster = { nodes: nodes as Nodes, trust, heads: new Heads(directory, trust), notices: new Notices(nodes as Nodes, `${directory}.json`), races: new Races() };
   const version = await get(new Calls(cluster, object, new Deadline(30_000)), 0n);
   assert.equal(version.status === "found" && hex(version.contents), vectors.read.contents);
 });

@@ -14,7 +14,8 @@ func AcknowledgeCommand() *cobra.Command {
 		Use:   "acknowledge [NAME | --list FILE | --all]",
 		Short: "Acknowledge an accepted loss or a restore, so that a name is served again",
 		Long: `After accept-loss or restore, every name gets an error from the shards that may have lost versions, until it has
-acknowledged that. One acknowledgement covers all its objects. Without an argument, this acknowledges for the profile's own name.
+acknowledged that. One acknowledgement covers all its objects. Without an argument, this acknowledges for the profile's own name,
+on every machine that has it. To acknowledge for one machine, use reconcile --acknowledge-loss.
 
 An admin can acknowledge for others, such as programs that can't do it themselves. They are then never told, and may
 go on from versions that the cluster no longer has. A client that has proof of a lost version is told of that one all the same.`,
@@ -42,7 +43,7 @@ go on from versions that the cluster no longer has. A client that has proof of a
 		}
 		return f.WithClient(cmd, func(c *cli.Invocation) (err error) {
 			var done admin.Acknowledgement
-			whom := "this profile's name"
+			whom := "this profile's name, on every machine that has it"
 			switch {
 			case *all:
 				whom = "every name"

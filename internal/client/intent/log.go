@@ -30,18 +30,19 @@ const (
 type kind byte
 
 const (
-	kindIntent      kind = iota + 1 // ID, request
-	kindSettled                     // ID
-	kindHeads                       // a head that is not read, proven head (each a version and a hash), losses (4 bytes), that head's proof
-	kindCertificate                 // a signing certificate that proofs name; no object
-	kindNodes                       // a pb.NodeList; no object
-	kindCursor                      // the cursor, losses (4 bytes); it follows the object's heads
-	kindHome                        // the address to dial first, if any; its key stands in the object's place
-	kindSender                      // ID, 2 bytes that are not read, the sender's number (8); it comes just before its intent
-	_                               // Release a6a137e1 wrote this kind, which is not read.
-	kindDisplaced                   // a head, losses (4 bytes), its proof unless the shard has found it; it follows the object's heads
-	kindOpened                      // the mark of the object's latest Open (8 bytes)
-	kindVouched                     // a head, the latest epoch that has it (4 bytes); it follows the object's heads
+	kindIntent          kind = iota + 1 // ID, request
+	kindSettled                         // ID
+	kindHeads                           // a head that is not read, proven head (each a version and a hash), losses (4 bytes), that head's proof
+	kindCertificate                     // a signing certificate that proofs name; no object
+	kindNodes                           // a pb.NodeList; no object
+	kindCursor                          // the cursor, losses (4 bytes); it follows the object's heads
+	kindHome                            // the address to dial first, if any; its key stands in the object's place
+	kindSender                          // ID, 2 bytes that are not read, the sender's number (8); it comes just before its intent
+	_                                   // Release a6a137e1 wrote this kind, which is not read.
+	kindDisplaced                       // a head, losses (4 bytes), its proof unless the shard has found it; it follows the object's heads
+	kindOpened                          // the mark of the object's latest Open (8 bytes)
+	kindVouched                         // a head, the latest epoch that has it (4 bytes); it follows the object's heads
+	kindAcknowledgement                 // a pb.OwnAcknowledgement; the client's name stands in the object's place
 )
 
 // kindDecision is a pb.Proof of the latest closure or fence of a shard; no object.

@@ -26,6 +26,8 @@ type state struct {
 	nodes       nodes
 	home        home
 	decisions   decisions
+
+	acknowledgements acknowledgements
 }
 
 type key struct {
@@ -138,6 +140,8 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		d.applyDecision(fields)
 	case k == kindNodes:
 		s.nodes.apply(fields)
+	case k == kindAcknowledgement:
+		d.acknowledgementOf(object).apply(fields)
 	case k == kindHome:
 		s.home.apply(object, fields)
 	}
@@ -153,6 +157,7 @@ func (s *state) forgetLog() {
 func (s *state) forgetShared() {
 	s.nodes.unlogged, s.home.unlogged = s.nodes.list != nil, s.home.address != ""
 	s.decisions.forgetLog()
+	s.acknowledgements.forgetLog()
 	for i := range s.signers {
 		s.signers[i].logged = false
 	}
@@ -165,7 +170,7 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 			b, signer.logged = appendRecord(b, kindCertificate, "", signer.certificate), true
 		}
 	}
-	b = s.decisions.appendTo(s.home.appendTo(s.nodes.appendTo(b)))
+	b = s.acknowledgements.appendTo(s.decisions.appendTo(s.home.appendTo(s.nodes.appendTo(b))))
 	for len(s.dirty) > 0 && s.dirty[0].since <= by {
 		if h := shift(&s.dirty).Heads; h.isDirty() { // A rewrite may have copied it.
 			b = s.appendHeads(b, h)

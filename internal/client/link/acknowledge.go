@@ -15,6 +15,15 @@ var ErrLost = errors.New("a version has been lost, or may have been")
 // maxAcknowledged is about the most bytes of names in one call.
 const maxAcknowledged = 48 << 10
 
+// RememberAcknowledgement has every request carry what this machine has acknowledged. It comes before the first call.
+func (p *Pool) RememberAcknowledgement(own func() *pb.OwnAcknowledgement) { p.acknowledgement = own }
+
+func (p *Pool) addAcknowledgement(request *pb.Request) {
+	if p.acknowledgement != nil {
+		request.OwnAcknowledgement = p.acknowledgement()
+	}
+}
+
 // LatestLoss returns the epoch of the last loss that can be acknowledged, or 0 if no name has to be told of any.
 func (p *Pool) LatestLoss(ctx context.Context) (uint32, error) {
 	if m, err := p.ChangeMap(ctx, nil); err != nil || m.LevelInUse() < 2 { // A node of the previous release would not know the call.

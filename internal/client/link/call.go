@@ -50,6 +50,7 @@ type Call struct {
 
 // NewCall takes over a request, and sends nothing yet. Commit is nil, or the encoded transaction that the request lacks.
 func (p *Pool) NewCall(ctx context.Context, request *pb.Request, commit []byte, wake host.Notifier) *Call {
+	p.addAcknowledgement(request)
 	w := &Call{
 		pool: p, request: request, commit: commit, wake: wake,
 		size: request.SizeVT() + len(commit), at: proof.Locate(request.Object),

@@ -18,6 +18,7 @@ var errNoConnection = errors.New("there is no connection")
 // The node is pinged only after it has been silent for about a heartbeat, however many calls it holds.
 // It follows the main connection to another node, if that moves. An error means that no reply will come.
 func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {
+	p.addAcknowledgement(request)
 	if watch := request.GetWatch(); watch != nil && p.agent != "" {
 		watch.Agent, watch.HeartbeatMs = p.agent, uint32(min(heartbeat, outOfTouch).Milliseconds())
 	}

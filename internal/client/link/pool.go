@@ -36,6 +36,8 @@ type Pool struct {
 	renewer  Renewer      // This may be nil.
 	seekCAAt atomic.Int64 // Until then, seekNewCA starts no renewal.
 
+	acknowledgement func() *pb.OwnAcknowledgement // This may be nil.
+
 	mu       sync.Mutex // This guards all fields below, and every conn and call.
 	closed   bool
 	main     *conn       // This is nil if there is no main connection.

@@ -92,6 +92,7 @@ func (c *conn) withdraw(w *Call) {
 
 // Tell sends a small request on an object once, if there is a connection, and ignores the reply.
 func (p *Pool) Tell(request *pb.Request) {
+	p.addAcknowledgement(request)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c := p.ready(&Call{request: request, at: proof.Locate(request.Object)}); c != nil {

@@ -154,7 +154,7 @@ func (c *Client) Admit(call *frontend.Call) bool {
 	if c.Who.Role != pki.Node {
 		c.heard.Store(int64(call.Arrived))
 		call.Request.Caller = c.Who.Name
-		call.Request.Told = max(call.Request.Told, c.newAfter())
+		call.Request.Told = max(call.Request.Told, c.newAfter(), c.acknowledgedIn(call.Request))
 	}
 	if err := cmp.Or(call.Refusal, checkLogOnly(call.Request)); err != nil {
 		call.Fail(pb.Reply_INVALID, "%v", err)
@@ -175,6 +175,14 @@ func (c *Client) Admit(call *frontend.Call) bool {
 func (c *Client) newAfter() uint32 {
 	if loss := c.Who.NewAfter; loss.Epoch != 0 && loss.Restore == c.all.Map().RestoreTag() {
 		return loss.Epoch
+	}
+	return 0
+}
+
+// acknowledgedIn is the epoch of the last loss of this cluster that the request's machine has acknowledged.
+func (c *Client) acknowledgedIn(request *pb.Request) uint32 {
+	if own := request.OwnAcknowledgement; own != nil && own.Restore == c.all.Map().RestoreTag() {
+		return own.Epoch
 	}
 	return 0
 }

@@ -3,7 +3,8 @@
 // No name that could have seen a lost version is served before it has been told, whatever has become of its own state.
 // So a shard in a later epoch than its first serves a name only once that has acknowledged the epoch.
 //
-// The control group keeps the acknowledgements (control/acknowledge.go). They only rise, so a node remembers each that it has heard of,
+// Machines may share a name, so each keeps its own acknowledgement, and sends it with its requests.
+// The control group keeps those for a whole name (control/acknowledge.go). They only rise, so a node remembers each that it has heard of,
 // and asks whenever that is not enough. It has one call under way for all who wait, so a fleet costs the group few entries.
 // See journal/telling-every-name.md.
 //
@@ -29,6 +30,8 @@ const (
 	maxWaiting = 1 << 16
 	// maxCall is about the most bytes of names in one call. One question may bring as many by itself.
 	maxCall = 48 << 10
+	// machinesLevel is the feature level from which every node reads a machine's own acknowledgement.
+	machinesLevel = 3
 )
 
 // Names is what a node knows of acknowledgements.
@@ -156,12 +159,20 @@ func (n *Names) Acknowledge(c *frontend.Call) {
 	if len(names) == 0 {
 		names = []string{c.Request.Caller}
 	}
-	n.put(question{names, call.Epoch, func(reply *pb.Reply) {
+	recorded, forMachine := call.Epoch, call.ForMachine && len(call.Names) == 0 && n.Map().LevelInUse() >= machinesLevel
+	if forMachine {
+		recorded = 0
+	}
+	n.put(question{names, recorded, func(reply *pb.Reply) {
 		switch answer := reply.Acknowledged; {
 		case reply.Status != pb.Reply_OK:
 			c.Answer(reply)
 		case answer.Pending != "" && (call.Epoch > max(answer.Latest, n.Excused()) || n.Map().Settings.Provisional):
 			c.Unavailable("%s", answer.Pending)
+		case forMachine:
+			c.Answer(&pb.Reply{Acknowledged: &pb.Acknowledged{
+				Latest: answer.Latest, ToKeep: &pb.OwnAcknowledgement{Epoch: min(call.Epoch, answer.Latest), Restore: n.Map().RestoreTag()},
+			}})
 		default:
 			own := max(c.Request.Told, n.Excused(), n.knownBy(c.Request))
 			n.report(c, &pb.Acknowledged{Latest: answer.Latest, Own: own, RegisterWhole: !n.Access.View().Table.MayLackJoins(), Unknown: n.unregistered(call.Names)})

@@ -526,6 +526,8 @@ type Request struct {
 	// This request needs no notice of a loss up to this epoch. That acknowledges nothing for the caller's name, and is not logged.
 	// The node that a client speaks to raises it to the epoch in a new name's certificate.
 	Told uint32 `protobuf:"varint,372,opt,name=told,proto3" json:"told,omitempty"`
+	// That node also raises told to this epoch, if it is of this restore. It is neither forwarded nor logged.
+	OwnAcknowledgement *OwnAcknowledgement `protobuf:"bytes,373,opt,name=own_acknowledgement,json=ownAcknowledgement,proto3" json:"own_acknowledgement,omitempty"`
 	// How long the client would need for its next commit or Open, if this request brought it a turn at a busy object.
 	TurnMs uint32 `protobuf:"varint,19,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"`
 	// A random number that is the same in all requests of one Update. With it, a Read with contents waits for a turn,
@@ -717,6 +719,13 @@ func (x *Request) GetTold() uint32 {
 		return x.Told
 	}
 	return 0
+}
+
+func (x *Request) GetOwnAcknowledgement() *OwnAcknowledgement {
+	if x != nil {
+		return x.OwnAcknowledgement
+	}
+	return nil
 }
 
 func (x *Request) GetTurnMs() uint32 {
@@ -2818,7 +2827,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xa4\x13\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xf6\x13\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2836,7 +2845,8 @@ const file_client_proto_rawDesc = "" +
 	"authorSpan\x12+\n" +
 	"\x11author_unrecorded\x18\x10 \x01(\bR\x10authorUnrecorded\x12\x16\n" +
 	"\x06caller\x18\x12 \x01(\tR\x06caller\x12\x13\n" +
-	"\x04told\x18\xf4\x02 \x01(\rR\x04told\x12\x17\n" +
+	"\x04told\x18\xf4\x02 \x01(\rR\x04told\x12P\n" +
+	"\x13own_acknowledgement\x18\xf5\x02 \x01(\v2\x1e.ledgerlock.OwnAcknowledgementR\x12ownAcknowledgement\x12\x17\n" +
 	"\aturn_ms\x18\x13 \x01(\rR\x06turnMs\x12\x1d\n" +
 	"\n" +
 	"turn_token\x18\x16 \x01(\x06R\tturnToken\x12\x1f\n" +
@@ -3070,133 +3080,135 @@ func file_client_proto_rawDescGZIP() []byte {
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_client_proto_goTypes = []any{
-	(Hello_Purpose)(0),        // 0: ledgerlock.Hello.Purpose
-	(Reply_Status)(0),         // 1: ledgerlock.Reply.Status
-	(*Hello)(nil),             // 2: ledgerlock.Hello
-	(*NodeList)(nil),          // 3: ledgerlock.NodeList
-	(*Head)(nil),              // 4: ledgerlock.Head
-	(*Writer)(nil),            // 5: ledgerlock.Writer
-	(*Request)(nil),           // 6: ledgerlock.Request
-	(*Ping)(nil),              // 7: ledgerlock.Ping
-	(*Probe)(nil),             // 8: ledgerlock.Probe
-	(*Split)(nil),             // 9: ledgerlock.Split
-	(*Prepare)(nil),           // 10: ledgerlock.Prepare
-	(*Transaction)(nil),       // 11: ledgerlock.Transaction
-	(*Wrap)(nil),              // 12: ledgerlock.Wrap
-	(*Open)(nil),              // 13: ledgerlock.Open
-	(*Resolve)(nil),           // 14: ledgerlock.Resolve
-	(*Lookup)(nil),            // 15: ledgerlock.Lookup
-	(*Read)(nil),              // 16: ledgerlock.Read
-	(*Reply)(nil),             // 17: ledgerlock.Reply
-	(*Proof)(nil),             // 18: ledgerlock.Proof
-	(*Keys)(nil),              // 19: ledgerlock.Keys
-	(*Sealed)(nil),            // 20: ledgerlock.Sealed
-	(*Route)(nil),             // 21: ledgerlock.Route
-	(*Place)(nil),             // 22: ledgerlock.Place
-	(*List)(nil),              // 23: ledgerlock.List
-	(*Watch)(nil),             // 24: ledgerlock.Watch
-	(*Unwatch)(nil),           // 25: ledgerlock.Unwatch
-	(*ContactsCall)(nil),      // 26: ledgerlock.ContactsCall
-	(*Acknowledge)(nil),       // 27: ledgerlock.Acknowledge
-	(*Follow)(nil),            // 28: ledgerlock.Follow
-	(*ClusterStatusCall)(nil), // 29: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),        // 30: ledgerlock.RotateKeys
-	(*MapChange)(nil),         // 31: ledgerlock.MapChange
-	(*UseRoot)(nil),           // 32: ledgerlock.UseRoot
-	(*Resume)(nil),            // 33: ledgerlock.Resume
-	(*AccessCall)(nil),        // 34: ledgerlock.AccessCall
-	(*ReadRecords)(nil),       // 35: ledgerlock.ReadRecords
-	(*ReadControl)(nil),       // 36: ledgerlock.ReadControl
-	(*NodeStatusCall)(nil),    // 37: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),      // 38: ledgerlock.EvidenceCall
-	(*Keyring)(nil),           // 39: ledgerlock.Keyring
-	(*ControlCall)(nil),       // 40: ledgerlock.ControlCall
-	(*Retention)(nil),         // 41: ledgerlock.Retention
-	(*Release)(nil),           // 42: ledgerlock.Release
-	(*Restate)(nil),           // 43: ledgerlock.Restate
-	(*Acknowledgements)(nil),  // 44: ledgerlock.Acknowledgements
-	(*Versions)(nil),          // 45: ledgerlock.Versions
-	(*Acknowledged)(nil),      // 46: ledgerlock.Acknowledged
-	(*Listing)(nil),           // 47: ledgerlock.Listing
-	(*Followed)(nil),          // 48: ledgerlock.Followed
-	(*Contacts)(nil),          // 49: ledgerlock.Contacts
-	(*ClusterStatus)(nil),     // 50: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),        // 51: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),        // 52: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),      // 53: ledgerlock.NodeEvidence
-	(*ControlState)(nil),      // 54: ledgerlock.ControlState
-	(*AccessReply)(nil),       // 55: ledgerlock.AccessReply
+	(Hello_Purpose)(0),         // 0: ledgerlock.Hello.Purpose
+	(Reply_Status)(0),          // 1: ledgerlock.Reply.Status
+	(*Hello)(nil),              // 2: ledgerlock.Hello
+	(*NodeList)(nil),           // 3: ledgerlock.NodeList
+	(*Head)(nil),               // 4: ledgerlock.Head
+	(*Writer)(nil),             // 5: ledgerlock.Writer
+	(*Request)(nil),            // 6: ledgerlock.Request
+	(*Ping)(nil),               // 7: ledgerlock.Ping
+	(*Probe)(nil),              // 8: ledgerlock.Probe
+	(*Split)(nil),              // 9: ledgerlock.Split
+	(*Prepare)(nil),            // 10: ledgerlock.Prepare
+	(*Transaction)(nil),        // 11: ledgerlock.Transaction
+	(*Wrap)(nil),               // 12: ledgerlock.Wrap
+	(*Open)(nil),               // 13: ledgerlock.Open
+	(*Resolve)(nil),            // 14: ledgerlock.Resolve
+	(*Lookup)(nil),             // 15: ledgerlock.Lookup
+	(*Read)(nil),               // 16: ledgerlock.Read
+	(*Reply)(nil),              // 17: ledgerlock.Reply
+	(*Proof)(nil),              // 18: ledgerlock.Proof
+	(*Keys)(nil),               // 19: ledgerlock.Keys
+	(*Sealed)(nil),             // 20: ledgerlock.Sealed
+	(*Route)(nil),              // 21: ledgerlock.Route
+	(*Place)(nil),              // 22: ledgerlock.Place
+	(*OwnAcknowledgement)(nil), // 23: ledgerlock.OwnAcknowledgement
+	(*List)(nil),               // 24: ledgerlock.List
+	(*Watch)(nil),              // 25: ledgerlock.Watch
+	(*Unwatch)(nil),            // 26: ledgerlock.Unwatch
+	(*ContactsCall)(nil),       // 27: ledgerlock.ContactsCall
+	(*Acknowledge)(nil),        // 28: ledgerlock.Acknowledge
+	(*Follow)(nil),             // 29: ledgerlock.Follow
+	(*ClusterStatusCall)(nil),  // 30: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),         // 31: ledgerlock.RotateKeys
+	(*MapChange)(nil),          // 32: ledgerlock.MapChange
+	(*UseRoot)(nil),            // 33: ledgerlock.UseRoot
+	(*Resume)(nil),             // 34: ledgerlock.Resume
+	(*AccessCall)(nil),         // 35: ledgerlock.AccessCall
+	(*ReadRecords)(nil),        // 36: ledgerlock.ReadRecords
+	(*ReadControl)(nil),        // 37: ledgerlock.ReadControl
+	(*NodeStatusCall)(nil),     // 38: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),       // 39: ledgerlock.EvidenceCall
+	(*Keyring)(nil),            // 40: ledgerlock.Keyring
+	(*ControlCall)(nil),        // 41: ledgerlock.ControlCall
+	(*Retention)(nil),          // 42: ledgerlock.Retention
+	(*Release)(nil),            // 43: ledgerlock.Release
+	(*Restate)(nil),            // 44: ledgerlock.Restate
+	(*Acknowledgements)(nil),   // 45: ledgerlock.Acknowledgements
+	(*Versions)(nil),           // 46: ledgerlock.Versions
+	(*Acknowledged)(nil),       // 47: ledgerlock.Acknowledged
+	(*Listing)(nil),            // 48: ledgerlock.Listing
+	(*Followed)(nil),           // 49: ledgerlock.Followed
+	(*Contacts)(nil),           // 50: ledgerlock.Contacts
+	(*ClusterStatus)(nil),      // 51: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),         // 52: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),         // 53: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),       // 54: ledgerlock.NodeEvidence
+	(*ControlState)(nil),       // 55: ledgerlock.ControlState
+	(*AccessReply)(nil),        // 56: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
 	3,  // 1: ledgerlock.Hello.nodes:type_name -> ledgerlock.NodeList
 	22, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
 	4,  // 3: ledgerlock.Request.seen:type_name -> ledgerlock.Head
-	7,  // 4: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
-	10, // 5: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
-	11, // 6: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
-	13, // 7: ledgerlock.Request.open:type_name -> ledgerlock.Open
-	14, // 8: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
-	15, // 9: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
-	16, // 10: ledgerlock.Request.read:type_name -> ledgerlock.Read
-	18, // 11: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
-	23, // 12: ledgerlock.Request.list:type_name -> ledgerlock.List
-	24, // 13: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
-	25, // 14: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
-	26, // 15: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
-	18, // 16: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
-	27, // 17: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
-	28, // 18: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	29, // 19: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	30, // 20: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	31, // 21: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	32, // 22: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	33, // 23: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	34, // 24: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	35, // 25: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
-	36, // 26: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
-	37, // 27: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	38, // 28: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	39, // 29: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	40, // 30: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	8,  // 31: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	9,  // 32: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	41, // 33: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	42, // 34: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	43, // 35: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	44, // 36: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	4,  // 37: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 38: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 39: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 40: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 41: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 42: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	4,  // 43: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	1,  // 44: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 45: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 46: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 47: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 48: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 49: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 50: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	45, // 51: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	46, // 52: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	47, // 53: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	48, // 54: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	49, // 55: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	50, // 56: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	51, // 57: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	52, // 58: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	53, // 59: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	54, // 60: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	55, // 61: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 62: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 63: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	23, // 4: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
+	7,  // 5: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
+	10, // 6: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
+	11, // 7: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
+	13, // 8: ledgerlock.Request.open:type_name -> ledgerlock.Open
+	14, // 9: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
+	15, // 10: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
+	16, // 11: ledgerlock.Request.read:type_name -> ledgerlock.Read
+	18, // 12: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
+	24, // 13: ledgerlock.Request.list:type_name -> ledgerlock.List
+	25, // 14: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
+	26, // 15: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
+	27, // 16: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
+	18, // 17: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
+	28, // 18: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
+	29, // 19: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	30, // 20: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	31, // 21: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	32, // 22: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	33, // 23: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	34, // 24: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	35, // 25: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	36, // 26: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
+	37, // 27: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
+	38, // 28: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	39, // 29: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	40, // 30: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	41, // 31: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 32: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 33: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	42, // 34: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	43, // 35: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	44, // 36: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	45, // 37: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	4,  // 38: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 39: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 40: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 41: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 42: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 43: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	4,  // 44: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	1,  // 45: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 46: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 47: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 48: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 49: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 50: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 51: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	46, // 52: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	47, // 53: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	48, // 54: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	49, // 55: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	50, // 56: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	51, // 57: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	52, // 58: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	53, // 59: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	54, // 60: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	55, // 61: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	56, // 62: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 63: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 64: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

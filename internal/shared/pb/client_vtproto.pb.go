@@ -135,6 +135,7 @@ func (m *Request) CloneVT() *Request {
 	r.AuthorUnrecorded = m.AuthorUnrecorded
 	r.Caller = m.Caller
 	r.Told = m.Told
+	r.OwnAcknowledgement = m.OwnAcknowledgement.CloneVT()
 	r.TurnMs = m.TurnMs
 	r.TurnToken = m.TurnToken
 	r.PatienceMs = m.PatienceMs
@@ -1165,6 +1166,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Told != that.Told {
+		return false
+	}
+	if !this.OwnAcknowledgement.EqualVT(that.OwnAcknowledgement) {
 		return false
 	}
 	if this.Relay != that.Relay {
@@ -3012,6 +3016,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.OwnAcknowledgement != nil {
+		size, err := m.OwnAcknowledgement.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.Told != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Told))
@@ -5730,6 +5746,10 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Told != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Told))
+	}
+	if m.OwnAcknowledgement != nil {
+		l = m.OwnAcknowledgement.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Relay {
 		n += 3
@@ -9141,6 +9161,42 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 373:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnAcknowledgement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OwnAcknowledgement == nil {
+				m.OwnAcknowledgement = &OwnAcknowledgement{}
+			}
+			if err := m.OwnAcknowledgement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 410:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)
@@ -15591,6 +15647,42 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 373:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnAcknowledgement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OwnAcknowledgement == nil {
+				m.OwnAcknowledgement = &OwnAcknowledgement{}
+			}
+			if err := m.OwnAcknowledgement.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 410:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)

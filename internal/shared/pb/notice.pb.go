@@ -26,9 +26,11 @@ const (
 // Acknowledge records that some names have been told of every loss up to an epoch, for all their objects.
 // It is answered with Acknowledged once that is durable. Repeating it changes nothing.
 type Acknowledge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // 0 records nothing, and only asks for the latest
-	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`  // only from an admin; if there are none, it is the caller's own
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // 0 records nothing, and only asks for the latest
+	Names []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`  // only from an admin; if there are none, it is the caller's own
+	// The caller speaks only for its own machine. From feature level 3 on, nothing is then recorded, and the answer has to_keep.
+	ForMachine    bool `protobuf:"varint,3,opt,name=for_machine,json=forMachine,proto3" json:"for_machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,6 +79,66 @@ func (x *Acknowledge) GetNames() []string {
 	return nil
 }
 
+func (x *Acknowledge) GetForMachine() bool {
+	if x != nil {
+		return x.ForMachine
+	}
+	return false
+}
+
+// OwnAcknowledgement is what one machine has acknowledged. It keeps that, and sends it with each request.
+type OwnAcknowledgement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Restore       string                 `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"` // the cluster's restore tag, since the epochs of two restores can't be compared
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnAcknowledgement) Reset() {
+	*x = OwnAcknowledgement{}
+	mi := &file_notice_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnAcknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnAcknowledgement) ProtoMessage() {}
+
+func (x *OwnAcknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_notice_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnAcknowledgement.ProtoReflect.Descriptor instead.
+func (*OwnAcknowledgement) Descriptor() ([]byte, []int) {
+	return file_notice_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OwnAcknowledgement) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *OwnAcknowledgement) GetRestore() string {
+	if x != nil {
+		return x.Restore
+	}
+	return ""
+}
+
 // Acknowledgements is a node's call to the control group, on behalf of many callers.
 type Acknowledgements struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -88,7 +150,7 @@ type Acknowledgements struct {
 
 func (x *Acknowledgements) Reset() {
 	*x = Acknowledgements{}
-	mi := &file_notice_proto_msgTypes[1]
+	mi := &file_notice_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +162,7 @@ func (x *Acknowledgements) String() string {
 func (*Acknowledgements) ProtoMessage() {}
 
 func (x *Acknowledgements) ProtoReflect() protoreflect.Message {
-	mi := &file_notice_proto_msgTypes[1]
+	mi := &file_notice_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +175,7 @@ func (x *Acknowledgements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgements.ProtoReflect.Descriptor instead.
 func (*Acknowledgements) Descriptor() ([]byte, []int) {
-	return file_notice_proto_rawDescGZIP(), []int{1}
+	return file_notice_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Acknowledgements) GetNames() []string {
@@ -137,6 +199,7 @@ type Acknowledged struct {
 	Unknown       []string               `protobuf:"bytes,2,rep,name=unknown,proto3" json:"unknown,omitempty"`                                   // to an admin: those of the names that the register lacks
 	Own           uint32                 `protobuf:"varint,5,opt,name=own,proto3" json:"own,omitempty"`                                          // the epoch up to which the caller itself has to be told of no loss
 	RegisterWhole bool                   `protobuf:"varint,6,opt,name=register_whole,json=registerWhole,proto3" json:"register_whole,omitempty"` // no restore can have lost a name, so one that the register lacks has seen nothing
+	ToKeep        *OwnAcknowledgement    `protobuf:"bytes,7,opt,name=to_keep,json=toKeep,proto3" json:"to_keep,omitempty"`
 	// Between nodes:
 	Epochs        []uint32 `protobuf:"varint,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"` // what each name has acknowledged by now
 	Pending       string   `protobuf:"bytes,4,opt,name=pending,proto3" json:"pending,omitempty"`       // why a later loss can't be acknowledged yet, if there is one
@@ -146,7 +209,7 @@ type Acknowledged struct {
 
 func (x *Acknowledged) Reset() {
 	*x = Acknowledged{}
-	mi := &file_notice_proto_msgTypes[2]
+	mi := &file_notice_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +221,7 @@ func (x *Acknowledged) String() string {
 func (*Acknowledged) ProtoMessage() {}
 
 func (x *Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_notice_proto_msgTypes[2]
+	mi := &file_notice_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +234,7 @@ func (x *Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledged.ProtoReflect.Descriptor instead.
 func (*Acknowledged) Descriptor() ([]byte, []int) {
-	return file_notice_proto_rawDescGZIP(), []int{2}
+	return file_notice_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Acknowledged) GetLatest() uint32 {
@@ -202,6 +265,13 @@ func (x *Acknowledged) GetRegisterWhole() bool {
 	return false
 }
 
+func (x *Acknowledged) GetToKeep() *OwnAcknowledgement {
+	if x != nil {
+		return x.ToKeep
+	}
+	return nil
+}
+
 func (x *Acknowledged) GetEpochs() []uint32 {
 	if x != nil {
 		return x.Epochs
@@ -221,18 +291,24 @@ var File_notice_proto protoreflect.FileDescriptor
 const file_notice_proto_rawDesc = "" +
 	"\n" +
 	"\fnotice.proto\x12\n" +
-	"ledgerlock\"9\n" +
+	"ledgerlock\"Z\n" +
 	"\vAcknowledge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"@\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1f\n" +
+	"\vfor_machine\x18\x03 \x01(\bR\n" +
+	"forMachine\"D\n" +
+	"\x12OwnAcknowledgement\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
+	"\arestore\x18\x02 \x01(\tR\arestore\"@\n" +
 	"\x10Acknowledgements\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
-	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\xab\x01\n" +
+	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\xe4\x01\n" +
 	"\fAcknowledged\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\rR\x06latest\x12\x18\n" +
 	"\aunknown\x18\x02 \x03(\tR\aunknown\x12\x10\n" +
 	"\x03own\x18\x05 \x01(\rR\x03own\x12%\n" +
-	"\x0eregister_whole\x18\x06 \x01(\bR\rregisterWhole\x12\x16\n" +
+	"\x0eregister_whole\x18\x06 \x01(\bR\rregisterWhole\x127\n" +
+	"\ato_keep\x18\a \x01(\v2\x1e.ledgerlock.OwnAcknowledgementR\x06toKeep\x12\x16\n" +
 	"\x06epochs\x18\x03 \x03(\rR\x06epochs\x12\x18\n" +
 	"\apending\x18\x04 \x01(\tR\apendingB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
@@ -248,18 +324,20 @@ func file_notice_proto_rawDescGZIP() []byte {
 	return file_notice_proto_rawDescData
 }
 
-var file_notice_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_notice_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_notice_proto_goTypes = []any{
-	(*Acknowledge)(nil),      // 0: ledgerlock.Acknowledge
-	(*Acknowledgements)(nil), // 1: ledgerlock.Acknowledgements
-	(*Acknowledged)(nil),     // 2: ledgerlock.Acknowledged
+	(*Acknowledge)(nil),        // 0: ledgerlock.Acknowledge
+	(*OwnAcknowledgement)(nil), // 1: ledgerlock.OwnAcknowledgement
+	(*Acknowledgements)(nil),   // 2: ledgerlock.Acknowledgements
+	(*Acknowledged)(nil),       // 3: ledgerlock.Acknowledged
 }
 var file_notice_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: ledgerlock.Acknowledged.to_keep:type_name -> ledgerlock.OwnAcknowledgement
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_notice_proto_init() }
@@ -273,7 +351,7 @@ func file_notice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_notice_proto_rawDesc), len(file_notice_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,7 @@ func (r *Request) TransfersInTurn() bool { return r.TurnToken != 0 || r.Persists
 func (r *Request) TransferReport() *Request {
 	return &Request{
 		Tag: math.MaxUint64, Object: r.Object, KeyGeneration: r.KeyGeneration, Told: r.Told, TurnToken: r.TurnToken,
-		Call: &Request_Prepare{Prepare: &Prepare{Transferring: true}},
+		OwnAcknowledgement: r.OwnAcknowledgement, Call: &Request_Prepare{Prepare: &Prepare{Transferring: true}},
 	}
 }
 

@@ -73,6 +73,10 @@ func TestAClientWithoutItsStateIsToldOfALoss(t *testing.T) {
 
 	k.acknowledge(loss)
 	c.ends(k.put("v2"), "v2")
+	each(c.nodes, (*server).losePower)
+	c.staysServed(k)
+	k = c.newClient()
+	get(k, k.AcknowledgeLosses)
 	c.isServed(applianceID)
 	each(c.nodes, (*server).losePower)
 	c.isServed(applianceID)
@@ -141,7 +145,7 @@ func TestAProofOfALostVersionGetsItsOwnErrorAndOneAcknowledgementDoes(t *testing
 	loss := k.loss()
 	must.Equal(t, !loss.AnyObject && loss.Lost.Version == 2 && loss.Kept.Version == 1, true)
 	k.acknowledge(loss)
-	c.isServed(applianceID)
+	c.staysServed(k)
 }
 
 func TestOneAcknowledgementCoversEveryShard(t *testing.T) {
@@ -191,6 +195,7 @@ func TestEachLossIsToldThoughAnEarlierOneHasBeenAcknowledged(t *testing.T) {
 	k, _ := c.lose()
 	first := k.loss()
 	k.acknowledge(first)
+	get(k, k.AcknowledgeLosses)
 	c.fill(2, 2)
 	each([]*server{c.b, c.c}, (*server).start)
 	c.RunFor(time.Minute)
@@ -200,9 +205,10 @@ func TestEachLossIsToldThoughAnEarlierOneHasBeenAcknowledged(t *testing.T) {
 	c.switchTo(f)
 	k, second := c.notice(applianceID)
 	k.acknowledge(first)
-	c.isTold(applianceID)
+	must.Equal(t, k.loss().Epoch, second.Epoch)
 	k.acknowledge(second)
-	c.isServed(applianceID)
+	k.acknowledge(first)
+	c.staysServed(k)
 }
 
 func TestAnAdminAcknowledgesForAListOrForAll(t *testing.T) {
@@ -239,6 +245,11 @@ func TestAWatchOfANameThatHasAcknowledgedIsHeldOnAnyNode(t *testing.T) {
 	k.acknowledge(loss)
 	for i, s := range c.nodes {
 		watcher, head := c.newClientAt(s), must.Get(k.head())
+		if i == 0 {
+			watcher.acknowledge(watcher.loss())
+		} else {
+			get(k, k.AcknowledgeLosses)
+		}
 		watch := begin(watcher, func(ctx context.Context) (any, error) {
 			return nil, firstError(watcher.Watch(ctx, object, head, ledgerlock.OnTrouble(func(err error) { t.Error(err) })))
 		})
@@ -297,4 +308,37 @@ func TestOnlyTheCertificateThatWasMadeAfterALossIsSparedIt(t *testing.T) {
 	c.isTold(otherID)
 	c.isTold(after(tag, loss.Epoch-1))
 	c.isTold(after("another", loss.Epoch))
+}
+
+func TestEachMachineThatSharesACertificateIsToldOfALoss(t *testing.T) {
+	c := newCluster(t, tellingNames)
+	putBack := c.restoreWithoutVersion2()
+	first, loss := c.notice(applianceID)
+	first.acknowledge(loss)
+	c.ends(first.put("v2"), "v2")
+	must.Equal(t, c.newClientOn(applianceID, putBack).loss().AnyObject, true)
+	c.isTold(applianceID)
+	c.staysServed(first)
+	must.Equal(t, c.newClientOn(otherID, first.disk).loss().AnyObject, true)
+}
+
+func TestAnAcknowledgementOfOneRestoreDoesNotCoverAnother(t *testing.T) {
+	c := newCluster(t, tellingNames)
+	c.restoreWithoutVersion2()
+	for tag, want := range map[string]pb.Reply_Status{c.change(nil).RestoreTag(): pb.Reply_OK, "another": pb.Reply_UNACKNOWLEDGED} {
+		own := &pb.OwnAcknowledgement{Epoch: math.MaxUint32, Restore: tag}
+		prepare := &pb.Request{Object: object, OwnAcknowledgement: own, Call: &pb.Request_Prepare{Prepare: new(pb.Prepare)}}
+		c.isTold(applianceID)
+		must.Equal(t, c.send(applianceID, c.nodes[0], prepare).wait().Status, want)
+	}
+}
+
+// staysServed checks that the next process on a client's state directory is not told.
+func (c *cluster) staysServed(k *client) {
+	c.t.Helper()
+	get(k, func(context.Context) (any, error) { return nil, k.Close() })
+	next := c.newClientOn(applianceID, k.disk)
+	get(next, func(ctx context.Context) (any, error) { return nil, firstError(next.List(ctx, object)) })
+	must.Get(next.head())
+	next.process.Kill()
 }

@@ -1,0 +1,83 @@
+package intent
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// Acknowledgement is the last loss that one name has acknowledged in this directory. If it is lost, that name is only told again.
+type Acknowledgement struct {
+	directory *Directory
+	name      string
+	latest    atomic.Pointer[pb.OwnAcknowledgement] // The message is never changed, only replaced.
+	unlogged  bool                                  // The directory's lock guards it.
+}
+
+type acknowledgements []*Acknowledgement
+
+// Acknowledgement returns that of a name.
+func (d *Directory) Acknowledgement(name string) *Acknowledgement {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.acknowledgementOf(name)
+}
+
+func (d *Directory) acknowledgementOf(name string) *Acknowledgement {
+	for _, a := range d.state.acknowledgements {
+		if a.name == name {
+			return a
+		}
+	}
+	a := &Acknowledgement{directory: d, name: name}
+	d.state.acknowledgements = append(d.state.acknowledgements, a)
+	return a
+}
+
+// Get returns nil if nothing has been acknowledged. It does not wait for the log to be read.
+func (a *Acknowledgement) Get() *pb.OwnAcknowledgement { return a.latest.Load() }
+
+// Keep stores what the cluster has answered. It follows a read of the log.
+func (a *Acknowledgement) Keep(own *pb.OwnAcknowledgement) {
+	a.directory.mu.Lock()
+	defer a.directory.mu.Unlock()
+	if a.yieldsTo(own) {
+		a.latest.Store(own)
+		a.unlogged = true
+		a.directory.changed()
+	}
+}
+
+func (a *Acknowledgement) yieldsTo(other *pb.OwnAcknowledgement) bool {
+	own := a.Get()
+	return other.Restore != own.GetRestore() || other.Epoch >= own.GetEpoch()
+}
+
+// apply takes in a record, unless this process has a newer acknowledgement to write.
+func (a *Acknowledgement) apply(fields []byte) {
+	if logged := new(pb.OwnAcknowledgement); logged.UnmarshalVT(fields) == nil && !a.unlogged && a.yieldsTo(logged) {
+		a.latest.Store(logged)
+	}
+}
+
+func (all acknowledgements) unlogged() bool {
+	return slices.ContainsFunc(all, func(a *Acknowledgement) bool { return a.unlogged })
+}
+
+func (all acknowledgements) forgetLog() {
+	for _, a := range all {
+		a.unlogged = a.Get() != nil
+	}
+}
+
+// appendTo appends the records that the log lacks.
+func (all acknowledgements) appendTo(b []byte) []byte {
+	for _, a := range all {
+		if a.unlogged {
+			fields, _ := a.Get().MarshalVT() // The message has no field that can fail to encode.
+			b, a.unlogged = appendRecord(b, kindAcknowledgement, a.name, fields), false
+		}
+	}
+	return b
+}
