@@ -34,7 +34,10 @@ func TestReconcileGetsPastALostVersionOfWhichOnlyItsCursorIsLeft(t *testing.T) {
 		sh.put("config", "lost")
 		lost, path := must(a.operator.Head(patient(t), "config")).Hash, filepath.Join(sh.state, "intents.log")
 		log := must(os.ReadFile(path))
-		log[bytes.Index(log, lost[:])] ^= 1
+		// A slow command stores its head more than once. The cursor comes last.
+		for bytes.Count(log, lost[:]) > 1 {
+			log[bytes.Index(log, lost[:])] ^= 1
+		}
 		check(t, os.WriteFile(path, log, 0o600))
 	})
 	sh.run(failed, "reconcile", "config").says("--acknowledge-loss")
