@@ -21,6 +21,8 @@ const (
 	// A writer then makes this many in a row before it pauses.
 	attemptsPerPause = 3
 	maxPause         = time.Second
+	// A pause lasts for some attempts. One that took longer than this has met an outage, and says nothing about the next.
+	maxAttemptTime = 500 * time.Millisecond
 	// Larger contents take several round trips to send, so it is worth one to ask whether their ID has a verdict.
 	maxBlindRetry = 64 << 10
 )
@@ -344,7 +346,7 @@ func (w *op) answered(r result) action {
 	case f.Attempt < w.sent.attempt:
 		return w.fail(fmt.Errorf("%w: it refuses attempt %d, not %d", ErrBadProof, f.Attempt, w.sent.attempt))
 	case !w.turn.Taken && w.made > 0 && w.made%attemptsPerPause == 0:
-		took := max(w.rt.Elapsed()-w.began, time.Millisecond)
+		took := min(max(w.rt.Elapsed()-w.began, time.Millisecond), maxAttemptTime)
 		w.stale = true
 		return action{do: doPause, pause: host.Jitter(min(took<<min(w.made/attemptsPerPause, 12), max(maxPause, 8*took))), then: (*op).next}
 	}

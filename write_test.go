@@ -412,3 +412,31 @@ func TestADeletionThatAnotherRunOfItsIDHasJustMadeGetsThatReceipt(t *testing.T) 
 		s.equal("the receipt", s.expect(Committed)(repeat()).Receipt, receipt)
 	})
 }
+
+func TestAPutThatIsRefusedAfterALongDelaySoonTriesAgain(t *testing.T) {
+	play(t, func(s *stage) {
+		c, rival := s.client("node-1"), s.client("node-2")
+		var reached, released uint32
+		s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			for node == "node-1" && request.GetCommit().GetAttempt() > released {
+				reached = max(reached, request.GetCommit().Attempt)
+				s.nodes[node].NewSignal().Wait(s.ctx, 10*time.Millisecond)
+			}
+			return decide()
+		}
+		put := s.background(func() (Verdict, error) { return c.Put(s.ctx, object, []byte("slow")) })
+		for released < attemptsPerPause {
+			s.sleep(15 * time.Second)
+			s.equal("the attempt that waits", reached, released+1)
+			s.put(rival, "first")
+			released++
+		}
+		s.sleep(time.Second)
+		released++
+		began := s.app.Elapsed()
+		s.expect(Committed)(put())
+		if waited := s.app.Elapsed() - began; waited > 5*time.Second {
+			t.Errorf("the Put has paused for %v on an idle cluster", waited)
+		}
+	})
+}
