@@ -167,10 +167,11 @@ export class Calls {
     for (let tries = 0; ; tries++) {
       const loss = heads.losses.get(object);
       if (loss) throw loss;
+      // Proofs that other processes store from now on are left to later calls, or this one might never be sent.
       const [seen, unjudged] = [heads.get(object), heads.unjudged(object)];
-      if (unjudged) {
-        await this.#sendEvidence(unjudged);
-        continue;
+      if (unjudged.length > 0) {
+        await Promise.all(unjudged.map((proven) => this.#judge(proven)));
+        if (heads.losses.has(object) || heads.unjudged(object).some((proven) => unjudged.includes(proven))) continue;
       }
       const seenEpoch = seen && vouched && sameHead(vouched.head, seen.statement.head) ? vouched.epoch : seen && heads.epochOf(seen);
       const ownAcknowledgement = this.cluster.notices.own;
@@ -195,6 +196,19 @@ export class Calls {
       vouched = epoch === undefined ? undefined : { head: seen.statement.head, epoch };
       await deadline.backOff(tries);
     }
+  }
+
+  /** Has the shard judge a proof, or waits for the call that is doing so. If that one fails, the proof stays unjudged. */
+  async #judge(proven: Proven): Promise<void> {
+    const { judging } = this.cluster.heads;
+    const another = judging.get(proven);
+    if (another && !this.deadline.passed) {
+      await this.deadline.wait(another);
+      return;
+    }
+    const own = this.#sendEvidence(proven).finally(() => judging.delete(proven));
+    judging.set(proven, own.catch(() => undefined));
+    await own;
   }
 
   /** Throws the notice of a loss, unless the application has acknowledged that and only the cluster has yet to hear. */

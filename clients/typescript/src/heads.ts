@@ -9,6 +9,8 @@ import type { Proven, Trust } from "./trust.js";
 export class Heads {
   /** These are not yet acknowledged. After a restart, the saved head brings each one up again. */
   readonly losses = new Map<string, LossError>();
+  /** Some call is having each of these proofs judged. The promises never reject. */
+  readonly judging = new Map<Proven, Promise<unknown>>();
   readonly #files: ProofFiles;
   readonly #known = new Map<string, Proven>();
   /** This is what each object's file held when this process last read or wrote it. */
@@ -52,9 +54,9 @@ export class Heads {
     if (this.#files.save(fileOf(object), copy, () => this.get(object))) this.#onDisk.set(object, copy);
   }
 
-  /** Returns a proof that is not the highest, and that the shard has yet to judge. */
-  unjudged(object: string): Proven | undefined {
-    return this.#unjudged.get(object)?.[0];
+  /** Returns the proofs that are not the highest, and that the shard has yet to judge. */
+  unjudged(object: string): readonly Proven[] {
+    return this.#unjudged.get(object) ?? [];
   }
 
   /** Notes that the shard has found such a proof's head in its chain. */

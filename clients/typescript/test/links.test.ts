@@ -272,3 +272,16 @@ test("a distant loop of get and commit gets its turn beside a near writer", asyn
   await contending;
   assert.equal(outcome, "committed");
 });
+
+test("a call is sent though another process keeps storing heads of its object", async (t) => {
+  const [relay, state, object] = [await Relay.start(t, cluster), newPath(), "app/shared-busy"];
+  const [slow, quick] = [await openClient(t, relay.profile, state), await openClient(t, cluster.profile, state)];
+  const advance = async (): Promise<void> => {
+    for (let version = 0; version < 2; version++) await quick.commit(object, ONE);
+  };
+  await advance();
+  await slow.get(object);
+  await advance();
+  relay.onRequest = ({ call }) => call.case === "evidence" && advance();
+  assert.equal((await slow.get(object)).status, "found");
+});
