@@ -20,7 +20,7 @@ A fence stops requests, but a running `Put` fetches the new fence and makes anot
 Each `Open` writes a random mark for its object to the state directory, before and after it takes the fence. A write notes the mark before its first wait, and compares it under the directory's lock whenever it saves a request. If it differs, the write closes its ID.
 The `Open` writes the mark after any restore, so none can hide it. A writer that holds the lock also checks that the log's name still leads to its file.
 
-The command notes the mark before it mints an ID, and the gateway before it reads the body. A request may be older still, if it waited in the socket of a paused gateway. So the gateway drops one whose caller has already left, if the object has a mark.
+The command notes the mark before it mints an ID, and the gateway before it reads the body. A request may be older still, if it waited in the socket of a paused gateway. That has [an entry of its own](gateway-write-waits-out-reconcile.md).
 An `Open` that can't store its mark waits until no process holds the lock that shows a write under way.
 A write that begins during the `Open` can still commit just behind its fence. `reconcile` then printed that version, and called a lower one final. An `Open` that settles such a version now takes the fence again.
 The closure at first had `ErrFenced` as its cause, which the independent record found unexpected in a write without a session. It has none now.
@@ -30,7 +30,7 @@ A process with another state directory counts as another client.
 
 ## Test
 
-`ledgerlock.TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt` and the others in `opens_test.go`, `intent.TestAWriterThatHoldsTheLockOfARestoredDirectorySeesAnOpenInTheNewOne`, `gateway.TestARequestWhoseCallerLeftBeforeItWasReadDoesNotFollowAnOpen` and `e2e.TestReconcileStopsAGatewayWriteWhoseBodyIsStillOnItsWay`.
+`ledgerlock.TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt` and the others in `opens_test.go`, `intent.TestAWriterThatHoldsTheLockOfARestoredDirectorySeesAnOpenInTheNewOne`, `gateway.TestAWriteThatWaitedInItsSocketDoesNotFollowAnOpen` and `e2e.TestReconcileStopsAGatewayWriteWhoseBodyIsStillOnItsWay`.
 
 ## Cost
 

@@ -53,7 +53,7 @@ After 503, or no answer, send the same request again. That is always safe.`,
 			if config.StateDir, err = c.StateDir(); err != nil {
 				return err
 			}
-			config.Timeout = f.Timeout
+			config.Timeout, config.State = f.Timeout, c.Directory
 			l, err := gateway.Listen(config)
 			if err != nil {
 				return fmt.Errorf("cannot listen on %s: %w", cli.Quote(config.Address), err)

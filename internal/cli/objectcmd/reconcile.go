@@ -60,6 +60,7 @@ func reconcile(c *cli.Invocation, object string) error {
 	if err := listUnprinted(c, object, session, acknowledge); err != nil {
 		return err
 	}
+	c.Directory.AwaitWatchers(c.Ctx)
 	if !c.JSON {
 		err = cli.PrintLine(c.Cmd, "%q is at version %d. No earlier request can commit any more.", object, session.Head().Version)
 	}

@@ -64,6 +64,7 @@ type gateway struct {
 	held    *semaphore.Weighted
 	// gathering counts the watches whose answers are being made.
 	gathering *semaphore.Weighted
+	ids       recentIDs
 	// listingsLoss is the last loss that a listing has reported, until it is acknowledged.
 	listingsLoss atomic.Pointer[ledgerlock.LossError]
 }

@@ -43,6 +43,8 @@ type Config struct {
 	CertFile string
 	// Timeout is how long a call keeps trying.
 	Timeout time.Duration
+	// State is the state directory of the client that will serve.
+	State *intent.Directory
 }
 
 // Listener is a gateway that has its address. Either Socket is set, or the other three.
@@ -69,13 +71,13 @@ func Listen(c Config) (l *Listener, err error) {
 	}
 	// An absolute path also can't name one of Linux's abstract sockets, which any user can open.
 	if l.Socket, err = host.Abs(path); err == nil {
-		l.listener, err = listenOnSocket(l.Socket)
+		l.listener, err = listenOnSocket(l.Socket, c.State)
 	}
 	return l, err
 }
 
 // listenOnSocket replaces the socket that a killed gateway has left, and nothing else.
-func listenOnSocket(path string) (net.Listener, error) {
+func listenOnSocket(path string, state *intent.Directory) (net.Listener, error) {
 	if info, err := os.Lstat(path); err == nil {
 		if info.Mode().Type() != fs.ModeSocket {
 			return nil, fmt.Errorf("%s exists, and is not a socket", path)
@@ -91,14 +93,14 @@ func listenOnSocket(path string) (net.Listener, error) {
 			return nil, err
 		}
 	}
-	listener, err := listenPrivately(path)
+	listener, err := listenAfterOpens(state, func() (net.Listener, error) { return listenPrivately(path) })
 	if errors.Is(err, syscall.EINVAL) {
 		err = fmt.Errorf("%w: a socket's whole path has at most about 100 bytes", err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return netutil.LimitListener(callerListener{listener}, maxConnections), nil
+	return netutil.LimitListener(listener, maxConnections), nil
 }
 
 // listenOnLoopback takes the port first, so that a second gateway there fails before it replaces the token of the first.
@@ -107,7 +109,7 @@ func (l *Listener) listenOnLoopback(c Config) error {
 	if err != nil {
 		return fmt.Errorf("%w. Give an address such as 127.0.0.1:8700, or a socket's path such as ./gateway.sock", err)
 	}
-	port, err := net.Listen("tcp", address)
+	port, err := listenAfterOpens(c.State, func() (net.Listener, error) { return net.Listen("tcp", address) })
 	if err != nil {
 		return err
 	}
@@ -116,7 +118,7 @@ func (l *Listener) listenOnLoopback(c Config) error {
 		return errors.Join(err, port.Close())
 	}
 	l.URL = "https://" + port.Addr().String()
-	l.listener = tls.NewListener(netutil.LimitListener(callerListener{port}, maxConnections), &tls.Config{Certificates: []tls.Certificate{certificate}})
+	l.listener = tls.NewListener(netutil.LimitListener(port, maxConnections), &tls.Config{Certificates: []tls.Certificate{certificate}})
 	return nil
 }
 

@@ -5,6 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -13,7 +16,7 @@ func TestASocketIsWhereItsPathLeadsThroughALink(t *testing.T) {
 	t.Cleanup(func() { must.Do(os.RemoveAll(dir)) })
 	must.Do(os.MkdirAll(filepath.Join(dir, "releases", "5"), 0o700))
 	must.Do(os.Symlink("releases/5", filepath.Join(dir, "current")))
-	l := must.Get(Listen(Config{Address: dir + "/current/../g.sock"}))
+	l := must.Get(Listen(Config{Address: dir + "/current/../g.sock", State: intent.New(host.Real, pki.ClusterID{}, nil)}))
 	defer l.listener.Close()
 	must.Get(os.Stat(filepath.Join(dir, "releases", "g.sock")))
 }

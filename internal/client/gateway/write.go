@@ -14,11 +14,10 @@ import (
 
 var errTooLarge = refusal{http.StatusRequestEntityTooLarge, "too_large", fmt.Sprintf("contents have at most %d bytes", ledgerlock.MaxContents)}
 
-var errCallerLeft = errors.New("the caller closed its connection before the request was read, so the request may be older than the object's last reconcile")
-
 func (g *gateway) newID(r *request) error {
 	id, err := g.client.NewID(r.ctx)
 	if err == nil {
+		g.ids.add(id, g.state.Opens(r.ctx))
 		writeJSON(r.w, http.StatusOK, map[string]ledgerlock.ID{"id": id})
 	}
 	return err
@@ -38,8 +37,11 @@ func (g *gateway) write(r *request, call func(id ledgerlock.WriteOption, expecte
 	if err == nil { // The write begins here, before it waits for room or for its body.
 		begun := g.state.Heads(r.object).BeginWrite(r.ctx)
 		defer begun.End()
-		if r.ctx, err = begun.Within(r.ctx), errCallerLeft; !begun.FollowsOpen() || !r.callerHasLeft() {
+		if r.ctx, err = begun.Within(r.ctx), errMayPrecedeOpen; begun.LastOpen() <= g.opensBefore(r, id) {
 			v, err = call(ledgerlock.WithID(id), expected)
+		} else {
+			_, _ = io.CopyN(io.Discard, r.Body, ledgerlock.MaxContents) // Otherwise the caller might get a reset in place of the answer.
+			r.w.Header().Set("Connection", "close")
 		}
 	}
 	v.Object, v.ID = r.object, id

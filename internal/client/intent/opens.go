@@ -32,6 +32,7 @@ type writes struct {
 type Write struct {
 	heads *Heads
 	mark  uint64
+	last  OpenCount
 	err   error // This says why other processes can't see the write. It may then save nothing.
 }
 
@@ -47,7 +48,7 @@ func (h *Heads) BeginWrite(ctx context.Context) Write {
 	d := h.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	w := Write{heads: h, mark: h.opened}
+	w := Write{heads: h, mark: h.opened, last: h.openedAt}
 	if outer, ok := ctx.Value(writeKey{}).(Write); ok && outer.heads == h {
 		w.mark = outer.mark
 	}
@@ -86,8 +87,19 @@ func (w *Write) End() {
 	}
 }
 
-// FollowsOpen reports whether the directory knew of any Open of the object when the write began.
-func (w Write) FollowsOpen() bool { return w.mark != 0 }
+// OpenCount counts the marks, of any object, that this process has met.
+type OpenCount uint64
+
+// Opens returns that count, after taking in what other processes have written.
+func (d *Directory) Opens(ctx context.Context) OpenCount {
+	_ = d.Refresh(ctx) // A count that is too low claims nothing false.
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.state.opens
+}
+
+// LastOpen returns the count that included the object's last Open before the write began, or 0.
+func (w Write) LastOpen() OpenCount { return w.last }
 
 // Check says why a request that another store has saved must not be sent, or returns nil.
 func (w Write) Check(ctx context.Context) error {
@@ -146,6 +158,10 @@ func (d *Directory) storeMark(ctx context.Context, h *Heads) error {
 
 // mark also has the heads stored, even if there is no version, so that a rewrite keeps the mark.
 func (s *state) mark(h *Heads, mark uint64) {
+	if mark != h.opened {
+		s.opens++
+		h.openedAt, s.lastMark = s.opens, mark
+	}
 	if h.opened = mark; h.size == 0 {
 		s.count(h, recordOverhead+len(h.object)+headsSize)
 		h.directory.trim()

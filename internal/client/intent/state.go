@@ -26,6 +26,8 @@ type state struct {
 	nodes       nodes
 	home        home
 	decisions   decisions
+	opens       OpenCount
+	lastMark    uint64 // This mark was the last to raise that count.
 
 	acknowledgements acknowledgements
 }
