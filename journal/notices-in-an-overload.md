@@ -67,4 +67,4 @@ Three more half-size runs of the new build on two cores, when that machine was a
 ## What is left
 
 A client dials after half a second of silence, so that it soon leaves a node that hangs. If clients begin to wait faster than a node can write notices, the rest dial once each, and that costs a starved node 6 s or much more.
-Only a longer wait would prevent that, and it would slow every failover. The queue of pushes also still grows while a loop is behind, so notices of rotations and news for watchers come late then.
+Only a longer wait would prevent that, and it would slow every failover. The queue of pushes also grows while a loop is behind, up to [a bound](bugs/pushes-pile-up.md), so notices of rotations and news for watchers come late then.

@@ -8,7 +8,7 @@ A review of the journal.
 
 ## How it showed
 
-On nodes with a fraction of a core, a fleet made 0.14 to 0.28 new connections for each client. Notices and news for watchers also queue without a bound while a loop is behind.
+On nodes with a fraction of a core, a fleet made 0.14 to 0.28 new connections for each client.
 
 ## Cause
 
@@ -16,7 +16,8 @@ A node that gets no processor time sends no signs of life, so its clients can't 
 
 ## Fix
 
-None yet. A longer wait would slow every failover.
+None is possible while a failover takes under two seconds. Take two runs in which the client's node sends nothing for 3 s. In one, only that node is paused. In the other, all are starved.
+Until it dials, the client sees the same in both. It must dial in the first run, so it dials in the second too. A standing connection to a second node would not help, since that node is as silent when two of five have failed.
 
 ## Test
 

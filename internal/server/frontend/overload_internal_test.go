@@ -144,3 +144,21 @@ func TestOnlyTheRetryAfterAUselessAnswerGoesAheadAndOnlyOnce(t *testing.T) {
 type silentHandler struct{ Handler }
 
 func (silentHandler) Replying(*Call) {}
+
+func TestPushesThatComeFasterThanTheirShareOfATurnDoNotPileUp(t *testing.T) {
+	l, socket := &loop{Server: &Server{budget: budget{Limits: DefaultLimits}}, messages: host.NewMailbox[message](host.Real)}, new(countingSocket)
+	c := &Conn{loop: l, adopted: true, socket: socket, account: l.budget.open(pki.Identity{Role: pki.Client})}
+	pushed, notice := 0, &pb.Reply{KeyGeneration: 1}
+	for range 20 {
+		for range maxPendingPushes / 8 {
+			c.Push(notice, nil)
+			pushed++
+		}
+		l.deliver()
+		must.Equal(t, pushed-socket.writes <= maxPendingPushes, true)
+	}
+	for len(l.pending) > 0 {
+		l.deliver()
+	}
+	must.Equal(t, socket.writes, pushed)
+}
