@@ -296,6 +296,7 @@ func (w *op) send(r *Request) action {
 		w.chooseTurnForAttempt(len(r.saved))
 	} else if w.kind == kindCommit || w.kind == kindSession {
 		w.turn.AskForCommit(w.rt, w.pool, w.known.getRace(), w.expected.Version, len(r.saved))
+		w.chooseTurnForCommand(len(r.saved))
 	}
 	return action{do: doSave, then: (*op).durable}
 }
@@ -307,6 +308,17 @@ func (w *op) chooseTurnForAttempt(size int) {
 		work = w.update.took
 	}
 	w.turn.Ask(w.pool, size, w.made-1, work)
+}
+
+// chooseTurnForCommand is for a shell's loop, of which only the state directory knows that its last commit was closed.
+func (w *op) chooseTurnForCommand(size int) {
+	if !w.state.IsCommand() || w.known.getRace() != (turn.Race{}) {
+		return
+	}
+	if closure, found := w.state.LastClosure(w.object); found {
+		now, _ := w.pool.Now()
+		w.turn.AskForCommand(w.pool, &closure, now, w.expected.Version, size)
+	}
 }
 
 func (w *op) durable(r result) action {

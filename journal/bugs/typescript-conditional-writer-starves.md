@@ -24,4 +24,4 @@ The test of a distant loop in `clients/typescript/test/links.test.ts`.
 
 ## Cost
 
-Other writers wait for that turn. A shell's loop of `get` and `commit --expect` still gets none, since each command is a new process with a new connection.
+Other writers wait for that turn. A shell's loop got none until [a later fix](shell-loop-starves.md).

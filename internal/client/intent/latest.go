@@ -76,6 +76,20 @@ func (all *decisions) forgetLog() {
 	}
 }
 
+// LastClosure returns an object's closure, if that is the latest decision of its shard.
+func (d *Directory) LastClosure(object string) (last proof.Statement, found bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, latest := range d.state.decisions.byShard {
+		if p := new(pb.Proof); p.UnmarshalVT(latest.proof) == nil {
+			if s, err := proof.Parse(p.Statement, d.cluster); err == nil && s.Kind == proof.Closure && s.Object == object && s.TimeMillis > last.TimeMillis {
+				last, found = s, true
+			}
+		}
+	}
+	return last, found
+}
+
 // LatestProofs returns the latest exported proof of each shard, of any kind. It looks at every head, so it is for rare use.
 func (d *Directory) LatestProofs(ctx context.Context) (proofs []*pb.Proof) {
 	_ = d.Ready(ctx) // A call that needs the directory reports any error.

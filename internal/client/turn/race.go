@@ -14,6 +14,8 @@ import (
 const (
 	// A loop makes a read or an Open between two commits, and perhaps a second Open. A proxy may make those seem half as long.
 	loopRoundTrips = 4
+	// A loop of commands also connects twice, and fetches keys.
+	commandLoopRoundTrips = 20
 	// A caller that spends longer than this and a round trip between its calls is backing off.
 	maxLoopPause = 5 * time.Millisecond
 	// A call that takes longer than this is taken for the loop's download of the contents.
@@ -78,6 +80,16 @@ func (t *Turn) AskForCommit(rt host.Runtime, link Link, r Race, expected proof.V
 	// After a prompt retry, a pause is more likely the time until the caller's next change.
 	if !t.Persists && (!canWin || r.paused > pb.BriefTurn && !r.persisted) {
 		t.Millis = pb.NoTurnMs
+	}
+}
+
+// AskForCommand asks for a turn if a command's Commit follows another command's closure so soon that they must be in a loop.
+// Now is the authority's time.
+func (t *Turn) AskForCommand(link Link, closure *proof.Statement, now time.Time, expected proof.Version, size int) {
+	took := max(now.Sub(time.UnixMilli(closure.TimeMillis)), 0)
+	if closure.Reason != proof.Resolved && expected >= closure.Head.Version && took <= turnSlack+link.ExchangeTime(commandLoopRoundTrips, size) {
+		t.Ask(link, size, 0, took)
+		t.Persists = true
 	}
 }
 
