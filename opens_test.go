@@ -2,12 +2,14 @@ package ledgerlock
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	knownissue "github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -171,4 +173,18 @@ func TestASessionsHeadIsNotBelowAVersionThatItHasSettled(t *testing.T) {
 		must.Get(open())
 		s.equal("the head", session.Head(), session.Settled()[0].Receipt.Head())
 	})
+}
+
+func TestAnOpenStopsARunningWriteWithAnotherStateDirectory(t *testing.T) {
+	var broken error
+	play(t, func(s *stage) {
+		release := s.holdAt("node-1", isCommit)
+		stale := s.background(func() (Verdict, error) { return s.client("node-1").Put(s.ctx, object, []byte("stale")) })
+		must.Get(s.client("node-2").Open(s.ctx, object))
+		release()
+		if v := must.Get(stale()); v.Outcome != Closed {
+			broken = fmt.Errorf("the write has ended as %s", v)
+		}
+	})
+	knownissue.Issue(t, "other-directorys-write-passes-reconcile", broken)
 }
