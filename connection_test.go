@@ -923,3 +923,20 @@ func TestEachCopyOfACommitSaysWhenItWasSent(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsAndLookupsSayHowLongTheirCallersWait(t *testing.T) {
+	play(t, func(s *stage) {
+		c, told := s.client(), 0
+		id := s.put(c, "a").ID
+		s.script = func(_ string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			if request.PatienceMs > 0 && request.SentMs > 0 {
+				told++
+			}
+			return decide()
+		}
+		ctx := withDeadline{s.ctx, s.app.Now().Add(time.Second)}
+		must.Get(c.Head(ctx, object))
+		must.Get(c.Lookup(ctx, object, id))
+		s.equal("the requests that a node can shed", told, 2)
+	})
+}

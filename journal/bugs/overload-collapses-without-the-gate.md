@@ -1,6 +1,6 @@
-# An overload collapses if impatient callers are not held back
+# An overload collapsed if impatient callers were not held back
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -8,20 +8,25 @@ A review of the journal.
 
 ## How it showed
 
-Callers that gave up after 1 s got 2% of the capacity. That concerns the TypeScript client, and Go clients that commit rarely.
+Callers that gave up after 1 s got 2% of the capacity. That concerned the TypeScript client, and Go clients that commit rarely.
 
 ## Cause
 
-Their requests are answered too late, and come back as resolves, which take the rest of the capacity. Only a Go client that has just met the queue holds back.
+Their requests were answered too late, and came back as resolves, which took the rest of the capacity. A Go client's gate let a write through once it had been closed for three patiences, so it held back none of a rare writer's.
+The TypeScript client had no gate. It did not say how long its callers wait, so nodes served the calls of those who had gone, and it sent copies to a node that was behind. Go's reads did not say so either.
 
 ## Fix
 
-None yet. [An earlier entry](../shedding-late-calls.md) has the rules that were tried on the nodes' side.
+- A gate lets no write through while the queue is over half of its time. It sends a ping in that write's place, whose answer names the queue again.
+- The TypeScript client has the same gate, and waits for a node that says that it is behind.
+- Both clients state their patience in every call on an object, so an overloaded node drops those that have expired. Evidence of a rollback is always served.
+
+[An earlier entry](../shedding-late-calls.md) has the rules that were tried on the nodes' side alone.
 
 ## Test
 
-`scenario.TestAnOverloadLeavesNoRareImpatientWriterInDoubt` imposes the delay, since work takes no time in the simulator. It is expected to fail.
+`scenario.TestAnOverloadLeavesNoRareImpatientWriterInDoubt`, `ledgerlock.TestReadsAndLookupsSayHowLongTheirCallersWait`, and two in `clients/typescript/test/links.test.ts`. They impose the delay, so they show the rules, and not the rate that results.
 
 ## Cost
 
-None yet.
+A read is about 10 bytes longer. A client's first write in an overload can still end in doubt, since only a reply tells it of the queue.

@@ -48,4 +48,4 @@ A turn that is a little too short is bad for both, since the others wait in vain
 ## Cost
 
 The other writers wait for one whole download and upload. With 7 s for each, a near writer waited 13.5 s in the simulator. A transfer that stops still costs at most 5 s.
-The TypeScript client sends no such reports.
+The TypeScript client at first sent no such reports, and put `persists` after the contents, where a node can't see it during an upload. Its `links.test.ts` now has a loop with a slow download.

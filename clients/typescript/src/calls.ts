@@ -60,6 +60,7 @@ export class Calls {
 
   /** Gets what a commit starts from. That costs a round trip only if the connection has not brought it already. */
   async view(expect: bigint | undefined): Promise<HeldView> {
+    await this.cluster.nodes.admit(this.deadline);
     const held = this.cluster.nodes.views?.held(this.object);
     // There is no second attempt on an expected version, so a fence that went with another head won't do.
     if (held && (expect === undefined || expect === held.head?.version)) {
@@ -129,7 +130,7 @@ export class Calls {
       // A read does not show that this client may write the object, so it only renews a view.
       if (this.cluster.nodes.views?.has(this.object)) this.#keep(state.statement);
       return { ...state, reply };
-    });
+    }, this.cluster.races.turnForRead(this.object));
   }
 
   /** Verifies one of a reply's proofs, and that it is about what was asked. */

@@ -6,8 +6,9 @@ import { type TLSSocket, connect } from "node:tls";
 import { type MessageInitShape, create, fromBinary } from "@bufbuild/protobuf";
 import type { Bytes } from "./bytes.js";
 import { VerificationError, check, messageOf } from "./errors.js";
-import { frame, messages } from "./frames.js";
-import { type Hello, HelloSchema, type Reply, ReplySchema, Reply_Status, RequestSchema } from "./gen/client_pb.js";
+import { frame, messages, requestFrame } from "./frames.js";
+import { Gate } from "./gate.js";
+import { type Hello, HelloSchema, type Reply, ReplySchema, Reply_Status, type Request, RequestSchema } from "./gen/client_pb.js";
 import { Kept } from "./kept.js";
 import { LARGE_BYTES, type Patience } from "./patience.js";
 import { type Profile, parseAddress } from "./profile.js";
@@ -19,6 +20,8 @@ import { certificateId } from "./trust.js";
 const MOST_BACKLOG = 256 * 1024;
 /** A large request that waits for another's next attempt looks again this often. */
 const HELD_POLL_MS = 10;
+/** A leader is told this often that a slow download goes on. */
+const TRANSFER_REPORT_MS = 250;
 
 export type RequestInit = MessageInitShape<typeof RequestSchema>;
 
@@ -40,6 +43,7 @@ export class Connection {
   /** Set once its node has failed to reach a shard. It takes no new calls, and ends when those under way have. */
   retired = false;
   #asking = 0;
+  readonly #gate = new Gate();
   /** It is missing while the profile is read, and while a proxy makes its tunnel. */
   #socket: TLSSocket | undefined;
   /** TLS runs on this. It counts bytes as they arrive, and the TLS socket only once a whole record has. */
@@ -58,6 +62,8 @@ export class Connection {
   /** The bytes that were sent, and how many of those the node is known to have read. */
   #sent = 0;
   #arrived = 0;
+  /** So many bytes had been read when the last reply was whole. */
+  #deliveredAt = 0;
   /** The Ping that is under way. */
   #probing: Promise<undefined> | undefined;
 
@@ -99,6 +105,11 @@ export class Connection {
     }
   }
 
+  /** Holds a new commit back while the node is overloaded. */
+  admit(deadline: Deadline): Promise<void> {
+    return this.#gate.pass(deadline, () => this.#probe());
+  }
+
   #closeIfDrained(): void {
     if (this.retired && this.#asking === 0) this.close(new Error("the node can't reach a shard"));
   }
@@ -114,18 +125,41 @@ export class Connection {
       else break;
       if (deadline.passed || this.#closed.signal.aborted) return undefined;
     }
+    // Evidence of a rollback is of use even if its caller has gone.
+    if (request.object && request.call.case !== "evidence") {
+      request.patienceMs = Math.min(Math.max(Math.floor(deadline.leftMs), 1), 2 ** 32 - 1);
+      request.sentMs = performance.now() >>> 0;
+    }
     const tag = ++this.#lastTag;
+    const reports = request.persists && request.call.case === "read" ? this.#reportDownload(request) : undefined;
     try {
       const reply = this.#send(tag, request);
       // A Ping is answered only after a slow upload or download. The second round gives the node time after the upload.
       for (let round = 0; round < 2; round++) {
-        const answer = (await deadline.wait(reply, waitMs)) ?? (await deadline.wait(Promise.race([reply, this.#probe()])));
+        const answer = (await this.#whileBusy(reply, deadline, waitMs)) ?? (await deadline.wait(Promise.race([reply, this.#probe()])));
         if (answer || deadline.passed || this.#closed.signal.aborted) return answer;
       }
       return undefined;
     } finally {
+      clearInterval(reports);
       this.#awaited.delete(tag);
     }
+  }
+
+  /** Waits for a reply for `waitMs`, and then for as long as the node says that it is behind. */
+  async #whileBusy(reply: Promise<Reply | undefined>, deadline: Deadline, waitMs: number): Promise<Reply | undefined> {
+    let answer = await deadline.wait(reply, waitMs);
+    while (!answer && this.#gate.busyMs > 0 && !deadline.passed && !this.failure) answer = await deadline.wait(reply, this.#gate.busyMs);
+    return answer;
+  }
+
+  /** Keeps the turn that a read may have, for as long as more of its reply arrives. */
+  #reportDownload({ object, keyGeneration, ownAcknowledgement }: Request): NodeJS.Timeout {
+    let heard = this.#bytesRead;
+    return setInterval(() => {
+      if (this.#bytesRead > Math.max(heard, this.#deliveredAt)) this.tell({ object, keyGeneration, ownAcknowledgement, call: { case: "prepare", value: { transferring: true } } });
+      heard = this.#bytesRead;
+    }, TRANSFER_REPORT_MS);
   }
 
   /** Sends a request whose reply nobody needs. It follows the node's Hello. */
@@ -139,6 +173,7 @@ export class Connection {
     this.#closed.abort();
     this.#socket?.destroy(this.failure);
     this.#wire?.destroy();
+    this.#gate.open();
     for (const settle of this.#awaited.values()) settle();
   }
 
@@ -163,7 +198,7 @@ export class Connection {
         const [heard, backlog] = [this.#bytesRead, this.#sent - this.#arrived];
         const result = await Promise.race([settled, sleep(this.#patience.msBehind(backlog, this.#reportsProgress), undefined, { signal: timer.signal })]);
         if (result) return result.value;
-        if (this.#bytesRead > heard) continue;
+        if (this.#bytesRead > heard || this.#gate.busyMs > 0) continue;
         this.#patience.ranOut(backlog);
         this.close(new Error(why));
         return undefined;
@@ -177,7 +212,7 @@ export class Connection {
     if (this.failure) return Promise.resolve(undefined);
     const whole = { ...create(RequestSchema, init), tag };
     const request = this.#kept.shorten(whole);
-    const bytes = frame(RequestSchema, request);
+    const bytes = requestFrame(request);
     this.#socket?.write(bytes);
     const [end, started] = [(this.#sent += bytes.length), performance.now()];
     const backlog = end - this.#arrived;
@@ -237,6 +272,8 @@ export class Connection {
       proof.certificate = this.#certificates.get(proof.signer) ?? proof.certificate;
       proof.format = 1;
     }
+    this.#deliveredAt = this.#bytesRead;
+    this.#gate.hear(reply);
     if (reply.receiving) this.#kept.delayed();
     this.#onReply(reply);
     this.#awaited.get(reply.tag)?.(reply);

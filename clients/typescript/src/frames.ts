@@ -1,12 +1,20 @@
 // A frame is a 4-byte length, then a message.
 import { type DescMessage, type MessageInitShape, create, toBinary } from "@bufbuild/protobuf";
 import { type Bytes, concat, unsigned } from "./bytes.js";
+import { type Request, RequestSchema } from "./gen/client_pb.js";
 
 const MAX_HELLO_BYTES = 16_384;
 const MAX_REPLY_BYTES = 16_777_216;
 
 export function frame<Schema extends DescMessage>(schema: Schema, message: MessageInitShape<Schema>): Bytes {
   const bytes = toBinary(schema, create(schema, message));
+  return concat(unsigned(4, bytes.length), bytes);
+}
+
+/** Puts the call last, so that a node can read the other fields while large contents are still arriving. */
+export function requestFrame(request: Request): Bytes {
+  const [fields, call] = [{ ...request, call: { case: undefined } }, create(RequestSchema, { call: request.call })];
+  const bytes = concat(toBinary(RequestSchema, fields), toBinary(RequestSchema, call));
   return concat(unsigned(4, bytes.length), bytes);
 }
 

@@ -63,6 +63,11 @@ export class Nodes {
     throw new Error(["time ran out", trouble, ...[...refusals.values()].map(({ message }) => message)].join("; "));
   }
 
+  /** Holds a new commit back while the node is overloaded. */
+  async admit(deadline: Deadline): Promise<void> {
+    await this.#connection?.admit(deadline);
+  }
+
   close(): void {
     this.#closed = true;
     for (const connection of [...this.#retired, this.#connection]) connection?.close(new Error("the client is closed"));

@@ -47,6 +47,11 @@ export class Races {
     if (race) race.heardAt = performance.now();
   }
 
+  /** Returns the field with which a read says that it may be made in a turn. */
+  turnForRead(object: string): Turn {
+    return this.#byObject.has(object) ? { persists: true } : {};
+  }
+
   /** Returns the fields with which such a commit asks for a turn, if it should. */
   turnFor(object: string, expected: bigint): Turn {
     const race = this.#byObject.get(object);

@@ -15,6 +15,10 @@ export class Deadline {
     return performance.now() >= this.#at;
   }
 
+  get leftMs(): number {
+    return Math.max(this.#at - performance.now(), 0);
+  }
+
   /** Waits for a promise, and gives undefined after `ms` or at the deadline. */
   async wait<T>(promise: Promise<T>, ms = MOST_TIMER_MS): Promise<T | undefined> {
     const timer = new AbortController();

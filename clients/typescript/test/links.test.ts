@@ -7,8 +7,9 @@ import { type AddressInfo, connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { create } from "@bufbuild/protobuf";
+import { create, fromBinary } from "@bufbuild/protobuf";
 import { type Client, stringify, verify } from "../src/index.js";
+import { requestFrame } from "../src/frames.js";
 import { HeadSchema, NodeListSchema, type Request, RequestSchema, Reply_Status as Status } from "../src/gen/client_pb.js";
 import { Kept } from "../src/kept.js";
 import { FIRST_PATIENCE_MS, Patience } from "../src/patience.js";
@@ -284,4 +285,60 @@ test("a call is sent though another process keeps storing heads of its object", 
   await advance();
   relay.onRequest = ({ call }) => call.case === "evidence" && advance();
   assert.equal((await slow.get(object)).status, "found");
+});
+
+test("a loop of get and commit keeps its turn through a slow download", async (t) => {
+  const [relay, object, large] = [await Relay.start(t, cluster), "app/slow-loop", randomBytes(100_000)];
+  const [far, near] = [await openClient(t, relay.profile), await openClient(t, cluster.profile)];
+  const over = new AbortController();
+  await near.commit(object, large);
+  const contending = (async () => {
+    while (!over.signal.aborted) await near.commit(object, large).then(() => sleep(100));
+  })();
+  relay.onRequest = ({ call }) => call.case === "commit" && sleep(300);
+  relay.bytesPerMs = 18;
+  let outcome = "closed";
+  for (let tries = 0; tries < 6 && outcome === "closed"; tries++) {
+    outcome = (await far.commit(object, ONE, { expect: (await far.get(object)).verdict?.receipt.version })).outcome;
+  }
+  over.abort();
+  await contending;
+  assert.equal(outcome, "committed");
+});
+
+test("a commit that persists says so before its contents, where a node looks during a slow upload", () => {
+  const ciphertext = Buffer.alloc(2000, 0xff);
+  const bytes = Buffer.from(requestFrame(create(RequestSchema, { tag: 1n, persists: true, call: { case: "commit", value: { ciphertext } } })));
+  assert.deepEqual(bytes.subarray(-ciphertext.length), ciphertext);
+  assert.ok(fromBinary(RequestSchema, bytes.subarray(4)).persists);
+});
+
+test("a request says how long its caller waits, and a new commit is held back while the node names a long queue", async (t) => {
+  const [relay, object] = [await Relay.start(t, cluster), "app/overloaded"];
+  const client = await openClient(t, relay.profile);
+  const requests: Request[] = [];
+  relay.onRequest = (request) => request.call.case !== "ping" && requests.push(request);
+  relay.onReply = (reply) => (reply.queueMs = 60_000);
+  const id = await client.newId(object);
+  for (let tries = 0; tries < 5; tries++) {
+    const verdict = await client.commit(object, ONE, { id, timeoutMs: 100 });
+    assert.match(verdict.outcome === "unknown" ? verdict.cause : "", /nothing was sent/);
+  }
+  assert.deepEqual(await client.pending(), []);
+  assert.ok(requests.every(({ call, patienceMs }) => call.case === "prepare" && patienceMs > 0 && patienceMs <= 30_000));
+  const held = client.commit(object, ONE, { id });
+  relay.onReply = undefined;
+  await client.get(object);
+  assert.equal((await held).outcome, "committed");
+});
+
+test("a node that says that it is behind gets no copy, ping or new connection meanwhile", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  relay.onReply = (reply) => (reply.busyForMs = 10_000);
+  await client.get("app/behind");
+  const before = relay.frames;
+  relay.onRequest = () => sleep(3000);
+  await client.get("app/behind");
+  assert.equal(relay.frames, before + 1);
 });

@@ -58,7 +58,7 @@ func (p *Pool) NewCall(ctx context.Context, request *pb.Request, commit []byte, 
 	if isArchivePage(request) {
 		w.at = request.GetReadRecords().From.GetFirst()
 	}
-	if commit != nil || request.GetCommit() != nil || request.GetResolve() != nil || request.GetPrepare() != nil || request.TurnMs != 0 || request.TurnToken != 0 {
+	if request.Object != "" && request.GetEvidence() == nil { // Evidence of a rollback is of use even if its caller has gone.
 		w.deadline, _ = ctx.Deadline()
 	}
 	return w

@@ -15,7 +15,8 @@ import (
 // So an overload of impatient callers can be shed for free only here, before a write has its intent.
 //
 // Each connection has a gate. Its node closes that by naming a queue, and opens it by saying that the queue has ended.
-// A gate that has long been closed lets calls through until the next reply. See journal/shedding-late-calls.md.
+// A gate that has long been closed lets calls through until the next reply, unless its queue is so long that they would end in doubt.
+// It then asks the node for the queue again. See journal/shedding-late-calls.md.
 
 // Errand says how far a write has got. A closed gate holds it back if it has less time left than so many queues.
 // No other call is held back, least of all one that ends a doubt.
@@ -42,6 +43,9 @@ type gate struct {
 	// closedAt is when the node first named a queue, since the gate last let a call through. It is 0 if the gate is open.
 	closedAt time.Duration
 	held     holdbacks
+	// probe is the tag of the last ping that asked for the queue, which was sent at probedAt.
+	probe    uint64
+	probedAt time.Duration
 }
 
 // holdbacks are calls that wait. The oldest is first. Some may have ended.
@@ -65,7 +69,9 @@ func (p *Pool) noteQueue(c *conn, reply *pb.Reply, now time.Duration) {
 	switch g := &c.gate; {
 	case reply.QueueMs != 0:
 		g.queue, g.closedAt = time.Duration(reply.QueueMs)*time.Millisecond, cmp.Or(g.closedAt, now)
-		p.heardOfQueue.Store(true)
+		if p.heardOfQueue.Store(true); reply.Tag != 0 && reply.Tag == g.probe {
+			g.held.wake()
+		}
 	case g.queue != 0 && (reply.QueueEnded || reply.Tag != 0):
 		g.open()
 	}
@@ -103,7 +109,7 @@ func (p *Pool) HoldBack(ctx context.Context, object string, errand Errand, wake 
 	}
 	g := &c.gate
 	until := g.closedAt + min(closedPatiences*patience, maxBusy)
-	if now >= until {
+	if now >= until && !g.dooms(patience) {
 		g.closedAt = 0
 		return nil
 	}
@@ -126,6 +132,9 @@ func (h *Holdback) Advance(ctx context.Context) (wait time.Duration, err error) 
 		err = ErrClosed
 	case g.queue != 0 && now < h.until:
 		return min(h.until-now, h.watchNode(now)), nil
+	case g.dooms(h.patience):
+		h.probe(now)
+		return h.watchNode(now), nil
 	case h.deadline-now < max(h.patience/4, time.Duration(WriteUnderWay)*g.queue): // It would probably end in doubt.
 		if !h.tooLate {
 			h.tooLate = true
@@ -137,6 +146,20 @@ func (h *Holdback) Advance(ctx context.Context) (wait time.Duration, err error) 
 	}
 	h.ended = true
 	return 0, err
+}
+
+// dooms reports whether a write with so much time would probably end in doubt.
+func (g *gate) dooms(patience time.Duration) bool {
+	return patience < time.Duration(WriteUnderWay)*g.queue
+}
+
+// probe asks for the node's queue, which may have shrunk, no more often than the gate would have let a write through.
+func (h *Holdback) probe(now time.Duration) {
+	if g := &h.conn.gate; now-g.probedAt >= min(closedPatiences*h.patience, maxBusy) {
+		h.pool.lastTag++
+		g.probe, g.probedAt = h.pool.lastTag, now
+		h.conn.wire.Send(&pb.Request{Tag: g.probe, Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
+	}
 }
 
 // watchNode leaves a node that has gone without closing its connection, which opens the gate. It returns how soon to look again.

@@ -75,11 +75,14 @@ func (u *unread) leastAge(request *pb.Request, now time.Duration) time.Duration 
 // shed ends a call that would be served too late, and reports whether it has.
 func (l *loop) shed(call *Call) bool {
 	c, patience := call.Conn, time.Duration(call.Request.PatienceMs)*time.Millisecond
-	c.gate.patienceMs = cmp.Or(call.Request.PatienceMs, c.gate.patienceMs)
 	left := patience - c.unread.leastAge(call.Request, l.now)
 	call.lateAt = c.unread.lateAt(l.now, left, patience)
-	// Commits give way first. A Resolve ends a caller's doubt, so it may use all of its time.
-	if call.Request.GetResolve() == nil {
+	// Commits give way first. A Resolve or a read may end a caller's doubt, so it may use all of its time.
+	onlyReads := call.Request.GetLookup() != nil || call.Request.GetRead() != nil && call.Request.TurnToken == 0
+	if !onlyReads {
+		c.gate.patienceMs = cmp.Or(call.Request.PatienceMs, c.gate.patienceMs)
+	}
+	if call.Request.GetResolve() == nil && !onlyReads {
 		left = min(left, patience/2)
 	}
 	switch wait := l.answers.queueTime(); {

@@ -37,6 +37,7 @@ func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
 		"a long wait to be read":          {serving(time.Millisecond, 1), commit(1000), pki.Client, 1100 * time.Millisecond, true},
 		"a commit gives way first":        {serving(1500*time.Millisecond, 2000), commit(2000), pki.Client, 0, true},
 		"a resolve does not":              {serving(800*time.Millisecond, 2000), resolve, pki.Client, 0, false},
+		"nor does a lookup":               {serving(800*time.Millisecond, 2000), &pb.Request{PatienceMs: 1000, Call: &pb.Request_Lookup{Lookup: new(pb.Lookup)}}, pki.Client, 0, false},
 		"a patient caller":                {serving(2*time.Second, 2000), commit(10000), pki.Client, 0, false},
 		"no deadline":                     {serving(2*time.Second, 2000), commit(0), pki.Client, 0, false},
 		"an admin":                        {serving(2*time.Second, 2000), commit(1000), pki.Admin, 0, false},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // Each write that is left in doubt comes back as a Resolve, so those keep an overload going.
@@ -34,7 +35,9 @@ func TestAnOverloadLeavesNoRareImpatientWriterInDoubt(t *testing.T) {
 		c.RunFor(2 * patience)
 	}
 	c.fallBehind(0)
-	known.Issue(t, "overload-collapses-without-the-gate", broken)
+	must.Equal(t, broken, nil)
+	c.RunFor(time.Second)
+	must.Equal(t, get(k.client, put).Outcome, ledgerlock.Committed)
 }
 
 func TestAStarvedNodeGetsNoNewHandshakes(t *testing.T) {
