@@ -206,6 +206,15 @@ func (c *Client) rightsFor(suffice func(pki.Identity, string) bool, name string)
 	return c.newestRights()
 }
 
+// seekRights is rightsFor, and also asks the cluster for the rights that a renewal would give.
+func (c *Client) seekRights(ctx context.Context, suffice func(pki.Identity, string) bool, name string) *pki.Identity {
+	if rights := c.rightsFor(suffice, name); c.renewer == nil || suffice(*rights, name) {
+		return rights
+	}
+	c.renewer.SeekRights(ctx)
+	return c.newestRights()
+}
+
 func (c *Client) newestRights() *pki.Identity {
 	known, now := c.rights.Load(), &c.credentials.Current().Identity
 	if !now.SameRights(*known) {

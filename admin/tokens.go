@@ -115,7 +115,7 @@ func (c *Client) tokenOf(state *pb.TokenState, ca []byte) Token {
 	switch {
 	case state.Revoked:
 		t.State = "revoked"
-	case !slices.Equal(given.Ca, ca):
+	case !slices.Equal(given.Ca, ca), state.EndedByRotation:
 		t.State = "former_ca"
 	case t.Used >= t.Uses:
 		t.State = "used_up"

@@ -107,7 +107,7 @@ Until the old CA has been retired, running this again only repeats step 2, and l
 			cli.Note(cmd, "the new CA does not list %s. To let them back in, run this again with --token or --clients", cli.SomeOf(shutOut))
 		}
 		if len(r.LeftBehind) > 0 {
-			cli.Note(cmd, "an earlier replacement has shut out %s. Enroll or revoke them", cli.SomeOf(r.LeftBehind))
+			cli.Note(cmd, "an earlier replacement has shut out %s. Enroll or revoke them. If you have renewed one from another directory, run this again with --clients", cli.SomeOf(r.LeftBehind))
 		}
 		if err := r.noteAccess(); err != nil {
 			return err
@@ -151,7 +151,7 @@ With --force, each of those needs a new profile from enroll.`,
 			err = r.checkStragglers(survey)
 		}
 		if err == nil {
-			_, err = r.Retire(survey)
+			_, err = r.Retire(r.ctx, survey)
 		}
 		if err == nil {
 			survey, err = r.await("copy the three .pem files that were written under "+cli.Quote(r.Dir)+" into the folder of", deploy.Settled)
@@ -202,24 +202,24 @@ func checkRetirable(survey deploy.CASurvey, force bool) error {
 }
 
 // findStragglers shows its progress, and calls answered at each step, since a large fleet's access log may take longer than a time-out.
-func findStragglers(ctx context.Context, cmd *cobra.Command, survey deploy.CASurvey, admin *ledgerlock.Profile, answered func()) ([]string, error) {
+func findStragglers(ctx context.Context, cmd *cobra.Command, survey deploy.CASurvey, admin *ledgerlock.Profile, answered func()) (names []string, unretired bool, err error) {
 	bar, read := cli.NewProgressBar(cmd), 0
 	defer bar.Clear()
-	names, err := survey.Stragglers(ctx, admin, func() {
+	names, unretired, err = survey.Stragglers(ctx, admin, func() {
 		answered()
 		if read++; read%256 == 0 {
 			bar.Show("reading the access log", read, 0)
 		}
 	})
 	if err != nil {
-		return nil, fmt.Errorf("cannot tell which joined appliances lack the new CA: %w", err)
+		return nil, false, fmt.Errorf("cannot tell which joined appliances lack the new CA: %w", err)
 	}
-	return names, nil
+	return names, unretired, nil
 }
 
 // checkStragglers refuses to shut out the joined appliances that have been off since the rotation.
 func (r *rotation) checkStragglers(survey deploy.CASurvey) error {
-	names, err := findStragglers(r.ctx, r.cmd, survey, r.Admin, func() { r.timer.Reset(r.Timeout) })
+	names, _, err := findStragglers(r.ctx, r.cmd, survey, r.Admin, func() { r.timer.Reset(r.Timeout) })
 	if err != nil || len(names) == 0 {
 		return err
 	}
@@ -260,14 +260,17 @@ func caStatusCommand() *cobra.Command {
 				return err
 			}
 			text := strings.TrimSuffix(describeSurvey(survey), "\n")
-			stragglers, err := findStragglers(c.Ctx, cmd, survey, admin, func() { c.Timer.Reset(f.Timeout) })
+			stragglers, unretired, err := findStragglers(c.Ctx, cmd, survey, admin, func() { c.Timer.Reset(f.Timeout) })
 			if err != nil { // The machines' states matter most when the cluster does not serve.
 				return errors.Join(f.Print(cmd, map[string]any{"machines": survey}, text), err)
 			}
 			if count := len(stragglers); count > 0 {
 				text += fmt.Sprintf("\nJoined appliances that have yet to fetch the new CA: %d, such as %s", count, strings.Join(stragglers[:min(count, 5)], ", "))
 			}
-			return f.Print(cmd, map[string]any{"machines": survey, "joined_with_old_ca": append([]string{}, stragglers...)}, text)
+			if unretired {
+				text += "\nThe old CA is not retired: a joined appliance's old profile still counts, until you run keys ca retire."
+			}
+			return f.Print(cmd, map[string]any{"machines": survey, "old_ca_counts": unretired, "joined_with_old_ca": append([]string{}, stragglers...)}, text)
 		})
 	}
 	return cmd

@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 const tokenVariable = "LEDGERLOCK_TOKEN"
@@ -74,7 +75,7 @@ Other users of this machine can see --token in the list of processes. They can't
 			return err
 		}
 		who := p.Credentials.Identity
-		if time.Now().After(who.Expires) { // A repeat gets the first certificate's expiry.
+		if time.Now().After(who.Expires) { // A repeat, even within this run, gets the first certificate's expiry.
 			if who.Expires, err = renewProfile(ctx, j.Path, *addresses); err != nil {
 				return fmt.Errorf("%s has joined before, and its profile has expired: %w", cli.Quote(who.Name), err)
 			}
@@ -85,7 +86,7 @@ Other users of this machine can see --token in the list of processes. They can't
 	return cmd
 }
 
-// renewProfile uses the profile's own addresses unless it is given others.
+// renewProfile tries until the cluster decides, as a join does. It uses the profile's own addresses unless it is given others.
 func renewProfile(ctx context.Context, path string, addresses []string) (expires time.Time, _ error) {
 	p, err := ledgerlock.LoadProfile(path)
 	if err != nil {
@@ -99,7 +100,12 @@ func renewProfile(ctx context.Context, path string, addresses []string) (expires
 		return expires, err
 	}
 	defer client.Close()
-	return client.Renew(ctx)
+	for {
+		expires, err = client.Renew(ctx)
+		if !renewal.Undecided(err) || !host.Sleep(ctx, host.Real, host.Jitter(time.Second)) {
+			return expires, err
+		}
+	}
 }
 
 func samePath(a, b string) bool {

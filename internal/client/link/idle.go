@@ -78,7 +78,16 @@ func (p *Pool) testIdle() {
 
 // staysWith waits, and reports whether a connection, which may be nil, is then still the main one.
 func (p *Pool) staysWith(c *conn, d time.Duration) bool {
-	p.unlocked(func() { p.closing.Wait(context.Background(), d) })
+	step := d
+	if p.renewer != nil {
+		step = rereadProfile
+	}
+	for ; d > 0 && !p.closed; d -= step {
+		p.unlocked(func() { p.closing.Wait(context.Background(), min(d, step)) })
+		if main := p.main; main != nil {
+			p.unlocked(func() { p.followProfile(main) })
+		}
+	}
 	return c != nil && c == p.main
 }
 

@@ -36,6 +36,11 @@ func isFinal(err error) bool {
 	return errors.Is(err, link.ErrDenied) || errors.Is(err, link.ErrInvalid) || errors.Is(err, transport.ErrCertificate)
 }
 
+// Undecided reports whether a renewal has failed with neither a certificate nor a refusal.
+func Undecided(err error) bool {
+	return err != nil && !isFinal(err) && !errors.As(err, new(unsavedError))
+}
+
 // applyAtAny tries each address once, until a node of the cluster decides. A wrong certificate is final only if every address has one.
 func (a *applicant) applyAtAny(ctx context.Context, addresses []string, application *pb.Application, tries int) (_ *pki.Credentials, failure error) {
 	for _, address := range addresses {

@@ -5,7 +5,9 @@ import (
 	"crypto"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -46,6 +48,12 @@ type Renewer struct {
 	Config
 	// left is the part of its term that a certificate has left when it is due.
 	left float64
+	// unsaved is the last renewal, while no file has it.
+	unsaved atomic.Pointer[pki.Credentials]
+	// saved is what the files had before that. Only the goroutine uses it.
+	saved *pki.Credentials
+	// sought is the last certificate for which SeekRights has had the cluster's answer.
+	sought atomic.Pointer[x509.Certificate]
 
 	mu      sync.Mutex
 	run     *run // This is nil unless the goroutine runs.
@@ -70,6 +78,7 @@ type run struct {
 // demand is a wait for another certificate than this one.
 type demand struct {
 	certificate *x509.Certificate
+	optional    bool // Its failure is not reported, and delays no other try.
 	err         error
 	done        host.Signal
 }
@@ -86,7 +95,7 @@ func (r *Renewer) Review(shown *pki.Credentials, offered, asked bool) {
 	if r.offered = offered; asked {
 		r.unwanted = shown.Certificate
 	}
-	if r.dueIn(shown) < near {
+	if r.dueIn(shown) < near || r.unsaved.Load() != nil {
 		r.start()
 	}
 }
@@ -112,7 +121,22 @@ func (r *Renewer) Refused(shown *pki.Credentials) (final bool, err error) {
 
 // Replace makes one try, unless the client has other credentials than these by now.
 func (r *Renewer) Replace(ctx context.Context, old *pki.Credentials) error {
-	d := &demand{certificate: old.Certificate, done: r.Runtime.NewSignal()}
+	return r.await(ctx, &demand{certificate: old.Certificate, done: r.Runtime.NewSignal()})
+}
+
+// SeekRights renews an enrolled certificate whose rights don't suffice, unless the cluster has refused that before.
+// An admin's copy of a profile may lack the rights that the client had got by renewing.
+func (r *Renewer) SeekRights(ctx context.Context) {
+	c := r.Current()
+	if c.Identity.Online != nil || c.Identity.NoRenewal || c.Certificate.Equal(r.sought.Load()) {
+		return
+	}
+	if !Undecided(r.await(ctx, &demand{certificate: c.Certificate, optional: true, done: r.Runtime.NewSignal()})) {
+		r.sought.Store(c.Certificate)
+	}
+}
+
+func (r *Renewer) await(ctx context.Context, d *demand) error {
 	r.mu.Lock()
 	if r.closed {
 		r.mu.Unlock()
@@ -134,6 +158,7 @@ func (r *Renewer) Close() {
 	r.closed = true
 	r.mu.Unlock()
 	if running == nil {
+		r.saveAgain()
 		return
 	}
 	if running.wake.Notify(); wait {
@@ -174,10 +199,12 @@ func (r *Renewer) start() {
 // step makes a try or waits for one, and reports whether the goroutine goes on.
 func (r *Renewer) step(ctx context.Context, wake host.Signal) bool {
 	Recall(r.Profile, r.State) // Another process may have renewed.
+	r.saveAgain()
 	current := r.Current()
 	r.mu.Lock()
 	r.answer(nil, func(d *demand) bool { return !d.certificate.Equal(current.Certificate) })
 	wait := r.dueIn(current)
+	optional := wait > 0 && !slices.ContainsFunc(r.demands, func(d *demand) bool { return !d.optional })
 	if len(r.demands) > 0 {
 		wait = 0
 	}
@@ -200,6 +227,12 @@ func (r *Renewer) step(ctx context.Context, wake host.Signal) bool {
 		return !ends
 	}
 	err := r.try(ctx, current)
+	if optional && (isFinal(err) || Undecided(err)) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.answer(err, func(d *demand) bool { return d.optional })
+		return true
+	}
 	if r.Report != nil && ctx.Err() == nil {
 		r.Report(r.Current().Identity.Expires, err)
 	}
@@ -244,6 +277,13 @@ func (r *Renewer) answer(err error, ends func(*demand) bool) {
 // unsavedError means that only this process has the new certificate.
 type unsavedError struct{ error }
 
+// saveAgain tries to store a renewal that only this process has.
+func (r *Renewer) saveAgain() {
+	if c := r.unsaved.Load(); c != nil && (!c.Certificate.Equal(r.Current().Certificate) || keep(r.Profile, r.State, r.Profile.Stored(), c) == nil) {
+		r.unsaved.Store(nil)
+	}
+}
+
 // try gets a new certificate, saves it, and has the connections show it.
 func (r *Renewer) try(ctx context.Context, old *pki.Credentials) error {
 	stored := r.Profile.Stored()
@@ -257,7 +297,16 @@ func (r *Renewer) try(ctx context.Context, old *pki.Credentials) error {
 		return transport.CheckNode(stream, old.CA) // Anyone can claim to be a CA's successor.
 	}}
 	addresses := r.Pool.Addresses()
-	renewed, err := a.applyAtAny(ctx, addresses, &pb.Application{Certificate: old.Certificate.Raw}, r.failures)
+	shown := old
+	if r.unsaved.Load() == nil {
+		r.saved = old
+	} else if !r.saved.CA.Key().Equal(old.CA.Key()) { // The cluster would take the new CA's certificate for saved.
+		shown = r.saved
+	}
+	renewed, err := a.applyAtAny(ctx, addresses, &pb.Application{Certificate: shown.Certificate.Raw}, r.failures)
+	if isFinal(err) && shown != old {
+		renewed, err = a.applyAtAny(ctx, addresses, &pb.Application{Certificate: old.Certificate.Raw}, r.failures)
+	}
 	if isFinal(err) && old.Enrolled != nil {
 		if again, failure := a.applyAtAny(ctx, addresses, &pb.Application{Certificate: old.Enrolled.Raw, Refused: old.Certificate.Raw}, r.failures); !isFinal(failure) {
 			renewed, err = again, failure
@@ -272,7 +321,10 @@ func (r *Renewer) try(ctx context.Context, old *pki.Credentials) error {
 	if renewed.Enrolled = old.Enrolled; old.Identity.Online == nil {
 		renewed.Enrolled = old.Certificate
 	}
-	err = keep(r.Profile, r.State, stored, renewed)
+	r.unsaved.Store(nil)
+	if err = keep(r.Profile, r.State, stored, renewed); err != nil {
+		r.unsaved.Store(renewed)
+	}
 	r.Pool.Reconnect()
 	if err == nil && !renewed.CA.Key().Equal(old.CA.Key()) {
 		// Renewing the new certificate shows the cluster that it has been saved. After a failure, the next node to see it asks for that.

@@ -22,6 +22,8 @@ type clientCensus struct {
 	table *register.Table
 	// enrolledSince has the names that were recorded after this CA replaced another. It is nil if the log has no such replacement.
 	enrolledSince map[string]bool
+	// hasArrivals says that the log has every name that has connected since then.
+	hasArrivals bool
 	// own has the admin's certificates of this CA by name, and others those of the cluster's earlier CAs.
 	own, others map[string][]enrolment.Issued
 	// joinedWith has the admin's tokens that have signed for each name. List fills it.
@@ -48,10 +50,11 @@ func (c *clientCensus) add(change *pb.AccessChange) {
 	c.table.Apply(change)
 	if c.enrolledSince == nil {
 		if slices.Equal(change.FormerClients.GetCa(), c.ca) {
-			c.enrolledSince = map[string]bool{}
+			c.enrolledSince, c.hasArrivals = map[string]bool{}, change.FormerClients.Tracked
 		}
 		return
 	}
+	c.hasArrivals = c.hasArrivals && change.Event != pb.AccessChange_UNPROVEN_RESTORE
 	names := slices.Clone(change.Connected)
 	for _, terms := range change.Enrolments {
 		names = append(names, terms.Names...)
@@ -82,7 +85,7 @@ func (c *clientCensus) list(now time.Time) (l clientList) {
 			l.keys = append(l.keys, issued.Key)
 		}
 	}
-	lastOneEnded := c.hasNotes && c.enrolledSince != nil && !c.table.RestoredBeforeRetiring(c.ca)
+	lastOneEnded := c.hasNotes && c.hasArrivals && !c.table.RestoredBeforeRetiring(c.ca)
 	for e := range c.table.Entries("", "") {
 		keys, current := c.keysOf(e, joined[e.Name])
 		l.keys = append(l.keys, keys...)

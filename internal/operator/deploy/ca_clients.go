@@ -61,7 +61,7 @@ func (r *CARotation) takeCensus(ctx context.Context, pool *link.Pool, o RotateOp
 	return c, tokens, nil
 }
 
-// syncRegister gives the cluster what was issued offline, so that the log has it before the new CA's list.
+// syncRegister gives the cluster what was issued offline, and brings the admin's copy of the log up to date.
 func (r *CARotation) syncRegister(ctx context.Context) error {
 	registrar, err := enrolment.OpenRegistrar(r.Admin, func(string, ...any) {})
 	if err != nil {
@@ -95,7 +95,12 @@ func (l clientList) checkListed() error {
 
 // listClients has the cluster keep a new CA's list of some clients.
 func listClients(ctx context.Context, pool *link.Pool, issuer *pki.Issuer, keys []pki.ClientKey) error {
+	m, err := pool.ChangeMap(ctx, nil)
+	if err != nil {
+		return err
+	}
 	for _, change := range register.ListClients(issuer, keys) {
+		change.FormerClients.Tracked = m.LevelInUse() >= register.ArrivalLevel
 		if _, err := pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}}); err != nil {
 			return fmt.Errorf("cannot store the list of the old CA's clients: %w", err)
 		}

@@ -12,13 +12,14 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // Retire gives the surveyed nodes certificates of the new CA, for the keys that it lists. A node that has them serves
 // the former CA's clients no longer. It writes them in each node's folder in Dir, which it makes if need be, and returns those folders.
-func (r *CARotation) Retire(survey CASurvey) (folders []string, err error) {
+func (r *CARotation) Retire(ctx context.Context, survey CASurvey) (folders []string, err error) {
 	issuer, err := r.Admin.Issuer()
 	if err != nil {
 		return nil, err
@@ -40,6 +41,9 @@ func (r *CARotation) Retire(survey CASurvey) (folders []string, err error) {
 		}
 		files[filepath.Join(home, profile.CAFile)], folders = profile.CertificatePEM(issuer.CA.Certificate), append(folders, home)
 	}
+	if err := r.endList(ctx, issuer); err != nil {
+		return nil, fmt.Errorf("no node has retired the old CA, since that must first be recorded: %w", err)
+	}
 	for _, home := range folders {
 		// A node that rereads its folder in between can use what it finds, and retires the former CA with the last file.
 		for _, file := range []string{profile.CAFile, folder.SignerPrefix + folder.CertificateFile, folder.CertificateFile} {
@@ -49,6 +53,19 @@ func (r *CARotation) Retire(survey CASurvey) (folders []string, err error) {
 		}
 	}
 	return folders, nil
+}
+
+// endList tells any later restore that the former CA's clients count no more.
+func (r *CARotation) endList(ctx context.Context, issuer *pki.Issuer) error {
+	if !issuer.CA.ListsClients {
+		return nil
+	}
+	pool := connect(r.Admin)
+	defer pool.Close()
+	if _, err := pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: register.EndList(issuer)}}); err != nil {
+		return err
+	}
+	return r.syncRegister(ctx)
 }
 
 // reissue returns the new certificate for a file. A holder that has shown no key gets the file's, or else the listed one.

@@ -144,8 +144,14 @@ func (r *CARotation) Rotate(ctx context.Context, o RotateOptions) (made bool, er
 	if old, lost := r.Admin.Issuer(); err == nil && lost == nil {
 		issuer, err = old.Endorse(issuer)
 	}
+	if err == nil { // The list ends every token, so whatever can be written before it is.
+		err = r.prepareFiles(issuer)
+	}
 	if err == nil {
 		err = listClients(ctx, pool, issuer, clients.keys)
+	}
+	if err == nil { // A restore under the new profile needs the list.
+		err = r.syncRegister(ctx)
 	}
 	if err != nil {
 		return false, err
@@ -273,18 +279,20 @@ func (r *CARotation) checkOwnFiles() error {
 	return nil
 }
 
-// replace writes the new CA's key, and a profile with a new key of its own. Replacing the profile is the step that counts.
+// prepareFiles writes the new CA's pending key, and the copy of the present profile. Neither counts until the profile is replaced.
+func (r *CARotation) prepareFiles(issuer *pki.Issuer) error {
+	if err := writeCAKey(r.Admin.CAKeyPath()+pendingSuffix, issuer.Key); err != nil {
+		return err
+	}
+	return writeFile(r.Admin.Path+FormerSuffix, r.Admin.Marshal())
+}
+
+// replace writes a profile with a new key of its own, and puts the new CA's key in its place. Replacing the profile is the step that counts.
 func (r *CARotation) replace(issuer *pki.Issuer) (err error) {
 	old := r.Admin
 	issuer.Restore = old.Credentials.Restore()
 	admin := &profile.Profile{Addresses: old.Addresses, Path: old.Path}
 	if admin.Credentials, err = issuer.Issue(pki.Identity{Role: pki.Admin, Name: old.Credentials.Identity.Name}, time.Now()); err != nil {
-		return err
-	}
-	if err := writeCAKey(old.CAKeyPath()+pendingSuffix, issuer.Key); err != nil {
-		return err
-	}
-	if err := writeFile(old.Path+FormerSuffix, old.Marshal()); err != nil {
 		return err
 	}
 	if err := writeFile(old.Path, admin.Marshal()); err != nil {

@@ -14,31 +14,33 @@ import (
 
 // Stragglers returns the sorted names of the joined clients that have yet to take the admin's CA, and could still do so by connecting.
 // Retiring the former CA would shut them out. A name that has been revoked, or has connected with a new profile, is not among them.
+// Unretired says that the former CA still counts, which the nodes of a restored cluster don't show.
 // It calls progress for each change or revocation that it reads.
-func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile, progress func()) ([]string, error) {
+func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile, progress func()) (names []string, unretired bool, _ error) {
 	ca := admin.Credentials.CA
 	if !ca.ListsClients {
-		return nil, nil
+		return nil, false, nil
 	}
 	pool := connect(admin)
 	defer pool.Close()
 	joined := newJoinedKeys(ca.Key())
 	if err := readAccessLog(ctx, pool, func(change *pb.AccessChange) { joined.add(change); progress() }); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	waiting := joined.listedAsFormer()
-	if len(waiting) == 0 || len(s.In(ServesFormer)) == 0 && !joined.lists.RestoredBeforeRetiring(ca.Key()) {
-		return nil, nil
+	unretired = len(s.In(ServesFormer)) > 0 || joined.lists.RestoredBeforeRetiring(ca.Key())
+	if len(waiting) == 0 || !unretired {
+		return nil, unretired, nil
 	}
 	for entry, err := range pool.Entries(ctx, "", true) {
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if progress(); entry.Revoked != 0 { // A readmission does not bring the joined key back.
 			delete(waiting, entry.Name)
 		}
 	}
-	return slices.Sorted(maps.Keys(waiting)), nil
+	return slices.Sorted(maps.Keys(waiting)), true, nil
 }
 
 // joinedKeys is what the access log says of the joined clients and one CA.

@@ -839,6 +839,7 @@ type AccessChange_FormerClients struct {
 	Keys          []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"` // 16 bytes each, rising; see pki.ClientKey
 	Last          bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	Signature     []byte                 `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	Tracked       bool                   `protobuf:"varint,5,opt,name=tracked,proto3" json:"tracked,omitempty"` // From level 3 on: the log records who gets to the new CA, and that the old one is being retired.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +900,13 @@ func (x *AccessChange_FormerClients) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *AccessChange_FormerClients) GetTracked() bool {
+	if x != nil {
+		return x.Tracked
+	}
+	return false
 }
 
 type AccessCall_Names struct {
@@ -1063,7 +1071,7 @@ const file_access_proto_rawDesc = "" +
 	"\n" +
 	"\faccess.proto\x12\n" +
 	"ledgerlock\x1a\rcluster.proto\x1a\n" +
-	"join.proto\x1a\x0eregister.proto\"\xda\n" +
+	"join.proto\x1a\x0eregister.proto\"\xf4\n" +
 	"\n" +
 	"\fAccessChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
@@ -1104,12 +1112,13 @@ const file_access_proto_rawDesc = "" +
 	"\vcontents_ms\x18\x01 \x01(\x03R\n" +
 	"contentsMs\x12\x1d\n" +
 	"\n" +
-	"history_ms\x18\x02 \x01(\x03R\thistoryMs\x1ae\n" +
+	"history_ms\x18\x02 \x01(\x03R\thistoryMs\x1a\x7f\n" +
 	"\rFormerClients\x12\x0e\n" +
 	"\x02ca\x18\x01 \x01(\fR\x02ca\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"S\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x18\n" +
+	"\atracked\x18\x05 \x01(\bR\atracked\"S\n" +
 	"\x05Event\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aUPGRADE\x10\x01\x12\v\n" +

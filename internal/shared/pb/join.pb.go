@@ -204,12 +204,13 @@ func (x *Token) GetAdminEnrolled() uint64 {
 }
 
 type TokenState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Used          uint64                 `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
-	Revoked       bool                   `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"` // itself, or with its admin
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Token           *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Used            uint64                 `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	Revoked         bool                   `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"` // itself, or with its admin
+	EndedByRotation bool                   `protobuf:"varint,4,opt,name=ended_by_rotation,json=endedByRotation,proto3" json:"ended_by_rotation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TokenState) Reset() {
@@ -259,6 +260,13 @@ func (x *TokenState) GetUsed() uint64 {
 func (x *TokenState) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *TokenState) GetEndedByRotation() bool {
+	if x != nil {
+		return x.EndedByRotation
 	}
 	return false
 }
@@ -764,12 +772,13 @@ const file_join_proto_rawDesc = "" +
 	"loss_epoch\x18\b \x01(\rR\tlossEpoch\x12\x14\n" +
 	"\x05admin\x18\t \x01(\tR\x05admin\x12%\n" +
 	"\x0eadmin_enrolled\x18\n" +
-	" \x01(\x04R\radminEnrolled\"c\n" +
+	" \x01(\x04R\radminEnrolled\"\x8f\x01\n" +
 	"\n" +
 	"TokenState\x12'\n" +
 	"\x05token\x18\x01 \x01(\v2\x11.ledgerlock.TokenR\x05token\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x04R\x04used\x12\x18\n" +
-	"\arevoked\x18\x03 \x01(\bR\arevoked\"\xdc\x01\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\x12*\n" +
+	"\x11ended_by_rotation\x18\x04 \x01(\bR\x0fendedByRotation\"\xdc\x01\n" +
 	"\tCertified\x12+\n" +
 	"\x05terms\x18\x01 \x01(\v2\x15.ledgerlock.EnrolmentR\x05terms\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x0e\n" +

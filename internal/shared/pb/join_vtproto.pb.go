@@ -93,6 +93,7 @@ func (m *TokenState) CloneVT() *TokenState {
 	r.Token = m.Token.CloneVT()
 	r.Used = m.Used
 	r.Revoked = m.Revoked
+	r.EndedByRotation = m.EndedByRotation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -403,6 +404,9 @@ func (this *TokenState) EqualVT(that *TokenState) bool {
 		return false
 	}
 	if this.Revoked != that.Revoked {
+		return false
+	}
+	if this.EndedByRotation != that.EndedByRotation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -833,6 +837,16 @@ func (m *TokenState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndedByRotation {
+		i--
+		if m.EndedByRotation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Revoked {
 		i--
@@ -1399,6 +1413,9 @@ func (m *TokenState) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Used))
 	}
 	if m.Revoked {
+		n += 2
+	}
+	if m.EndedByRotation {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2158,6 +2175,26 @@ func (m *TokenState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedByRotation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndedByRotation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3959,6 +3996,26 @@ func (m *TokenState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedByRotation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndedByRotation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,10 +31,19 @@ func ListClients(issuer *pki.Issuer, keys []pki.ClientKey) (changes []*pb.Access
 	return changes
 }
 
+// EndList returns the change by which a CA says that its predecessor is about to be retired: an empty part that is not the last.
+// It must be in the log before any node retires that. Unlike an act it is anchored, so a restore notices if it is missing.
+func EndList(issuer *pki.Issuer) *pb.AccessChange {
+	return &pb.AccessChange{FormerClients: &pb.AccessChange_FormerClients{Ca: issuer.CA.Key(), Signature: issuer.SignClientList(nil, false)}}
+}
+
 func (t *Table) addFormerClients(part *pb.AccessChange_FormerClients) {
 	if part != nil && pki.SignedClientList(part.Ca, part.Keys, part.Last, part.Signature) {
 		if !slices.ContainsFunc(t.former, func(earlier *pb.AccessChange_FormerClients) bool { return bytes.Equal(earlier.Ca, part.Ca) }) {
 			t.replacing = replacement{successor: pki.KeyID(part.Ca)}
+		}
+		if !part.Tracked && pki.KeyID(part.Ca) == t.replacing.successor { // It is from EndList, or an EndList may never come.
+			t.replacing = replacement{}
 		}
 		t.former = append(t.former, part)
 	}

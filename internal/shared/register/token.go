@@ -123,7 +123,9 @@ func (t *Table) Token(id string) *pb.TokenState {
 		return nil
 	}
 	admin, _ := t.get(r.token.Admin)
-	return &pb.TokenState{Token: r.token, Used: r.used, Revoked: r.revoked || r.token.Admin != "" && admin.revoked > r.token.AdminEnrolled}
+	return &pb.TokenState{
+		Token: r.token, Used: r.used, Revoked: r.revoked || r.token.Admin != "" && admin.revoked > r.token.AdminEnrolled, EndedByRotation: t.EndedByRotation(id),
+	}
 }
 
 // EndedByRotation reports whether another CA has listed its predecessor's clients since a token was made. A later join would not be on that list.

@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+)
+
+func TestARotationThatCannotWriteItsFilesEndsNoToken(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	token := c.admin().makesToken()
+	check(t, os.MkdirAll(c.Path("admin.toml.former/in-the-way"), 0o700))
+	c.admin().run(failed, "keys", "ca", "rotate")
+	token.joins("a1")
+	if c.admin().run(ok, "log", "--admin").said("rotated_ca") {
+		t.Error("the admin log has a rotation that never happened")
+	}
+}
+
+// stopsWaiting runs a step of a CA's replacement until it waits for an anchor that is down.
+func (c cluster) stopsWaiting(step ...string) {
+	check(c.t, c.Kill("anchor-3"))
+	waiting := c.admin().spawn(append([]string{"keys", "ca"}, step...)...)
+	waiting.willSay("into the folder of")
+	check(c.t, waiting.Kill())
+	waiting.code()
+}
+
+func TestARestoreKeepsTheJoinedAppliancesThoughTheRotationStillWaited(t *testing.T) {
+	t.Parallel()
+	c, backup := start(t, local.Options{Nodes: 1}), t.TempDir()
+	a1 := c.admin().makesToken().joins("a1")
+	c.admin().run(ok, "backup", "create", backup)
+	c.stopsWaiting("rotate")
+	c.each([]string{"node-1", "anchor-1", "anchor-2"}, c.Kill)
+	a1.at(c.admin().restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")).run(ok, "renew", "--self")
+}
+
+func TestARestoreRefusesARetiredCAThoughTheRetirementStillWaited(t *testing.T) {
+	t.Parallel()
+	c, backup := start(t, local.Options{Nodes: 1}), t.TempDir()
+	stolen := c.admin().makesToken().joins("a1")
+	c.admin().run(ok, "keys", "ca", "rotate")
+	c.stopsWaiting("retire", "--force")
+	c.admin().run(ok, "backup", "create", backup)
+	c.each([]string{"node-1", "anchor-1", "anchor-2"}, c.Kill)
+	stolen.at(c.admin().restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")).failsWith("denied", "renew", "--self")
+}
+
+func TestARestoreThatLacksARetirementOfTheCASaysSo(t *testing.T) {
+	t.Parallel()
+	c, backup := start(t, local.Options{Nodes: 1}), t.TempDir()
+	stolen := c.admin().makesToken().joins("a1")
+	c.admin().run(ok, "keys", "ca", "rotate")
+	c.admin().run(ok, "backup", "create", backup)
+	offSite := c.adminElsewhere()
+	c.admin().run(ok, "keys", "ca", "retire", "--force")
+	check(t, c.Kill("node-1"))
+
+	restored := offSite.restoredAsItIs("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")
+	if !must(restored.client().Admin().Access(patient(t))).Unconfirmed {
+		t.Fatal("the restore has not noticed that a change is missing")
+	}
+	restored.admin().run(ok, "keys", "ca", "status").says("not retired")
+	restored.admin().run(ok, "keys", "ca", "retire", "--force")
+	restored.confirmAccess()
+	stolen.at(restored).failsWith("denied", "renew", "--self")
+}
+
+func TestARunningAgentTakesUpTheProfileOfANewCA(t *testing.T) {
+	long(t)
+	t.Parallel()
+	admin, config := start(t, local.Options{Nodes: 1}).admin(), filepath.Join(t.TempDir(), "config")
+	a1 := admin.enroll("a1", "--write", "a1/")
+	admin.put("a1/config", "v1")
+	a1.spawn("agent", "a1/config", "--file", config)
+	eventually(t, "the agent installs a version", func() bool { return textOf(config) == "v1" })
+	admin.run(ok, "keys", "ca", "rotate")
+	admin.run(ok, "renew", a1.profile)
+	eventually(t, "the old CA is retired", func() bool { return admin.spawn("keys", "ca", "retire").code() == ok })
+}
