@@ -82,14 +82,14 @@ export class Heads {
   }
 
   /** Says whether the ID made the highest proven head of any object. It reads every file. */
-  knows(id: Bytes): boolean {
-    return [...this.#known.values(), ...this.#files.loadAll(id)].some(({ statement }) => statement.kind === "receipt" && equal(statement.id, id));
+  async knows(id: Bytes): Promise<boolean> {
+    return [...this.#known.values(), ...(await this.#files.loadAll(id))].some(({ statement }) => statement.kind === "receipt" && equal(statement.id, id));
   }
 
   /** Returns the latest proof of each shard, for a node that waits for an admin's word. It reads every file. */
-  latestProofs(): Proof[] {
+  async latestProofs(): Promise<Proof[]> {
     const latest = new Map<number, Proven>();
-    for (const proven of [...this.#known.values(), ...[...this.#unjudged.values()].flat(), ...this.#closures.values(), ...this.#files.loadAll()]) {
+    for (const proven of [...this.#known.values(), ...[...this.#unjudged.values()].flat(), ...this.#closures.values(), ...(await this.#files.loadAll())]) {
       if (isLater(proven, latest.get(proven.statement.shard))) latest.set(proven.statement.shard, proven);
     }
     return [...latest.values()].map(({ proof }) => proof);

@@ -15,7 +15,7 @@ export function statusError({ status, detail }: Reply): StatusError {
 export class Nodes {
   readonly clock = new AuthorityClock();
   readonly #patience = new Patience();
-  readonly #latestProofs: () => Proof[];
+  readonly #latestProofs: () => Promise<Proof[]>;
   #profile: Profile;
   #addresses: readonly string[];
   #edition = 0n;
@@ -24,9 +24,11 @@ export class Nodes {
   #retired: Connection[] = [];
   #views = new Views();
   #closed = false;
+  #readingProofs: Promise<Proof[]> | undefined;
+  #lastProofs: Proof[] = [];
 
   /** `latestProofs` is for a node that waits for an admin's word, since a proof from beyond its disks shows a rollback. */
-  constructor(profile: Profile, latestProofs: () => Proof[]) {
+  constructor(profile: Profile, latestProofs: () => Promise<Proof[]>) {
     this.#latestProofs = latestProofs;
     this.#profile = profile;
     this.#addresses = profile.addresses;
@@ -88,12 +90,23 @@ export class Nodes {
     };
     const newest = reread(this.#profile).then((profile) => (this.#profile = profile));
     const connection = new Connection(address, newest, this.#patience, onHello, (reply) => {
-      if (reply.wantsProofs) for (const value of this.#latestProofs()) connection.tell({ call: { case: "showProof", value } });
+      if (reply.wantsProofs) void this.#showProofs(connection);
       this.clock.observe(reply.keys?.timeMs, reply.earliestMs);
       this.#learn(reply.nodes, address);
       views.hear(reply, this.clock.isLossFloor(reply.earliestMs));
     });
     return (this.#connection = connection);
+  }
+
+  /** Reading the proofs may outlast a connection, so each gets the last ones that were read, too. */
+  async #showProofs(connection: Connection): Promise<void> {
+    const show = (): void => {
+      for (const value of this.#lastProofs) connection.tell({ call: { case: "showProof", value } });
+    };
+    show();
+    this.#lastProofs = await (this.#readingProofs ??= this.#latestProofs());
+    this.#readingProofs = undefined;
+    show();
   }
 
   #learn(nodes: NodeList | undefined, from: string): void {

@@ -1,7 +1,9 @@
 // A directory of proofs, one in each file.
 import { randomUUID } from "node:crypto";
-import { mkdirSync, readFileSync, readdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { readdir } from "node:fs/promises";
 import { join } from "node:path";
+import { setImmediate } from "node:timers/promises";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { type Bytes, equal } from "./bytes.js";
 import { ProofSchema } from "./gen/client_pb.js";
@@ -42,13 +44,16 @@ export class ProofFiles {
     }
   }
 
-  /** Reads every file, so it is for rare use. */
-  loadAll(containing?: Bytes): Proven[] {
-    try {
-      return readdirSync(this.#directory).flatMap((name) => (name.endsWith(".tmp") ? [] : (this.load(name, containing) ?? [])));
-    } catch {
-      return []; // The directory is made with its first file.
+  /** Reads every file, so it is for rare use. Other work goes on between the files. */
+  async loadAll(containing?: Bytes): Promise<Proven[]> {
+    const all: Proven[] = [];
+    // The directory is made with its first file.
+    for (const name of await readdir(this.#directory).catch(() => [])) {
+      const proven = name.endsWith(".tmp") ? undefined : this.load(name, containing);
+      if (proven) all.push(proven);
+      await setImmediate();
     }
+    return all;
   }
 
   /** If the disk refuses, it later saves what `newest` then returns. */

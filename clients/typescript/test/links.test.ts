@@ -11,11 +11,13 @@ import { create, fromBinary } from "@bufbuild/protobuf";
 import { type Client, stringify, verify } from "../src/index.js";
 import { requestFrame } from "../src/frames.js";
 import { HeadSchema, NodeListSchema, type Request, RequestSchema, Reply_Status as Status } from "../src/gen/client_pb.js";
+import { Heads } from "../src/heads.js";
 import { Kept } from "../src/kept.js";
 import { FIRST_PATIENCE_MS, Patience } from "../src/patience.js";
 import { parseAddress } from "../src/profile.js";
+import { Trust } from "../src/trust.js";
 import { Cluster, newFile, newPath, openClient } from "./cluster.js";
-import { Relay } from "./relay.js";
+import { Relay, signedState } from "./relay.js";
 
 const cluster = new Cluster();
 before(() => cluster.start("--nodes", "1", "--anchors", "1"));
@@ -341,4 +343,19 @@ test("a node that says that it is behind gets no copy, ping or new connection me
   relay.onRequest = () => sleep(3000);
   await client.get("app/behind");
   assert.equal(relay.frames, before + 1);
+});
+
+test("other work goes on while the proofs for a waiting cluster are read", async () => {
+  const [directory, trust] = [newPath(), new Trust(cluster.table.ca)];
+  for (let i = 0; i < 20; i++) new Heads(directory, trust).note(trust.verify(signedState(cluster, `app/${i}`, 1, 0)), undefined);
+  let turns = 0;
+  const count = (): void => {
+    turns++;
+    next = setImmediate(count);
+  };
+  let next = setImmediate(count);
+  const proofs = await new Heads(directory, trust).latestProofs();
+  clearImmediate(next);
+  assert.equal(proofs.length, 1);
+  assert.ok(turns >= 20);
 });
