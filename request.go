@@ -211,19 +211,24 @@ func (w *op) turnedBack(r result) *pb.Transaction {
 	return nil
 }
 
-// rewrap sends a transaction again, with wraps for the keys that the answer has brought. If it can't, it resolves the ID.
+// rewrap sends a transaction again, with wraps for the keys that the answer has brought. Without the key for that,
+// it seals the contents again. If it lacks those too, it resolves the ID.
 func (w *op) rewrap(t *pb.Transaction) action {
 	if w.mustReseal(t) {
+		w.provisional.resealed = true
 		return w.replace(w.reseal(t))
 	}
 	key, ok := w.view.keys.Key(proof.KeyGeneration(t.Wraps[0].Generation))
 	if len(w.oldKey) == seal.KeySize {
 		key, ok = seal.ObjectKey(w.oldKey), true
 	}
-	if !ok || w.view.keys.Rewrap(t, w.object, key) != nil {
-		return w.giveUp()
+	switch {
+	case ok && w.view.keys.Rewrap(t, w.object, key) == nil:
+		return w.replace(newRequest(nil, w.cluster, w.object, t))
+	case w.kind != kindSubmit && w.kind != kindUpdate && w.identify(w.view.keys.Secret) == w.sent.contents:
+		return w.replace(w.reseal(t))
 	}
-	return w.replace(newRequest(nil, w.cluster, w.object, t))
+	return w.giveUp()
 }
 
 // replace sends another copy of the request that was turned back.
@@ -247,8 +252,8 @@ func (w *op) mustReseal(t *pb.Transaction) bool {
 
 // reseal returns a transaction's request under the newest keys. It keeps the writer, so whatever has fenced the first copy fences this one.
 func (w *op) reseal(t *pb.Transaction) *Request {
-	w.provisional.under, w.provisional.resealed = 0, true
-	return w.sealRequest(&pb.Transaction{Id: t.Id, Expected: t.Expected, Writer: t.Writer, Replaces: t.Replaces}, w.plain)
+	w.provisional.under = 0
+	return w.sealRequest(&pb.Transaction{Id: t.Id, Attempt: t.Attempt, Expected: t.Expected, Writer: t.Writer, Replaces: t.Replaces}, w.plain)
 }
 
 // A node keeps the ciphertext of a refused attempt that was slow to upload. If the next attempt has the same contents and keys,

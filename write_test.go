@@ -440,3 +440,23 @@ func TestAPutThatIsRefusedAfterALongDelaySoonTriesAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAPutThatCannotBeWrappedAgainIsSealedAgain(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.client()
+		s.put(c, "first")
+		w := c.newWrite(s.ctx, object, []byte("second"), nil)
+		w.id, w.number, w.made, w.provisional.under = must.Get(c.NewID(s.ctx)), 1, 1, w.view.keys.Next
+		w.send(w.build())
+		w.durable(result{})
+		first := w.sent.parse()
+
+		// The answer brings keys of later generations, and none for the first wrap.
+		w.view.keys.Active, w.view.keys.Next = w.view.keys.Active+5, w.view.keys.Next+5
+		s.equal("the next action", w.answered(result{reply: new(pb.Reply)}).do, doSave)
+		second := w.sending.parse()
+		s.equal("the generation", KeyGeneration(second.Wraps[0].Generation), w.view.keys.Active)
+		second.Wraps, second.Ciphertext = first.Wraps, first.Ciphertext
+		s.equal("whether all else is the same", second.EqualVT(first), true)
+	})
+}

@@ -1,7 +1,7 @@
 // Committing and resolving. Whatever these throw leaves the outcome unknown.
 import { randomBytes } from "node:crypto";
 import { create } from "@bufbuild/protobuf";
-import { type Bytes, EMPTY } from "./bytes.js";
+import { type Bytes, EMPTY, equal } from "./bytes.js";
 import type { Answer, Calls } from "./calls.js";
 import { check } from "./errors.js";
 import { type Transaction, TransactionSchema } from "./gen/client_pb.js";
@@ -41,7 +41,7 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
 
   let transaction = (await intents.find(subject))?.transaction;
   // An expected version allows only one attempt, which retired keys would close. A stored intent may be for other contents.
-  const resealable = !transaction && expect !== undefined ? contents : undefined;
+  const resealable = !transaction && expect !== undefined;
   if (!transaction) {
     view ??= await calls.view(expect);
     let hints: Hints = view;
@@ -50,7 +50,7 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
   }
 
   for (let refusals = 1; ; refusals++) {
-    const answer = await send(calls, intents, transaction, resealable);
+    const answer = await send(calls, intents, transaction, contents, resealable);
     // Not the transaction's digest: a stored intent may be for other contents than the caller's.
     const ours = { digest: digestOf(answer.proof.salt, contents), change: EMPTY };
     if (answer.statement.kind !== "refusal" || !concerns(answer.statement, ours)) return settle(calls, intents, answer, ours, transaction);
@@ -69,20 +69,23 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
 
 /**
  * A transaction that is turned back is sent again with new wraps, and the same writer. Either copy may commit, but not both.
- * If its contents are given and its keys turn out to be retired, they are sealed again, once.
+ * If it is resealable and its keys turn out to be retired, the caller's contents are sealed again, once.
+ * So are they if they are the transaction's own, and no key opens its wrap any more.
  */
-async function send(calls: Calls, intents: Intents, transaction: Transaction, contents?: Contents): Promise<Answer> {
-  const answer = await calls.commit(transaction, contents !== undefined);
+async function send(calls: Calls, intents: Intents, transaction: Transaction, contents: Contents, resealable: boolean): Promise<Answer> {
+  const answer = await calls.commit(transaction, resealable);
   if ("statement" in answer) return answer;
   const { object } = calls;
   const subject = { object, id: transaction.id };
-  const reseals = contents !== undefined && isRetired(transaction, calls.keys);
-  const rewrapped = reseals
-    ? { ...transaction, ...seal(calls.keys, subject, contents) }
-    : rewrap(calls.keys, subject, transaction, answer.oldKey);
+  const reseals = resealable && isRetired(transaction, calls.keys);
+  const resealed = (): Transaction | undefined => {
+    const sealed = seal(calls.keys, subject, contents);
+    return equal(sealed.digest, transaction.digest) ? { ...transaction, ...sealed } : undefined;
+  };
+  const rewrapped = reseals ? resealed() : (rewrap(calls.keys, subject, transaction, answer.oldKey) ?? resealed());
   if (!rewrapped) return calls.resolve(transaction.id);
   await intents.save({ object, transaction: rewrapped });
-  return send(calls, intents, rewrapped, reseals ? undefined : contents);
+  return send(calls, intents, rewrapped, contents, resealable && !reseals);
 }
 
 export async function resolve(calls: Calls, intents: Intents, id: Bytes, creation: boolean): Promise<ProvenVerdict> {
@@ -92,7 +95,7 @@ export async function resolve(calls: Calls, intents: Intents, id: Bytes, creatio
   const intent = damaged ? undefined : await intents.find(subject);
   // A closure on a misspelt object would pass for the verdict of a change that may have committed.
   const unheardOf = !creation && !intent && !damaged && !calls.cluster.heads.get(calls.object);
-  if (unheardOf && ((await intents.knows(id)) || calls.cluster.heads.knows(id)) && (await calls.read()).statement.head.version === 0n) {
+  if (unheardOf && ((await intents.knows(id)) || (await calls.cluster.heads.knows(id))) && (await calls.read()).statement.head.version === 0n) {
     const decided = await calls.lookup(id); // Then there is nothing left to close.
     if (decided) return settle(calls, intents, decided, undefined);
     throw new Error(`${JSON.stringify(calls.object)} has no version, and this ID was used on another object: see pending(), or resolve it as a creation`);
