@@ -186,5 +186,5 @@ func TestAnOpenStopsARunningWriteWithAnotherStateDirectory(t *testing.T) {
 			broken = fmt.Errorf("the write has ended as %s", v)
 		}
 	})
-	knownissue.Issue(t, "other-directorys-write-passes-reconcile", broken)
+	knownissue.Issue(t, "write-of-another-directory-passes-reconcile", broken)
 }

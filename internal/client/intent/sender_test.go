@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	knownissue "github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
@@ -146,4 +147,16 @@ func TestOnlyTheCommandsCursorOfAnEarlierReleaseIsKept(t *testing.T) {
 	if scan(rewritten(t, first), second.apply); second.Heads(object).Mark().Head != head(4) {
 		t.Errorf("the cursor is %v", second.Heads(object).Mark().Head)
 	}
+}
+
+func TestTheCursorOfAnEarlierGatewayIsNotTheCommands(t *testing.T) {
+	d := New(host.Real, cluster, nil)
+	// Release 0.3's gateway wrote these records after three commits.
+	d.apply(kindHeads, object, append(appendHead(make([]byte, headSize), head(3)), 0, 0, 0, 0))
+	d.apply(kindCursor, object, append(appendHead(nil, head(3)), 0, 0, 0, 0))
+	var broken error
+	if d.Heads(object).Mark().Version > 0 {
+		broken = errors.New("reconcile would skip versions that it has never printed")
+	}
+	knownissue.Issue(t, "reconcile-takes-old-programs-cursor", broken)
 }
