@@ -213,7 +213,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [late-cut-strands-appliance](bugs/late-cut-strands-appliance.md): A change that cuts the link late strands its appliance, despite `--confirm-within`.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
 - [old-agent-installs-rejected-version](bugs/old-agent-installs-rejected-version.md): An agent of release 0.3 installs a version that a later agent has rejected.
-- [old-loopback-memory-comes-back](bugs/old-loopback-memory-comes-back.md): On loopback, a skipped memory of release 0.4 comes back beside a block snapshot.
 - [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md): An appliance whose profile is from a replaced CA can be shut out.
 - [one-client-fills-a-disk](bugs/one-client-fills-a-disk.md): One client can fill a disk, and a restart forgets its growth.
 - [outage-rejects-good-version](bugs/outage-rejects-good-version.md): An outage that ends just after the agent has gone back gets a good version rejected.
@@ -221,8 +220,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
+- [replaced-cluster-resumes-out-of-reach](bugs/replaced-cluster-resumes-out-of-reach.md): A replaced cluster with auto_resume resumes where its successor can't reach it.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md): A returning fleet that fills the network costs shards their leaders.
+- [revoke-waits-for-a-shard-that-is-down](bugs/revoke-waits-for-a-shard-that-is-down.md): `revoke` does not finish while any shard is down.
 - [salvage-cannot-see-a-version-without-a-trace](bugs/salvage-cannot-see-a-version-without-a-trace.md): A salvage can't keep a head whose row, record and request are all gone.
 - [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md): Without the anchors, a salvage can apply an entry that never committed.
 - [salvage-misses-unmapped-loss](bugs/salvage-misses-unmapped-loss.md): If no map of an accepted loss is left, a salvage takes nothing from the new shard.
@@ -475,6 +476,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [old-commands-answer-wrongly](bugs/old-commands-answer-wrongly.md): Release 0.3's commands answered wrongly after an upgrade.
 - [old-entries-follow-a-copied-store](bugs/old-entries-follow-a-copied-store.md): After a crash, entries of a replaced log could be taken to follow a copied store.
+- [old-loopback-memory-comes-back](bugs/old-loopback-memory-comes-back.md): On loopback, a skipped memory of release 0.4 comes back beside a block snapshot.
 - [old-map-turns-clients-away](bugs/old-map-turns-clients-away.md): A node that had missed a revocation turned all its clients away for seconds.
 - [old-move-redirects-new-anchors](bugs/old-move-redirects-new-anchors.md): An old `move` sent a new set of anchors to dead addresses.
 - [old-release-rewrite-makes-two-lines-win](bugs/old-release-rewrite-makes-two-lines-win.md): Two lines both won after the second release had rewritten their log.
@@ -491,6 +493,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [overload-drops-healthy-follower](bugs/overload-drops-healthy-follower.md): An overloaded leader dropped a healthy follower.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [overtaken-emergency-is-no-emergency](bugs/overtaken-emergency-is-no-emergency.md): An emergency rotation that plain ones overtook was not made, or was listed twice.
+- [overtaken-rotation-is-not-logged](bugs/overtaken-rotation-is-not-logged.md): A plain rotation that the schedule overtook was missing from the admin log.
 - [own-disk-hides-first-data](bugs/own-disk-hides-first-data.md): The manual's step for a disk of its own hid a machine's first data.
 - [parallel-expect-commits-both-win](bugs/parallel-expect-commits-both-win.md): Two commit lines with the same contents both won.
 - [parent-repair-deletes-childs-last-copy](bugs/parent-repair-deletes-childs-last-copy.md): A repair of a parent could delete the last copy of its child's contents.

@@ -65,7 +65,7 @@ const emergencyOnceLevel = 3
 
 // willBeRepeated reports whether a rotation that another has overtaken is an emergency, which its node then asks for again.
 func willBeRepeated(r *pb.ControlCall_Rotate, m *pb.ClusterMap) bool {
-	return m.LevelInUse() >= emergencyOnceLevel && r.GetTo().GetActive() > r.GetFrom()+1
+	return m.LevelInUse() >= emergencyOnceLevel && r.GetTo().GetInTurnSince() != 0
 }
 
 // machine is a node or an anchor.

@@ -72,6 +72,15 @@ func TestARotationThatTheScheduleOvertookIsListedOnce(t *testing.T) {
 	must.Equal(t, g.Keyring.String(), scheduled.String())
 }
 
+func TestARotationThatWasOvertakenBeforeItsNodeAskedIsListed(t *testing.T) {
+	g := newGroup(t, pb.FirstValues())
+	seen := g.Keyring.GetActive()
+	admins := control.Rotation(must.Get(control.Apply(g.store, control.Rotation(g.Keyring, roots, false), 0)).Keyring, roots, false)
+	admins.Rotate.From = seen
+	g.apply(admins)
+	must.Equal(t, g.events(t), "alice rotated_keys 2")
+}
+
 func TestActsDoNotKeepARestoreFromProvingItsAccess(t *testing.T) {
 	g := newGroup(t, pb.FirstValues())
 	g.apply(revoking("a"))

@@ -76,7 +76,9 @@ func Changes(call *pb.ControlCall) bool {
 // becomes the active one, except in an emergency, which skips it.
 func Rotation(from *pb.Keyring, all seal.Roots, emergency bool) *pb.ControlCall {
 	if emergency {
-		return rotationTo(from.GetNext()+1, from, all)
+		call := rotationTo(from.GetNext()+1, from, all)
+		call.Rotate.To.InTurnSince = call.Rotate.To.Active
+		return call
 	}
 	return rotationTo(0, from, all)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -94,6 +95,14 @@ func TestRevokeWaitsForEveryShard(t *testing.T) {
 	c.c.kill()
 	_, err := c.officer().revoke(applianceID.Name).wait()
 	must.Fail(t, err, "some shard has not committed it")
+}
+
+func TestRevokeEndsThoughAShardIsDown(t *testing.T) {
+	c := newCluster(t, withGateway)
+	c.b.kill()
+	c.c.kill()
+	_, err := c.officer().revoke(applianceID.Name).wait()
+	known.Issue(t, "revoke-waits-for-a-shard-that-is-down", err)
 }
 
 func TestRevocationNeedsNoControlGroupToLast(t *testing.T) {
