@@ -1,6 +1,6 @@
-# A distant shell loop of `get` and `commit --expect` never won
+# A very distant shell loop of `get` and `commit --expect` never wins
 
-Status: fixed
+Status: open
 
 ## Who found it
 
@@ -17,10 +17,11 @@ A commit asks for a turn only if its process has just lost a race, and each comm
 ## Fix
 
 The state directory already keeps each shard's latest closure. A command asks for a turn if that is of its object, and at most 20 round trips and 200 ms old.
+That fixes every loop whose round fits in a turn. A longer turn would hold the other writers up for over 5 s, with no sign that the loop goes on.
 
 ## Test
 
-`scenario.TestADistantLoopOfCommandsGetsItsTurn`, in which 4 of 9 tries now commit.
+`scenario.TestADistantLoopOfCommandsGetsItsTurn`, in which 4 of 9 tries now commit. `scenario.TestALoopOfCommandsThatOutlastsATurnCommits` is expected to fail.
 
 ## Cost
 

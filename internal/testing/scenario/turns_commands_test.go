@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -23,15 +25,15 @@ func asCommand[T any](k *client, call func(context.Context, *ledgerlock.Client) 
 	})
 }
 
-func TestADistantLoopOfCommandsGetsItsTurn(t *testing.T) {
+// commitsOfACommandLoop returns how many of nine tries commit beside a near writer.
+func commitsOfACommandLoop(t *testing.T, roundTrip time.Duration) (commits int) {
 	c := newCluster(t)
 	c.contend("near", 0, func(ctx context.Context, k *client) error {
 		host.Sleep(ctx, k.process, 100*time.Millisecond)
 		return byPut(ctx, k)
 	})
 	far := c.newClient()
-	far.Delay, far.DialTime = 200*time.Millisecond, 200*time.Millisecond
-	commits := 0
+	far.Delay, far.DialTime = roundTrip, roundTrip
 	for range 9 {
 		head := asCommand(far, func(ctx context.Context, k *ledgerlock.Client) (ledgerlock.Head, error) { return k.Head(ctx, object) })
 		v := asCommand(far, func(ctx context.Context, k *ledgerlock.Client) (ledgerlock.Verdict, error) {
@@ -41,5 +43,19 @@ func TestADistantLoopOfCommandsGetsItsTurn(t *testing.T) {
 			commits++
 		}
 	}
-	must.Equal(t, commits >= 3, true)
+	return commits
+}
+
+func TestADistantLoopOfCommandsGetsItsTurn(t *testing.T) {
+	for _, roundTrip := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond} {
+		must.Equal(t, commitsOfACommandLoop(t, roundTrip) >= 3, true)
+	}
+}
+
+func TestALoopOfCommandsThatOutlastsATurnCommits(t *testing.T) {
+	var broken error
+	if commitsOfACommandLoop(t, 1200*time.Millisecond) == 0 {
+		broken = errors.New("no try has committed")
+	}
+	known.Issue(t, "shell-loop-starves", broken)
 }
