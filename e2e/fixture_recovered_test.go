@@ -54,6 +54,7 @@ func salvageWithAHole(t *testing.T, dir string) (c cluster, all []ledgerlock.Ver
 	for i := range 60 {
 		all = append(all, must(writer.Put(patient(t), fmt.Sprintf("site/%02d", i), fmt.Append(nil, "contents ", i))))
 	}
+	c.awaitStored("node-1", all[len(all)-1].Receipt.Index)
 	admin.run(ok, "backup", "create", filepath.Join(dir, "backup")) // For that, the node writes a checkpoint.
 	c.each(c.Machines(), c.Kill)
 	c.each(must(filepath.Glob(filepath.Join(c.DataDir("node-1"), "log", "*.log"))), os.Remove)

@@ -27,6 +27,11 @@ func (c cluster) zeroInStore(node string, piece []byte) {
 	c.t.Fatal("no table has those bytes")
 }
 
+// awaitStored waits until a node's store of shard 1 has an entry. A backup asks for a checkpoint too, but does not wait long for a slow disk.
+func (c cluster) awaitStored(node string, index uint64) {
+	eventually(c.t, "the store has the last commit", func() bool { return c.checkpoint(node, 1) >= index })
+}
+
 func TestASalvageOfALastStoreGoesPastItsFirstBlockOfRecordsAndADamagedValue(t *testing.T) {
 	long(t)
 	t.Parallel()
@@ -36,7 +41,7 @@ func TestASalvageOfALastStoreGoesPastItsFirstBlockOfRecordsAndADamagedValue(t *t
 	for i := range 60 {
 		all = append(all, must(writer.Put(patient(t), fmt.Sprintf("site/%02d", i), fmt.Append(nil, "contents ", i))))
 	}
-	admin.run(ok, "backup", "create", t.TempDir()) // For that, the node writes a checkpoint.
+	c.awaitStored("node-1", all[len(all)-1].Receipt.Index)
 	c.each(c.Machines(), c.Kill)
 	c.each(must(filepath.Glob(filepath.Join(c.DataDir("node-1"), "log", "*.log"))), os.Remove)
 	c.zeroInStore("node-1", slices.Concat(all[0].Receipt.Binding[:], all[0].Receipt.Digest[:]))

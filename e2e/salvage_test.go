@@ -95,10 +95,11 @@ func TestASalvageReadsAStoreThatIsAsideOnAReadOnlyDisk(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1, Shards: 1})
 	admin, wrapper := c.admin(), onReadOnlyDisk(t, c.DataDir("node-1"))
+	writer, last := c.client(), uint64(0)
 	for i := range 5 {
-		admin.put(fmt.Sprint("site/", i), "kept")
+		last = must(writer.Put(patient(t), fmt.Sprint("site/", i), []byte("kept"))).Receipt.Index
 	}
-	admin.run(ok, "backup", "create", t.TempDir()) // For that, the node writes a checkpoint.
+	c.awaitStored("node-1", last)
 	c.each(c.Nodes(), c.Kill)
 	store := filepath.Join(c.DataDir("node-1"), "store", "shard-1")
 	check(t, os.Rename(store, store+".damaged"))
