@@ -16,7 +16,7 @@ Only the old anchors and the admin's directory record a restore. The second one 
 
 ## Fix
 
-None is possible for the whole kind. The second restore sees exactly what it would see if there had been no first, so it could refuse only by refusing every restore. We considered a mark beside the source. A source may be read-only or a copy, and two restores need not share one. Clients that hold a proof from one cluster refuse the other.
+None is possible for the whole kind. The second restore sees exactly what it would see if there had been no first, so it could refuse only by refusing every restore. We considered a mark beside the source. A source may be read-only or a copy, and two restores need not share one. If the old anchors can't be reached, the plan says that it is unknown whether there has been another restore. Clients that hold a proof from one cluster refuse the other.
 
 ## Test
 

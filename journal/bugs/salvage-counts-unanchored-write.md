@@ -18,10 +18,11 @@ Those two disks are byte for byte those of a group that confirmed the entry, and
 
 While the anchors answer, [they settle it](salvage-ignores-anchors.md). Without them no rule can tell the two histories apart.
 Leaving such entries out [lost each shard's last confirmed commit](salvage-drops-confirmed-commits.md) in every power cut. Recording the anchoring on the disk before the acknowledgement would be sound, at the price of a second sync in every commit, and was not built.
+So a salvage keeps such entries, and says that it does not know: unless most of each member's anchors are warm, it names them under `UNKNOWN`, as do the plans of `accept-loss` and `restore`.
 
 ## Test
 
-`replica.TestASalvageWithoutAnchorsDoesNotCountAWriteThatWasNeverAnchored`, which is expected to fail.
+`replica.TestASalvageWithoutAnchorsDoesNotCountAWriteThatWasNeverAnchored`, which is expected to fail, and `scenario.TestASalvageSaysWhenOnlyTheDisksVouchForItsLastEntries`.
 
 ## Cost
 

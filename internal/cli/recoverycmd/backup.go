@@ -10,11 +10,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 func BackupCommand() *cobra.Command {
@@ -79,10 +82,12 @@ type partReport struct {
 	// Holes are where no copy could read the records, and Missing the versions whose receipts are lost.
 	Holes   []holeReport            `json:"holes,omitempty"`
 	Missing []store.MissingVersions `json:"missing,omitempty"`
+	// Unproven counts its last entries that may never have committed.
+	Unproven uint64 `json:"unproven_entries,omitempty"`
 }
 
 func reportPart(part *pb.Part, c rescue.Census) partReport {
-	return partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, unreadOf(part), reportHoles(part), c.Missing}
+	return partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, unreadOf(part), reportHoles(part), c.Missing, unprovenOf(part)}
 }
 
 // verifyBackup checks a backup or an archive, and prints what it holds.
@@ -93,13 +98,13 @@ func verifyBackup(f *cli.ClientFlags, cmd *cobra.Command, source rescue.Source) 
 	}
 	report := backupReport{Cluster: fmt.Sprintf("%x", b.Parts[0].Cluster), Taken: time.UnixMilli(b.TakenMs).UTC(), Archive: reportArchive(source)}
 	var t cli.Table
-	var gaps string
+	var gaps, unproven string
 	t.Row("SHARD", "UP TO ENTRY", "OBJECTS", "RECEIPTS", "CLOSURES", "BYTES", "")
 	censuses, err := source.Verify(cmd.Context(), rescue.Pass{Runtime: host.Real, Parts: b.Parts, Progress: showSteps(cmd)})
 	for i, c := range censuses {
 		part := b.Parts[i]
 		p := reportPart(part, c)
-		report.Parts = append(report.Parts, p)
+		report.Parts, unproven = append(report.Parts, p), unproven+describeUnproven(part)
 		if gaps += describeGaps(part, c); !part.Current && p.Index == 0 {
 			gaps += fmt.Sprintf("EMPTY: it holds nothing of shard %d. If another backup has that, see `backup combine --help`.\n", p.Shard)
 		}
@@ -121,9 +126,9 @@ func verifyBackup(f *cli.ClientFlags, cmd *cobra.Command, source rescue.Source) 
 	if report.Archive != nil {
 		subject = "The archive of cluster " + report.Cluster
 	}
-	text := fmt.Sprintf("%s\n%s is intact.", &t, subject)
+	text := fmt.Sprintf("%s\n%s is intact.", &t, unproven+subject)
 	if gaps != "" {
-		text = fmt.Sprintf("%s\n%s%s is incomplete. What it holds passes every check.", &t, cli.Harmless(gaps), subject)
+		text = fmt.Sprintf("%s\n%s%s is incomplete. What it holds passes every check.", &t, cli.Harmless(gaps)+unproven, subject)
 	}
 	if report.Archive != nil {
 		text += "\n" + describeSource(source, report.Taken)
@@ -144,6 +149,24 @@ func describeGaps(part *pb.Part, c rescue.Census) (lines string) {
 		lines += fmt.Sprintf("NOT READ: a copy of shard %d that may hold more: %s\n", part.Shard.GetId(), unread)
 	}
 	return lines
+}
+
+// describeUnproven is a line about the entries that a salvage has had to take on trust, or nothing.
+func describeUnproven(part *pb.Part) string {
+	count, last := unprovenOf(part), part.Log.GetLastIndex()
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("UNKNOWN: whether entries %d to %d of shard %d were committed. Most disks have them, so they are kept, but only the anchors could rule out "+
+		"that a disk which is gone had replaced them.\n", last-count+1, last, part.Shard.GetId())
+}
+
+// unprovenOf counts a part's last entries that may never have committed.
+func unprovenOf(part *pb.Part) uint64 {
+	if part.Unanchored {
+		return part.Inferred
+	}
+	return 0
 }
 
 // unreadOf lists all that may hold more of a shard than its part does.
@@ -224,7 +247,14 @@ records filled in from the other. Use it before a restore, if a salvage lacks an
 		Args: cli.Arguments("DEST", "SALVAGE", "BACKUP"),
 	}
 	f := cli.AddClientFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	rootKeys := cmd.Flags().String("root-keys", "", "a node's root-keys `file`, to fill a hole from the log entries with which a backup ends")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		var roots seal.RootKeys
+		if *rootKeys != "" {
+			if roots, err = profile.ParseSecret(*rootKeys, folder.ParseRootKeys); err != nil {
+				return err
+			}
+		}
 		salvage, err := plainBackupAt(cmd, args[1], f.Timeout)
 		if err != nil {
 			return err
@@ -237,7 +267,7 @@ records filled in from the other. Use it before a restore, if a salvage lacks an
 		if err != nil {
 			return err
 		}
-		if err := rescue.Combine(dir, salvage, other); err != nil {
+		if err := rescue.Combine(dir, salvage, other, roots...); err != nil {
 			return err
 		}
 		return verifyBackup(f, cmd, rescue.BackupIn(dir))

@@ -111,7 +111,7 @@ func describePlan(p *rescue.Plan) string {
 	default:
 		b.WriteString("MISSING: whatever was decided after that. No replica that answers can tell how much.\n")
 	}
-	b.WriteString(describeGaps(p.Part, p.Census))
+	b.WriteString(describeGaps(p.Part, p.Census) + describeUnproven(p.Part))
 	if kept == 0 {
 		fmt.Fprintf(&b, "That is ALL of shard %d. Any backup from when it served has more.\n", p.Shard)
 	} else if !p.Part.Current {

@@ -254,7 +254,7 @@ func describeSalvage(r *deploy.Restore) (text string) {
 				text += fmt.Sprintf(" This has every verdict up to %s%s.", cli.Date(time.UnixMilli(newest)), butForHoles(part))
 			}
 		}
-		if gaps := describeGaps(part, r.Censuses[i]); gaps != "" {
+		if gaps := describeGaps(part, r.Censuses[i]) + describeUnproven(part); gaps != "" {
 			text += "\n" + strings.TrimSuffix(cli.Harmless(gaps), "\n")
 		}
 	}

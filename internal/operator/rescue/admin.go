@@ -47,7 +47,9 @@ type Admin struct {
 	// In a salvage, these are the splits that its map lacks, by child, and each node's anchored record, once those have been read.
 	splits   map[uint32]split
 	anchored map[string]*pb.Record
-	traffic  *traffic // This is set during a backup.
+	// vouched has the nodes of whose anchors most were warm when they were asked.
+	vouched map[uint32]bool
+	traffic *traffic // This is set during a backup.
 }
 
 // New returns an admin, which must be closed.

@@ -157,6 +157,7 @@ func (a *Admin) salvageParts(ctx context.Context, dir backup.Place, v view, shar
 		}
 		if !part.Current {
 			part.Unread = append(part.Unread, v.unmapped(shard)...)
+			part.Unanchored = part.Inferred > 0 && !a.anchorsVouchFor(part.LogOf())
 		}
 		if c.lacks || !part.Current && part.Log.LastIndex == 0 || part.Source != nil {
 			part.Unread = append(part.Unread, a.unasked(v)...)

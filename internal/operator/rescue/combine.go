@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 // loaded is a backup with its manifest.
@@ -19,11 +20,12 @@ type loaded struct {
 // Combine writes a backup that has, for each shard, the part of two backups that reaches further, with any contents and records that it lacks
 // and the other has. It has the newer map.
 // A restore takes one backup, and a salvage may lack a shard that an earlier backup has.
-func Combine(dir, one, other backup.Place) error {
-	return backup.PastConflicts(func() error { return combine(dir, one, other) })
+// The root keys are needed only to fill a hole from the entries with which a part ends.
+func Combine(dir, one, other backup.Place, roots ...seal.RootKey) error {
+	return backup.PastConflicts(func() error { return combine(dir, one, other, roots) })
 }
 
-func combine(dir, one, other backup.Place) (err error) {
+func combine(dir, one, other backup.Place, roots seal.RootKeys) (err error) {
 	newer, older := loaded{dir: one}, loaded{dir: other}
 	if newer.Backup, err = Load(one); err != nil {
 		return err
@@ -52,7 +54,7 @@ func combine(dir, one, other backup.Place) (err error) {
 			continue
 		}
 		written = append(written, backup.PartName(shard.Id))
-		if part, err = combinePart(dir, shard, part, from, newer, older); err != nil {
+		if part, err = combinePart(dir, shard, part, from, newer, older, roots); err != nil {
 			return err
 		}
 		b.Parts = append(b.Parts, part)
@@ -65,7 +67,7 @@ func combine(dir, one, other backup.Place) (err error) {
 }
 
 // combinePart writes a shard's file from a part of one of two backups, with the contents and the records that only the other has.
-func combinePart(dir backup.Place, shard *pb.ShardInfo, chosen *pb.Part, from, newer, older loaded) (*pb.Part, error) {
+func combinePart(dir backup.Place, shard *pb.ShardInfo, chosen *pb.Part, from, newer, older loaded, roots seal.RootKeys) (*pb.Part, error) {
 	contents, err := findLost(from, chosen, shard, newer, older)
 	if err != nil {
 		return nil, err
@@ -86,7 +88,7 @@ func combinePart(dir backup.Place, shard *pb.ShardInfo, chosen *pb.Part, from, n
 	if _, err := copyChosen(); err != nil || len(part.Holes) == 0 || other == nil {
 		return part, err
 	}
-	filled, err := fillHoles(dir, newer.Map, part, lender, other)
+	filled, err := fillHoles(dir, newer.Map, part, lender, other, roots)
 	if filled == nil {
 		return part, err
 	} else if _, err := Verify(dir, filled); err != nil { // The other's records are of another history.

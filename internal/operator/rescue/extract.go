@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
-	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -67,30 +66,10 @@ func (x *extraction) run(ctx context.Context, roots seal.RootKeys) (Extracted, e
 	if err != nil {
 		return Extracted{}, err
 	}
-	s, log := excerpt.Store(), x.part.Log
+	s := excerpt.Store()
 	defer s.Close()
-	if err := x.eachFrame(ctx, func(frame *pb.Transfer) error { return excerpt.Add(frame.Rows, x.offer) }); err != nil {
-		return Extracted{}, err
-	}
-	if err := excerpt.Finish(store.Point{Index: log.StoreIndex, Term: log.StoreTerm}); err != nil {
-		return Extracted{}, err
-	}
-	l, err := ledger.Open(x.part.LogOf(), s, roots)
-	for _, e := range entries {
-		if err == nil {
-			err = replica.Replay(s, e, func(request *pb.Request, encoded []byte, e *replica.Entry) error {
-				if request.Object != "" && !objects[request.Object] { // It can change nothing here, but by starting an epoch.
-					request = &pb.Request{Call: &pb.Request_Probe{Probe: new(pb.Probe)}}
-				}
-				var result ledger.Result
-				err := l.Apply(request, encoded, ledger.Position{Index: e.Index, TimeMillis: e.TimeMillis}, &result)
-				if result.Committed {
-					x.offer(e.Index, encoded)
-				}
-				return err
-			})
-		}
-	}
+	frames := func(visit func(*pb.Transfer) error) error { return x.eachFrame(ctx, visit) }
+	l, err := logEnd{entries, objects}.replay(excerpt, x.part, frames, roots, x.offer)
 	if err != nil {
 		return Extracted{}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 // If no copy can read some records, a salvage goes on past them, and their range is a hole. The part is then written again,
@@ -122,7 +123,8 @@ func endLog(part *pb.Part, kept []*pb.Transfer_Entry) {
 
 // fillHoles gives a part that has been copied to a directory what another backup's part has of its holes. That may be of an earlier shard of a map,
 // and then lends only what came before the two logs parted. It returns nil if it has nothing, and leaves the file alone.
-func fillHoles(dir backup.Place, m *pb.ClusterMap, part *pb.Part, lender loaded, other *pb.Part) (*pb.Part, error) {
+// Without root keys it can't use the other's last entries, and names those in the part.
+func fillHoles(dir backup.Place, m *pb.ClusterMap, part *pb.Part, lender loaded, other *pb.Part, roots seal.RootKeys) (*pb.Part, error) {
 	kept := other.Log.LastIndex
 	if cut := cutOf(m, part.Shard, other.LogOf().Id, kept); cut != nil {
 		kept = cut.Index
@@ -130,7 +132,17 @@ func fillHoles(dir backup.Place, m *pb.ClusterMap, part *pb.Part, lender loaded,
 	describe := func(p *pb.Part) store.Copy {
 		return store.Copy{Shard: p.LogOf(), Index: p.Log.StoreIndex, Holes: p.Holes}
 	}
-	refill, name := store.NewRefill(describe(part), describe(other), kept), backup.PartName(part.Shard.Id)
+	lent := describe(other)
+	end, err := logEndIn(part.Holes, lender.dir, other, kept)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(end.entries) > 0 && len(roots) > 0:
+		lent.Index = kept
+	case len(end.entries) > 0:
+		part.Unread = append(part.Unread, fmt.Sprintf("entries %d to %d in %s, which may fill its holes: combine again with --root-keys", lent.Index+1, kept, lender.dir))
+	}
+	refill, name := store.NewRefill(describe(part), lent, kept), backup.PartName(part.Shard.Id)
 	if refill == nil {
 		return nil, nil
 	}
@@ -142,6 +154,11 @@ func fillHoles(dir backup.Place, m *pb.ClusterMap, part *pb.Part, lender loaded,
 	}
 	if err := eachFrame(lender.dir, backup.PartName(other.Shard.Id), refill.Borrow); err != nil {
 		return nil, err
+	}
+	if lent.Index > other.Log.StoreIndex {
+		if err := end.lend(lender.dir, other, roots, refill.Borrow); err != nil {
+			return nil, fmt.Errorf("the last entries of shard %d in %s: %w", other.Shard.Id, lender.dir, err)
+		}
 	}
 	part = part.CloneVT()
 	left, err := refill.Finish()

@@ -53,6 +53,25 @@ func (e *Excerpt) Add(rows []*pb.Transfer_Row, contents func(index uint64, reque
 	return e.Import.Add(kept)
 }
 
+// EachFrameAfter visits the rows of the entries that have been applied after an index, and then the heads and the values.
+func (e *Excerpt) EachFrameAfter(index uint64, visit func(*pb.Transfer) error) error {
+	if err := e.store.Checkpoint()(); err != nil {
+		return err
+	}
+	snapshot, err := e.store.Snapshot(index)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	for err == nil && !snapshot.Done() {
+		frame := new(pb.Transfer)
+		if frame.Rows, err = snapshot.Next(1 << 20); err == nil {
+			err = visit(frame)
+		}
+	}
+	return err
+}
+
 // keepRecords takes the others out of a row of records, and reports whether any is left.
 func keepRecords(row *pb.Transfer_Row, keep func(*Found) bool) (bool, error) {
 	var stays [chunkRecords]bool

@@ -106,6 +106,7 @@ func (r *Refill) Borrow(frame *pb.Transfer) error {
 
 // Finish returns what is left of the holes, which is all that the other copy is not sure to have whole. That needs a new Bridge.
 func (r *Refill) Finish() (Holes, error) {
+	slices.SortStableFunc(r.found, sendingOrder) // The rows of the other's log have come last.
 	r.left = r.own.Holes
 	for _, filled := range r.whole() {
 		r.left = r.left.without(position(filled.From), position(filled.To))
@@ -199,5 +200,14 @@ func unionOfRecords(one, other []byte) (row []byte) {
 
 // sentBefore reports whether a snapshot sends a row with a position before another row.
 func sentBefore(row, other *pb.Transfer_Row) bool {
-	return changes(other.Key) || cmp.Or(cmp.Compare(row.Key[0], other.Key[0]), cmp.Compare(positionIn(row.Key), positionIn(other.Key))) < 0
+	return changes(other.Key) || sendingOrder(row, other) < 0
+}
+
+func sendingOrder(a, b *pb.Transfer_Row) int {
+	return cmp.Or(cmp.Compare(a.Key[0], b.Key[0]), cmp.Compare(positionIn(a.Key), positionIn(b.Key)))
+}
+
+// HaveEntries reports whether the holes have a position of any entry from one index to another.
+func (h Holes) HaveEntries(first, last uint64) bool {
+	return first <= last && slices.ContainsFunc(h, func(hole *pb.Hole) bool { return hole.From < uint64(firstOf(last+1)) && uint64(firstOf(first)) < hole.To })
 }

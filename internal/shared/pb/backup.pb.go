@@ -126,6 +126,7 @@ type Part struct {
 	Source        *ShardInfo `protobuf:"bytes,112,opt,name=source,proto3" json:"source,omitempty"`                            // the shard whose log it is, if that is an ancestor; the file's first frame names that one
 	Reached       uint64     `protobuf:"varint,113,opt,name=reached,proto3" json:"reached,omitempty"`                         // the last entry that a replica is known to have had, if a salvage ends before it
 	Unread        []string   `protobuf:"bytes,110,rep,name=unread,proto3" json:"unread,omitempty"`                            // the copies that a salvage could not read, and that may hold more, each with the reason
+	Unanchored    bool       `protobuf:"varint,115,opt,name=unanchored,proto3" json:"unanchored,omitempty"`                   // some member's anchors did not vouch for its log, so the inferred entries may never have committed
 	Sha256        []byte     `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`                              // of the file
 	Bytes         int64      `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -253,6 +254,13 @@ func (x *Part) GetUnread() []string {
 	return nil
 }
 
+func (x *Part) GetUnanchored() bool {
+	if x != nil {
+		return x.Unanchored
+	}
+	return false
+}
+
 func (x *Part) GetSha256() []byte {
 	if x != nil {
 		return x.Sha256
@@ -332,7 +340,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\x10.ledgerlock.PartR\x05parts\x12%\n" +
 	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\x12\x1a\n" +
 	"\broot_key\x18\xa0\x01 \x01(\tR\arootKey\x12\x1d\n" +
-	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\xde\x03\n" +
+	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\xfe\x03\n" +
 	"\x04Part\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\rR\n" +
@@ -348,7 +356,10 @@ const file_backup_proto_rawDesc = "" +
 	"hasMissing\x12-\n" +
 	"\x06source\x18p \x01(\v2\x15.ledgerlock.ShardInfoR\x06source\x12\x18\n" +
 	"\areached\x18q \x01(\x04R\areached\x12\x16\n" +
-	"\x06unread\x18n \x03(\tR\x06unread\x12\x16\n" +
+	"\x06unread\x18n \x03(\tR\x06unread\x12\x1e\n" +
+	"\n" +
+	"unanchored\x18s \x01(\bR\n" +
+	"unanchored\x12\x16\n" +
 	"\x06sha256\x18\x06 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\"*\n" +
 	"\x04Hole\x12\x12\n" +

@@ -63,6 +63,7 @@ func (m *Part) CloneVT() *Part {
 	r.HasMissing = m.HasMissing
 	r.Source = m.Source.CloneVT()
 	r.Reached = m.Reached
+	r.Unanchored = m.Unanchored
 	r.Bytes = m.Bytes
 	if rhs := m.Cluster; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -212,6 +213,9 @@ func (this *Part) EqualVT(that *Part) bool {
 		return false
 	}
 	if this.RemadeHeads != that.RemadeHeads {
+		return false
+	}
+	if this.Unanchored != that.Unanchored {
 		return false
 	}
 	if len(this.Holes) != len(that.Holes) {
@@ -407,6 +411,18 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.Unanchored {
+		i--
+		if m.Unanchored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.RemadeHeads {
 		i--
@@ -651,6 +667,9 @@ func (m *Part) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reached))
 	}
 	if m.RemadeHeads {
+		n += 3
+	}
+	if m.Unanchored {
 		n += 3
 	}
 	if len(m.Holes) > 0 {
@@ -1266,6 +1285,26 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RemadeHeads = bool(v != 0)
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unanchored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unanchored = bool(v != 0)
 		case 370:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holes", wireType)
@@ -2017,6 +2056,26 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RemadeHeads = bool(v != 0)
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unanchored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unanchored = bool(v != 0)
 		case 370:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holes", wireType)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -67,4 +68,30 @@ func TestACombinedBackupKeepsAChildThatTheMapCallsUnborn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAHoleIsFilledFromTheEntriesWithWhichABackupEnds(t *testing.T) {
+	c := newChronicle(t)
+	monday, left, both := c.newDesk(), c.newDesk(), c.newDesk()
+	c.RunFor(time.Minute)
+	c.put(17, 1)
+	each(c.servers(), (*server).kill)
+	each(c.nodes, (*server).start)
+	log, at := monday.backUp(true).Parts[0].Log, c.verdicts[17].Receipt.Index
+	must.Equal(t, log.StoreIndex < at && at <= log.LastIndex, true)
+	each(c.anchors, (*server).start)
+	c.put(2, 3, 4, 5, 6)
+	c.leaveOnlyA(c.verdicts[17])
+	must.Equal(t, isAmong(left.census(left.backUp(true)).Missing, c.verdicts[17]), true)
+	_, b := left.combined(monday)
+	c.names(b.Parts[0], fmt.Sprintf("entries %d to %d", log.StoreIndex+1, log.LastIndex))
+
+	both.Do(adminID, patience, func(p *machine.Process) {
+		must.Do(rescue.Combine(backup.InDir(p.Dir(both.disk)), backup.InDir(p.Dir(left.disk)), backup.InDir(p.Dir(monday.disk)), c.a.roots...))
+		b = must.Get(rescue.Load(backup.InDir(p.Dir(both.disk))))
+	})
+	missing := both.census(b).Missing
+	must.Equal(t, isAmong(missing, c.verdicts[17]), false)
+	c.switchTo(c.writeFolders(both, b))
+	c.lacksExactly(missing)
 }

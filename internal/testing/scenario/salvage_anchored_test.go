@@ -35,3 +35,19 @@ func TestASalvageOfADiskThatWasPutBackNamesWhatTheAnchorsKnowOf(t *testing.T) {
 	part := c.newDesk().backUp(true).Parts[0]
 	must.Equal(t, part.Reached > part.Log.LastIndex, true)
 }
+
+func TestASalvageSaysWhenOnlyTheDisksVouchForItsLastEntries(t *testing.T) {
+	for gone := range 4 {
+		c := newCluster(t, shardOnBAndC)
+		c.fill(1, 3)
+		each([]*server{c.b, c.c}, (*server).kill)
+		each(c.anchors[:gone], (*server).kill)
+		for _, s := range []*server{c.b, c.c} {
+			each(c.anchors, func(anchor *server) { c.BlockDials(s.Machine, anchor.Machine) })
+			s.start()
+		}
+		part := c.newDesk().backUp(true).Parts[0]
+		must.Equal(t, part.Inferred > 0, true)
+		must.Equal(t, part.Unanchored, gone > 1)
+	}
+}
