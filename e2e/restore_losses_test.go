@@ -31,3 +31,16 @@ func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {
 	restore = append(restore, "--undo-losses", oldClusterIsOff)
 	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
 }
+
+func TestARestoreRefusesWhatAnEarlierOneHasGivenUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	admin, monday := c.admin(), c.restoreArgs()
+	admin.put("config", "given up")
+	tuesday := append(c.restoreArgs(), oldClusterIsOff)
+	c.each(c.Nodes(), c.Kill)
+	admin.run(ok, append(monday, "--confirm", admin.token(monday...))...)
+	admin.run(failed, tuesday...).says("can never commit", "--undo-losses")
+	tuesday = append(tuesday, "--undo-losses")
+	admin.run(ok, append(tuesday, "--confirm", admin.token(tuesday...))...)
+}

@@ -192,9 +192,8 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Sou
 	if err := r.checkCA(admin.Credentials.CA, o); err != nil {
 		return nil, err
 	}
-	if err := rescue.CheckGivenUp(r.Backup, r.Access.Acts); err != nil && !o.UndoLosses {
-		return nil, fmt.Errorf("%w. Use a source from after that loss, or one that ends no later, as an archive may with --up-to. "+
-			"If there is none, add --undo-losses, and check for changes that were made twice", err)
+	if err := r.checkGivenUp(o); err != nil {
+		return nil, err
 	}
 	if r.LastSeen, err = r.registrar.Machines(); err != nil {
 		return nil, err
@@ -213,6 +212,22 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Sou
 		settings.HistoryRetentionMs = o.HistoryRetention.Milliseconds()
 	}
 	return r, r.chooseRootKey(admin, o)
+}
+
+// checkGivenUp refuses a source with entries that a loss or another restore has given up. A rehearsal tells no client anything.
+func (r *Restore) checkGivenUp(o RestoreOptions) error {
+	if o.UndoLosses || o.Rehearsal {
+		return nil
+	}
+	known, err := r.record.Read()
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(rescue.CheckGivenUp(r.Backup, r.Access.Acts), known.CheckGivenUp(r.Backup)); err != nil {
+		return fmt.Errorf("%w. Use a source from after that, or one that ends no later, as an archive may with --up-to. "+
+			"If there is none, add --undo-losses, and check for changes that were made twice", err)
+	}
+	return nil
 }
 
 // takeSettings gives the backup's map those that a topology file has set.

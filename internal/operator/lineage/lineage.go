@@ -6,6 +6,7 @@
 package lineage
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -50,6 +51,10 @@ type Cluster struct {
 	// Unstarted is set from when the cluster is made until its first start. FirstLives are then the anchors' lives at that start, by name.
 	Unstarted  bool              `json:"unstarted,omitempty"`
 	FirstLives map[string]uint64 `json:"first_lives,omitempty"`
+	// Development says that it starts without the admin's word, so that no start is recorded.
+	Development bool `json:"development,omitempty"`
+	// Kept has the range of each of a restore's shards, and the point of the old log from which that goes on.
+	Kept []*pb.ShardInfo `json:"kept,omitempty"`
 	// Ended is when a restore replaced it.
 	Ended time.Time `json:"ended,omitzero"`
 	// These are the machines with which it was made.
@@ -60,7 +65,35 @@ type Cluster struct {
 // New describes a cluster with that first map, whose admin's profile goes in dir.
 func New(first *pb.ClusterMap, dir string) (*Cluster, error) {
 	dir, err := host.Abs(dir)
-	return &Cluster{Restore: first.RestoreTag(), Dir: dir, Unstarted: true, Nodes: first.Nodes, Anchors: first.Anchors}, err
+	c := &Cluster{Restore: first.RestoreTag(), Dir: dir, Unstarted: true, Development: first.Settings.GetDevelopment(), Nodes: first.Nodes, Anchors: first.Anchors}
+	for _, s := range first.Shards {
+		if loss := s.Loss; loss != nil {
+			c.Kept = append(c.Kept, &pb.ShardInfo{First: s.First, Last: s.Last, Loss: &pb.Loss{FirstEpoch: loss.FirstEpoch, Shard: loss.Shard, Index: loss.Index}})
+		}
+	}
+	return c, err
+}
+
+// CheckGivenUp fails if a source has entries that were given up by a restore whose cluster may have served.
+func (l *Lineage) CheckGivenUp(b *pb.Backup) error {
+	for _, c := range l.Clusters {
+		for _, part := range b.Parts {
+			if (c.Development || !c.Unstarted) && c.gaveUp(part) {
+				return fmt.Errorf("the source has more of shard %d than the restore %s has kept. It would bring back IDs of which clients were told that they can never commit",
+					part.LogOf().Id, c.Restore)
+			}
+		}
+	}
+	return nil
+}
+
+// gaveUp compares a part with what a restore has kept of its range. A shard has a higher ID than those that it came from.
+func (c *Cluster) gaveUp(part *pb.Part) bool {
+	from, last := part.LogOf().Id, part.Log.GetLastIndex()
+	return last > 0 && slices.ContainsFunc(c.Kept, func(s *pb.ShardInfo) bool {
+		sameRange := s.GetLoss().GetFirstEpoch() == part.FirstEpoch && s.GetFirst() <= part.Shard.Last && part.Shard.First <= s.GetLast()
+		return sameRange && cmp.Or(cmp.Compare(from, s.GetLoss().GetShard()), cmp.Compare(last, s.GetLoss().GetIndex())) > 0
+	})
 }
 
 // Machines returns a map that has only the cluster's machines.
