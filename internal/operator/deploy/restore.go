@@ -223,7 +223,8 @@ func (r *Restore) checkGivenUp(o RestoreOptions) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(rescue.CheckGivenUp(r.Backup, r.Access.Acts), known.CheckGivenUp(r.Backup)); err != nil {
+	decided := rescue.UpToLastVerdicts(r.Backup, r.Censuses)
+	if err := cmp.Or(rescue.CheckGivenUp(decided, r.Access.Acts), known.CheckGivenUp(decided)); err != nil {
 		return fmt.Errorf("%w. Use a source from after that, or one that ends no later, as an archive may with --up-to. "+
 			"If there is none, add --undo-losses, and check for changes that were made twice", err)
 	}

@@ -10,6 +10,15 @@ import (
 // An accepted loss has told clients that the IDs which it gave up can never commit, so no restore may bring those back.
 // The source's own map has the losses before it. The access log, of which the admin has a copy, has those after it.
 
+// UpToLastVerdicts returns a manifest whose parts end with their last verdicts. The entries of an idle shard bring back no ID.
+func UpToLastVerdicts(b *pb.Backup, censuses []Census) *pb.Backup {
+	b = b.CloneVT()
+	for i, part := range b.Parts {
+		part.Log.LastIndex = max(censuses[i].LastVerdict, censuses[i].lastOfObject)
+	}
+	return b
+}
+
 // CheckGivenUp fails if a source has entries that an accepted loss has given up. Later are the admins' acts that followed the source's map.
 func CheckGivenUp(b *pb.Backup, later []*pb.Act) error {
 	for _, part := range b.Parts {

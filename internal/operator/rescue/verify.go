@@ -55,6 +55,8 @@ type Census struct {
 	loggedSplits map[uint32]uint64
 	endedSplits  []uint32
 	endedAt      map[uint32]uint64 // This is the first of those entries that ends each child's split.
+	// lastOfObject is the last of those entries that has a request about an object, and so may decide an ID.
+	lastOfObject uint64
 	// expected has what each logged commit expects, until they have been counted.
 	expected []objectVersion
 	// onlyOwnRange is set for an archive's part, which unlike a parent's store has no rows of a child's range.
@@ -76,7 +78,9 @@ func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 		if keyring := request.GetInstallKeys(); keyring != nil {
 			c.loggedKeyrings = append(c.loggedKeyrings, keyring.CloneVT())
 		}
-		c.noteSplit(request, e.Index)
+		if c.noteSplit(request, e.Index); request.Object != "" {
+			c.lastOfObject = e.Index
+		}
 		if commit := request.GetCommit(); commit != nil {
 			c.expected = append(c.expected, objectVersion{strings.Clone(request.Object), proof.Version(commit.Expected.GetVersion())})
 		}

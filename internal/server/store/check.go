@@ -21,6 +21,7 @@ type Census struct {
 	Gaps                        []Gap             // These are those versions.
 	Missing                     []MissingVersions // Not even the receipts of these could be read.
 	NewestMillis                int64             // This is the date of the last record.
+	LastVerdict                 uint64            // No later entry has decided an ID.
 	Values                      map[string][]byte // These are the state machine's values.
 	// VersionOf returns an object's last version, or 0. It holds about 100 bytes for each object, until it is dropped.
 	VersionOf func(object string) proof.Version
@@ -223,6 +224,7 @@ func (c *Counter) countRecord(r *Found) {
 
 // count adds a record. If it is lost, it has a placeholder for contents.
 func (c *Census) count(r *Found, lost bool) {
+	c.LastVerdict = max(c.LastVerdict, r.position.index())
 	if r.Kind != Missing {
 		c.NewestMillis = r.TimeMillis
 	}

@@ -209,5 +209,7 @@ func sendingOrder(a, b *pb.Transfer_Row) int {
 
 // HaveEntries reports whether the holes have a position of any entry from one index to another.
 func (h Holes) HaveEntries(first, last uint64) bool {
-	return first <= last && slices.ContainsFunc(h, func(hole *pb.Hole) bool { return hole.From < uint64(firstOf(last+1)) && uint64(firstOf(first)) < hole.To })
+	return first <= last && slices.ContainsFunc(h, func(hole *pb.Hole) bool {
+		return hole.From < uint64(firstOf(last+1)) && uint64(firstOf(first)) < hole.To
+	})
 }
