@@ -36,7 +36,9 @@ func TestARestoreKeepsTheJoinedAppliancesThoughTheRotationStillWaited(t *testing
 	c.admin().run(ok, "backup", "create", backup)
 	c.stopsWaiting("rotate")
 	c.each([]string{"node-1", "anchor-1", "anchor-2"}, c.Kill)
-	a1.at(c.admin().restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")).run(ok, "renew", "--self")
+	restored := c.admin().restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")
+	restored.admin().run(ok, "keys", "ca", "rotate").says("replaced already")
+	a1.at(restored).run(ok, "renew", "--self")
 }
 
 func TestARestoreRefusesARetiredCAThoughTheRetirementStillWaited(t *testing.T) {

@@ -16,7 +16,7 @@ The new CA's list reached `ca.register/` only after the wait.
 
 ## Fix
 
-It gets there before the profile is replaced.
+It gets there before the profile is replaced. In the restored cluster, a repeat of the command finishes that replacement, where it tried to make a third CA.
 
 ## Test
 

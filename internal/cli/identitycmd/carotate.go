@@ -94,7 +94,7 @@ Until the old CA has been retired, running this again only repeats step 2, and l
 			return err
 		}
 		if !made {
-			if len(survey.In(deploy.ServesFormer)) == 0 {
+			if len(survey.In(deploy.ServesFormer)) == 0 && !r.Restored {
 				return errors.New("no new CA was made, since some machine did not answer at first, and the last replacement seemed unfinished: run this again")
 			}
 			cli.Note(cmd, "the CA has been replaced already, and the former one has yet to be retired")

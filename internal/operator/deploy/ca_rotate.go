@@ -42,6 +42,8 @@ type CARotation struct {
 	Progress func()
 	// LeftBehind is set by Rotate. It has the register's clients that have had no certificate since an earlier replacement.
 	LeftBehind []string
+	// Restored is set by Rotate if the last replacement is unfinished, though a restore has given the nodes new certificates.
+	Restored bool
 
 	lock io.Closer
 }
@@ -134,6 +136,9 @@ func (r *CARotation) Rotate(ctx context.Context, o RotateOptions) (made bool, er
 	census, tokens, err := r.takeCensus(ctx, pool, o, false)
 	if err != nil {
 		return false, err
+	}
+	if r.Restored = census.table.RestoredBeforeRetiring(r.Admin.Credentials.CA.Key()); r.Restored {
+		return false, nil
 	}
 	clients := census.list(time.Now())
 	if err := clients.checkListed(); err != nil && !o.Force {
