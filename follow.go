@@ -69,7 +69,7 @@ func (c *Change) Head() Head { return Head{Version: c.Version, Hash: c.Hash} }
 // again won't mend: ErrDenied, ErrInvalid for the cursor of another prefix or cluster, or ErrRolledBack until an admin has accepted the loss.
 func (c *Client) Follow(ctx context.Context, q FollowQuery) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
-		query := records.Query{After: q.After, Call: c.followCall(q.Prefix), Follow: !q.Once, Bounded: q.Once, OnTrouble: q.OnTrouble, GiveUpAfter: q.GiveUpAfter}
+		query := records.Query{After: q.After, Call: c.followCall(ctx, q.Prefix), Follow: !q.Once, Bounded: q.Once, OnTrouble: q.OnTrouble, GiveUpAfter: q.GiveUpAfter}
 		err := records.Read(ctx, c.records(), query, batchOf, func(batch Batch, cursor Cursor) bool {
 			batch.Cursor = cursor
 			return yield(batch, nil)
@@ -85,14 +85,15 @@ func (c *Client) Follow(ctx context.Context, q FollowQuery) iter.Seq2[Batch, err
 
 // CursorFromNow returns one that has passed all that was committed under a prefix before the call, and nothing that is committed after it has returned.
 func (c *Client) CursorFromNow(ctx context.Context, prefix string) (Cursor, error) {
-	return c.records().End(ctx, c.followCall(prefix))
+	return c.records().End(ctx, c.followCall(ctx, prefix))
 }
 
 func (c *Client) records() records.Source {
 	return records.Source{Runtime: c.rt, Cluster: c.cluster, Pool: c.pool}
 }
 
-func (c *Client) followCall(prefix string) *pb.ReadRecords {
+func (c *Client) followCall(ctx context.Context, prefix string) *pb.ReadRecords {
+	c.seekRights(ctx, pki.Identity.CanFollow, prefix)
 	if c.rightsFor(pki.Identity.CanRead, prefix).CanRead(prefix) {
 		return &pb.ReadRecords{Prefix: []byte(prefix), Summary: pb.ReadRecords_WITH_IDS}
 	}

@@ -22,6 +22,11 @@ func TestAClientGetsBackTheRightsThatTheAdminsCopyOfItsProfileLacks(t *testing.T
 	admin.run(ok, "renew", adminsCopy)
 	newShell(t, file(t, read(adminsCopy))).commits("more/x")
 	newShell(t, file(t, read(adminsCopy))).run(ok, "get", "more/x")
+	newShell(t, file(t, read(adminsCopy))).run(ok, "list", "more/").says("more/x")
+	follower := newClient(t, must(ledgerlock.LoadProfile(file(t, read(adminsCopy)))))
+	for _, err := range follower.Follow(patient(t), ledgerlock.FollowQuery{Prefix: "more/", Once: true}) {
+		check(t, err)
+	}
 }
 
 func TestACertificateOfANewCACountsAsArrivedOnlyOnceItIsSaved(t *testing.T) {
