@@ -125,6 +125,7 @@ func TestARestoreThatFailsAtItsLastStepCanBeRepeated(t *testing.T) {
 	check(t, os.Remove(filepath.Join(dir, profile.AdminFile)))
 	c.admin().run(failed, append(confirmed, "--history-retention", "0")...).says("was interrupted", "--confirm=")
 	c.admin().run(ok, confirmed...)
+	must(os.Stat(filepath.Join(dir, profile.AdminFile+".root-key")))
 	launch(t, dir).admin().put("new", "one")
 }
 

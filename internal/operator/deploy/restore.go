@@ -348,6 +348,7 @@ func (r *Restore) Write(ctx context.Context, t *topology.Topology) error {
 				if err != nil { // Some anchors may name it all the same.
 					return nil, errors.Join(err, abandon(ctx, r.record, r.tag))
 				}
+				noted = false // The note stays from here on, since a repeat would finish this cluster.
 				return all, nil
 			}
 			attempt := Attempt{Tag: r.tag, Request: r.request, Machines: machineNames(t), Unconfirmed: r.Access.NeedsConfirmation()}
