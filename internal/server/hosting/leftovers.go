@@ -80,16 +80,24 @@ func (h *Host) reviewLeftovers() {
 				continue
 			}
 			check := cmp.Or(asked[name], host.Random()|1)
-			for _, w := range witnesses {
-				if !slices.Contains(w.Store.GetChecks(), check) {
-					checks[name] = check
-					h.askForCheck(w, check)
-				}
-			}
-			if checks[name] == 0 {
+			if h.haveChecked(witnesses, check) {
 				h.leftovers.free(name)
 				h.learned.Notify()
+			} else {
+				checks[name] = check
 			}
 		}
 	}
+}
+
+// haveChecked reports whether all witnesses have done a check, and asks those that have not.
+func (h *Host) haveChecked(witnesses []replica.Witness, check uint64) bool {
+	all := true
+	for _, w := range witnesses {
+		if !slices.Contains(w.Store.GetChecks(), check) {
+			all = false
+			h.askForCheck(w, check)
+		}
+	}
+	return all
 }

@@ -104,5 +104,5 @@ func (l *Ledger) Describe(status *pb.StoreStatus) {
 	s := l.state.Load()
 	r := s.Retention
 	status.Retention = &pb.Retention{Revision: r.GetRevision(), ContentsMs: r.GetContentsMs(), HistoryMs: r.GetHistoryMs(), ClockMs: r.GetClockMs()}
-	status.FloorMs, status.Epoch = s.floorMillis(), s.Epoch
+	status.FloorMs, status.Epoch, status.Horizon = s.floorMillis(), s.Epoch, l.store.Retention().Horizon
 }

@@ -137,7 +137,7 @@ func (r *Replica) tidy(write func() error) error {
 	if err := write(); err != nil && !r.Scrubber.TakesOn(err) && !r.collectsInVain(err) {
 		return err
 	}
-	r.Log.WAL.Stored(r.shard, r.store.Load().Stored().Index)
+	r.noteStored()
 	return r.Log.WAL.Collect()
 }
 

@@ -86,7 +86,7 @@ func (r *Replica) Damaged(err error) {
 // openStore opens the store. One that was quarantined when the node stopped comes first, unless it has been replaced.
 func (r *Replica) openStore() error {
 	quarantined, err := store.Quarantined(r.Store)
-	if err == nil {
+	if err = errors.Join(err, store.FinishDelete(r.Store)); err == nil {
 		err = r.orReplace(r.openInPlace())
 	}
 	if err != nil || len(quarantined) == 0 {
@@ -128,7 +128,7 @@ func (r *Replica) openAs(c store.Config) error {
 		return fmt.Errorf("cannot open %s: %w", r.Store.Dir, err)
 	}
 	r.store.Store(s)
-	r.Log.WAL.Stored(r.shard, s.Stored().Index)
+	r.noteStored()
 	if err := r.Scrubber.Opened(s); err != nil {
 		r.Close()
 		return fmt.Errorf("cannot check the contents of %s: %w", r.Store.Dir, err)

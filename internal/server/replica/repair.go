@@ -18,7 +18,7 @@ import (
 )
 
 // repairer brings a replica that is out of its group to a store and a log that keep its promise.
-// All of it but unkept belongs to the replica's goroutine. It tries these sources, in this order:
+// All of it but unkept and awaitsRoom belongs to the replica's goroutine. It tries these sources, in this order:
 //
 //	repair_seed.go     a part of a backup
 //	repair_copy.go     a peer's store and log, unless its own log will do
@@ -43,6 +43,7 @@ type repairer struct {
 	copyingSeed bool          // The replica is copying from a seed.
 	ready       bool          // The replica is a split child, and has told its parent that it may give up the range.
 	nextRebuild time.Duration // No rebuild begins before this time.
+	awaitsRoom  atomic.Bool   // A copy is waiting for disk space.
 	copyRoom
 
 	leaderTerm    atomic.Uint64 // This is the highest term in which a leader's heartbeat has come.
@@ -65,6 +66,7 @@ type repairTarget interface {
 
 	currentStore() *store.Store
 	collectMeanwhile() (more bool, err error)
+	dueReplacement() error
 	finishCopy(*store.Import, *pb.Offer) error
 
 	repairFromSelf() error

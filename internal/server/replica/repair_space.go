@@ -77,7 +77,12 @@ func (r *repairer) awaitRoom(ctx context.Context, rows *store.Import, log *pb.Of
 	defer func() { r.resumed = r.Runtime.Elapsed() }()
 	// Under a standing retention the sources always sweep on. So a copy that never fits rests longer after each attempt.
 	askAt := r.elections(askSweptEvery) + time.Duration(min(r.restarts, maxRestartRest))*r.worked
+	defer r.awaitsRoom.Store(false)
 	for !r.fitsRows(log, size, held) {
+		r.awaitsRoom.Store(true)
+		if err := r.replica.dueReplacement(); err != nil {
+			return err
+		}
 		if r.setProblem(fmt.Sprint(r.condition(), ": its copy waits for disk space")) {
 			r.Logger.Warn("a copy waits for disk space")
 		}
@@ -126,10 +131,7 @@ func (r *Replica) collectMeanwhile() (bool, error) {
 // sourcesSwept returns the furthest position up to which a source of this replica has swept its contents.
 func (r *repairer) sourcesSwept(ctx context.Context) (swept uint64) {
 	ask := func(node, shard uint32) {
-		if source, err := r.ask(ctx, node, &pb.TransferRequest{Promise: unkeepable(shard), Applied: math.MaxUint64}); err == nil {
-			swept = max(swept, source.first.Progress.GetSwept())
-			source.close()
-		}
+		swept = max(swept, r.offerOf(ctx, node, shard).GetProgress().GetSwept())
 	}
 	for _, node := range r.sources(0) {
 		if node != pb.NodeOf(r.id) {
@@ -140,6 +142,16 @@ func (r *repairer) sourcesSwept(ctx context.Context) (swept uint64) {
 		ask(node, r.promise.Parent)
 	}
 	return swept
+}
+
+// offerOf returns the first frame of a node's copy of a shard, or nil.
+func (e *env) offerOf(ctx context.Context, node, shard uint32) *pb.Transfer {
+	source, err := e.ask(ctx, node, &pb.TransferRequest{Promise: unkeepable(shard), Applied: math.MaxUint64})
+	if err != nil {
+		return nil
+	}
+	source.close()
+	return source.first
 }
 
 // unkeepable returns a promise that no log keeps, so that a source answers with its offer alone.

@@ -88,7 +88,7 @@ func replicaIn(node *pb.NodeStatus, shard uint32) *pb.ReplicaStatus {
 
 // adviseRetention adds what the replica knows of the retention in force.
 func (r *Replica) adviseRetention(advice *store.Advice) {
-	advice.Confirmed = new(store.Never)
+	advice.Confirmed, advice.Horizon = new(store.Never), r.peersHorizon.Load()
 	if at := r.retentionAt.Load(); at != nil && r.Runtime.Elapsed()-*at < confirmedFor*r.Timeout() {
 		advice.Confirmed = at
 	}

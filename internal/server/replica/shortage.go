@@ -180,5 +180,5 @@ func (r *Replica) advise(s *store.Store) bool {
 	}
 	r.adviseRetention(&advice)
 	s.Advise(advice)
-	return advice.Contents != nil || s.Retention() != (store.Retention{})
+	return advice.Contents != nil || advice.Horizon > 0 || s.Retention() != (store.Retention{})
 }

@@ -40,6 +40,8 @@ type Advice struct {
 	Contents *time.Duration
 	// AtLeast, unless it is nil, is a newer contents retention that counts only if it is the longer one.
 	AtLeast *time.Duration
+	// Horizon is one that a peer has applied. Only the sweep follows it, since a record goes only once the floor above it is durable.
+	Horizon uint64
 	// Confirmed, unless it is nil, is the last reading of the monotonic clock at which the retention was known to be in force,
 	// or Never. Contents that have become due since then stay.
 	Confirmed *time.Duration
@@ -113,8 +115,8 @@ func (c *collector) Collect() error {
 	if err == nil {
 		err = c.dropSuperseded()
 	}
-	if err == nil && r != (Retention{}) {
-		swept, err = c.sweep(r, advice)
+	if advised := (Retention{r.Contents, r.Floor, max(r.Horizon, advice.Horizon)}); err == nil && advised != (Retention{}) {
+		swept, err = c.sweep(advised, advice)
 	}
 	c.segments.unpinReleased()
 	if err == nil && r.Horizon > 0 {

@@ -12,6 +12,17 @@ func (s *Store) Size() int64 {
 	return int64(tables) + s.log.Size()
 }
 
+// LeftoverBytes estimates what the contents take that copies have left beyond the store's last entry.
+func (s *Store) LeftoverBytes() int64 {
+	var size uint64
+	from := firstOf(s.Stored().Index + 1).key(contentsRow)
+	_ = s.db.use(func(p *pebble.DB) (err error) { // Those whose size can't be read count for nothing.
+		size, err = bytesBetween(p, from, []byte{contentsRow + 1})
+		return err
+	})
+	return int64(size)
+}
+
 // bytesBetween estimates what the rows from one key through another take in tables.
 // Pebble's EstimateDiskUsage would race with its compactions, over the sums that both cache.
 func bytesBetween(p *pebble.DB, first, last []byte) (size uint64, _ error) {

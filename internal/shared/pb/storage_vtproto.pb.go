@@ -77,6 +77,7 @@ func (m *StoreStatus) CloneVT() *StoreStatus {
 	r.Retention = m.Retention.CloneVT()
 	r.FloorMs = m.FloorMs
 	r.Epoch = m.Epoch
+	r.Horizon = m.Horizon
 	r.Scrubs = m.Scrubs
 	r.Mended = m.Mended
 	r.Unmended = m.Unmended
@@ -429,6 +430,9 @@ func (this *StoreStatus) EqualVT(that *StoreStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Horizon != that.Horizon {
+		return false
 	}
 	if this.Alarm != that.Alarm {
 		return false
@@ -892,6 +896,13 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.Horizon != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Horizon))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Checks) > 0 {
 		for iNdEx := len(m.Checks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1630,6 +1641,9 @@ func (m *StoreStatus) SizeVT() (n int) {
 	}
 	if len(m.Checks) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Checks)*8)) + len(m.Checks)*8
+	}
+	if m.Horizon != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Horizon))
 	}
 	l = len(m.Alarm)
 	if l > 0 {
@@ -2457,6 +2471,25 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checks", wireType)
+			}
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Horizon", wireType)
+			}
+			m.Horizon = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Horizon |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 160:
 			if wireType != 2 {
@@ -4546,6 +4579,25 @@ func (m *StoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checks", wireType)
+			}
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Horizon", wireType)
+			}
+			m.Horizon = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Horizon |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 160:
 			if wireType != 2 {
