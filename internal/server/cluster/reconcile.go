@@ -20,6 +20,7 @@ func (c *Cluster) Reconcile(ctx context.Context) {
 	var idle *pb.ClusterMap  // There was nothing to do for this map.
 	var was []control.Health // These were the nodes' healths at that time.
 	var idleUntil time.Duration
+	outgrown := control.Outgrown{}
 	for host.Sleep(ctx, c.Runtime, c.Election/8) {
 		now, r := c.Runtime.Elapsed(), c.roster.Load()
 		if c.local.LeadingControl().GetMap() == nil {
@@ -36,6 +37,7 @@ func (c *Cluster) Reconcile(ctx context.Context) {
 		if now-since < c.Election || r.ClusterMap == idle && slices.Equal(healths, was) && now < idleUntil {
 			continue
 		}
+		spaces[0] = outgrown.Review(r.ClusterMap, spaces) // No node has that ID.
 		change := control.Plan(r.ClusterMap, func(id uint32) control.Health { return r.byID[id].health(now, since) }, spaces)
 		if change == nil {
 			idle, was, idleUntil = r.ClusterMap, healths, now+goneAfter*c.Election

@@ -257,3 +257,33 @@ func TestNoShardIsSplitOrMovedWhereThereIsNoRoom(t *testing.T) {
 	c.spaces = nil
 	must.Equal(t, c.converge(t) > 0 && len(c.Shards) > 4, true)
 }
+
+// The members take each shard for half as large as it is, and the fourth node has room for none.
+func TestAMoveThatHasRunOutOfRoomIsNotRepeated(t *testing.T) {
+	const room = 150 << 20
+	c, outgrown := newCluster(3, 3, 1), control.Outgrown{}
+	must.Do(c.change(&pb.MapChange{AddNode: nodeInfo(4, 1)}))
+	plan := func(estimate int64) *pb.MapChange {
+		old, small := &pb.Space{Room: new(int64(1 << 40))}, &pb.Space{Room: new(int64(room))}
+		for _, s := range c.Shards[1:] {
+			old.Sizes = append(old.Sizes, &pb.Space_Size{Id: s.Id, Bytes: estimate})
+			if s.MemberOn(4).GetJoining() {
+				small.Room, small.Sizes = new(int64(0)), []*pb.Space_Size{{Id: s.Id, Bytes: room}}
+			} else {
+				must.Do(c.change(&pb.MapChange{Settle: &pb.MapChange_Settle{Shard: s.Id, Version: s.Version}}))
+			}
+		}
+		c.spaces = control.Spaces{1: old, 2: old, 3: old, 4: small}
+		c.spaces[0] = outgrown.Review(c.ClusterMap, c.spaces)
+		return c.plan()
+	}
+	steps := 0
+	for change := plan(100 << 20); change != nil; change = plan(100 << 20) {
+		if steps++; steps > 20 {
+			t.Fatal("the moves never end")
+		}
+		must.Do(c.change(change))
+	}
+	must.Equal(t, steps > 0, true)
+	must.Equal(t, plan(10<<20) != nil, true) // A retention has made the shards smaller.
+}

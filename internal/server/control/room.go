@@ -23,8 +23,8 @@ func (all Spaces) sizes() map[uint32]int64 {
 	return sizes
 }
 
-func (p *planner) room(node uint32) int64 {
-	if space := p.spaces[node]; space != nil && space.Room != nil {
+func (all Spaces) room(node uint32) int64 {
+	if space := all[node]; space != nil && space.Room != nil {
 		return *space.Room
 	}
 	return math.MaxInt64
@@ -32,22 +32,22 @@ func (p *planner) room(node uint32) int64 {
 
 // fits reports whether a node has a replica of a group, or room for one beside all of those that it is still copying.
 func (p *planner) fits(s *pb.ShardInfo, n *candidate) bool {
-	return s.MemberOn(n.Id) != nil || p.room(n.Id) >= n.incoming+p.sizes[s.Id]
+	return s.MemberOn(n.Id) != nil || p.spaces.room(n.Id) >= n.incoming+p.sizes[s.Id]
 }
 
 // leastRoom is more than a copy takes in one step.
 const leastRoom = 4 << 20
 
-// stuck reports whether a member's copy is out of room, while another node has enough.
+// stuck reports whether a member's copy is out of room, while another node has enough, or still has its replica.
 func (p *planner) stuck(s *pb.ShardInfo, m *pb.Member) bool {
-	if !m.Joining || p.room(m.Node) >= min(leastRoom, p.sizes[s.Id]) {
+	if !m.Joining || p.spaces.room(m.Node) >= min(leastRoom, p.sizes[s.Id]) {
 		return false
 	}
 	to := p.target(s, m)
-	return to != nil && p.room(to.Id) >= to.incoming+p.sizes[s.Id]+leastRoom
+	return to != nil && (s.MemberOn(to.Id) != nil || p.spaces.room(to.Id) >= to.incoming+p.sizes[s.Id]+leastRoom)
 }
 
 // fitsSplit reports whether each member has room to copy half of a shard.
 func (p *planner) fitsSplit(s *pb.ShardInfo) bool {
-	return !slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return p.room(m.Node) < p.sizes[s.Id]/2 })
+	return !slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return p.spaces.room(m.Node) < p.sizes[s.Id]/2 })
 }
