@@ -63,8 +63,14 @@ func (d *Disk) Spare() int64 { return d.Free + d.Ballast - d.Reserve }
 // FitsCopy reports whether a new replica has room for so many more bytes.
 func (d *Disk) FitsCopy(size int64) bool { return size <= d.RoomForCopies() }
 
-// RoomForCopies is the number of bytes that new replicas may take.
-func (d *Disk) RoomForCopies() int64 { return d.Spare() - d.Reserve/4 }
+// RoomForCopies is the number of bytes that new replicas may take. It is negative while inodes are short.
+func (d *Disk) RoomForCopies() int64 {
+	room := d.Spare() - d.Reserve/4
+	if d.Short {
+		return min(room, -1)
+	}
+	return room
+}
 
 // FitsEntries reports whether a quarter of the reserve would be left after so many bytes of entries. A retention needs that.
 func (d *Disk) FitsEntries(size int64) bool { return d.Free+d.Ballast-size >= d.Reserve/4 }
