@@ -96,7 +96,7 @@ func (c *Census) noteSplit(request *pb.Request, index uint64) {
 	if split := request.GetSplit(); split.GetDone() {
 		c.endedSplits = append(c.endedSplits, split.Child)
 		c.endedAt[split.Child] = cmp.Or(c.endedAt[split.Child], index)
-	} else if split != nil {
+	} else if split.GetFirst() != 0 {
 		c.loggedSplits[split.Child] = split.First
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -38,8 +39,10 @@ func (c *Cluster) Reconcile(ctx context.Context) {
 			continue
 		}
 		spaces[0] = outgrown.Review(r.ClusterMap, spaces) // No node has that ID.
-		change := control.Plan(r.ClusterMap, func(id uint32) control.Health { return r.byID[id].health(now, since) }, spaces)
+		health := func(id uint32) control.Health { return r.byID[id].health(now, since) }
+		change := control.Plan(r.ClusterMap, health, spaces)
 		if change == nil {
+			c.cancelSplits(r.ClusterMap, health, spaces)
 			idle, was, idleUntil = r.ClusterMap, healths, now+goneAfter*c.Election
 			continue
 		}
@@ -49,6 +52,17 @@ func (c *Cluster) Reconcile(ctx context.Context) {
 			answered.Notify()
 		})
 		answered.Wait(ctx, host.Forever)
+	}
+}
+
+// cancelSplits asks the parents of the splits that keep them on full nodes to cancel those.
+func (c *Cluster) cancelSplits(m *pb.ClusterMap, health func(uint32) control.Health, spaces control.Spaces) {
+	if m.LevelInUse() < ledger.CancelLevel {
+		return
+	}
+	for _, child := range control.SplitsToCancel(m, health, spaces) {
+		cancel := &pb.Split{Child: child.Id, CancelFrom: child.First}
+		c.router.AskWithin(goneAfter*c.Election, &pb.Request{Shard: child.Parent, Call: &pb.Request_Split{Split: cancel}}, func(*pb.Reply) {})
 	}
 }
 

@@ -47,6 +47,29 @@ func (p *planner) stuck(s *pb.ShardInfo, m *pb.Member) bool {
 	return to != nil && (s.MemberOn(to.Id) != nil || p.spaces.room(to.Id) >= to.incoming+p.sizes[s.Id]+leastRoom)
 }
 
+// SplitsToCancel returns the children of which too few replicas have room to go on, and whose parents would move without them.
+func SplitsToCancel(m *pb.ClusterMap, health func(node uint32) Health, spaces Spaces) (children []*pb.ShardInfo) {
+	full := func(m *pb.Member) bool { return spaces.room(m.Node) < leastRoom }
+	for _, s := range m.Shards {
+		if !s.Unborn || !slices.ContainsFunc(s.Members, full) {
+			continue
+		}
+		able := slices.DeleteFunc(slices.Clone(s.Members), func(m *pb.Member) bool { return full(m) || health(m.Node) == Gone })
+		if 2*len(able) <= len(s.Members) {
+			children = append(children, s)
+		}
+	}
+	if children == nil {
+		return nil
+	}
+	without := m.CloneVT()
+	without.Shards = slices.DeleteFunc(slices.Clone(m.Shards), func(s *pb.ShardInfo) bool { return slices.Contains(children, s) })
+	moves := Plan(without, health, spaces).GetShards()
+	return slices.DeleteFunc(children, func(child *pb.ShardInfo) bool {
+		return !slices.ContainsFunc(moves, func(s *pb.ShardInfo) bool { return s.Id == child.Parent && !s.Settled() })
+	})
+}
+
 // fitsSplit reports whether each member has room to copy half of a shard.
 func (p *planner) fitsSplit(s *pb.ShardInfo) bool {
 	return !slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return p.spaces.room(m.Node) < p.sizes[s.Id]/2 })

@@ -214,7 +214,7 @@ func (h *Host) reshape(m *pb.ClusterMap) error {
 		if goes(rep) {
 			rep.stop()
 			if rep.goroutines.Wait(); rep.Replica != nil {
-				if rep.Discard(); rep.Succeeded(m.Shard(rep.first.Shard)) {
+				if rep.Discard(); rep.Succeeded(m.Shard(rep.first.Shard)) || splitCancelled(m, rep.shard.Info()) {
 					h.leftovers.free(storeName(rep.first))
 				}
 			}
@@ -237,6 +237,11 @@ func (h *Host) reshape(m *pb.ClusterMap) error {
 	}
 	h.startReplicas(wanted, nil)
 	return h.WAL.Collect()
+}
+
+// splitCancelled reports whether a map has dropped a child whose parent still has all of its range.
+func splitCancelled(m *pb.ClusterMap, child *pb.ShardInfo) bool {
+	return child.Unborn && m.Shard(child.Id) == nil && m.Shard(child.Parent).GetLast() == child.Last
 }
 
 // storesAtOnce is how many are opened, or filled from seeds, side by side. Either waits for many syncs, and a seed takes up to about 50 MB of memory.

@@ -34,6 +34,7 @@ func (l *Ledger) enter(loss *pb.Loss, shard uint32, first, last, index uint64, l
 	next := s.CloneVT()
 	next.Cuts = append(next.Cuts, s.cutBy(loss))
 	next.Epoch, next.First, next.Last, next.Held, next.Alarm, next.Heir = loss.Epoch, first, last, true, "", 0
+	next.Cancelled = 0 // A restored map may give that ID to another shard.
 	if next.Retention != nil {
 		next.Retention.Revision, next.Retention.Marks = 0, nil // The control group may have lost some revisions too.
 	}

@@ -15,6 +15,12 @@ func (l *Ledger) Range() (first, last uint64) {
 // SplitChild is the child that may still need this shard's rows of its range, or 0.
 func (l *Ledger) SplitChild() uint32 { return l.state.Load().Heir }
 
+// CancelLevel is the feature level from which a split can be cancelled, for as long as the shard still owns the child's range.
+const CancelLevel = 3
+
+// CancelledChild is the last child that will never get its range, or 0.
+func (l *Ledger) CancelledChild() uint32 { return l.state.Load().Cancelled }
+
 // split gives up the hashes from one on. The shard decides nothing about them after this entry, so its rows of
 // that range are final, and the child starts from them: with the same verdicts, fences, floor, epoch and keys.
 func (l *Ledger) split(s *state, call *pb.Split) error {
@@ -25,6 +31,13 @@ func (l *Ledger) split(s *state, call *pb.Split) error {
 		}
 		parent.Heir = 0
 		return cmp.Or(l.store.ReleaseSplitSnapshot(call.Child), l.save(parent))
+	}
+	if call.Child <= s.Cancelled {
+		return nil
+	}
+	if s.Level >= CancelLevel && s.First < call.CancelFrom && call.CancelFrom <= s.Last {
+		parent.Cancelled = call.Child
+		return l.save(parent)
 	}
 	if s.Keyring == nil || s.Held || s.Heir != 0 || call.First <= s.First || call.First > s.Last {
 		return nil // It is too early for the split, or it has been done.

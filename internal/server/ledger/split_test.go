@@ -130,3 +130,21 @@ func TestAShardSplitsOnlyOnceItIsReleased(t *testing.T) {
 		must.Equal(t, s.SplitChild(), heir.Id)
 	})
 }
+
+func TestASplitIsEitherCancelledOrMade(t *testing.T) {
+	cancel := func(s *shard, level uint32) {
+		s.edit(func(state *pb.ShardState) { state.Level = level })
+		must.Do(s.apply(&pb.Request{Call: &pb.Request_Split{Split: &pb.Split{Child: heir.Id, CancelFrom: heir.First}}}))
+	}
+	script(t, func(s *shard) {
+		cancel(s, CancelLevel)
+		s.splitOff(false)
+		must.Equal(t, [2]uint32{s.CancelledChild(), s.SplitChild()}, [2]uint32{heir.Id, 0})
+	})
+	script(t, func(s *shard) {
+		cancel(s, CancelLevel-1)
+		s.splitOff(false)
+		cancel(s, CancelLevel)
+		must.Equal(t, [2]uint32{s.CancelledChild(), s.SplitChild()}, [2]uint32{0, heir.Id})
+	})
+}

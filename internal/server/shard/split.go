@@ -14,6 +14,8 @@ import (
 //  3. The parent's log gives the range up (internal/server/ledger).
 //  4. The child's replicas copy the rest, elect a leader and serve. Calls follow without waiting for the map.
 //  5. The child reports that, the map moves the range, and the parent's log notes that it owes the child nothing.
+//
+// If the second step runs out of room, the parent's log may cancel the split in place of the third. Only then does the map drop the child.
 
 // A replica counts as ready for readyFor election time-outs, and most of them wait for the rest for stragglersGet.
 const readyFor, stragglersGet = 4, 8
@@ -70,11 +72,21 @@ func (g *Shard) splitNotReady(split *pb.Split) bool {
 	return waits
 }
 
-// FinishSplits takes the last step of a split, for the shards that this node leads.
+// dropChild takes a child whose split has been cancelled out of the map, if it is still there.
+func (g *Shard) dropChild(id uint32) {
+	if m := g.set.Map(); m.UninitializedChild(g.Id).GetId() == id {
+		g.set.ChangeMap(&pb.MapChange{IfVersion: &m.Version, DropShards: []uint32{id}}, func(*pb.Reply) {})
+	}
+}
+
+// FinishSplits takes the last step of a split, or drops the child of a cancelled one, for the shards that this node leads.
 func (s *Set) FinishSplits() {
 	for s.Sleep(2 * s.Election) {
 		for g := range s.All() {
 			l := g.ledger.Load()
+			if l != nil && l.CancelledChild() != 0 && g.Leads() {
+				g.dropChild(l.CancelledChild())
+			}
 			if l == nil || l.SplitChild() == 0 || !g.Leads() {
 				continue
 			}

@@ -1410,8 +1410,9 @@ type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Child         uint32                 `protobuf:"varint,1,opt,name=child,proto3" json:"child,omitempty"`
 	First         uint64                 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
-	Ready         uint64                 `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"` // a replica of the child that has copied nearly all that it needs
-	Done          bool                   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`   // the child serves, and needs nothing more from its parent
+	Ready         uint64                 `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`                              // a replica of the child that has copied nearly all that it needs
+	Done          bool                   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`                                // the child serves, and needs nothing more from its parent
+	CancelFrom    uint64                 `protobuf:"fixed64,5,opt,name=cancel_from,json=cancelFrom,proto3" json:"cancel_from,omitempty"` // in place of first: the child is never to get its range; needs feature level 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1473,13 @@ func (x *Split) GetDone() bool {
 		return x.Done
 	}
 	return false
+}
+
+func (x *Split) GetCancelFrom() uint64 {
+	if x != nil {
+		return x.CancelFrom
+	}
+	return 0
 }
 
 // Prepare asks for keys, head and fence. The answer is a hint: unsigned, and possibly behind.
@@ -2902,12 +2910,14 @@ const file_client_proto_rawDesc = "" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12$\n" +
 	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\"!\n" +
 	"\x05Probe\x12\x18\n" +
-	"\aas_read\x18\x9c\x04 \x01(\bR\x06asRead\"]\n" +
+	"\aas_read\x18\x9c\x04 \x01(\bR\x06asRead\"~\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\x04R\x05ready\x12\x12\n" +
-	"\x04done\x18\x04 \x01(\bR\x04done\"I\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\x12\x1f\n" +
+	"\vcancel_from\x18\x05 \x01(\x06R\n" +
+	"cancelFrom\"I\n" +
 	"\aPrepare\x12\"\n" +
 	"\ftransferring\x18\x02 \x01(\bR\ftransferring\x12\x1a\n" +
 	"\bdeletion\x18\x01 \x01(\bR\bdeletion\"\xc0\x03\n" +

@@ -509,6 +509,7 @@ func (m *Split) CloneVT() *Split {
 	r.First = m.First
 	r.Ready = m.Ready
 	r.Done = m.Done
+	r.CancelFrom = m.CancelFrom
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2072,6 +2073,9 @@ func (this *Split) EqualVT(that *Split) bool {
 		return false
 	}
 	if this.Done != that.Done {
+		return false
+	}
+	if this.CancelFrom != that.CancelFrom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4191,6 +4195,12 @@ func (m *Split) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CancelFrom != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CancelFrom))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Done {
 		i--
 		if m.Done {
@@ -6273,6 +6283,9 @@ func (m *Split) SizeVT() (n int) {
 	}
 	if m.Done {
 		n += 2
+	}
+	if m.CancelFrom != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9706,6 +9719,16 @@ func (m *Split) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Done = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelFrom", wireType)
+			}
+			m.CancelFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CancelFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16189,6 +16212,16 @@ func (m *Split) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Done = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelFrom", wireType)
+			}
+			m.CancelFrom = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CancelFrom = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

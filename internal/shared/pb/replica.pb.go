@@ -80,10 +80,11 @@ type ShardState struct {
 	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
 	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Keyring       *Keyring               `protobuf:"bytes,4,opt,name=keyring,proto3" json:"keyring,omitempty"`
-	Kept          *KeptKeys              `protobuf:"bytes,540,opt,name=kept,proto3" json:"kept,omitempty"` // from level 2 on
-	Floor         []byte                 `protobuf:"bytes,5,opt,name=floor,proto3" json:"floor,omitempty"` // an ID; empty if there is none
-	Alarm         string                 `protobuf:"bytes,6,opt,name=alarm,proto3" json:"alarm,omitempty"` // set, for good, by evidence of a rollback
-	Heir          uint32                 `protobuf:"varint,50,opt,name=heir,proto3" json:"heir,omitempty"` // a child that may still need this shard's rows of its range
+	Kept          *KeptKeys              `protobuf:"bytes,540,opt,name=kept,proto3" json:"kept,omitempty"`           // from level 2 on
+	Floor         []byte                 `protobuf:"bytes,5,opt,name=floor,proto3" json:"floor,omitempty"`           // an ID; empty if there is none
+	Alarm         string                 `protobuf:"bytes,6,opt,name=alarm,proto3" json:"alarm,omitempty"`           // set, for good, by evidence of a rollback
+	Heir          uint32                 `protobuf:"varint,50,opt,name=heir,proto3" json:"heir,omitempty"`           // a child that may still need this shard's rows of its range
+	Cancelled     uint32                 `protobuf:"varint,51,opt,name=cancelled,proto3" json:"cancelled,omitempty"` // the last child whose split was cancelled, from level 3 on
 	Retention     *Retention             `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
 	Rewrap        *Rewrap                `protobuf:"bytes,70,opt,name=rewrap,proto3" json:"rewrap,omitempty"`    // absent unless the root key is being changed
 	Held          bool                   `protobuf:"varint,61,opt,name=held,proto3" json:"held,omitempty"`       // its epoch is new, and has not been released
@@ -176,6 +177,13 @@ func (x *ShardState) GetAlarm() string {
 func (x *ShardState) GetHeir() uint32 {
 	if x != nil {
 		return x.Heir
+	}
+	return 0
+}
+
+func (x *ShardState) GetCancelled() uint32 {
+	if x != nil {
+		return x.Cancelled
 	}
 	return 0
 }
@@ -1282,7 +1290,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\x1a\x0fkept_keys.proto\"\xc6\x03\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\x1a\x0fkept_keys.proto\"\xe4\x03\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -1292,7 +1300,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x04kept\x18\x9c\x04 \x01(\v2\x14.ledgerlock.KeptKeysR\x04kept\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\fR\x05floor\x12\x14\n" +
 	"\x05alarm\x18\x06 \x01(\tR\x05alarm\x12\x12\n" +
-	"\x04heir\x182 \x01(\rR\x04heir\x123\n" +
+	"\x04heir\x182 \x01(\rR\x04heir\x12\x1c\n" +
+	"\tcancelled\x183 \x01(\rR\tcancelled\x123\n" +
 	"\tretention\x18< \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12*\n" +
 	"\x06rewrap\x18F \x01(\v2\x12.ledgerlock.RewrapR\x06rewrap\x12\x12\n" +
 	"\x04held\x18= \x01(\bR\x04held\x12#\n" +

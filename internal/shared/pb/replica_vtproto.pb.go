@@ -33,6 +33,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Kept = m.Kept.CloneVT()
 	r.Alarm = m.Alarm
 	r.Heir = m.Heir
+	r.Cancelled = m.Cancelled
 	r.Retention = m.Retention.CloneVT()
 	r.Rewrap = m.Rewrap.CloneVT()
 	r.Held = m.Held
@@ -434,6 +435,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		return false
 	}
 	if this.Heir != that.Heir {
+		return false
+	}
+	if this.Cancelled != that.Cancelled {
 		return false
 	}
 	if !this.Retention.EqualVT(that.Retention) {
@@ -1155,6 +1159,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Cancelled != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cancelled))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Heir != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Heir))
@@ -2332,6 +2343,9 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.Heir != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Heir))
 	}
+	if m.Cancelled != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cancelled))
+	}
 	if m.Retention != nil {
 		l = m.Retention.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2955,6 +2969,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Heir |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancelled", wireType)
+			}
+			m.Cancelled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cancelled |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6061,6 +6094,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Heir |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancelled", wireType)
+			}
+			m.Cancelled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cancelled |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -99,3 +99,15 @@ func TestACopyThatDoesNotFitIsKeptWhileItsSourcesDropNothing(t *testing.T) {
 		t.Errorf("it wrote %d MiB more while it waited", again>>20)
 	}
 }
+
+// Rename gives back the space of a store's tables when it is deleted, of which Pebble has no event.
+func (fs watchedFS) Rename(from, to string) error {
+	if strings.HasSuffix(to, ".deleted") {
+		for _, name := range must.Get(fs.List(from)) {
+			if strings.HasSuffix(name, ".sst") {
+				fs.server.tableBytes.Add(-must.Get(fs.Stat(from + "/" + name)).Size())
+			}
+		}
+	}
+	return fs.FS.Rename(from, to)
+}

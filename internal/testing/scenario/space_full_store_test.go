@@ -47,7 +47,9 @@ func (c *cluster) deleteOverfill() {
 // reliesOnTheFullNode checks that node c soon makes a majority with node a, and then that it has the first version.
 func (c *cluster) reliesOnTheFullNode() {
 	c.t.Helper()
-	c.RunFor(2 * time.Minute)
+	if c.RunFor(2 * time.Minute); !c.c.joins() {
+		c.t.Fatal("it is still out:", c.c.replica(), c.c.tableBytes.Load(), len(c.c.disk.Names()))
+	}
 	c.b.kill()
 	c.ends(c.newClient().put("v2"), "v2")
 	c.a.kill()

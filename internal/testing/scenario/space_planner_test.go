@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -56,9 +54,6 @@ func TestNodesThatHaveFilledDuringASplitCanBeRemoved(t *testing.T) {
 	for _, name := range []string{"d", "e", "f"} {
 		c.addNode(name)
 	}
-	var broken error
-	if !c.removes(c.a, c.b, c.c) {
-		broken = errors.New("the split still waits for room, and its shards stay on the full nodes")
-	}
-	known.Issue(t, "split-pins-shards-on-full-nodes", broken)
+	must.Equal(t, c.removes(c.a, c.b, c.c), true)
+	must.Equal(t, c.a.storesNamed("shard-2"), "")
 }
