@@ -1,6 +1,6 @@
-# A node exits if a full disk shows only at the sync
+# A node exited if a full disk showed only at the sync
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -8,20 +8,21 @@ A review of the manual.
 
 ## How it showed
 
-On a file system such as NFS, a node exits when its disk fills. It also exits if a store's manifest can't be written. Its next start recovers.
+On a simulated disk that reports no room only at the sync, as NFS does, the node exited.
 
 ## Cause
 
-A write whose outcome is unknown stops the process, since the page cache may no longer match the disk.
+The system may drop what a failed sync was to write, so repeating the sync proves nothing. The node stopped instead.
 
 ## Fix
 
-Not tried. The node would have to go through its start again by itself.
+The log and the stores write the same bytes again, at the same place, before they repeat the sync (`wal/log.go`, `pebblefs/full_disk.go`). A compaction is put off instead. Any other failure to write a manifest still stops the node, since its outcome is unknown.
+Starting the node again within its process was rejected: Pebble can't be closed once a write of its manifest has failed.
 
 ## Test
 
-`scenario.TestANodeOutlastsAFullDiskThatShowsOnlyAtTheSync` is expected to fail.
+`scenario.TestANodeOutlastsAFullDiskThatShowsOnlyAtTheSync` and `store.TestAStoreOutlastsAFullDiskThatShowsOnlyAtTheSync`. No real NFS was tried.
 
 ## Cost
 
-None yet.
+A store keeps each table of a checkpoint or a copy in memory until it is synced. That was not measured.

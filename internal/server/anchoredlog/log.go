@@ -123,13 +123,18 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 	return nil
 }
 
-// write waits while the disk has no room for a segment. To the replicas that is a stall, so their peers take over meanwhile.
+// write waits while the disk has no room for a segment or a batch. To the replicas that is a stall, so their peers take over meanwhile.
 func (l *Log) write(ctx context.Context, incarnation uint64, records []*wal.Record) error {
+	if l.WAL.AwaitRoom == nil {
+		l.WAL.AwaitRoom = func() bool {
+			defer l.noteFull()
+			return host.Sleep(ctx, l.rt, noRoomPause)
+		}
+	}
 	for {
-		if err := l.WAL.Write(incarnation, records); !errors.Is(err, wal.ErrNoRoom) || !host.Sleep(ctx, l.rt, noRoomPause) {
+		if err := l.WAL.Write(incarnation, records); !errors.Is(err, wal.ErrNoRoom) || !l.WAL.AwaitRoom() {
 			return err
 		}
-		l.noteFull()
 	}
 }
 

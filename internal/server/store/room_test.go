@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -37,6 +38,53 @@ func TestAStoreOutlastsADiskThatIsFullAtEveryWrite(t *testing.T) {
 		r.checkpoint()
 	}
 	must.Equal(t, waits.Load() > 50, true)
+	r.restart()
+	r.holds(12)
+}
+
+// lateFS finds the disk full at two syncs of every three, and then drops what they were to write.
+type lateFS struct {
+	vfs.FS
+	syncs *atomic.Int64
+}
+
+type lateFile struct {
+	vfs.File
+	syncs           *atomic.Int64
+	synced, written int
+}
+
+func (fs lateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	return &lateFile{File: f, syncs: fs.syncs}, err
+}
+
+func (f *lateFile) Write(b []byte) (int, error) {
+	f.written += len(b)
+	return f.File.Write(b)
+}
+
+func (f *lateFile) SyncData() error { return f.Sync() }
+
+func (f *lateFile) Sync() error {
+	if f.syncs.Add(1)%3 != 0 {
+		must.Get(f.WriteAt(make([]byte, f.written-f.synced), int64(f.synced)))
+		return syscall.ENOSPC
+	}
+	f.synced = f.written
+	return f.File.Sync()
+}
+
+func TestAStoreOutlastsAFullDiskThatShowsOnlyAtTheSync(t *testing.T) {
+	r := newRig(t, 0)
+	must.Do(r.Close())
+	r.config.FS = pebblefs.WaitingForRoom(lateFS{r.fs, new(atomic.Int64)}, func(time.Duration) bool { time.Sleep(100 * time.Microsecond); return true })
+	r.config.Tune = func(o *pebble.Options) { o.L0CompactionThreshold = 1 }
+	r.Store = must.Get(store.Open(r.config))
+	for index := uint64(1); index <= 12; index++ {
+		r.apply(index)
+		r.checkpoint()
+	}
 	r.restart()
 	r.holds(12)
 }

@@ -22,6 +22,9 @@ type Log struct {
 	segmentSize int
 	growth      growth
 
+	// AwaitRoom pauses before a batch that found the disk full is written again, or returns false to give up. It may be nil.
+	AwaitRoom func() bool
+
 	// These belong to the writer:
 	promises map[uint32]*pb.Promise // This is the last promise of each shard.
 	file     host.File
@@ -85,10 +88,7 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 		return err
 	}
 	data = l.fillUnit(data)
-	if _, err := l.file.WriteAt(data, l.next.Offset); err != nil {
-		return err
-	}
-	if err := l.file.Sync(); err != nil {
+	if err := l.writeDurably(data); err != nil {
 		return err
 	}
 	l.next, l.room = l.next.Plus(len(data)), l.room-len(data)
@@ -108,6 +108,20 @@ func (l *Log) Write(incarnation uint64, records []*Record) error {
 		}
 	}
 	return nil
+}
+
+// writeDurably writes a batch at the next place. A file system such as NFS sets no space aside, and may report a full disk only at the sync.
+// It may have dropped the bytes by then, so a sync is repeated only after the same bytes have been written again.
+func (l *Log) writeDurably(data []byte) error {
+	for {
+		_, err := l.file.WriteAt(data, l.next.Offset)
+		if err == nil {
+			err = l.file.Sync()
+		}
+		if !host.NoRoom(err) || l.AwaitRoom == nil || !l.AwaitRoom() {
+			return err
+		}
+	}
 }
 
 // maxIdleBuffer bounds the write buffer that is kept after a large write.

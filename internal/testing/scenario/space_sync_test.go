@@ -3,7 +3,7 @@ package scenario
 import (
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
@@ -13,5 +13,12 @@ func TestANodeOutlastsAFullDiskThatShowsOnlyAtTheSync(t *testing.T) {
 	c.c.disk.FailNext = machine.FullAtSync
 	c.fill(2, 3)
 	c.RunFor(patience)
-	known.Issue(t, "full-disk-at-sync-ends-node", c.c.err)
+	must.Do(c.c.err)
+	c.b.kill()
+	c.fill(4, 4)
+	c.c.process.PowerOff()
+	c.a.restore(c.empty())
+	c.c.start()
+	c.RunFor(patience)
+	c.holds(4)
 }

@@ -1,6 +1,7 @@
 package pebblefs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,7 @@ import (
 
 // Another program may take the last of the disk at any moment, and Pebble ends the process if it then can't write its manifest.
 // So a store's writes wait for room, as the log's do. A compaction gives up instead, since its own tables may be what fills the disk.
-// A sync is never repeated, because the system may have dropped what it failed to write.
+// A sync is repeated only after its bytes have been written again, because the system may have dropped them.
 
 const (
 	noRoomPause = 50 * time.Millisecond
@@ -63,7 +64,10 @@ func (fs waitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil {
 		return nil, err
 	}
-	return f, nil
+	if category == CompactionCategory {
+		return compactedFile{f}, nil
+	}
+	return &rewritingFile{waitingFile: f}, nil
 }
 
 func (fs waitingFS) Rename(from, to string) error {
@@ -100,4 +104,47 @@ func (f waitingFile) Write(b []byte) (written int, err error) {
 		return err
 	})
 	return written, err
+}
+
+// compactedFile is a table of a compaction, which a full disk at the sync puts off too.
+type compactedFile struct{ waitingFile }
+
+func (f compactedFile) Sync() error     { return f.try(f.File.Sync) }
+func (f compactedFile) SyncData() error { return f.try(f.File.SyncData) }
+
+// rewritingFile keeps what it has written until a sync has succeeded.
+type rewritingFile struct {
+	waitingFile
+	synced   int64
+	unsynced [][]byte
+}
+
+func (f *rewritingFile) Write(b []byte) (int, error) {
+	kept := bytes.Clone(b) // A write may change its buffer.
+	n, err := f.waitingFile.Write(b)
+	f.unsynced = append(f.unsynced, kept[:n])
+	return n, err
+}
+
+func (f *rewritingFile) Sync() error     { return f.syncBy(f.File.Sync) }
+func (f *rewritingFile) SyncData() error { return f.syncBy(f.File.SyncData) }
+
+func (f *rewritingFile) syncBy(sync func() error) error {
+	err := sync()
+	if host.NoRoom(err) {
+		err = f.try(func() error {
+			if _, err := f.WriteAt(bytes.Join(f.unsynced, nil), f.synced); err != nil {
+				return err
+			}
+			return sync()
+		})
+	}
+	if err != nil {
+		return err
+	}
+	for _, b := range f.unsynced {
+		f.synced += int64(len(b))
+	}
+	f.unsynced = nil
+	return nil
 }
