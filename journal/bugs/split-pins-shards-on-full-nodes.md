@@ -1,6 +1,6 @@
-# A split that runs out of room keeps its shards on the full nodes
+# A split that ran out of room kept its shards on the full nodes
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,16 +12,17 @@ An admin added nodes to a full cluster. Shards then split by themselves on the f
 
 ## Cause
 
-The planner's own splits had no check of room. A shard and its unborn child can't move, and no split can be taken back.
+The planner's own splits had no check of room. A shard and its unborn child can't move, and no split could be taken back.
 
 ## Fix
 
-The planner now splits a shard only if each replica has room for half of it. If the disks fill after that check, the split still waits, and pins both shards. Taking a split back needs an entry in the parent's log, which we have not tried.
+The planner splits a shard only if each replica has room for half of it. That was not enough, since the disks can fill after the check.
+So if too few of the child's replicas have room, and the parent would move without the child, the planner asks the parent to cancel the split. The parent's log decides: it cancels only while it still owns the range, and then never gives that child the range (`ledger/split.go`). Its leader then has the map drop the child.
 
 ## Test
 
-`control.TestNoShardIsSplitOrMovedWhereThereIsNoRoom`. `scenario.TestNodesThatHaveFilledDuringASplitCanBeRemoved` is expected to fail.
+`control.TestNoShardIsSplitOrMovedWhereThereIsNoRoom`, `ledger.TestASplitIsEitherCancelledOrMade` and `scenario.TestNodesThatHaveFilledDuringASplitCanBeRemoved`.
 
 ## Cost
 
-None that we know of.
+A shard's state has one more field. No split is cancelled below feature level 3.

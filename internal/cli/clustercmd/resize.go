@@ -83,7 +83,7 @@ func (r *resizing) follow(step func(*pb.ClusterMap) (done bool, err error)) (*pb
 		case r.Ctx.Err() == nil || version == 0:
 			return nil, err
 		case len(told) == 0:
-			return nil, fmt.Errorf("%w, with nothing under way. A move or a split waits until its nodes are up: see ledgerlock status", context.Cause(r.Ctx))
+			return nil, fmt.Errorf("%w, with nothing under way. A move or a split waits until its nodes are up, and have disk space for its copy: see ledgerlock status", context.Cause(r.Ctx))
 		default:
 			return nil, fmt.Errorf("%w. The cluster carries on, as soon as it can, with: %s", context.Cause(r.Ctx), strings.Join(told, "; "))
 		}
