@@ -26,6 +26,7 @@ The TypeScript client had no gate. It did not say how long its callers wait, so 
 ## Test
 
 `scenario.TestAnOverloadLeavesNoRareImpatientWriterInDoubt`, `ledgerlock.TestReadsAndLookupsSayHowLongTheirCallersWait`, and two in `clients/typescript/test/links.test.ts`. They impose the delay, so they show the rules, and not the rate that results.
+One run on a very busy machine offered 12,000 commits a second from 4,000 Go clients to one core. It left 9,441 in doubt against 17,696 before, and committed 2,346 a second against 2,701. Neither run collapsed, so that does not test the rare writers.
 
 ## Cost
 
