@@ -832,8 +832,8 @@ const busyFleet = 100
 // commitOnBusyNodes has a fleet make one commit each. It returns how many connections that took, and how many commits
 // had no verdict in ten times as long as all need. The nodes share one processor, which takes every request in its turn,
 // pings included, and even one whose connection has closed. Handshakes cost nothing here.
-// A node may say that it is behind, as a real one does once a request has waited for a while.
-func (s *stage) commitOnBusyNodes(saysSo bool) (dials, undecided int) {
+// The nodes say so many times that they are behind, as a real one does once a request has waited for a while.
+func (s *stage) commitOnBusyNodes(notices int, busyFor time.Duration) (dials, undecided int) {
 	const clients, cost = busyFleet, 50 * time.Millisecond
 	var fleet []*Client
 	for i := range clients {
@@ -847,11 +847,11 @@ func (s *stage) commitOnBusyNodes(saysSo bool) (dials, undecided int) {
 		return decide()
 	}
 	before, group := s.dials, host.NewGroup(s.app)
-	if s.requests = nil; saysSo {
+	if s.requests = nil; notices > 0 {
 		group.Go(func() {
-			for range 30 {
+			for range notices {
 				s.sleep(200 * time.Millisecond)
-				s.sayBusy(500 * time.Millisecond)
+				s.sayBusy(busyFor)
 			}
 		})
 	}
@@ -868,7 +868,7 @@ func (s *stage) commitOnBusyNodes(saysSo bool) (dials, undecided int) {
 
 func TestFleetGetsItsVerdictsFromNodesThatAreOnlyBusy(t *testing.T) {
 	play(t, func(s *stage) {
-		_, undecided := s.commitOnBusyNodes(false)
+		_, undecided := s.commitOnBusyNodes(0, 0)
 		s.equal("commits with no verdict", undecided, 0)
 	})
 }
@@ -880,12 +880,14 @@ func (s *stage) sayBusy(d time.Duration) {
 }
 
 func TestFleetAddsNoWorkToNodesThatAreOnlyBusy(t *testing.T) {
-	play(t, func(s *stage) {
-		dials, undecided := s.commitOnBusyNodes(true)
-		s.equal("commits with no verdict", undecided, 0)
-		s.equal("new connections", dials, 0)
-		s.equal("requests other than pings", len(s.calls()), busyFleet)
-	})
+	for notices, busyFor := range map[int]time.Duration{1: 10 * time.Second, 30: 500 * time.Millisecond} {
+		play(t, func(s *stage) {
+			dials, undecided := s.commitOnBusyNodes(notices, busyFor)
+			s.equal("commits with no verdict", undecided, 0)
+			s.equal("new connections", dials, 0)
+			s.equal("requests other than pings", len(s.calls()), busyFleet)
+		})
+	}
 }
 
 func TestNodeThatFailsWhileBusyIsLeftOnceItsTimeIsUp(t *testing.T) {

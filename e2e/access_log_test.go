@@ -44,6 +44,10 @@ func TestTheRegisterOutgrowsTheMap(t *testing.T) {
 	saved := read(filepath.Join(backup, "access"))
 	check(t, os.WriteFile(filepath.Join(backup, "access"), saved[:len(saved)-1], 0o600))
 	admin.run(failed, "backup", "verify", backup).says("its access log is incomplete")
+
+	check(t, c.PowerOff("anchor-2"))
+	eventually(t, "the anchor is missed", func() bool { return admin.spawn("status", "--strict", "--quick").code() == failed })
+	admin.run(ok, "anchor", "replace", "anchor-2", "--timeout", patience.String())
 }
 
 func TestARestoreServesNoClientUnderAccessThatMayBeOld(t *testing.T) {

@@ -175,9 +175,17 @@ func TestAgentTakesDifferencesAfterGoingBack(t *testing.T) {
 }
 
 func TestAgentGoesBackToAVersionThatThePreviousReleaseApplied(t *testing.T) {
+	goBackToAVersionAppliedBy(t, previousRelease)
+}
+
+func TestAgentGoesBackToAVersionThatRelease03Applied(t *testing.T) {
+	goBackToAVersionAppliedBy(t, level1Release)
+}
+
+func goBackToAVersionAppliedBy(t *testing.T, release string) {
 	long(t)
 	t.Parallel()
-	previous, _ := buildRelease(t, level1Release)
+	previous, _ := buildRelease(t, release)
 	a := start(t, local.Options{Nodes: 1}).appliance("config")
 	old := *a
 	old.shell = a.using(previous)

@@ -20,14 +20,19 @@ func TestAReplacedCACountsOnlyForListedKeys(t *testing.T) {
 	admin, leaked := c.admin(), c.adminElsewhere()
 	a1 := admin.enroll("a1", "--write", "a1/")
 	given, late := c.unrecorded("given", "given/"), c.unrecorded("late", "late/")
-	early := leaked.enroll("early", "--write", "") // This one is in the register, and is connected during the rotation.
+	early := leaked.enroll("early", "--write", "") // This one is in the register, and connects both before and after a node's restart.
+	var connections []*ledgerlock.Client
+	connect := func() {
+		connections = append(connections, newClient(t, must(ledgerlock.LoadProfile(early.profile))))
+		must(connections[len(connections)-1].Put(patient(t), "a1/x", nil))
+	}
+	connect()
 
 	admin.run(failed, "keys", "ca", "rotate", "--clients", given.profile).says(`1 of the register's clients, such as "early"`, "--force")
 	check(t, c.Kill("node-3"))
 	check(t, os.Remove(c.Path("node-3/data/log/"+accesslog.FileName)))
 	check(t, c.Restart("node-3"))
-	connected := newClient(t, must(ledgerlock.LoadProfile(early.profile)))
-	must(connected.Put(patient(t), "a1/x", nil))
+	connect()
 	admin.run(ok, "keys", "ca", "rotate", "--clients", given.profile, "--force")
 
 	// The same key with wider rights is another certificate too.
@@ -41,12 +46,14 @@ func TestAReplacedCACountsOnlyForListedKeys(t *testing.T) {
 	} {
 		unlisted.failsWith("denied", "get", "a1/x")
 	}
-	eventually(t, "the open connection is ended", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := connected.Head(ctx, "a1/x")
-		return err != nil && strings.Contains(err.Error(), "certificate")
-	})
+	for _, connected := range connections {
+		eventually(t, "the open connection is ended", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := connected.Head(ctx, "a1/x")
+			return err != nil && strings.Contains(err.Error(), "certificate")
+		})
+	}
 	a1.commits("a1/y")
 	given.commits("given/x")
 

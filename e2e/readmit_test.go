@@ -121,6 +121,7 @@ func TestNarrowingIsRefusedOrTakesEffect(t *testing.T) {
 		c.adminElsewhere().cannotEnroll("a1", narrower...).says("would stay valid")
 	}
 	admin.with("a1\n").run(failed, "enroll", "--list", "-", "--write", "{name}/", "--out", t.TempDir()).says("would stay valid")
+	admin.enroll("a1", "--write", "a1/", "--write", "shared/").commits("shared/config") // Widening alone needs no flag.
 	admin.enroll("a1", "--write", "a", "--write", "shared/", "--open-prefix").commits("shared/config")
 	wide.commits("a1/config")
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
@@ -140,6 +141,9 @@ func TestACommandWithoutAnIDSendsNothingWhileAnIntentIsUnsettled(t *testing.T) {
 	first, second := d.doubt(true, "several"), d.doubt(false, "several", "--id", d.newID())
 	d.cluster.each(d.cluster.Nodes(), d.cluster.Kill)
 	d.commit(unknown, "several").refusesFor(first, second)
+	if other := d.with("other contents").run(unknown, "commit", "several", "-", "--json").refusesFor(first, second); other.said(`"id"`) {
+		t.Errorf("it prints another change's ID as its own: %s", other)
+	}
 	d.cluster.each(d.cluster.Nodes(), d.cluster.restart)
 	d.run(ok, "resolve", "several", first)
 	d.commit(unknown, "several").refusesFor(second)
@@ -224,6 +228,19 @@ func TestAnIDFileMakesACommandSafeToRepeatWithoutItsState(t *testing.T) {
 	d.commit(usage, "a", "--id-file", path, "--id", id)
 	d.commit(usage, "a", "--id-file", "")
 	d.isAt("a", 3)
+}
+
+func TestARepeatWithAnIDFileCommitsOnceThoughAProgramHasSettledItsIntent(t *testing.T) {
+	t.Parallel()
+	d, path := newDoubter(t), filepath.Join(t.TempDir(), "job.id")
+	id := d.doubt(true, "a", "--id-file", path)
+	program := must(ledgerlock.New(d.cluster.AdminProfile(), ledgerlock.WithStateDir(d.state)))
+	if settled := must(program.Open(patient(t), "a")).Settled(); len(settled) != 1 || settled[0].ID.String() != id {
+		t.Errorf("the program has settled %v, and the command's ID is %s", settled, id)
+	}
+	check(t, program.Close())
+	d.commit(ok, "a", "--id-file", path).commits(id, 1)
+	d.isAt("a", 1)
 }
 
 func TestADerivedIDIsTheSameOnEveryMachine(t *testing.T) {

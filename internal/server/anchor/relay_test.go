@@ -94,8 +94,9 @@ func TestRelaysOfTwoProcessesDoNotAddUp(t *testing.T) {
 
 // Anchor 0 passes a relay on, and loses the record. It copies the others before that reaches anchor 1.
 func TestARelayDoesNotCountALifeThatHasEnded(t *testing.T) {
-	for _, reconnects := range []bool{false, true} {
-		t.Run(fmt.Sprint("the leader reaches the new life: ", reconnects), func(t *testing.T) {
+	for scene := range 4 {
+		reconnects, wait := scene%2 == 1, []time.Duration{settled, 3 * settled}[scene/2]
+		t.Run(fmt.Sprint("the leader reaches the new life: ", reconnects, ", within ", wait), func(t *testing.T) {
 			r, follower, leader := newRelayRig(t)
 			follower.part(2)
 			deliver := r.Cut(follower.machine, r.anchors[1].Machine)
@@ -108,7 +109,7 @@ func TestARelayDoesNotCountALifeThatHasEnded(t *testing.T) {
 			r.anchors[0].disk = r.NewDisk("empty")
 			r.reboot(r.anchors[0])
 			r.become(warm, r.anchors[0])
-			r.RunFor(3 * settled)
+			r.RunFor(wait)
 			deliver()
 			leader.hasTaken("")
 		})

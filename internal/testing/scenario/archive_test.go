@@ -177,19 +177,45 @@ func TestAfterAChangeOfRootKeyNothingInTheArchiveNeedsTheOldOne(t *testing.T) {
 	c.lacksExactly(nil)
 }
 
+// Here the follower runs on, and makes a third base. The first must stay until that has been there for the time to keep.
+func TestASoundBaseStaysUntilADamagedOnesSuccessorIsOldEnough(t *testing.T) {
+	const keep = 2 * time.Minute
+	v, a, name := newVaultWithDamagedSecondBase(t, archive.Config{Keep: keep, NewBase: true})
+	c := v.cluster
+	lastWithoutThird := c.Now()
+	for end := c.Now() + 5*time.Minute; c.Now() < end; c.RunFor(time.Second) {
+		bases := v.bases()
+		if !strings.Contains(bases, "0/3") {
+			lastWithoutThird = c.Now()
+		}
+		if !strings.HasPrefix(bases, "0/1 0/2") && c.Now()-lastWithoutThird < keep {
+			t.Fatalf("only the bases %s are left", bases)
+		}
+	}
+	must.Equal(t, strings.Contains(a.log.String(), name), true)
+}
+
+// newVaultWithDamagedSecondBase also returns the follower, and the name of the damaged annex.
+func newVaultWithDamagedSecondBase(t *testing.T, config archive.Config) (*vault, *archiver, string) {
+	c := newCluster(t)
+	c.commitSealed(16, 1000<<10)
+	v := c.newVault()
+	v.follow(keepAll).Kill()
+	a := v.follow(config)
+	c.RunFor(patience)
+	name := v.annexes("base-000002")[1]
+	data := v.object(name)
+	data[len(data)-1]++
+	v.replace(name, data)
+	return v, a, name
+}
+
 // The damaged base has no successor, since the store is full, or one that has not been ready for long enough.
 func TestNoBaseIsDroppedForOneThatIsDamaged(t *testing.T) {
 	for _, full := range []bool{true, false} {
-		c := newCluster(t)
-		c.commitSealed(16, 1000<<10)
-		v, config := c.newVault(), archive.Config{Keep: 2 * time.Minute, NewBase: true}
-		v.follow(keepAll).Kill()
-		a := v.follow(config)
-		c.RunFor(patience)
-		name := v.annexes("base-000002")[1]
-		data := v.object(name)
-		data[len(data)-1]++
-		v.replace(name, data)
+		config := archive.Config{Keep: 2 * time.Minute, NewBase: true}
+		v, a, name := newVaultWithDamagedSecondBase(t, config)
+		c := v.cluster
 		if v.Full = full; full {
 			c.RunFor(5 * time.Minute)
 		} else {

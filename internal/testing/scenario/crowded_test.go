@@ -19,7 +19,8 @@ func TestSlowNodeKeepsItsClientsWhileItsPeersAreCrowded(t *testing.T) {
 	must.Equal(t, c.c.status().GetSlowness().GetCause(), pb.Slowness_NETWORK)
 	must.Equal(t, len(k.addresses), 1)
 	c.a.HandshakeQueue, c.b.HandshakeQueue = 0, 0
-	c.RunFor(8 * time.Second)
+	// It keeps its clients for 16 election time-outs after a crowd. The news, its next look and the move may each take one more.
+	c.RunFor((16 + 3) * time.Duration(c.layout.Settings.ElectionTimeoutMs) * time.Millisecond)
 	must.Equal(t, len(k.addresses) > 1, true)
 }
 

@@ -80,7 +80,11 @@ func TestJoinsThatRaceShareNoNameAndNoUse(t *testing.T) {
 	for _, test := range []struct {
 		names         []string
 		uses, winners uint64
-	}{{[]string{"x", "x", "X", "x", "X", "x"}, 6, 1}, {[]string{"p", "q", "r", "s", "t", "u"}, 2, 2}} {
+	}{
+		{[]string{"x", "x", "X", "x", "X", "x"}, 6, 1},
+		{[]string{"p", "q", "r", "s", "t", "u"}, 2, 2},
+		{[]string{"p", "q", "r", "s", "t", "u"}, 3, 3},
+	} {
 		c := newCluster(t)
 		token := c.newToken(test.uses)
 		var race []*pending[*ledgerlock.Profile]
