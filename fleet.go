@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -63,7 +63,8 @@ func (c *Client) FleetStatus(ctx context.Context, q FleetQuery, each func(Applia
 
 // fleetClient gives package fleet its calls on single objects. The interface fleet.Client describes them.
 type fleetClient struct {
-	client *Client
+	client  *Client
+	sawLoss *atomic.Bool
 	// A pipeline seals and verifies in one goroutine, which would bound a large rollout. So the objects are divided among several.
 	pipelines [4]*Pipeline
 }
@@ -73,7 +74,7 @@ func (c *Client) fleet(idleTimeout time.Duration) fleet.Fleet {
 }
 
 func (c *Client) fleetCalls() fleetClient {
-	f := fleetClient{client: c}
+	f := fleetClient{client: c, sawLoss: new(atomic.Bool)}
 	for i := range f.pipelines {
 		f.pipelines[i] = c.Pipeline(PipelineLimits{Bytes: fleet.MaxBytes / len(f.pipelines)})
 	}
@@ -82,30 +83,34 @@ func (c *Client) fleetCalls() fleetClient {
 
 func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
 	return func(yield func(fleet.Head, error) bool) {
-		for entry, err := range f.client.list(ctx, prefix, "", &pb.List{RolloutRecords: true, Deleted: true}) {
-			if !yield(fleet.Head{Object: entry.Object, Version: entry.Head.Version, Hash: entry.Head.Hash, Deleted: entry.Deleted}, err) {
-				return
-			}
+		prefixes, err := f.client.readable(prefix)
+		for more := true; more && err == nil && len(prefixes) > 0; prefixes = prefixes[1:] {
+			more, err = f.shards().Each(ctx, &pb.List{Prefix: []byte(prefixes[0]), RolloutRecords: true, Deleted: true}, func(e *pb.Listing_Entry) bool {
+				return yield(fleet.Head{Object: strings.Clone(e.Object), Version: Version(e.Version), Hash: proof.HashOf(e.Hash), Deleted: e.Deleted}, nil)
+			})
+		}
+		if err != nil {
+			yield(fleet.Head{}, err)
 		}
 	}
 }
 
-// MayHaveLost lists every shard from past the last possible name, so that each gives one empty page.
-func (f fleetClient) MayHaveLost(ctx context.Context, prefix string) (bool, error) {
+func (f fleetClient) MayHaveLost() bool { return f.sawLoss.Load() }
+
+// shards is the source of a listing that also notes any shard's loss.
+func (f fleetClient) shards() listing.Source {
 	c := f.client
-	readable, err := c.readable(prefix)
-	if err != nil {
-		return false, err
-	}
-	var lost atomic.Bool
-	shards := listing.Source{Runtime: c.rt, Pool: c.pool, Refusal: func(reply *pb.Reply) error {
+	return listing.Source{Runtime: c.rt, Pool: c.pool, Refusal: func(reply *pb.Reply) error {
 		if !reply.Listing.GetNoLoss() {
-			lost.Store(true)
+			f.sawLoss.Store(true)
 		}
 		return (&call{Client: c}).refusal(reply)
 	}}
-	_, err = shards.Each(ctx, &pb.List{Prefix: []byte(readable[0]), After: readable[0] + string(utf8.MaxRune)}, func(*pb.Listing_Entry) bool { return true })
-	return lost.Load(), err
+}
+
+func (f fleetClient) Ban(ctx context.Context, prefix string, id ID) error {
+	_, err := f.shards().Each(ctx, &pb.List{Prefix: []byte(prefix), Ban: id[:]}, func(*pb.Listing_Entry) bool { return true })
+	return err
 }
 
 func (f fleetClient) Read(ctx context.Context, object string, version Version) ([]byte, error) {

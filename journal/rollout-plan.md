@@ -35,7 +35,7 @@ A half-finished old rollout must get no plan from today's heads. The change that
 
 A revert must work over a quota, and in an upgrade that is not finished. Its commits are safe without a plan, so it goes on and stores the plan when it can.
 The first version let an abort of such a revert answer that nothing had begun. The revert now closes its ID on a mark beside the root first.
-An abort of a rollout whose plan is lost [can't be final](bugs/abort-of-lost-plan-says-final.md), and says so.
+An abort of a rollout whose plan is lost [needs a ban](bugs/abort-of-lost-plan-says-final.md) to be final.
 
 ## Time and memory
 

@@ -8,9 +8,11 @@ Status: fixed
 
 **Cause.** Without the plan, an abort closes the ID on the objects that a listing finds. The names still to be created were only in the lost page, and in the run's memory.
 
-**Fix.** Such an abort, or a revert, does its work and exits 3, with `aborted` false and the advice to repeat it. `show` says that the plan is gone.
-A run now also [keeps looking](abort-trails-a-running-rollout.md) for the abort's mark and for its plan's root, and stops. Only the commits that it has begun by then can still create objects.
+**Fix.** From feature level 3 on, the abort first has every shard log a ban, which closes the ID on every name under the prefix. It lists the objects only then, and exits 0. That stops the runs of every release.
+Where there can be no ban, the abort does its work and exits 3, with `aborted` false and the advice to repeat it. `show` says that the plan is gone. A revert exits 3 either way, since nothing names the objects that the rollout created and the loss took.
 
-**Attempts.** None can make it final from a client. A notice beside each new object lies on another shard, which may be the lost one. A run that polls its plan still has commits under way. Only an entry that closes an ID on a whole shard would do.
+**Attempts.** None could make it final from a client, so at first every such abort exited 3. A notice beside each new object lies on another shard, which may be the lost one. A run that [polls its plan](abort-trails-a-running-rollout.md) still has commits under way.
 
-**Test.** `scenario.TestARepeatNeverPlansAgainAfterALoss`, `fleet.TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet`.
+**Cost.** One log entry in each shard for such an abort, and up to 256 bans in a shard's state, with which each commit's ID is compared.
+
+**Test.** `scenario.TestARepeatNeverPlansAgainAfterALoss`, `ledger.TestABanClosesItsIDOnlyUnderItsPrefixAndKeepsVerdicts`, `fleet.TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet`.

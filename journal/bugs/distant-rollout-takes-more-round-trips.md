@@ -1,6 +1,6 @@
-# A distant client's rollout takes more round trips than it should
+# A distant client's rollout took more round trips than it should
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,16 +12,16 @@ A rollout of one object took 34 round trips, against a limit of 32.
 
 ## Cause
 
-Untraced. It is new since 0.4, and rollouts now make more checks.
+After its listing, a plan asked every shard again whether it had had a loss. Each page of the listing had said that already.
 
 ## Fix
 
-Not tried.
+A plan, and `fleet status` too, take it from their own listing. The rollout takes 27 round trips.
 
 ## Test
 
-`scenario.TestADistantClientAsksTheShardsSideBySide` is expected to fail. A seed repeats only at its own commit.
+`scenario.TestADistantClientAsksTheShardsSideBySide`
 
 ## Cost
 
-None yet.
+None.

@@ -163,7 +163,7 @@ func remark(o ledgerlock.RolloutStatus) string {
 	case o.Silence == fleet.SharedReport:
 		return " (it is cloned, and its report speaks for only one copy)"
 	case o.Silence == fleet.Unreadable:
-		return " (its report can't be read)"
+		return " (its report can't be read, or its agent can't write it)"
 	}
 	return ""
 }

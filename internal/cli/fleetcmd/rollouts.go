@@ -97,8 +97,8 @@ func abortRolloutCommand() *cobra.Command {
 		Long: `Close the ID on every object of the plan where it has not committed, so that no run of the rollout ever does.
 An ID that has no plan yet can't get one afterwards.
 
-Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again, 3 the plan is lost, so
-the commits that a run has sent already may still create objects, or the cluster is below feature level 2.`,
+Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again, 3 a run may still commit,
+since the cluster's upgrade is unfinished, or since the plan is lost and some shard can't ban the ID.`,
 	}
 	r := addReportFlags(cmd, rolloutStates)
 	var openPrefix bool

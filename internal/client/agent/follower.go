@@ -33,6 +33,7 @@ type follower struct {
 	state         atomic.Pointer[intent.Directory]     // This is that client's state.
 	lostAt        time.Time                            // The follower has been unable to follow the object since then, unless this is zero.
 	trouble       error                                // This is the trouble that was last reported.
+	owesReport    atomic.Bool                          // The reporter has news that it has failed to commit. Each watch says so.
 	losses
 }
 
@@ -61,7 +62,7 @@ func (f *follower) newClient() error {
 		s.Compressed = f.Compressed
 		s.OnRenewal, s.RenewalDir = f.noteRenewal, f.StateDir
 		if f.Report != "" {
-			s.Agent = fleet.ReportMarker(f.Report, f.Object)
+			s.Agent, s.OwesReport = fleet.ReportMarker(f.Report, f.Object), f.owesReport.Load
 		}
 	})
 	if err != nil {

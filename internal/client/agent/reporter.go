@@ -128,11 +128,33 @@ func (r *reporter) run(ctx context.Context) {
 		if pause == lookEvery {
 			r.Note("cannot commit the report %q, and will keep trying: %v", r.Report, err)
 		}
-		if r.rest(ctx, host.Jitter(pause), tried) {
+		stop := r.showFailure(ctx)
+		renewed := r.rest(ctx, host.Jitter(pause), tried)
+		if stop(); renewed {
 			pause = lookEvery
 		}
 		pause = min(2*pause, max(r.longestPause(err), 2*time.Second))
 	}
+}
+
+// showFailure tells the nodes if the report lacks news, as it may over a quota. Otherwise the agent's heartbeats would vouch for it.
+// It does so with a watch, which needs no room.
+func (r *reporter) showFailure(ctx context.Context) (stop func()) {
+	r.mu.Lock()
+	r.follower.owesReport.Store(r.owes())
+	r.mu.Unlock()
+	if !r.follower.owesReport.Load() {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		marker := fleet.ReportMarker(r.Report, r.Object)
+		for range r.follower.client.Load().Watch(ctx, marker, ledgerlock.Head{}, ledgerlock.OnlyNewest(), ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(r.Heartbeat)) {
+			continue
+		}
+	})
+	return func() { cancel(); watching.Wait() }
 }
 
 // keep brings the marker and the report up to date, and keeps them so until something fails.
@@ -170,6 +192,7 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 		if err := r.commit(ctx, client); err != nil {
 			return err
 		}
+		r.follower.owesReport.Store(false)
 		// This watch tells the nodes that no loss has taken news from the report, so it begins only once the report has been mended.
 		if !watchesReport && r.last.Head().Version > 0 {
 			watchesReport = true

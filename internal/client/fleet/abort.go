@@ -7,22 +7,27 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // ErrPartial means that an abort or a revert has covered only the objects that it could find.
-var ErrPartial = errors.New("the ID may still commit on objects that this has not covered")
+var ErrPartial = errors.New("the ID may commit, or have committed, on objects that this has not covered")
 
 // These are the reasons for ErrPartial.
 var (
 	errPlanLost = fmt.Errorf("%w, since the rollout's plan is lost. No new run can begin, and one that is under way stops, "+
 		"but the commits that it has sent may still create objects: repeat this once it has ended", ErrPartial)
+	errCreationsUnknown = fmt.Errorf("%w: the rollout is aborted for good, but its plan is lost, so nothing names any objects that it created and that a loss has taken. "+
+		"Their appliances keep the change", ErrPartial)
 	errUpgradeUnfinished = fmt.Errorf(`%w, since an earlier release can run it without a plan: run "ledgerlock finish-upgrade", and then repeat this`, ErrPartial)
 )
 
 // Abort closes the ID on every target where it has not committed. An ID that has no plan yet can't get one afterwards.
 func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
-	p, err := f.open(ctx, q, f.Client.Resolve)
+	p, err := f.open(ctx, q, true)
 	if errors.Is(err, errAbortedFirst) {
 		return Report{Aborted: true}, nil
 	} else if err != nil {
@@ -34,6 +39,33 @@ func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 	report := Report{Prefix: p.under, Aborted: p.partial == nil, NoPlan: p.old != nil}
 	err = f.newJudge(p.plan).askAll(ctx, p.entries, f.Client.Resolve, q.ticker("closing", p.count), q.collect(&report))
 	return report, cmp.Or(err, p.partial)
+}
+
+// openLost is openOld for a rollout that may have lost its plan. The ban comes first, so that the listing shows all that the ID ever creates.
+// There is none below its feature level, or if a shard is halted or has too many.
+func (f Fleet) openLost(ctx context.Context, id proof.ID, prefix string, toBan bool) (*plan, error) {
+	banned := false
+	if toBan && prefix != "" && f.Identity.CanWrite(prefix) {
+		level, err := call(ctx, f, f.Client.Level)
+		if err == nil && level >= pb.BanLevel {
+			err = f.withIdleTimeout(ctx, func(ctx context.Context, _ func()) error { return f.Client.Ban(ctx, prefix, id) })
+			banned = err == nil
+		}
+		if fatal(err) != nil && !errors.Is(err, link.ErrInvalid) {
+			return nil, err
+		}
+	}
+	p, err := f.openOld(ctx, id, prefix)
+	if err == nil {
+		p.banned = banned
+	}
+	return p, err
+}
+
+func (p *plan) noteLost() {
+	if p.lost = true; !p.banned {
+		p.partial = errPlanLost
+	}
 }
 
 // markAborted lets the runs know, so that they stop, and help to close the ID.
@@ -50,7 +82,7 @@ func (f Fleet) markAborted(ctx context.Context, p *part) error {
 			return err
 		}
 	}
-	// No closure can stop a run from creating the objects of a lost plan. So this waits until no run starts a commit without a new look.
+	// Without a ban, nothing stops a run from creating the objects of a lost plan. So this waits until no run starts a commit without a new look.
 	if errors.Is(p.partial, errPlanLost) && !host.Sleep(ctx, f.Runtime, lookLasts) {
 		return context.Cause(ctx)
 	}

@@ -73,7 +73,7 @@ func TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet(t *testing.T) {
 					c.mu.Lock()
 					c.verdictsBefore = len(c.receipts)
 					c.mu.Unlock()
-					must.Do(f.markAborted(t.Context(), must.Get(f.open(t.Context(), Query{ID: largeFleetID, Prefix: test.prefix}, c.Lookup))))
+					must.Do(f.markAborted(t.Context(), must.Get(f.open(t.Context(), Query{ID: largeFleetID, Prefix: test.prefix}, false))))
 				}
 			}
 			n := must.Get(f.Run(t.Context(), Rollout{ID: largeFleetID, Prefix: "site/", All: true, Progress: func(Counts) {}, Each: func(string, Answer, bool) {}}))
@@ -82,4 +82,11 @@ func TestARunStopsSoonAfterAnAbortThatHasClosedNothingYet(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARunNeedsWavesIfTheirMarkMayBeLost(t *testing.T) {
+	c, lost := &abortableFleet{largeFleet: newLargeFleet()}, proof.WavesMark
+	c.lostSuffix.Store(&lost)
+	r := &run{Fleet: Fleet{Client: c, Runtime: host.Real}, plan: &plan{name: proof.NewPlanName("site/", largeFleetID)}, left: 1}
+	must.Equal(t, r.checkWavesKept(t.Context()), errMayNeedWaves)
 }

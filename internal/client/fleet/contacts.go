@@ -40,6 +40,8 @@ type Contact struct {
 	found pb.Contact_Presence // This tells the kinds of Unknown apart.
 	// sharesReport means that the clones keep one report, so each may replace what the other says.
 	sharesReport bool
+	// owesReport means that the agent has news that it has failed to commit.
+	owesReport bool
 	// watchedReport is the version of its report that the agent has found to lack nothing.
 	watchedReport shortHash
 }
@@ -98,7 +100,7 @@ func (q *inquiry) fill(ctx context.Context, call *pb.ContactsCall, contacts []Co
 
 func contactOf(m *pb.Contact, asked time.Duration, now time.Time) Contact {
 	c := Contact{Presence: Unknown, Detail: m.Detail, Name: m.Last.GetName(), Address: m.Last.GetAddress(), found: m.Presence}
-	c.stamp, c.sharesReport = cmp.Or(m.Last.GetStamp(), m.RecordsStamp), m.SharesReport
+	c.stamp, c.sharesReport, c.owesReport = cmp.Or(m.Last.GetStamp(), m.RecordsStamp), m.SharesReport, m.Last.GetOwesReport()
 	binary.BigEndian.PutUint64(c.watchedReport[:], m.Last.GetWatchedReport())
 	switch m.Presence {
 	case pb.Contact_ONLINE:

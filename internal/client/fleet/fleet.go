@@ -37,8 +37,10 @@ const (
 type Client interface {
 	// List yields the names and versions of the objects under a prefix in order, with the deleted and the hidden ones.
 	List(ctx context.Context, prefix string) iter.Seq2[Head, error]
-	// MayHaveLost reports false only if every shard says that it has never had a loss. The profile must be able to read under the prefix.
-	MayHaveLost(ctx context.Context, prefix string) (bool, error)
+	// MayHaveLost reports false only if every shard has said, in every List so far, that it has never had a loss.
+	MayHaveLost() bool
+	// Ban has every shard close an ID wherever it has no verdict under a prefix, even on objects that don't exist yet.
+	Ban(ctx context.Context, prefix string, id proof.ID) error
 	// Read returns the contents of a version, or ErrNotFound, ErrDeleted or ErrDropped.
 	Read(ctx context.Context, object string, version proof.Version) ([]byte, error)
 	// ReadHead returns the contents of the newest version, and its head. It fails if that has none.
@@ -215,10 +217,6 @@ func (f Fleet) list(ctx context.Context, prefix string, each func(Head)) error {
 		}
 		return nil
 	})
-}
-
-func (f Fleet) mayHaveLost(ctx context.Context, prefix string) (bool, error) {
-	return call(ctx, f, func(ctx context.Context) (bool, error) { return f.Client.MayHaveLost(ctx, prefix) })
 }
 
 // checkWrite returns an error unless the profile may write every name that starts with a prefix.

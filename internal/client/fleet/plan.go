@@ -102,6 +102,8 @@ type plan struct {
 	old *oldRollout
 	// partial is why the ID may commit on objects that the listing has not shown. It is nil, or matches ErrPartial.
 	partial error
+	// lost means that a loss may have taken the plan, and banned that the ID has been banned under the prefix before that was listed.
+	lost, banned bool
 	// broken is what is left of a stored plan that can't be read.
 	broken *brokenPlan
 }

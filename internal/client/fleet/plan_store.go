@@ -114,8 +114,7 @@ func (f Fleet) readHeader(ctx context.Context, id proof.ID) (*plan, error) {
 		return nil, &brokenPlan{cause: err}
 	}
 	if !f.Identity.CanRead(prefix) {
-		return nil, fmt.Errorf("%w: the ID belongs to a rollout under %q, whose plan %s may not read: a rollout of its own needs a new ID",
-			link.ErrDenied, prefix, f.Identity)
+		return nil, fmt.Errorf("%w: "+proof.OthersPlan, link.ErrDenied, f.Identity)
 	}
 	p := &plan{id: id, prefix: prefix, name: name}
 	if _, p.header, err = readPage[header](ctx, f.Client, p, 0); err != nil {

@@ -42,11 +42,7 @@ func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
 	}
 	p := planner{f, spec, slices.Sorted(slices.Values(spec.Objects)), slices.Sorted(slices.Values(spec.Include))}
 	entries, err := p.listEntries(ctx)
-	afterLoss := false
-	if err == nil {
-		afterLoss, err = f.mayHaveLost(ctx, spec.Prefix)
-	}
-	if err == nil && afterLoss {
+	if err == nil && f.Client.MayHaveLost() {
 		entries, err = p.amend(ctx, entries, p.skipUnmarkedReport)
 	}
 	if err == nil && spec.ContentsOf != nil {

@@ -65,7 +65,7 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 		return Report{}, unplanned
 	}
 	var err error
-	if r.undone, err = f.open(ctx, q, f.Client.Resolve); err != nil {
+	if r.undone, err = f.open(ctx, q, true); err != nil {
 		return Report{}, err
 	}
 	r.judge = f.newJudge(r.undone.plan)
@@ -88,7 +88,10 @@ func (f Fleet) Revert(ctx context.Context, q Query, id proof.ID, rate float64) (
 	}
 	err = r.store(ctx) // There may be room for the plan by now.
 	report.Unstored = r.plan.name == "" && !r.plan.aborted
-	return report, cmp.Or(err, r.undone.partial)
+	if err = cmp.Or(err, r.undone.partial); err == nil && r.undone.lost {
+		err = errCreationsUnknown
+	}
+	return report, err
 }
 
 // adopt takes the result of loading or storing the revert's plan.

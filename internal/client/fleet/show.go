@@ -74,12 +74,13 @@ type part struct {
 	count   int
 }
 
-// open returns the part of a rollout that a query names. If how is Resolve, an ID without a plan can't get one afterwards.
-func (f Fleet) open(ctx context.Context, q Query, how idCall) (*part, error) {
+// open returns the part of a rollout that a query names. If it is to be aborted, an ID without a plan can't get one afterwards,
+// and one whose plan is lost is banned.
+func (f Fleet) open(ctx context.Context, q Query, toAbort bool) (*part, error) {
 	if err := checkPrefix(q.Prefix); err != nil {
 		return nil, err
 	}
-	p, err := f.openPlan(ctx, q.ID, q.Prefix, how, maxReverts)
+	p, err := f.openPlan(ctx, q.ID, q.Prefix, toAbort, maxReverts)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +98,11 @@ func (f Fleet) open(ctx context.Context, q Query, how idCall) (*part, error) {
 	return chosen, nil
 }
 
-func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idCall, reverts int) (*plan, error) {
+func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, toAbort bool, reverts int) (*plan, error) {
+	how := f.Client.Lookup
+	if toAbort {
+		how = f.Client.Resolve
+	}
 	p, err := f.loadPlan(ctx, id, how)
 	var broken *brokenPlan
 	switch {
@@ -106,7 +111,7 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 		if belowLevel != nil && !errors.Is(belowLevel, errNoLevel) {
 			return nil, belowLevel
 		}
-		p, unplanned := f.openOld(ctx, id, prefix)
+		p, unplanned := f.openLost(ctx, id, prefix, toAbort && errors.Is(err, link.ErrTooOld))
 		if errors.Is(unplanned, ErrNoRollout) && errors.Is(err, errAbortedFirst) {
 			if certain, err := f.needsPlan(ctx, id); err != nil {
 				return nil, err
@@ -119,12 +124,13 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 		case belowLevel != nil:
 			p.partial = errUpgradeUnfinished
 		case errors.Is(err, link.ErrTooOld) && !p.old.isRecorded():
-			p.partial = errPlanLost
+			p.noteLost()
 		}
 		return p, unplanned
 	case errors.As(err, &broken):
-		if p, err = f.openOld(ctx, id, cmp.Or(prefix, broken.prefix)); err == nil {
-			p.partial, p.broken = errPlanLost, broken
+		if p, err = f.openLost(ctx, id, cmp.Or(prefix, broken.prefix), toAbort); err == nil {
+			p.broken = broken
+			p.noteLost()
 		}
 		return p, err
 	case err != nil || p.Change.Reverts == proof.ID{}:
@@ -139,7 +145,7 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, how idC
 	} else if unplanned && prefix != "" {
 		p.prefix = commonPrefix([]string{p.prefix, prefix})
 	}
-	if p.undoes, err = f.openPlan(ctx, p.Change.Reverts, p.prefix, f.Client.Lookup, reverts-1); err != nil {
+	if p.undoes, err = f.openPlan(ctx, p.Change.Reverts, p.prefix, false, reverts-1); err != nil {
 		return nil, fmt.Errorf("the rollout that it reverts: %w", err)
 	}
 	if unplanned {
@@ -166,7 +172,7 @@ func (f Fleet) needsPlan(ctx context.Context, id proof.ID) (bool, error) {
 
 // Show asks every object for the ID's verdict, and reads the appliances' reports. It changes nothing.
 func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
-	p, err := f.open(ctx, q, f.Client.Lookup)
+	p, err := f.open(ctx, q, false)
 	if err != nil {
 		return Report{}, err
 	}

@@ -78,10 +78,7 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 		}
 		heads[len(heads)-1], total = append(heads[len(heads)-1], wanted{h.Object, h.Version, shortHash(h.Hash[:])}), total+1
 	})
-	nodes, afterLoss := &inquiry{Fleet: f}, false
-	if err == nil {
-		afterLoss, err = f.mayHaveLost(ctx, q.Prefix)
-	}
+	nodes, afterLoss := &inquiry{Fleet: f}, f.Client.MayHaveLost()
 	for i := 0; i < len(heads) && err == nil; i++ {
 		err = nodes.describeAll(ctx, heads[i], listed, afterLoss, func(done int) { q.Progress("reading reports", min(i*surveyBatch+done, total), total) }, q.Each)
 		heads[i] = nil
@@ -124,6 +121,9 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 		for ; next < len(agents) && agents[next].wanted == &heads[i]; next++ {
 			if row := rows[next]; row.State != "" {
 				row.Contact, row.Cloned, found = contacts[next], contacts[next].Clones != nil, true
+				if row.owesReport && row.State == Current {
+					row.State, row.Error = Unknown, "its agent has news that it can't commit to its report, as over a quota"
+				}
 				each(row)
 			}
 		}

@@ -23,7 +23,7 @@ const (
 	AfterHold Silence = "after_hold"
 	// SharedReport means that clones keep its report, so that one's success may hide another's failure.
 	SharedReport Silence = "cloned"
-	// Unreadable means that its report can't be read.
+	// Unreadable means that its report can't be read, or that its agent can't write its news there.
 	Unreadable Silence = "unreadable"
 )
 
@@ -36,6 +36,8 @@ const (
 	contactOnline
 	// contactShared means that the agent is online in two places, which keep one report.
 	contactShared
+	// contactOwing means that the agent is online, and has failed to bring its report up to date.
+	contactOwing
 	// An agent that was recorded as absent has been back and left again, or is known not to have been.
 	contactReturned
 	contactStillOff
@@ -164,7 +166,7 @@ func weigh(said reading, absent absence, contact contactState) (weight, State, S
 	switch {
 	case said.status == Failed:
 		return agentFailed, Failed, ""
-	case said.unreadable:
+	case said.unreadable, contact == contactOwing && (said.status == Held || said.status == Applied):
 		return agentAwaited, Silent, Unreadable
 	case contact == contactShared && (said.status == Held || said.status == Applied):
 		return agentAwaited, Silent, SharedReport

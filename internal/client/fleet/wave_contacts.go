@@ -140,7 +140,7 @@ func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits [
 	back, contacts := map[nameKey]absentee{}, map[nameKey]contactState{}
 	agents := t.agentsWith(listed, commits, func(s source) bool {
 		status := s.said().status
-		return s.absence != inTouch || status == Held || status == Applied && (everyAgent || s.contact == contactShared)
+		return s.absence != inTouch || status == Held || status == Applied && (everyAgent || s.contact == contactShared || s.contact == contactOwing)
 	})
 	err := t.eachContact(ctx, agents, func(agent reportOn, c Contact) {
 		key := agent.key()
@@ -152,6 +152,8 @@ func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits [
 		switch {
 		case c.sharesReport:
 			contacts[key] = contactShared
+		case c.owesReport && c.Presence == Online:
+			contacts[key] = contactOwing
 		case c.Presence == Online:
 			contacts[key] = contactOnline
 		case returned:

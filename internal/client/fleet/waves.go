@@ -41,14 +41,19 @@ var errStopped = errors.New("the rollout has stopped before this object")
 var errNeedsWaves = errors.New("an earlier run of this rollout went in waves, so this one must too, or it could pass appliances that have failed: " +
 	"a single wave of 100% takes all the rest, within the limit on failures")
 
+var errMayNeedWaves = errors.New("a shard is halted or has had a loss, so it is not known whether an earlier run of this rollout went in waves, and stopped: " +
+	"a single wave of 100% takes all the rest, within the limit on failures")
+
 // checkWavesKept refuses a run without waves after one that brought waves of its own, which the plan lacks.
 func (r *run) checkWavesKept(ctx context.Context) error {
 	if len(r.Waves) > 0 || r.plan.name == "" || r.plan.isNew || r.plan.aborted || r.left == 0 {
 		return nil
 	}
-	marked, err := r.hasMark(ctx, r.plan.name+proof.WavesMark, r.ID)
-	if marked {
+	a, err := r.ask(ctx, r.Client.Lookup, r.plan.name+proof.WavesMark, r.ID)
+	if a.State == Closed {
 		return errNeedsWaves
+	} else if err != nil && fatal(err) == nil {
+		return errMayNeedWaves
 	}
 	return err
 }

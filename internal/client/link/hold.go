@@ -21,6 +21,7 @@ func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Dur
 	p.addAcknowledgement(request)
 	if watch := request.GetWatch(); watch != nil && p.agent != "" {
 		watch.Agent, watch.HeartbeatMs = p.agent, uint32(min(heartbeat, outOfTouch).Milliseconds())
+		watch.OwesReport = p.owes != nil && p.owes()
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

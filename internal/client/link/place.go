@@ -29,4 +29,4 @@ func shortDigest(data []byte) uint64 {
 func (p *Pool) RunsAt(place *pb.Place) { p.place = place }
 
 // WatchesAs has each watch name an agent, so that a node has seen the agent before it sends it a version. It comes before the first call.
-func (p *Pool) WatchesAs(marker string) { p.agent = marker }
+func (p *Pool) WatchesAs(marker string, owesReport func() bool) { p.agent, p.owes = marker, owesReport }

@@ -27,10 +27,11 @@ type Pool struct {
 	rt       host.Runtime
 	network  transport.Network
 	verifier *proof.Verifier
-	memory   Memory     // This may be nil.
-	homes    HomeMemory // This may be nil.
-	place    *pb.Place  // This may be nil.
-	agent    string     // This is as in a pb.Watch, and may be empty.
+	memory   Memory      // This may be nil.
+	homes    HomeMemory  // This may be nil.
+	place    *pb.Place   // This may be nil.
+	agent    string      // This is as in a pb.Watch, and may be empty.
+	owes     func() bool // This gives a pb.Watch's OwesReport, and may be nil.
 	homeKey  string
 	proofs   Proofs       // This may be nil.
 	renewer  Renewer      // This may be nil.

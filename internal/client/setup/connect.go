@@ -54,7 +54,7 @@ func (s *Client) NewPool(addresses []string, credentials *pki.Credentials, verif
 		s.Place = link.Here()
 	}
 	pool.RunsAt(s.Place)
-	pool.WatchesAs(s.Agent)
+	pool.WatchesAs(s.Agent, s.OwesReport)
 	if s.EagerMoves {
 		pool.MoveEagerly()
 	}

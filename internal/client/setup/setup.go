@@ -45,6 +45,8 @@ type Client struct {
 	Place *pb.Place
 	// Agent is the marker of the report of the agent whose client this is, or empty.
 	Agent string
+	// OwesReport, unless it is nil, reports whether that agent has news that it has failed to commit.
+	OwesReport func() bool
 	// Home replaces the state directory's memory of the node to dial first.
 	Home link.HomeMemory
 	// OnState is given the state directory, before its first use.

@@ -195,6 +195,7 @@ func (c *Client) Replying(call *frontend.Call) {
 	} else if call.Following {
 		c.countFollower(call, -1)
 	}
+	c.hideRoot(call)
 	c.all.timeCommit(call)
 	c.all.invite(call)
 	c.all.warnIfSlow(call)

@@ -109,6 +109,10 @@ func permitList(who pki.Identity, request *pb.Request) (pb.Reply_Status, error) 
 		return pb.Reply_INVALID, errors.New("the range of hashes is empty")
 	case !who.CanRead(string(list.GetPrefix())):
 		return pb.Reply_DENIED, fmt.Errorf("%s may not list %q", who, list.GetPrefix())
+	case request.IsBan() && !who.CanWrite(string(list.Prefix)):
+		return pb.Reply_DENIED, fmt.Errorf("%s may not write all that starts with %q", who, list.Prefix)
+	case request.IsBan() && who.Role != pki.Node:
+		list.ByAdmin = who.Role == pki.Admin
 	}
 	return pb.Reply_OK, nil
 }

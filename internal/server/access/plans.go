@@ -34,7 +34,10 @@ func maySetWaves(who pki.Identity, request *pb.Request) bool {
 // admitPlan reports whether a call keeps the rules for the objects that hold plans. If not, it has answered the call.
 func (c *Client) admitPlan(call *frontend.Call) bool {
 	if !proof.IsRolloutRecord(call.Request.Object) {
-		return true
+		return !call.Request.IsBan() || c.all.requireLevel(call, pb.BanLevel)
+	}
+	if c.readsRoot(call.Request) {
+		call.Request.KeyGeneration = 0 // The reply then brings the keys with which hideRoot opens it.
 	}
 	m := c.all.Map()
 	if id, isRoot := proof.IsPlanRoot(call.Request.Object); isRoot && id.Time().Before(time.UnixMilli(control.PlanFloor(m))) {

@@ -69,6 +69,7 @@ type agentConn struct {
 	agents        []agentKey
 	heartbeat     time.Duration // This is 0 if the client has not said, as earlier releases don't.
 	watchedReport uint64        // This is as in a pb.Sighting.
+	owesReport    bool          // So is this.
 }
 
 // visit is one connection, which may have ended.
@@ -80,6 +81,7 @@ type visit struct {
 	ended          time.Duration // This is 0 while it is open.
 	overlaps       []uint64
 	watchedReport  uint64
+	owesReport     bool
 }
 
 // NewBook returns an empty record. Named is access.Clients.Named.
@@ -120,10 +122,11 @@ func (b *Book) NoteWatch(c *access.Client, request *pb.Request) {
 		b.agents[key] = append(b.agents[key], c)
 	}
 	report, _, _ := strings.Cut(marker, proof.ReportMark)
-	if conn, hash := b.conns[c], request.GetWatch().GetHash(); request.Object == report && len(hash) == sha256.Size {
+	conn, hash := b.conns[c], request.GetWatch().GetHash()
+	if conn.owesReport = request.GetWatch().GetOwesReport(); request.Object == report && len(hash) == sha256.Size {
 		conn.watchedReport = binary.BigEndian.Uint64(hash)
-		b.conns[c] = conn
 	}
+	b.conns[c] = conn
 }
 
 // NoteClosed records the departure of a connection's agents.
@@ -161,7 +164,7 @@ func (b *Book) visitOf(c *access.Client) visit {
 	return visit{
 		Arrival: c.Origin.Arrival, name: c.Who.Name,
 		heard: max(c.Heard(), c.Origin.Opened), noticed: noticed, heartbeat: b.conns[c].heartbeat, overlaps: c.Origin.Overlaps,
-		watchedReport: b.conns[c].watchedReport,
+		watchedReport: b.conns[c].watchedReport, owesReport: b.conns[c].owesReport,
 	}
 }
 
@@ -246,7 +249,7 @@ func (b *Book) describe(index int, v visit) *pb.Sighting {
 	s := &pb.Sighting{
 		Index: uint32(index), Presence: pb.Contact_OFF, Name: v.name, Place: &pb.Place{Machine: v.Machine, Process: v.Process},
 		OpenedAgoMs: millis(now - v.Opened), HeardAgoMs: millis(now - v.heard), OverdueAfterMs: millis(overdue), ReadLate: b.MayBeStale(v.heard),
-		Stamp: uint32(v.heard%math.MaxUint32) + 1, Overlaps: v.overlaps, WatchedReport: v.watchedReport,
+		Stamp: uint32(v.heard%math.MaxUint32) + 1, Overlaps: v.overlaps, WatchedReport: v.watchedReport, OwesReport: v.owesReport,
 	}
 	if v.Address != nil {
 		s.Address = v.Address.String()

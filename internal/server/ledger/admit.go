@@ -45,6 +45,8 @@ func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, env *AdmitEnv)
 		return l.admitCommit(scratch, request, env)
 	case *pb.Request_Read:
 		return nil, checkNonce(call.Read.GetNonce())
+	case *pb.Request_List:
+		return l.admitBan(call.List)
 	}
 	logged := &pb.Request{Object: request.Object, Call: request.Call}
 	if seen := proof.HeadOf(request.Seen); seen != (proof.Head{}) {

@@ -106,6 +106,9 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	if call := request.GetSplit(); call != nil {
 		return l.split(s, call)
 	}
+	if request.IsBan() {
+		return l.ban(s, request.GetList(), result)
+	}
 	if request.GetRestate() != nil {
 		return l.restate(s, at)
 	}

@@ -36,6 +36,8 @@ func (d decision) commit(request *pb.Request, encoded []byte) (err error) {
 		return nil
 	case d.tooOld(id):
 		return nil
+	case d.shard.bans(d.object, t.Id):
+		return d.resolve(id)
 	case recorded && t.Attempt <= record.Attempt:
 		d.Statement = record.Statement // The request is refused again, with the highest attempt that was refused.
 		return nil

@@ -37,7 +37,7 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		c.Busy("the leader has yet to learn of the feature level")
 	case c.Request.GetPrepare() != nil:
 		g.prepare(c, false)
-	case c.Request.GetList() != nil:
+	case c.Request.GetList() != nil && !c.Request.IsBan():
 		g.page(c, g.answerList)
 	case c.Request.GetReadRecords() != nil:
 		g.serveRecords(c)

@@ -171,6 +171,12 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 	case m.result.Readmit:
 		s.parkAdmitted(c)
 		s.Router.Wake()
+	case request.IsBan():
+		c.Result = m.result
+		s.replyTo(c)
+		_, last := m.ledger.Range()
+		c.Reply.Listing = &pb.Listing{Last: min(last, request.GetList().Last), NoLoss: m.ledger.Epoch() == 0}
+		c.Attest()
 	case request.GetInstallKeys() != nil:
 		c.Result = m.result
 		s.replyTo(c)

@@ -338,6 +338,7 @@ type Sighting struct {
 	Stamp          uint32                 `protobuf:"fixed32,10,opt,name=stamp,proto3" json:"stamp,omitempty"`                                         // differs after each request, and is never 0
 	Overlaps       []uint64               `protobuf:"fixed64,11,rep,packed,name=overlaps,proto3" json:"overlaps,omitempty"`                            // the machines and processes that an inquiry has found to run at once with this connection
 	WatchedReport  uint64                 `protobuf:"fixed64,12,opt,name=watched_report,json=watchedReport,proto3" json:"watched_report,omitempty"`    // the first 8 bytes, big-endian, of the hash after which the agent last watched its report; or 0
+	OwesReport     bool                   `protobuf:"varint,13,opt,name=owes_report,json=owesReport,proto3" json:"owes_report,omitempty"`              // as in the connection's last watch
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -454,6 +455,13 @@ func (x *Sighting) GetWatchedReport() uint64 {
 		return x.WatchedReport
 	}
 	return 0
+}
+
+func (x *Sighting) GetOwesReport() bool {
+	if x != nil {
+		return x.OwesReport
+	}
+	return false
 }
 
 // SightingsCall asks one node about agents, or about the open connections of names.
@@ -669,7 +677,7 @@ const file_contacts_proto_rawDesc = "" +
 	"\x06ONLINE\x10\x01\x12\a\n" +
 	"\x03OFF\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\x10\n" +
-	"\fDISCONNECTED\x10\x04\"\x97\x03\n" +
+	"\fDISCONNECTED\x10\x04\"\xb8\x03\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x128\n" +
 	"\bpresence\x18\x02 \x01(\x0e2\x1c.ledgerlock.Contact.PresenceR\bpresence\x12\x12\n" +
@@ -684,7 +692,9 @@ const file_contacts_proto_rawDesc = "" +
 	"\x05stamp\x18\n" +
 	" \x01(\aR\x05stamp\x12\x1a\n" +
 	"\boverlaps\x18\v \x03(\x06R\boverlaps\x12%\n" +
-	"\x0ewatched_report\x18\f \x01(\x06R\rwatchedReport\"n\n" +
+	"\x0ewatched_report\x18\f \x01(\x06R\rwatchedReport\x12\x1f\n" +
+	"\vowes_report\x18\r \x01(\bR\n" +
+	"owesReport\"n\n" +
 	"\rSightingsCall\x12\x16\n" +
 	"\x06agents\x18\x01 \x01(\fR\x06agents\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12/\n" +

@@ -137,6 +137,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.ReadLate = m.ReadLate
 	r.Stamp = m.Stamp
 	r.WatchedReport = m.WatchedReport
+	r.OwesReport = m.OwesReport
 	if rhs := m.Overlaps; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -416,6 +417,9 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 		}
 	}
 	if this.WatchedReport != that.WatchedReport {
+		return false
+	}
+	if this.OwesReport != that.OwesReport {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -820,6 +824,16 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwesReport {
+		i--
+		if m.OwesReport {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.WatchedReport != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WatchedReport))
@@ -1209,6 +1223,9 @@ func (m *Sighting) SizeVT() (n int) {
 	}
 	if m.WatchedReport != 0 {
 		n += 9
+	}
+	if m.OwesReport {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2193,6 +2210,26 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WatchedReport = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwesReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwesReport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3503,6 +3540,26 @@ func (m *Sighting) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WatchedReport = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwesReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwesReport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

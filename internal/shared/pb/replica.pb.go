@@ -90,6 +90,7 @@ type ShardState struct {
 	Held          bool                   `protobuf:"varint,61,opt,name=held,proto3" json:"held,omitempty"`       // its epoch is new, and has not been released
 	Cuts          []*Cut                 `protobuf:"bytes,62,rep,name=cuts,proto3" json:"cuts,omitempty"`        // one for each accepted loss in its past
 	Level         uint32                 `protobuf:"varint,300,opt,name=level,proto3" json:"level,omitempty"`    // the feature level that its log has started, from level 2 on
+	Bans          []*ShardState_Ban      `protobuf:"bytes,310,rep,name=bans,proto3" json:"bans,omitempty"`       // from level 3 on
 	Tenures       []*Tenure              `protobuf:"bytes,780,rep,name=tenures,proto3" json:"tenures,omitempty"` // the latest, oldest first, from level 3 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -221,6 +222,13 @@ func (x *ShardState) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *ShardState) GetBans() []*ShardState_Ban {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
 }
 
 func (x *ShardState) GetTenures() []*Tenure {
@@ -1157,6 +1165,59 @@ func (x *VoterSet) GetSwap() *Swap {
 	return nil
 }
 
+// Ban closes an ID on every object with a prefix, as a List has asked.
+type ShardState_Ban struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Prefix        []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardState_Ban) Reset() {
+	*x = ShardState_Ban{}
+	mi := &file_replica_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardState_Ban) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardState_Ban) ProtoMessage() {}
+
+func (x *ShardState_Ban) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardState_Ban.ProtoReflect.Descriptor instead.
+func (*ShardState_Ban) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *ShardState_Ban) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ShardState_Ban) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
 type Transfer_Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1167,7 +1228,7 @@ type Transfer_Row struct {
 
 func (x *Transfer_Row) Reset() {
 	*x = Transfer_Row{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1240,7 @@ func (x *Transfer_Row) String() string {
 func (*Transfer_Row) ProtoMessage() {}
 
 func (x *Transfer_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1283,7 @@ type Transfer_Entry struct {
 
 func (x *Transfer_Entry) Reset() {
 	*x = Transfer_Entry{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1295,7 @@ func (x *Transfer_Entry) String() string {
 func (*Transfer_Entry) ProtoMessage() {}
 
 func (x *Transfer_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1351,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\n" +
-	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\x1a\x0fkept_keys.proto\"\xe4\x03\n" +
+	"ledgerlock\x1a\fanchor.proto\x1a\rcluster.proto\x1a\rstorage.proto\x1a\x0eidentity.proto\x1a\x0fkept_keys.proto\"\xc4\x04\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
@@ -1306,8 +1367,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x06rewrap\x18F \x01(\v2\x12.ledgerlock.RewrapR\x06rewrap\x12\x12\n" +
 	"\x04held\x18= \x01(\bR\x04held\x12#\n" +
 	"\x04cuts\x18> \x03(\v2\x0f.ledgerlock.CutR\x04cuts\x12\x15\n" +
-	"\x05level\x18\xac\x02 \x01(\rR\x05level\x12-\n" +
-	"\atenures\x18\x8c\x06 \x03(\v2\x12.ledgerlock.TenureR\atenures\"7\n" +
+	"\x05level\x18\xac\x02 \x01(\rR\x05level\x12/\n" +
+	"\x04bans\x18\xb6\x02 \x03(\v2\x1a.ledgerlock.ShardState.BanR\x04bans\x12-\n" +
+	"\atenures\x18\x8c\x06 \x03(\v2\x12.ledgerlock.TenureR\atenures\x1a-\n" +
+	"\x03Ban\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"7\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"_\n" +
@@ -1423,7 +1488,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_replica_proto_goTypes = []any{
 	(Transfer_Urgency)(0),   // 0: ledgerlock.Transfer.Urgency
 	(*ShardState)(nil),      // 1: ledgerlock.ShardState
@@ -1437,49 +1502,51 @@ var file_replica_proto_goTypes = []any{
 	(*Transfer)(nil),        // 9: ledgerlock.Transfer
 	(*Remains)(nil),         // 10: ledgerlock.Remains
 	(*VoterSet)(nil),        // 11: ledgerlock.VoterSet
-	(*Transfer_Row)(nil),    // 12: ledgerlock.Transfer.Row
-	(*Transfer_Entry)(nil),  // 13: ledgerlock.Transfer.Entry
-	(*Keyring)(nil),         // 14: ledgerlock.Keyring
-	(*KeptKeys)(nil),        // 15: ledgerlock.KeptKeys
-	(*Retention)(nil),       // 16: ledgerlock.Retention
-	(*Rewrap)(nil),          // 17: ledgerlock.Rewrap
-	(*Value)(nil),           // 18: ledgerlock.Value
-	(*Promise)(nil),         // 19: ledgerlock.Promise
-	(*ShardInfo)(nil),       // 20: ledgerlock.ShardInfo
-	(*Progress)(nil),        // 21: ledgerlock.Progress
-	(*Kept)(nil),            // 22: ledgerlock.Kept
+	(*ShardState_Ban)(nil),  // 12: ledgerlock.ShardState.Ban
+	(*Transfer_Row)(nil),    // 13: ledgerlock.Transfer.Row
+	(*Transfer_Entry)(nil),  // 14: ledgerlock.Transfer.Entry
+	(*Keyring)(nil),         // 15: ledgerlock.Keyring
+	(*KeptKeys)(nil),        // 16: ledgerlock.KeptKeys
+	(*Retention)(nil),       // 17: ledgerlock.Retention
+	(*Rewrap)(nil),          // 18: ledgerlock.Rewrap
+	(*Value)(nil),           // 19: ledgerlock.Value
+	(*Promise)(nil),         // 20: ledgerlock.Promise
+	(*ShardInfo)(nil),       // 21: ledgerlock.ShardInfo
+	(*Progress)(nil),        // 22: ledgerlock.Progress
+	(*Kept)(nil),            // 23: ledgerlock.Kept
 }
 var file_replica_proto_depIdxs = []int32{
-	14, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
-	15, // 1: ledgerlock.ShardState.kept:type_name -> ledgerlock.KeptKeys
-	16, // 2: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
-	17, // 3: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
+	15, // 0: ledgerlock.ShardState.keyring:type_name -> ledgerlock.Keyring
+	16, // 1: ledgerlock.ShardState.kept:type_name -> ledgerlock.KeptKeys
+	17, // 2: ledgerlock.ShardState.retention:type_name -> ledgerlock.Retention
+	18, // 3: ledgerlock.ShardState.rewrap:type_name -> ledgerlock.Rewrap
 	3,  // 4: ledgerlock.ShardState.cuts:type_name -> ledgerlock.Cut
-	2,  // 5: ledgerlock.ShardState.tenures:type_name -> ledgerlock.Tenure
-	5,  // 6: ledgerlock.Members.swap:type_name -> ledgerlock.Swap
-	5,  // 7: ledgerlock.Members.former_swap:type_name -> ledgerlock.Swap
-	18, // 8: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
-	19, // 9: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
-	20, // 10: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
-	21, // 11: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
-	19, // 12: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
-	22, // 13: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
-	8,  // 14: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
-	12, // 15: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
-	13, // 16: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
-	21, // 17: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
-	13, // 18: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
-	0,  // 19: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
-	10, // 20: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
-	19, // 21: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
-	11, // 22: ledgerlock.Remains.voter_sets:type_name -> ledgerlock.VoterSet
-	19, // 23: ledgerlock.Remains.ends:type_name -> ledgerlock.Promise
-	5,  // 24: ledgerlock.VoterSet.swap:type_name -> ledgerlock.Swap
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	12, // 5: ledgerlock.ShardState.bans:type_name -> ledgerlock.ShardState.Ban
+	2,  // 6: ledgerlock.ShardState.tenures:type_name -> ledgerlock.Tenure
+	5,  // 7: ledgerlock.Members.swap:type_name -> ledgerlock.Swap
+	5,  // 8: ledgerlock.Members.former_swap:type_name -> ledgerlock.Swap
+	19, // 9: ledgerlock.Bequest.values:type_name -> ledgerlock.Value
+	20, // 10: ledgerlock.TransferRequest.promise:type_name -> ledgerlock.Promise
+	21, // 11: ledgerlock.TransferRequest.heir:type_name -> ledgerlock.ShardInfo
+	22, // 12: ledgerlock.TransferRequest.progress:type_name -> ledgerlock.Progress
+	20, // 13: ledgerlock.Offer.unkept:type_name -> ledgerlock.Promise
+	23, // 14: ledgerlock.Offer.kept:type_name -> ledgerlock.Kept
+	8,  // 15: ledgerlock.Transfer.offer:type_name -> ledgerlock.Offer
+	13, // 16: ledgerlock.Transfer.rows:type_name -> ledgerlock.Transfer.Row
+	14, // 17: ledgerlock.Transfer.entries:type_name -> ledgerlock.Transfer.Entry
+	22, // 18: ledgerlock.Transfer.progress:type_name -> ledgerlock.Progress
+	14, // 19: ledgerlock.Transfer.pieces:type_name -> ledgerlock.Transfer.Entry
+	0,  // 20: ledgerlock.Transfer.urgency:type_name -> ledgerlock.Transfer.Urgency
+	10, // 21: ledgerlock.Transfer.remains:type_name -> ledgerlock.Remains
+	20, // 22: ledgerlock.Remains.logs:type_name -> ledgerlock.Promise
+	11, // 23: ledgerlock.Remains.voter_sets:type_name -> ledgerlock.VoterSet
+	20, // 24: ledgerlock.Remains.ends:type_name -> ledgerlock.Promise
+	5,  // 25: ledgerlock.VoterSet.swap:type_name -> ledgerlock.Swap
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1498,7 +1565,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

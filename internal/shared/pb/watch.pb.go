@@ -33,8 +33,12 @@ type List struct {
 	Last           uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
 	RolloutRecords bool                   `protobuf:"varint,130,opt,name=rollout_records,json=rolloutRecords,proto3" json:"rollout_records,omitempty"` // also the hidden objects, which hold the plans of rollouts and mark reports
 	Deleted        bool                   `protobuf:"varint,170,opt,name=deleted,proto3" json:"deleted,omitempty"`                                     // also the objects whose heads are deletions
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An ID that the shard is to close on every object with the prefix, even a future one, where it has no verdict.
+	// The call is then logged, and its page has no entries. It needs feature level 3, and the right to write the whole prefix.
+	Ban           []byte `protobuf:"bytes,5,opt,name=ban,proto3" json:"ban,omitempty"`
+	ByAdmin       bool   `protobuf:"varint,6,opt,name=by_admin,json=byAdmin,proto3" json:"by_admin,omitempty"` // set with ban by the node that a client speaks to
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *List) Reset() {
@@ -105,6 +109,20 @@ func (x *List) GetRolloutRecords() bool {
 func (x *List) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *List) GetBan() []byte {
+	if x != nil {
+		return x.Ban
+	}
+	return nil
+}
+
+func (x *List) GetByAdmin() bool {
+	if x != nil {
+		return x.ByAdmin
 	}
 	return false
 }
@@ -201,6 +219,7 @@ type Watch struct {
 	IsBase          bool                   `protobuf:"varint,7,opt,name=is_base,json=isBase,proto3" json:"is_base,omitempty"`                            // the given head is a base, as in a Read
 	HeartbeatMs     uint32                 `protobuf:"varint,710,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`           // with agent: the longest that the agent stays silent
 	Agent           string                 `protobuf:"bytes,711,opt,name=agent,proto3" json:"agent,omitempty"`                                           // the marker of the report of the agent that watches
+	OwesReport      bool                   `protobuf:"varint,712,opt,name=owes_report,json=owesReport,proto3" json:"owes_report,omitempty"`              // with agent: it has news that it has failed to commit to its report
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -296,6 +315,13 @@ func (x *Watch) GetAgent() string {
 		return x.Agent
 	}
 	return ""
+}
+
+func (x *Watch) GetOwesReport() bool {
+	if x != nil {
+		return x.OwesReport
+	}
+	return false
 }
 
 // Unwatch withdraws the Watch that was sent on this connection with the same tag. It has no answer.
@@ -623,14 +649,16 @@ var File_watch_proto protoreflect.FileDescriptor
 const file_watch_proto_rawDesc = "" +
 	"\n" +
 	"\vwatch.proto\x12\n" +
-	"ledgerlock\"\xb3\x01\n" +
+	"ledgerlock\"\xe0\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x12(\n" +
 	"\x0frollout_records\x18\x82\x01 \x01(\bR\x0erolloutRecords\x12\x19\n" +
-	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xb2\x02\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\x12\x10\n" +
+	"\x03ban\x18\x05 \x01(\fR\x03ban\x12\x19\n" +
+	"\bby_admin\x18\x06 \x01(\bR\abyAdminJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xb2\x02\n" +
 	"\aListing\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerlock.Listing.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
@@ -643,7 +671,7 @@ const file_watch_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06writer\x18\x04 \x01(\x04R\x06writer\x12\x19\n" +
-	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\x82\x02\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xa4\x02\n" +
 	"\x05Watch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +
@@ -653,7 +681,9 @@ const file_watch_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\x06 \x01(\bR\x0ftakesCompressed\x12\x17\n" +
 	"\ais_base\x18\a \x01(\bR\x06isBase\x12\"\n" +
 	"\fheartbeat_ms\x18\xc6\x05 \x01(\rR\vheartbeatMs\x12\x15\n" +
-	"\x05agent\x18\xc7\x05 \x01(\tR\x05agent\"\t\n" +
+	"\x05agent\x18\xc7\x05 \x01(\tR\x05agent\x12 \n" +
+	"\vowes_report\x18\xc8\x05 \x01(\bR\n" +
+	"owesReport\"\t\n" +
 	"\aUnwatch\"\xf1\x01\n" +
 	"\x06Follow\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12-\n" +

@@ -31,10 +31,16 @@ func (m *List) CloneVT() *List {
 	r.Last = m.Last
 	r.RolloutRecords = m.RolloutRecords
 	r.Deleted = m.Deleted
+	r.ByAdmin = m.ByAdmin
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Prefix = tmpBytes
+	}
+	if rhs := m.Ban; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Ban = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -116,6 +122,7 @@ func (m *Watch) CloneVT() *Watch {
 	r.IsBase = m.IsBase
 	r.HeartbeatMs = m.HeartbeatMs
 	r.Agent = m.Agent
+	r.OwesReport = m.OwesReport
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -242,6 +249,12 @@ func (this *List) EqualVT(that *List) bool {
 		return false
 	}
 	if this.Last != that.Last {
+		return false
+	}
+	if string(this.Ban) != string(that.Ban) {
+		return false
+	}
+	if this.ByAdmin != that.ByAdmin {
 		return false
 	}
 	if this.RolloutRecords != that.RolloutRecords {
@@ -373,6 +386,9 @@ func (this *Watch) EqualVT(that *Watch) bool {
 		return false
 	}
 	if this.Agent != that.Agent {
+		return false
+	}
+	if this.OwesReport != that.OwesReport {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -564,6 +580,23 @@ func (m *List) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.ByAdmin {
+		i--
+		if m.ByAdmin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Ban) > 0 {
+		i -= len(m.Ban)
+		copy(dAtA[i:], m.Ban)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ban)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Last != 0 {
 		i -= 8
@@ -771,6 +804,18 @@ func (m *Watch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwesReport {
+		i--
+		if m.OwesReport {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Agent) > 0 {
 		i -= len(m.Agent)
@@ -1118,6 +1163,13 @@ func (m *List) SizeVT() (n int) {
 	if m.Last != 0 {
 		n += 9
 	}
+	l = len(m.Ban)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ByAdmin {
+		n += 2
+	}
 	if m.RolloutRecords {
 		n += 3
 	}
@@ -1218,6 +1270,9 @@ func (m *Watch) SizeVT() (n int) {
 	l = len(m.Agent)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OwesReport {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1427,6 +1482,60 @@ func (m *List) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Last = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ban", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ban = append(m.Ban[:0], dAtA[iNdEx:postIndex]...)
+			if m.Ban == nil {
+				m.Ban = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByAdmin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByAdmin = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RolloutRecords", wireType)
@@ -2096,6 +2205,26 @@ func (m *Watch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Agent = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 712:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwesReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwesReport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2807,6 +2936,57 @@ func (m *List) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Last = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ban", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ban = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByAdmin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByAdmin = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RolloutRecords", wireType)
@@ -3482,6 +3662,26 @@ func (m *Watch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Agent = stringValue
 			iNdEx = postIndex
+		case 712:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwesReport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwesReport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,6 +26,9 @@ func IsRolloutRecord(object string) bool { return strings.Contains(object, Rollo
 // PlanRoot names the object that says where an ID's plan is. The name depends on the ID alone, so a cluster has only one.
 func PlanRoot(id ID) string { return rootMark + id.String() }
 
+// OthersPlan is the format of the refusal for a client that may not read the plan of an ID.
+const OthersPlan = "the ID belongs to a rollout whose plan %s may not read: a rollout of its own needs a new ID"
+
 // UnplannedMark follows a root's name in that of an object on which a revert closes its ID, if it has no room for its plan.
 const UnplannedMark = "/unplanned"
 

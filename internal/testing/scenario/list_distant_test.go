@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -39,7 +38,7 @@ func TestADistantClientAsksTheShardsSideBySide(t *testing.T) {
 			return names, nil
 		})), fmt.Sprint(slices.Sorted(slices.Values(plan.Objects))))
 	}))
-	known.Issue(t, "distant-rollout-takes-more-round-trips", inRoundTrips(shards/3, func(k *client) {
+	must.Do(inRoundTrips(shards/3, func(k *client) {
 		one := ledgerlock.Rollout{ID: c.newID(), Prefix: plan.Objects[299], All: true, Contents: []byte("new")}
 		must.Equal(t, must.Get(k.rollout(one).wait()).Committed, 1)
 	}))

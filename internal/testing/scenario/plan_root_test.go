@@ -1,11 +1,14 @@
 package scenario
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
@@ -26,10 +29,16 @@ func TestAClientElsewhereDoesNotLearnARolloutsPrefix(t *testing.T) {
 	r := newRegions(t)
 	r.commits(r.admin, r.plan("new", "site/eu/"), 2)
 	_, err := r.writerOf("depot/").rollout(r.plan("new", "depot/")).wait()
-	if must.Fail(t, err, "may not read"); !strings.Contains(err.Error(), "site/eu/") {
-		err = nil
+	must.Fail(t, err, "may not read")
+	must.Equal(t, strings.Contains(err.Error(), "site/eu/"), false)
+	for _, prefix := range []string{"depot/", "site/eu/1", "site/eu/", "site/"} {
+		k := r.writerOf(prefix)
+		for range 2 { // The second read has the keys already.
+			_, err := begin(k, func(ctx context.Context) (ledgerlock.Value, error) { return k.Get(ctx, proof.PlanRoot(r.id)) }).wait()
+			reads := strings.HasPrefix("site/eu/", prefix)
+			must.Equal(t, fmt.Sprint(err == nil, errors.Is(err, ledgerlock.ErrDenied)), fmt.Sprint(reads, !reads))
+		}
 	}
-	known.Issue(t, "any-writer-reaches-a-plans-root", err)
 }
 
 func TestOnlyThePagesThatTheRootNamesAreKept(t *testing.T) {

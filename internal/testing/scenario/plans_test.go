@@ -203,11 +203,12 @@ func TestARepeatNeverPlansAgainAfterALoss(t *testing.T) {
 			var id ledgerlock.ID
 			var names []string
 			const border = math.MaxUint64 - math.MaxUint64>>8
-			for i := 0; len(names) < 2; i++ {
+			for i := 0; len(names) < 3; i++ {
 				if name := fmt.Sprint("site/", i); proof.Locate(name) > border {
 					names = append(names, name)
 				}
 			}
+			names, unborn := names[:2], names[2]
 			c := newCluster(t, controlOnA, func(m *pb.ClusterMap) {
 				m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: border, Last: m.Shards[1].Last, Members: m.Shards[1].Members[:1]})
 				m.Shards[1].Last = border - 1
@@ -236,7 +237,12 @@ func TestARepeatNeverPlansAgainAfterALoss(t *testing.T) {
 
 			// Nothing shows any more which objects the plan was to create.
 			report, err := r.abort(r.admin, "site/")
-			must.Equal(t, fmt.Sprint(states(report), " ", report.Aborted, errors.Is(err, ledgerlock.ErrPartial)), "committed closed false true")
+			must.Equal(t, fmt.Sprint(states(report), " ", report.Aborted, errors.Is(err, ledgerlock.ErrPartial)), "committed closed true false")
+			underWay := get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
+				return r.admin.Put(ctx, unborn, []byte("new"), withID(id))
+			})
+			must.Equal(t, underWay.Outcome, ledgerlock.Closed)
+			r.admin.putTo(unborn, "another ID's")
 			report, err = r.revert(r.admin, "site/")
 			must.Equal(t, fmt.Sprint(states(report), " ", errors.Is(err, ledgerlock.ErrPartial)), "reverted true")
 		})
