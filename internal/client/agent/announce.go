@@ -45,25 +45,31 @@ func (a *agent) announceRelease(ctx context.Context) {
 func (a *agent) announce() {
 	r := &a.record
 	if a.held {
-		if a.tell(outcome(r.Version, fleet.Held)); a.head != nil && !r.rejects(a.head.Version) && a.head.isAfter(r.Version) {
+		a.announceSetback()
+		if a.tell(outcome(r.Version, fleet.Held)); a.head != nil && !r.rejects(a.head.Version) && !r.hasLeft(a.head.Version) && a.head.isAfter(r.Version) {
 			a.tell(outcome(a.head.Version, fleet.Held))
 		}
 		return
-	}
-	if r.State == returning || r.State == postponed && !r.Suspect.IsZero() { // The report may still say that it was applied.
-		a.tell(outcome(r.Left.Version, fleet.Confirming))
 	}
 	if r.awaitsLastTest() && r.Done && r.Hash == r.Suspect {
 		a.tell(outcome(r.Version, fleet.Confirming))
 	} else if r.Done && a.placed && a.writes.pause == 0 && !r.onTrial() {
 		a.tell(outcome(r.Version, fleet.Applied))
 	}
-	if r.State == rejected && (r.Done || a.hooked) {
+	a.announceSetback()
+	if a.contents != nil || !time.Now().Before(a.headDue) { // A file that each boot removes is usually back by then, which spares two reports.
+		a.tell()
+	}
+}
+
+// announceSetback reports the version that the agent has gone back from.
+func (a *agent) announceSetback() {
+	switch r := &a.record; {
+	case r.State == returning, r.State == postponed && !r.Suspect.IsZero(): // The report may still say that it was applied.
+		a.tell(outcome(r.Left.Version, fleet.Confirming))
+	case r.State == rejected && (r.Done || a.hooked):
 		o := failure(r.Left.Version, r.Left.Step, r.Left.Error)
 		o.RolledBack, o.BackTo = true, r.Version.Version
 		a.tell(o)
-	}
-	if a.contents != nil || !time.Now().Before(a.headDue) { // A file that each boot removes is usually back by then, which spares two reports.
-		a.tell()
 	}
 }

@@ -98,7 +98,13 @@ func (a *agent) lastGood(ctx context.Context, next entry) (*entry, []byte, error
 // recallKept gets the contents of the record's version, if the file lacks them while the head can't take their place.
 func (a *agent) recallKept(ctx context.Context) error {
 	head, r := a.head, &a.record
-	if a.contents != nil || r.Version.Version == 0 || head == nil || head == a.recalledFor || a.admissions.pause == 0 && !r.rejects(head.Version) {
+	if a.contents != nil || head == nil || head == a.recalledFor || a.admissions.pause == 0 && !r.rejects(head.Version) {
+		return nil
+	}
+	if err := a.recallHeld(ctx, head.Version); err != nil || a.contents != nil {
+		return err
+	} else if r.Version.Version == 0 {
+		a.recalledFor = head
 		return nil
 	}
 	_, inFile, err := a.target.contents()
@@ -111,6 +117,30 @@ func (a *agent) recallKept(ctx context.Context) error {
 	}
 	if a.contents, a.recalledFor = contents, head; contents == nil {
 		a.Note("%s stays as it is until a new version is installed, since %s", a.File, why)
+	}
+	return nil
+}
+
+// recallHeld keeps the version that the file had at its hold, if the record has been lost since, or restored to an earlier one.
+func (a *agent) recallHeld(ctx context.Context, head Version) error {
+	if a.mirrored || a.record.rejects(head) || !exists(a.target.heldCopy()) {
+		return nil
+	}
+	own, t := a.record.Version.Version, a.target
+	var held *offer
+	if err := a.await(ctx, fetchTimeout, func(ctx context.Context) error {
+		for v := head.Version - 1; v > own && v+maxLater >= head.Version && held == nil; v-- {
+			if o, err := a.source.fetch(ctx, v); err == nil && !o.deleted && t.readCopy(t.heldCopy(), sha256.Sum256(o.contents)) != nil {
+				held = &o
+			}
+		}
+		return ctx.Err()
+	}); err != nil {
+		return fmt.Errorf("cannot fetch the versions before %s: %w", head.name(), err)
+	}
+	if held != nil && !a.record.rejects(held.Version) {
+		r := a.record.try(entry{held.Version, sha256.Sum256(held.contents)}, nil, 0)
+		a.keep(kept{record: r, contents: held.contents, inChain: a.source.withdrawn()})
 	}
 	return nil
 }

@@ -260,3 +260,32 @@ func TestAHoldMakesNoFolder(t *testing.T) {
 		s.expect("the entries of its directory", len(must.Get(os.ReadDir(s.root+"/etc"))), 1)
 	})
 }
+
+func TestAHoldDoesNotHideThatTheAgentHasGoneBack(t *testing.T) {
+	for _, holdAt := range []time.Duration{within + 3*time.Second, 3 * within} {
+		atSite(t, within, func(s *site) {
+			s.apply("good")
+			s.duringHook(func() { s.outage(holdAt + 2*time.Second) })
+			s.after(holdAt, func() { s.holdAndEdit("mended") })
+			s.commit("cuts")
+			s.run(time.Minute)
+			s.ends("mended", "good, cuts, good", "2 confirming")
+		})
+	}
+}
+
+func TestAReleasePutsBackWhatWasHeldWhateverBecameOfTheState(t *testing.T) {
+	for _, known := range [][]string{nil, {"one"}} {
+		atSite(t, 0, func(s *site) {
+			s.checkTakes = time.Second
+			s.apply(known...)
+			restore := s.snapshot("state")
+			s.apply("two", "three", "invalid")
+			s.holdAndEdit("edited")
+			restore()
+			s.after(5*time.Second, s.release)
+			s.run(time.Minute)
+			s.expect("the file and its version", fmt.Sprint(s.file(), s.applied()), fmt.Sprint("three", len(known)+2))
+		})
+	}
+}

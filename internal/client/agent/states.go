@@ -115,6 +115,8 @@ func (r *record) awaitsLastTest() bool {
 
 func (r *record) rejects(v Version) bool { return slices.Contains(r.Rejected, v.Hash) }
 
+func (r *record) hasLeft(v Version) bool { return r.wentBack() && r.Left.Head == v.Head }
+
 // isSound reports whether a record that was read has what its state needs.
 func (r *record) isSound() bool {
 	return r.wentBack() && r.Left != nil || (r.onTrial() || r.State == keeping) && r.Version.Version > 0

@@ -121,7 +121,7 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 		for ; next < len(agents) && agents[next].wanted == &heads[i]; next++ {
 			if row := rows[next]; row.State != "" {
 				row.Contact, row.Cloned, found = contacts[next], contacts[next].Clones != nil, true
-				if row.owesReport && row.State == Current {
+				if row.owesReport && (row.State == Current || row.State == Held) {
 					row.State, row.Error = Unknown, "its agent has news that it can't commit to its report, as over a quota"
 				}
 				each(row)

@@ -166,7 +166,9 @@ func weigh(said reading, absent absence, contact contactState) (weight, State, S
 	switch {
 	case said.status == Failed:
 		return agentFailed, Failed, ""
-	case said.unreadable, contact == contactOwing && (said.status == Held || said.status == Applied):
+	case said.unreadable:
+		return agentAwaited, Silent, Unreadable
+	case contact == contactOwing && (said.status == Held || said.status == Applied):
 		return agentAwaited, Silent, Unreadable
 	case contact == contactShared && (said.status == Held || said.status == Applied):
 		return agentAwaited, Silent, SharedReport
