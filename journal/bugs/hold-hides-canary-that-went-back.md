@@ -16,7 +16,7 @@ The agent had yet to blame the version, so it reported it as `held`, like any he
 
 ## Fix
 
-A version that the agent has gone back from is never reported as held. It stays `confirming` until it has been judged.
+A version that the agent has gone back from is reported as failed during a hold. It is judged after the release.
 
 ## Test
 
@@ -24,4 +24,4 @@ A version that the agent has gone back from is never reported as held. It stays 
 
 ## Cost
 
-Such an appliance counts as silent, even if only an outage made it go back.
+Such an appliance counts as failed until then, even if only an outage made it go back.

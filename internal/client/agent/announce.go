@@ -65,6 +65,8 @@ func (a *agent) announce() {
 // announceSetback reports the version that the agent has gone back from.
 func (a *agent) announceSetback() {
 	switch r := &a.record; {
+	case a.held && r.wentBack() && r.State != rejected: // The hold puts off whatever could clear the version.
+		a.tell(failure(r.Left.Version, r.Left.Step, r.Left.Error))
 	case r.State == returning, r.State == postponed && !r.Suspect.IsZero(): // The report may still say that it was applied.
 		a.tell(outcome(r.Left.Version, fleet.Confirming))
 	case r.State == rejected && (r.Done || a.hooked):

@@ -269,7 +269,7 @@ func TestAHoldDoesNotHideThatTheAgentHasGoneBack(t *testing.T) {
 			s.after(holdAt, func() { s.holdAndEdit("mended") })
 			s.commit("cuts")
 			s.run(time.Minute)
-			s.ends("mended", "good, cuts, good", "2 confirming")
+			s.ends("mended", "good, cuts, good", "2 failed confirm")
 		})
 	}
 }
