@@ -150,8 +150,10 @@ func (r *reporter) showFailure(ctx context.Context) (stop func()) {
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		marker := fleet.ReportMarker(r.Report, r.Object)
-		for range r.follower.client.Load().Watch(ctx, marker, ledgerlock.Head{}, ledgerlock.OnlyNewest(), ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(r.Heartbeat)) {
-			continue
+		for _, err := range r.follower.client.Load().Watch(ctx, marker, ledgerlock.Head{}, ledgerlock.OnlyNewest(), ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(r.Heartbeat)) {
+			if err != nil { // The next try to report watches again.
+				return
+			}
 		}
 	})
 	return func() { cancel(); watching.Wait() }

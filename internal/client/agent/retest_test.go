@@ -108,8 +108,8 @@ func TestAVersionThatWasTakenBackIsAppliedOnlyOnceItPassesALastTest(t *testing.T
 		s.commit("new")
 		s.after(30*time.Second, func() { s.outage(2 * time.Minute) })
 		var reports []string
-		for _, at := range []time.Duration{20, 160, 240, 300} {
-			s.after(at*time.Second, func() { s.locked(func() { reports = append(reports, s.file()+": "+s.reported()) }) })
+		for _, at := range []int{20, 160, 240, 300} {
+			s.after(time.Duration(at)*time.Second, func() { s.locked(func() { reports = append(reports, s.file()+": "+s.reported()) }) })
 		}
 		s.run(10 * time.Minute)
 		s.expect("the reports", strings.Join(reports, ", "), "new: 2 applied, good: 2 confirming, new: 2 confirming, new: 2 applied")
