@@ -28,14 +28,6 @@ func TestATokenTakesNoNameThatWasEnrolledOffline(t *testing.T) {
 	known.Issue(t, "token-takes-unregistered-name", brokenIf(join.code() == ok, "the token's holder has the name and its objects"))
 }
 
-func TestAPrefixCoversNoNeighbourThatIsEnrolledLater(t *testing.T) {
-	t.Parallel()
-	admin := start(t, local.Options{Nodes: 1}).admin()
-	gateway := admin.enroll("gateway", "--write", "fleet/a")
-	admin.enroll("a17", "--write", "fleet/a17/")
-	known.Issue(t, "prefix-covers-later-neighbour", brokenIf(gateway.with("x").spawn("commit", "fleet/a17/x", "-").code() == ok, "it writes its neighbour's object"))
-}
-
 func TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced(t *testing.T) {
 	t.Parallel()
 	admin := start(t, local.Options{Nodes: 1}).admin()

@@ -30,3 +30,26 @@ func TestEnrollRefusesAPrefixThatEndsWithinAnotherClientsWord(t *testing.T) {
 	admin.run(failed, "enroll", "gateway", "--write", "fleet/alpha", "--out", filepath.Join(t.TempDir(), "out")).says("also covers", "fleet/alphabet/")
 	admin.enroll("gateway", "--write", "fleet/alpha", "--open-prefix")
 }
+
+func TestEnrollRefusesAPrefixThatGoesOnWithAnotherClientsWord(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	admin.enroll("gateway", "--write", "fleet/a")
+	admin.enroll("below", "--write", "fleet/a/below/")
+	admin.run(failed, "enroll", "a17", "--write", "fleet/a17/", "--out", filepath.Join(t.TempDir(), "out")).says(`"gateway" has the prefix "fleet/a"`)
+	admin.run(failed, "enroll", "--list", names(t, "b1", "a18"), "--write", "fleet/{name}/", "--offline", "--out", t.TempDir()).says("fleet/a18/")
+	admin.enroll("a17", "--write", "fleet/a17/", "--open-prefix")
+	admin.enroll("a17", "--write", "fleet/a17/")
+	admin.run(ok, "revoke", "gateway")
+	admin.enroll("a18", "--write", "fleet/a18/")
+}
+
+func TestAPrefixCoversNoNeighbourThatJoinsUnasked(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	admin.enroll("gateway", "--write", "fleet/a")
+	admin.run(failed, "token", "create", "--write", "fleet/{name}/").says(`"gateway" has the prefix "fleet/a"`)
+	admin.makesToken("--open-prefix")
+	admin.run(failed, "enroll", "other", "--read", "fleet/b", "--out", filepath.Join(t.TempDir(), "out")).says("fleet/{name}/")
+	admin.enroll("other", "--read", "fleet/b/config")
+}

@@ -1,6 +1,6 @@
 # A prefix without a separator covers a neighbour that is enrolled later
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,19 +12,17 @@ A review of the journal.
 
 ## Cause
 
-A prefix is plain text. The guard let a number follow a word, and sees only the prefixes that exist.
+A prefix is plain text. The guard let a number follow a word, and saw only the prefixes that existed.
 
-## What was tried
+## Fix
 
-`enroll` now refuses `fleet/a` if `fleet/a17/` is enrolled already. The other order remains.
-
-Refusing the later name would also refuse every appliance under a prefix that is open on purpose, since the register does not record `--open-prefix`. Requiring a separator would refuse the scripts that give an object's whole name.
-A fix needs certificates that say where a prefix may go on, which every node and client must read alike.
+Whichever command comes second refuses, unless it has `--open-prefix`: `enroll` of `fleet/a`, `enroll` of `fleet/a17/`, or `token create` for `fleet/{name}/`. An offline `enroll` goes by the admin's copy of the register, and a pair that an earlier release has made stays.
+Refusing the join itself would leave no admin there to overrule it. Requiring a separator would refuse the scripts that give an object's whole name.
 
 ## Test
 
-`e2e.TestAPrefixCoversNoNeighbourThatIsEnrolledLater`. `e2e.TestEnrollRefusesAPrefixThatAnotherClientsNumberFollows` covers the part that is fixed.
+`e2e.TestEnrollRefusesAPrefixThatAnotherClientsNumberFollows`, `TestEnrollRefusesAPrefixThatGoesOnWithAnotherClientsWord` and `TestAPrefixCoversNoNeighbourThatJoinsUnasked`.
 
 ## Cost
 
-Such a prefix needs `--open-prefix`.
+Under a prefix that is open on purpose, later enrolments and tokens need `--open-prefix` too. `enroll --write` reads all of the admin's copy of the register, and `token create` lists the cluster's. Neither was measured at a million names.

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 func TokenCommand() *cobra.Command {
@@ -40,6 +41,8 @@ Those that join renew their certificates by themselves. See: ledgerlock issuer -
 	cmd.Flags().Var(&expiresIn, "expires-in", "how long they may join")
 	cmd.Flags().Var(&validFor, "valid-for", "how long each of their certificates lasts")
 	cmd.Flags().StringArrayVar(&terms.Addresses, "address", nil, "a `host:port` at which appliances reach the cluster (default: those in the profile)")
+	var openPrefix bool
+	cli.AddOpenPrefixFlag(cmd, &openPrefix)
 	cmd.MarkFlagsOneRequired("write", "read", "follow")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		switch err := cmp.Or(profile.CheckAddresses(terms.Addresses), checkPlainPrefixes(slices.Concat(terms.Write, terms.Read, terms.Follow))); {
@@ -50,10 +53,32 @@ Those that join renew their certificates by themselves. See: ledgerlock issuer -
 		}
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
 			terms.ExpiresIn, terms.ValidFor = time.Duration(expiresIn), time.Duration(validFor)
+			if !openPrefix {
+				if err := checkJoinersApart(c, terms.Write); err != nil {
+					return err
+				}
+			}
 			return createToken(c, terms)
 		})
 	}
 	return cmd
+}
+
+// checkJoinersApart refuses patterns under which a client's prefix, such as fleet/a, would cover some of the names that join.
+func checkJoinersApart(c *cli.Invocation, patterns []string) error {
+	c.NoteAccess() // The cluster may lack names that were enrolled offline.
+	for h, err := range c.Admin().Holders(c.Ctx, "") {
+		if err != nil {
+			return err
+		}
+		c.Timer.Reset(c.Timeout)
+		for _, prefix := range slices.Concat(h.Read, h.Write, h.Follow) {
+			if !h.Revoked && slices.ContainsFunc(patterns, func(pattern string) bool { return register.ReachesJoiners(prefix, pattern) }) {
+				return fmt.Errorf("%q has the prefix %q, which would also cover some of the names that join. If that is meant, add --open-prefix", h.Name, prefix)
+			}
+		}
+	}
+	return nil
 }
 
 func createToken(c *cli.Invocation, terms admin.TokenTerms) error {

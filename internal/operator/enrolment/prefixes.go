@@ -1,16 +1,17 @@
 package enrolment
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
@@ -51,6 +52,52 @@ func (e *Enrolment) checkPrefixes(ctx context.Context, names []string) error {
 			}
 		}
 	}
+	return cmp.Or(e.checkNeighbours(names), e.checkTokens())
+}
+
+// checkTokens refuses a prefix that would cover some of the names that may yet join.
+func (e *Enrolment) checkTokens() error {
+	if e.Registrar == nil || !slices.ContainsFunc(e.Prefixes(), register.IsOpen) {
+		return nil
+	}
+	all, err := e.Registrar.wholeCopy()
+	if err != nil {
+		return err
+	}
+	for t := range all.Tokens("") {
+		if t.Revoked || t.EndedByRotation || t.Used >= t.Token.Uses || t.Token.ExpiresMs < time.Now().UnixMilli() {
+			continue
+		}
+		for _, pattern := range register.Joining(t.Token, NamePlace).Write {
+			for _, prefix := range e.Prefixes() {
+				if register.ReachesJoiners(prefix, pattern) {
+					return errOpenPrefix(prefix, pattern)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkNeighbours refuses to let these names write where another client's prefix reaches only by ending within a word.
+func (e *Enrolment) checkNeighbours(names []string) error {
+	if e.Registrar == nil || len(e.Write) == 0 {
+		return nil
+	}
+	all, err := e.Registrar.wholeCopy()
+	if err != nil {
+		return err
+	}
+	open := all.OpenPrefixes()
+	for _, name := range names {
+		for _, pattern := range e.Write {
+			prefix := fill(pattern, name)
+			if holder, shorter := open.Cutting(name, prefix); holder != "" && !all.Lookup(name).CanWrite(prefix) {
+				return fmt.Errorf("%q has the prefix %q, which also covers %q: revoke that name, and enroll it with --readmit and a prefix "+
+					"that ends with a separator. If it is meant as it is, add --open-prefix", holder, shorter, prefix)
+			}
+		}
+	}
 	return nil
 }
 
@@ -74,7 +121,7 @@ func endsWithClient(prefix, name string, writes bool) bool {
 
 // longerWord returns an enrolled prefix that goes on with the number or the word with which this one ends, if there is one.
 func (e *Enrolment) longerWord(ctx context.Context, prefix string) (string, error) {
-	if e.Registrar == nil || !proof.CutsWord(prefix, prefix+"0") && !proof.CutsWord(prefix, prefix+"a") {
+	if e.Registrar == nil || !register.IsOpen(prefix) {
 		return "", nil
 	}
 	return e.Registrar.cutBy(ctx, prefix)

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -48,6 +49,14 @@ func TestARestoredClusterRenewsAnEnrolledKeyWhoseFirstRenewalItHasLost(t *testin
 	}
 	must.Fail(t, with(seal.RootKeys{seal.NewRootKey()}), "beyond the grace")
 	must.Equal(t, with(d.roots), nil)
+}
+
+func TestARestoredClusterBelievesALostIssuerAfterAChangeOfTheRootKey(t *testing.T) {
+	d := newDesk()
+	d.roots = seal.RootKeys{seal.NewRootKey()}
+	genuine := d.renewedAfterBackup(must.Get(d.joins("a")), d.roots)
+	d.roots = seal.RootKeys{seal.NewRootKey()}
+	known.Issue(t, "root-change-forgets-lost-issuer", failure(d.renews(genuine)))
 }
 
 func TestAKeyIsInTransitToANewCAUntilItShowsTheNewCertificate(t *testing.T) {
