@@ -126,7 +126,7 @@ func (m *membership) hearChanges(message *raftpb.Message) {
 		return
 	}
 	status := m.raft.BasicStatus()
-	if status.RaftState == raft.StateLeader || sendersTerm > status.GetTerm() {
+	if status.RaftState == raft.StateLeader {
 		return
 	}
 	_, last := m.tail.end()
@@ -136,7 +136,7 @@ func (m *membership) hearChanges(message *raftpb.Message) {
 	}
 	for index := status.GetCommit() + 1; index <= commit; index++ {
 		if m.tail.entryAt(index).GetType() != raftpb.EntryNormal {
-			_ = m.raft.Step(Heartbeat{From: raft.None, To: m.id, Term: status.GetTerm(), Commit: commit}.Message()) // It names no leader.
+			_ = m.raft.Step(Heartbeat{From: raft.None, To: m.id, Term: max(status.GetTerm(), sendersTerm), Commit: commit}.Message()) // It names no leader.
 			return
 		}
 	}

@@ -117,7 +117,7 @@ func TestALearnerHearsOfItsPromotionFromAPreVote(t *testing.T) {
 		"its log has that entry":          {2, 2, 2, 2},
 		"its log ends earlier":            {2, 9, 2, 3},
 		"its log has another entry there": {2, 2, 1, 1},
-		"the sender is in a later term":   {3, 2, 2, 1},
+		"the sender is in a later term":   {3, 2, 2, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := new(Replica)
@@ -135,6 +135,7 @@ func TestALearnerHearsOfItsPromotionFromAPreVote(t *testing.T) {
 			sender.membership.tellChanges(preVote)
 			m.membership.hearChanges(preVote)
 			must.Equal(t, m.raft.BasicStatus().GetCommit(), c.want)
+			must.Equal(t, m.raft.BasicStatus().GetTerm(), c.term)
 		})
 	}
 }
