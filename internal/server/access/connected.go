@@ -56,6 +56,11 @@ func (s *Clients) noteName(who *pki.Identity) {
 // RecordNames has the control group record those names, until the node stops. Change is cluster.Cluster.Change.
 func (s *Clients) RecordNames(change func(*pb.ControlCall, func(*pb.Reply))) {
 	for s.unregistered.added.Wait(s.Ctx, host.Forever) && s.Ctx.Err() == nil {
+		for !s.ask(change, new(pb.ControlCall)) { // This fetches the map. An old one hides how short the log's copy is.
+			if !s.Sleep(4 * s.Election) {
+				return
+			}
+		}
 		// A restored cluster's admin is checking the log, which must hold still. A short copy can't say what the register lacks.
 		for m := s.Map(); m.LevelInUse() < register.Level || m.Access.GetUnconfirmed() || s.Access.Number() < m.Access.GetNumber(); m = s.Map() {
 			if !s.Sleep(4 * s.Election) {
@@ -115,11 +120,16 @@ func (s *Clients) recordConnected(change func(*pb.ControlCall, func(*pb.Reply)),
 	for batch := range register.Batches(entries, register.MaxChange) {
 		batch.ConnectedCa = ca
 		record, _ := batch.MarshalVT() // The message has no field that can fail to encode.
-		replies := host.NewMailbox[*pb.Reply](s.Runtime)
-		change(&pb.ControlCall{Record: record, Author: s.Map().Node(s.ID).GetName()}, func(reply *pb.Reply) { replies.Put(reply) })
-		if !replies.Wait(s.Ctx, host.Forever) || replies.Take()[0].Status != pb.Reply_OK {
+		if !s.ask(change, &pb.ControlCall{Record: record, Author: s.Map().Node(s.ID).GetName()}) {
 			return false
 		}
 	}
 	return true
+}
+
+// ask reports whether the control group has taken a call.
+func (s *Clients) ask(change func(*pb.ControlCall, func(*pb.Reply)), call *pb.ControlCall) bool {
+	replies := host.NewMailbox[*pb.Reply](s.Runtime)
+	change(call, func(reply *pb.Reply) { replies.Put(reply) })
+	return replies.Wait(s.Ctx, host.Forever) && replies.Take()[0].Status == pb.Reply_OK
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -227,6 +228,25 @@ func TestASalvageTakesTheAccessLogFromWhereverItIsLeft(t *testing.T) {
 			c.b.deniesWithin(patience)
 		})
 	}
+}
+
+func TestANodeWithAnOldMapCallsNoEnrolledNameUnregistered(t *testing.T) {
+	c := newCluster(t, withGateway)
+	e, k := c.nodes[4], c.officer()
+	e.kill()
+	for batch := range register.Batches(slices.Values([]register.Entry{{Identity: applianceID}}), register.MaxChange) {
+		must.Equal(t, c.send(adminID, c.a, accessRequest(&pb.AccessCall{Call: &pb.AccessCall_Record{Record: batch}})).wait().Status, pb.Reply_OK)
+	}
+	before := get(k, k.Admin().Access)
+	release := c.keepMapsFrom(e)
+	c.recordsNames = true
+	e.start()
+	c.RunFor(time.Second)
+	c.send(applianceID, e, readRequest()).wait()
+	c.RunFor(3 * time.Second)
+	release()
+	c.RunFor(patience)
+	must.Equal(t, fmt.Sprint(get(k, k.Admin().Access)), fmt.Sprint(before))
 }
 
 func TestANameIsRegisteredWhenItFirstConnects(t *testing.T) {
