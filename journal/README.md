@@ -205,20 +205,17 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
 - [commits-total-misses-restart](bugs/commits-total-misses-restart.md): `commits_total` misses the commits of a leader that restarts before it applies them.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
-- [conflict-ends-backup](bugs/conflict-ends-backup.md): A bucket's answer of a passing conflict ends a backup.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md): An agent that is cut off can go back to a version that the cluster has lost meanwhile.
 - [distant-rollout-takes-more-round-trips](bugs/distant-rollout-takes-more-round-trips.md): A distant client's rollout takes more round trips than it should.
 - [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exits if a full disk shows only at the sync.
-- [killed-restore-demands-anchors-that-never-were](bugs/killed-restore-demands-anchors-that-never-were.md): A restore that ends during its last renames can't be repeated without the admin's word.
 - [late-cut-strands-appliance](bugs/late-cut-strands-appliance.md): A change that cuts the link late strands its appliance, despite `--confirm-within`.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
-- [old-agent-installs-rejected-version](bugs/old-agent-installs-rejected-version.md): An agent of release 0.3 installs a version that a later agent has rejected.
 - [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md): An appliance whose profile is from a replaced CA can be shut out.
 - [one-client-fills-a-disk](bugs/one-client-fills-a-disk.md): One client can fill a disk, and a restart forgets its growth.
 - [outage-rejects-good-version](bugs/outage-rejects-good-version.md): An outage that ends just after the agent has gone back gets a good version rejected.
-- [overload-collapses-without-the-gate](bugs/overload-collapses-without-the-gate.md): An overload collapses if impatient callers are not held back.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
+- [reconcile-takes-old-programs-cursor](bugs/reconcile-takes-old-programs-cursor.md): `reconcile` skips the versions that a gateway of release 0.3 has committed.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-cluster-resumes-out-of-reach](bugs/replaced-cluster-resumes-out-of-reach.md): A replaced cluster with auto_resume resumes where its successor can't reach it.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
@@ -226,13 +223,13 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [revoke-waits-for-a-shard-that-is-down](bugs/revoke-waits-for-a-shard-that-is-down.md): `revoke` does not finish while any shard is down.
 - [salvage-cannot-see-a-version-without-a-trace](bugs/salvage-cannot-see-a-version-without-a-trace.md): A salvage can't keep a head whose row, record and request are all gone.
 - [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md): Without the anchors, a salvage can apply an entry that never committed.
-- [salvage-misses-unmapped-loss](bugs/salvage-misses-unmapped-loss.md): If no map of an accepted loss is left, a salvage takes nothing from the new shard.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [split-pins-shards-on-full-nodes](bugs/split-pins-shards-on-full-nodes.md): A split that runs out of room keeps its shards on the full nodes.
 - [starved-nodes-get-new-handshakes](bugs/starved-nodes-get-new-handshakes.md): Clients of starved nodes add handshakes to an overload.
 - [starved-nodes-leave-callers-in-doubt](bugs/starved-nodes-leave-callers-in-doubt.md): On starved nodes, an overload leaves some callers in doubt for over 30 s.
 - [token-takes-unregistered-name](bugs/token-takes-unregistered-name.md): A token's holder can take a name that the cluster has never heard of.
+- [write-of-another-directory-passes-reconcile](bugs/write-of-another-directory-passes-reconcile.md): `reconcile` does not stop a running write that uses another state directory.
 
 ## Fixed bugs
 
@@ -257,6 +254,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [agent-copies-contents-to-its-state](bugs/agent-copies-contents-to-its-state.md): The agent copied the file's contents to its state directory, which may be less well protected.
 - [agent-dotdot-keeps-another-file](bugs/agent-dotdot-keeps-another-file.md): With `..` after a link, the agent kept another file, and reported it as applied.
 - [agent-forgets-record-after-link-change](bugs/agent-forgets-record-after-link-change.md): After a link on its path changed, the agent lost its record and its lock.
+- [agent-goes-back-past-applied-version](bugs/agent-goes-back-past-applied-version.md): A version that failed soon after another took the agent back by two.
 - [agent-hook-loops-on-moved-file](bugs/agent-hook-loops-on-moved-file.md): A hook that moved its file aside and back ran for ever.
 - [agent-installs-lost-version](bugs/agent-installs-lost-version.md): The agent installed a version that it had just reported as lost.
 - [agent-keeps-renewal-to-itself](bugs/agent-keeps-renewal-to-itself.md): The agent kept the renewal of a read-only profile from other programs.
@@ -301,6 +299,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [ca-status-goes-by-old-map](bugs/ca-status-goes-by-old-map.md): `keys ca status` left out a node.
 - [ca-test-left-a-client-open](bugs/ca-test-left-a-client-open.md): The test of a leaked CA left a client open.
 - [cancelled-open-keeps-its-turn](bugs/cancelled-open-keeps-its-turn.md): A cancelled Open holds its object for a turn.
+- [cannot-go-back-after-accepted-loss](bugs/cannot-go-back-after-accepted-loss.md): A node that was added after an accepted loss could not go back to release 0.4.
 - [capped-anchor-named-on-and-off](bugs/capped-anchor-named-on-and-off.md): The status was late to name an anchor with few fsyncs a second.
 - [changed-object-counts-as-unchanged](bugs/changed-object-counts-as-unchanged.md): An object that had changed since the plan counted as unchanged.
 - [child-values-damaged-stops-shard](bugs/child-values-damaged-stops-shard.md): Damaged values made all of a child's store useless.
@@ -326,10 +325,12 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [concurrent-deletes-both-commit](bugs/concurrent-deletes-both-commit.md): Two delete commands both deleted one object.
 - [concurrent-slow-puts-starve](bugs/concurrent-slow-puts-starve.md): Several Puts that share a slow link starve.
 - [confirmed-move-is-copy-after-upgrade](bugs/confirmed-move-is-copy-after-upgrade.md): A move that the second release confirmed counted as a copy at the next upgrade.
+- [conflict-ends-backup](bugs/conflict-ends-backup.md): A bucket's answer of a passing conflict ends a backup.
 - [copied-entries-fill-the-disk](bugs/copied-entries-fill-the-disk.md): The entries of a copy filled a follower's disk for good.
 - [copy-deletes-unread-log](bugs/copy-deletes-unread-log.md): A copy during read errors deleted the log that had the last copy.
 - [copy-over-first-release-anchor](bugs/copy-over-first-release-anchor.md): A copy that undoes a run of the first release leaves no trace on an anchor.
 - [create-in-second-run-says-moved](bugs/create-in-second-run-says-moved.md): A second run called an untouched, deleted object "moved".
+- [cursor-test-damaged-one-copy](bugs/cursor-test-damaged-one-copy.md): A test of `reconcile` damaged only one copy of a head.
 - [damaged-deletion-is-deleted-again](bugs/damaged-deletion-is-deleted-again.md): A deleted object was deleted again if its deletion's request was damaged.
 - [damaged-deletions-hide-contents](bugs/damaged-deletions-hide-contents.md): A damaged table of deletions hid intact contents.
 - [damaged-drop-swallows-later-change](bugs/damaged-drop-swallows-later-change.md): A flipped bit in the state directory revived an intent that had been told.
@@ -346,6 +347,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [delete-refuses-damaged-object](bugs/delete-refuses-damaged-object.md): `delete` refused an object whose contents were damaged.
 - [delete-with-id-stays-unknown](bugs/delete-with-id-stays-unknown.md): A repeated `delete --id` stayed unknown once another client had deleted the object.
 - [deletion-passes-for-a-reverts](bugs/deletion-passes-for-a-reverts.md): A plain deletion under a rollout's ID can pass for a revert's.
+- [departed-clone-speaks-for-appliance](bugs/departed-clone-speaks-for-appliance.md): A clone that had left still spoke for a held appliance.
 - [different-records-damaged-livelock](bugs/different-records-damaged-livelock.md): Retries that met different damaged records kept every repair from finishing.
 - [distant-compare-and-commit-starves](bugs/distant-compare-and-commit-starves.md): A distant loop of Head and Commit starves.
 - [downgraded-node-applies-differently](bugs/downgraded-node-applies-differently.md): Replicas differed after a node was put back to the first release.
@@ -355,11 +357,13 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [edit-becomes-good-after-full-disk](bugs/edit-becomes-good-after-full-disk.md): After going back on a full disk, the agent could take an edit for the good contents.
 - [edits-stay-after-first-version-fails](bugs/edits-stay-after-first-version-fails.md): After a first version had failed, edits stayed, even after `local release`.
 - [empty-loss-strands-cursors](bugs/empty-loss-strands-cursors.md): A loss that left nothing of a restored shard looked like a rollback to every cursor.
+- [enrolled-name-logged-as-unregistered](bugs/enrolled-name-logged-as-unregistered.md): A wiped node logged enrolled clients as unregistered.
 - [exit-4-after-visible-drop-commits-twice](bugs/exit-4-after-visible-drop-commits-twice.md): A line whose drop could not be synced asked to be repeated, and then committed twice.
 - [expired-certificate-stays-served](bugs/expired-certificate-stays-served.md): An expired certificate went on committing.
 - [failed-backup-deletes-finished-one](bugs/failed-backup-deletes-finished-one.md): A backup that gave up deleted another's finished backup.
 - [failed-drop-beside-waiting-line-both-win](bugs/failed-drop-beside-waiting-line-both-win.md): Two lines with one --expect both succeeded if the first could not drop its intent.
 - [failed-replica-retried-late](bugs/failed-replica-retried-late.md): A shard stayed down long after its stores were mended.
+- [failed-rotate-ends-tokens](bugs/failed-rotate-ends-tokens.md): A replacement of the CA that could not write its key ended every token.
 - [failed-save-fills-disk-for-good](bugs/failed-save-fills-disk-for-good.md): A client filled a small disk with its own garbage.
 - [failing-chunk-holds-up-mending](bugs/failing-chunk-holds-up-mending.md): Contents that a peer was slow to read kept all others from being mended.
 - [fast-clock-restore-second-verdict](bugs/fast-clock-restore-second-verdict.md): A fast clock at one restore gave a second verdict at the next.
@@ -375,6 +379,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [follower-reports-for-an-appliance](bugs/follower-reports-for-an-appliance.md): A client that might only follow the fleet could report for any appliance.
 - [forged-join-outlives-ca](bugs/forged-join-outlives-ca.md): A thief's client could outlive the replacement of a stolen CA.
 - [full-archive-is-never-pruned](bugs/full-archive-is-never-pruned.md): On a full disk an old base outstayed its retention, so the archive stayed stopped.
+- [full-archive-unpruned-after-restore](bugs/full-archive-unpruned-after-restore.md): After a restore, a full archive was never pruned.
 - [full-disk-cuts-mark-and-proofs](bugs/full-disk-cuts-mark-and-proofs.md): On a full disk, a client cut its marks and newest proofs off its log.
 - [full-disk-ends-node](bugs/full-disk-ends-node.md): A store's write that found no space ended the node.
 - [full-disk-first-read-fails](bugs/full-disk-first-read-fails.md): On a full disk, reads failed if the state directory did not exist.
@@ -391,9 +396,11 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [gateway-port-can-be-taken](bugs/gateway-port-can-be-taken.md): A local user can take a stopped gateway's port.
 - [gateway-reads-hold-unbounded-memory](bugs/gateway-reads-hold-unbounded-memory.md): Reads were not counted against the gateway's 64 MiB.
 - [gateway-reads-stay-lost](bugs/gateway-reads-stay-lost.md): A running gateway still answered "lost" after the acknowledgement.
+- [gateway-says-404-for-misspelt-resolve](bugs/gateway-says-404-for-misspelt-resolve.md): The gateway answered a resolve on a misspelt object with 404.
 - [gateway-told-intent-swallows-next-change](bugs/gateway-told-intent-swallows-next-change.md): A change was reported and never made, after the gateway had told a line's verdict.
 - [gateway-waiting-write-gets-400](bugs/gateway-waiting-write-gets-400.md): A write that waited for the gateway's 64 MiB was refused as invalid.
 - [gateway-watch-starves-beside-down-shard](bugs/gateway-watch-starves-beside-down-shard.md): The gateway's watch withheld commits while another shard was down.
+- [gateway-write-waits-out-reconcile](bugs/gateway-write-waits-out-reconcile.md): A write that waited in the gateway's socket committed after `reconcile`.
 - [given-up-reads-are-still-served](bugs/given-up-reads-are-still-served.md): Nodes go on serving reads that their callers have given up.
 - [hangup-tests-fail-under-nohup](bugs/hangup-tests-fail-under-nohup.md): The tests of hangups failed under nohup.
 - [head-stays-held-back-after-going-back](bugs/head-stays-held-back-after-going-back.md): After going back from a lost version, the agent did not take the surviving head.
@@ -404,6 +411,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [hold-erases-a-failure](bugs/hold-erases-a-failure.md): A hold erased a canary's failure, and its rollout went on.
 - [hold-loses-an-edit](bugs/hold-loses-an-edit.md): The agent overwrote a file that had just been held.
 - [hold-loses-an-edit-outside-linux](bugs/hold-loses-an-edit-outside-linux.md): Outside Linux, the agent could overwrite an edit that followed `local hold`.
+- [hook-outlives-agent-killed-at-its-start](bugs/hook-outlives-agent-killed-at-its-start.md): A hook outlived an agent that was killed just as it began.
 - [hook-unkillable](bugs/hook-unkillable.md): A hung hook that the agent could not kill stopped it without a word.
 - [id-file-loop-ends-in-outage](bugs/id-file-loop-ends-in-outage.md): The loop with an ID file gave up if it began in an outage.
 - [idle-client-makes-too-old-id](bugs/idle-client-makes-too-old-id.md): A client that had lost its connection made an ID that was too old to tell.
@@ -420,6 +428,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [kept-store-deleted-too-soon](bugs/kept-store-deleted-too-soon.md): A former replica's store was deleted while it could be the last copy.
 - [kept-store-never-mends](bugs/kept-store-never-mends.md): Damaged contents were never mended from a store that was kept after a move.
 - [killed-node-add-leaves-keys](bugs/killed-node-add-leaves-keys.md): A killed `node add` left a hidden copy of the keys.
+- [killed-restore-demands-anchors-that-never-were](bugs/killed-restore-demands-anchors-that-never-were.md): A restore that ends during its last renames can't be repeated without the admin's word.
 - [large-commit-stops-shard-on-slow-links](bugs/large-commit-stops-shard-on-slow-links.md): A large commit kept its shard in elections on slow links.
 - [large-commit-waits-on-dead-connection](bugs/large-commit-waits-on-dead-connection.md): A large commit waits long on a dead connection.
 - [last-store-damaged-salvages-nothing](bugs/last-store-damaged-salvages-nothing.md): A damaged value in a shard's last store makes a salvage take nothing.
@@ -429,6 +438,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [late-retention-drops-at-once](bugs/late-retention-drops-at-once.md): A retention of `6m` was taken on trust, and dropped months of contents at once.
 - [later-versions-erase-a-failure](bugs/later-versions-erase-a-failure.md): Eight later versions erased a canary's failure.
 - [later-wave-overwrites-hotfix](bugs/later-wave-overwrites-hotfix.md): A later wave overwrote a hotfix in another directory.
+- [layer-brings-back-given-up-ids](bugs/layer-brings-back-given-up-ids.md): A restore from two bases brought back an ID that the archive's own map had given up.
+- [learner-in-an-old-term-blocks-a-swap](bugs/learner-in-an-old-term-blocks-a-swap.md): A learner that had missed an election could block the next one.
 - [lenders-silence-taken-for-proof](bugs/lenders-silence-taken-for-proof.md): Four more ways to borrow could lose the record of a closed ID.
 - [lengthened-retention-still-drops](bugs/lengthened-retention-still-drops.md): A paused node dropped contents under a retention that had been turned off.
 - [line-takes-intent-of-line-with-id](bugs/line-takes-intent-of-line-with-id.md): A line took the intent of another that had its own ID.
@@ -458,6 +469,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [move-undone-leaves-peers-dialing](bugs/move-undone-leaves-peers-dialing.md): After a move was undone, the peers went on dialing the abandoned address.
 - [moved-anchor-is-never-found](bugs/moved-anchor-is-never-found.md): An anchor that was moved as the manual says was never found again.
 - [moved-anchor-unseats-its-successor](bugs/moved-anchor-unseats-its-successor.md): An anchor that was moved and then replaced kept unseating its successor.
+- [moved-archive-goes-on-beneath-mount](bugs/moved-archive-goes-on-beneath-mount.md): An archive that had been moved to a disk of its own went on beneath the mount point.
 - [moved-calls-crowd-the-next-node](bugs/moved-calls-crowd-the-next-node.md): Calls for a leaderless shard held up the others again at each change of node.
 - [moved-node-unreachable-without-quorum](bugs/moved-node-unreachable-without-quorum.md): A node that had moved was never reached if another was down.
 - [names-share-live-bytes](bugs/names-share-live-bytes.md): Two names with one hash share a limit on live bytes.
@@ -472,6 +484,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [node-remove-overwrites-new-admin-profile](bugs/node-remove-overwrites-new-admin-profile.md): A waiting `node remove` wrote the old admin.toml over the new one.
 - [notice-brings-a-dead-agent-online](bugs/notice-brings-a-dead-agent-online.md): A key rotation made an appliance that was cut off look online.
 - [offline-commit-takes-other-contents-id](bugs/offline-commit-takes-other-contents-id.md): An offline commit printed another change's ID.
+- [old-agent-installs-rejected-version](bugs/old-agent-installs-rejected-version.md): An agent of release 0.3 installs a version that a later agent has rejected.
 - [old-cluster-resumes-after-a-restore](bugs/old-cluster-resumes-after-a-restore.md): An old cluster came back by itself after a restore had replaced it.
 - [old-cluster-started-again](bugs/old-cluster-started-again.md): An old cluster that is started again after a restore gives second verdicts.
 - [old-commands-answer-wrongly](bugs/old-commands-answer-wrongly.md): Release 0.3's commands answered wrongly after an upgrade.
@@ -483,6 +496,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [old-rollout-commits-after-its-abort](bugs/old-rollout-commits-after-its-abort.md): During an upgrade, an ID committed after its abort had exited 0.
 - [old-run-of-fast-id-overwrites-hotfix](bugs/old-run-of-fast-id-overwrites-hotfix.md): A rollout that an earlier release began with an ID from a fast clock could overwrite a hotfix.
 - [old-token-gives-up-returned-disk](bugs/old-token-gives-up-returned-disk.md): A token gave up a disk that had returned since its plan.
+- [old-token-overlooks-finished-restore](bugs/old-token-overlooks-finished-restore.md): Two admins' restores both made a cluster, though the old anchors told the second of the first.
 - [older-logs-lose-contents](bugs/older-logs-lose-contents.md): A shard served on after older logs had taken confirmed contents.
 - [one-request-cuts-the-link-to-the-leader](bugs/one-request-cuts-the-link-to-the-leader.md): One client's request cut a node's link to the leader.
 - [one-slow-sync-ends-turns](bugs/one-slow-sync-ends-turns.md): One stall of the disks left a busy object without turns.
@@ -490,6 +504,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [open-never-finishes-with-many-intents](bugs/open-never-finishes-with-many-intents.md): Open never finished on an object with many intents.
 - [options-bit-stops-shard](bugs/options-bit-stops-shard.md): One flipped bit in each store's OPTIONS file stopped the shard.
 - [overdrawn-callers-are-served-unevenly](bugs/overdrawn-callers-are-served-unevenly.md): Some calls of a client that had spent its overdraft were never served.
+- [overload-collapses-without-the-gate](bugs/overload-collapses-without-the-gate.md): An overload collapses if impatient callers are not held back.
 - [overload-drops-healthy-follower](bugs/overload-drops-healthy-follower.md): An overloaded leader dropped a healthy follower.
 - [overloaded-fleet-collapses](bugs/overloaded-fleet-collapses.md): A fleet that overloads its nodes makes the overload worse.
 - [overtaken-emergency-is-no-emergency](bugs/overtaken-emergency-is-no-emergency.md): An emergency rotation that plain ones overtook was not made, or was listed twice.
@@ -508,6 +523,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [prefix-displaces-readable-copy](bugs/prefix-displaces-readable-copy.md): A salvage that ended before a damaged record displaced a readable copy.
 - [program-not-told-of-lost-version](bugs/program-not-told-of-lost-version.md): A running program was not told of its lost version if another process acknowledged the loss.
 - [program-open-makes-repeat-commit-twice](bugs/program-open-makes-repeat-commit-twice.md): A repeated line committed twice after a program had opened the object.
+- [pushes-pile-up](bugs/pushes-pile-up.md): A loop's queue of pushes had no bound.
+- [put-back-archive-stops-healthy-shards](bugs/put-back-archive-stops-healthy-shards.md): After damage to the archive, healthy shards' commits could not be restored while another shard refused.
+- [put-closed-by-rotation](bugs/put-closed-by-rotation.md): A rotation could close a plain `Put`.
+- [put-pauses-as-long-as-the-outage](bugs/put-pauses-as-long-as-the-outage.md): After an overload, a `Put` paused for longer than the overload had lasted.
 - [quick-call-redates-restored-cluster](bugs/quick-call-redates-restored-cluster.md): A restored cluster on slow disks took new dates, and refused reads meanwhile.
 - [quick-spells-redate-restored-cluster](bugs/quick-spells-redate-restored-cluster.md): Each quick spell of slow disks makes a restored cluster refuse reads.
 - [quota-refuses-same-size](bugs/quota-refuses-same-size.md): At its live limit, a client could not replace contents with as many bytes.
@@ -543,6 +562,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [released-appliance-stays-held](bugs/released-appliance-stays-held.md): A released appliance that the change took down still counted as held.
 - [released-rollout-hotfix-overwritten](bugs/released-rollout-hotfix-overwritten.md): A rollout that the second release began elsewhere can overwrite a hotfix.
 - [removal-finishes-with-key-in-folder](bugs/removal-finishes-with-key-in-folder.md): A removal counted as finished, though the node's folder had the root key in use.
+- [removal-waits-for-another-zone](bugs/removal-waits-for-another-zone.md): The manual did not say that a removal waits for a node of another zone.
 - [removed-node-overrules-resume-evidence](bugs/removed-node-overrules-resume-evidence.md): A removed node resumed a cluster that had refused.
 - [removed-nodes-block-accept-loss](bugs/removed-nodes-block-accept-loss.md): After `node remove` of two dead nodes, `accept-loss` could never finish.
 - [removed-replica-deletes-last-copy](bugs/removed-replica-deletes-last-copy.md): A removed replica deleted its store, which could be the last copy.
@@ -553,7 +573,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [renew-lengthens-certificates](bugs/renew-lengthens-certificates.md): `renew` turned a certificate of 90 days into one of ten years.
 - [renew-takes-rights-away](bugs/renew-takes-rights-away.md): An admin's renewal took away the rights that a client had got by renewing.
 - [renew-unlinks-name-from-token](bugs/renew-unlinks-name-from-token.md): An admin's renewal unlinked a joined name from its token.
+- [renewed-copy-loses-gained-rights](bugs/renewed-copy-loses-gained-rights.md): A client stayed without the rights that the admin's copy of its profile lacked.
 - [repair-deletes-contents-that-its-log-has](bugs/repair-deletes-contents-that-its-log-has.md): A repair deleted the log that had the last copy of some contents.
+- [repair-in-last-test-strands-appliance](bugs/repair-in-last-test-strands-appliance.md): A repair before the last test of the link made a bad version good.
 - [repair-livelocks-on-shared-link](bugs/repair-livelocks-on-shared-link.md): A wiped node made no headway with its repair over a slow link.
 - [repair-under-hold-makes-bad-version-good](bugs/repair-under-hold-makes-bad-version-good.md): A repair under a hold made the bad version the last good one.
 - [repeat-of-reverted-rollout-says-committed](bugs/repeat-of-reverted-rollout-says-committed.md): Repeating a reverted rollout said that it had committed, and exited 0.
@@ -572,11 +594,14 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restart-forgets-doubt-about-good-version](bugs/restart-forgets-doubt-about-good-version.md): After a restart, the agent went back to a version that the cluster had said may be lost.
 - [restart-resets-key-deadline](bugs/restart-resets-key-deadline.md): A restart let a shard with long overdue keys commit again.
 - [restarts-stop-key-rotation](bugs/restarts-stop-key-rotation.md): Keys never rotate while every node restarts often.
+- [restore-brings-back-given-up-ids](bugs/restore-brings-back-given-up-ids.md): A restore brought back a verdict that an accepted loss had given up.
 - [restore-during-ca-replacement](bugs/restore-during-ca-replacement.md): A restore during a replacement of the CA shut out the joined appliances.
+- [restore-during-rotates-wait](bugs/restore-during-rotates-wait.md): A restore shut out every joined appliance if keys ca rotate had still been waiting.
 - [restore-forgets-issued-certificates](bugs/restore-forgets-issued-certificates.md): After a restore, `keys ca rotate` refused over clients that the same admin had enrolled.
 - [restore-forgets-new-ca-of-joined-appliances](bugs/restore-forgets-new-ca-of-joined-appliances.md): A restore from before a replacement of the CA shut out every joined appliance.
 - [restore-ignores-topology-retention](bugs/restore-ignores-topology-retention.md): `restore` ignored the settings in its topology file.
 - [restore-lacks-unseen-changes](bugs/restore-lacks-unseen-changes.md): A restore lacks the revocations and settings that only the lost cluster knew.
+- [restore-lets-retired-ca-back-in](bugs/restore-lets-retired-ca-back-in.md): A restore let a retired CA's joined profiles back in.
 - [restore-misses-moved-anchors](bugs/restore-misses-moved-anchors.md): `restore` did not look for anchors that had moved since the backup.
 - [restore-misses-old-nodes-after-ca-change](bugs/restore-misses-old-nodes-after-ca-change.md): `restore` missed running nodes whose certificates it could not verify.
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
@@ -595,6 +620,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.
 - [retention-hides-rollback-from-follower](bugs/retention-hides-rollback-from-follower.md): A follower misses a rollback once a history retention has passed its cursor.
+- [retire-refuses-over-renewed-agent](bugs/retire-refuses-over-renewed-agent.md): keys ca retire refused without end over an agent that had its new profile.
 - [retired-ca-strands-an-appliance](bugs/retired-ca-strands-an-appliance.md): Retiring a CA shut out the joined appliances that were off, without a word.
 - [retried-id-slows-its-shard](bugs/retried-id-slows-its-shard.md): Many attempts of one ID slowed the whole shard, and its restart.
 - [returned-appliance-stays-off](bugs/returned-appliance-stays-off.md): An appliance that returned and was cut off still counted as off.
@@ -607,6 +633,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [revert-on-full-disk-ends-going-back](bugs/revert-on-full-disk-ends-going-back.md): Reverting a change that had filled the disk left the appliance on that change.
 - [revert-says-replaced-version-stays](bugs/revert-says-replaced-version-stays.md): A repeated revert said that the rollout's version stayed, after it had been replaced.
 - [revert-skips-region-and-exits-0](bugs/revert-skips-region-and-exits-0.md): A revert exited 0, and left a region on the rollout's version.
+- [reverted-fourth-version-is-installed](bugs/reverted-fourth-version-is-installed.md): The fourth version in a row was installed though it had been reverted.
 - [reverted-version-is-installed-after-its-check](bugs/reverted-version-is-installed-after-its-check.md): A version that was reverted during its check was installed all the same.
 - [revocation-dated-ahead-after-loss](bugs/revocation-dated-ahead-after-loss.md): After a loss or a restore, revocations were dated 11 minutes ahead.
 - [revocations-run-out-of-room](bugs/revocations-run-out-of-room.md): A full map left a stolen appliance in.
@@ -623,6 +650,8 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [root-command-locks-program-out](bugs/root-command-locks-program-out.md): A command that ran as root took a program's state directory away.
 - [root-makes-state-directory-its-own](bugs/root-makes-state-directory-its-own.md): A command that ran as root made a state directory that its user could not enter.
 - [root-shard-list-takes-register](bugs/root-shard-list-takes-register.md): Root's `shard list` took `ca.register/` from the profile's owner.
+- [roots-hold-locks-agent-out](bugs/roots-hold-locks-agent-out.md): A hold by root shut another user's agent out of its recovery folder.
+- [rotate-takes-live-clients-for-left-behind](bugs/rotate-takes-live-clients-for-left-behind.md): After an upgrade, a new CA shut out connected clients without --force.
 - [rotation-between-checkpoints-stops-rebuild](bugs/rotation-between-checkpoints-stops-rebuild.md): A rotation between the replicas' checkpoints kept their damaged stores from being rebuilt.
 - [rotation-ends-bench-set-up](bugs/rotation-ends-bench-set-up.md): A key rotation ended `bench` before it measured.
 - [running-client-keeps-old-rights](bugs/running-client-keeps-old-rights.md): A running client kept its old rights.
@@ -648,6 +677,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-misses-contents-in-logs](bugs/salvage-misses-contents-in-logs.md): A salvage gave up contents that two replicas had in their logs.
 - [salvage-misses-contents-in-parent](bugs/salvage-misses-contents-in-parent.md): A salvage did not take a child's damaged contents from its parent's store.
 - [salvage-misses-contents-in-parents-log](bugs/salvage-misses-contents-in-parents-log.md): A salvage did not take a child's damaged contents from its parent's logs.
+- [salvage-misses-unmapped-loss](bugs/salvage-misses-unmapped-loss.md): If no map of an accepted loss is left, a salvage takes nothing from the new shard.
 - [salvage-omits-commit-before-a-vote](bugs/salvage-omits-commit-before-a-vote.md): A salvage could leave out the last commits before an election.
 - [salvage-omits-serving-child](bugs/salvage-omits-serving-child.md): A salvage in the middle of a split left out a child that had served.
 - [salvage-prefers-old-store-to-remade-heads](bugs/salvage-prefers-old-store-to-remade-heads.md): A salvage took an old store, though it could have remade a newer one's heads.
@@ -668,8 +698,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [second-restore-gives-up-root-key](bugs/second-restore-gives-up-root-key.md): A second restore went back to a root key that had been given up.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
 - [settled-intent-swallows-next-change](bugs/settled-intent-swallows-next-change.md): After A, B, A, the second A was reported and never made.
+- [shared-name-is-told-once](bugs/shared-name-is-told-once.md): Machines that shared a certificate were told of a loss only once between them.
 - [shared-state-hides-loss](bugs/shared-state-hides-loss.md): A process that shared the state directory erased the proof of a lost version.
 - [shared-state-hides-rollback](bugs/shared-state-hides-rollback.md): A process that shares the state directory can erase the proof of an unnoticed rollback.
+- [shell-loop-starves](bugs/shell-loop-starves.md): A distant shell loop of `get` and `commit --expect` never won.
 - [short-deadlines-never-fail-over](bugs/short-deadlines-never-fail-over.md): A client with short deadlines never left a node that could not reach its leader.
 - [short-log-keeps-preferred-leader-out](bugs/short-log-keeps-preferred-leader-out.md): With a very short log in memory, the preferred leader never got its group back.
 - [short-manifest-ignores-its-copy](bugs/short-manifest-ignores-its-copy.md): A manifest that was cut short was not filled from its copy.
@@ -693,6 +725,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [slow-download-taken-for-silence](bugs/slow-download-taken-for-silence.md): A download on a thin link was taken for silence.
 - [slow-follower-test-compares-noise](bugs/slow-follower-test-compares-noise.md): The test of a slow follower compared two noisy runs.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
+- [slow-join-gives-up](bugs/slow-join-gives-up.md): A slow join gave up at its first failed renewal.
 - [slow-link-put-starves](bugs/slow-link-put-starves.md): A Put on a slow link starves beside a frequent writer.
 - [slow-nodes-elect-twice](bugs/slow-nodes-elect-twice.md): Starved nodes with slow disks lost their first leader after a power cut.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
@@ -715,6 +748,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [strict-status-misses-anchors-link](bugs/strict-status-misses-anchors-link.md): status --strict passed anchors that could not return from a restart.
 - [strict-status-passes-before-last-copy-is-fetched](bugs/strict-status-passes-before-last-copy-is-fetched.md): `status --strict` passed while a node had the last copy of some contents.
 - [suspended-rollout-blocks-its-revert](bugs/suspended-rollout-blocks-its-revert.md): A suspended rollout blocked its own revert.
+- [taken-back-version-passes-wave](bugs/taken-back-version-passes-wave.md): A version that the agent had taken back still counted as applied.
 - [tests-made-looser](bugs/tests-made-looser.md): Several tests had been made looser.
 - [tests-trusted-a-single-status](bugs/tests-trusted-a-single-status.md): Tests relied on a single status.
 - [thin-leader-holds-its-shards](bugs/thin-leader-holds-its-shards.md): A leader with a thin uplink stopped its shard for a minute.
@@ -729,6 +763,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [typescript-dead-calls-clog-the-uplink](bugs/typescript-dead-calls-clog-the-uplink.md): The TypeScript client uploaded every commit that had timed out.
 - [typescript-drifts-on-unsettled-ids](bugs/typescript-drifts-on-unsettled-ids.md): The TypeScript client forgot an ID that could still commit.
 - [typescript-drops-proof-after-ca-change](bugs/typescript-drops-proof-after-ca-change.md): After a change of the CA, the TypeScript client dropped its proofs.
+- [typescript-freezes-while-cluster-waits](bugs/typescript-freezes-while-cluster-waits.md): A TypeScript program froze while its cluster waited for `resume`.
 - [typescript-lacks-link-fixes](bugs/typescript-lacks-link-fixes.md): The TypeScript client lacked four of the Go client's rules.
 - [typescript-never-rereads-profile](bugs/typescript-never-rereads-profile.md): A running TypeScript client never took up a new profile.
 - [typescript-never-saves-refused-proof](bugs/typescript-never-saves-refused-proof.md): The TypeScript client never tries again to save a proof.
@@ -738,6 +773,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [typescript-removed-state-stops-writes](bugs/typescript-removed-state-stops-writes.md): The TypeScript client never wrote again once its state directory was removed.
 - [typescript-resolve-closes-misspelt-object](bugs/typescript-resolve-closes-misspelt-object.md): The TypeScript client closed an ID on a misspelt object, and one damaged intent hid the rest.
 - [typescript-starves-beside-down-shard](bugs/typescript-starves-beside-down-shard.md): In TypeScript, calls to a shard that was down ended the uploads to others.
+- [typescript-starves-on-shared-state](bugs/typescript-starves-on-shared-state.md): TypeScript processes that shared a state directory starved each other.
 - [typescript-starves-on-thin-link](bugs/typescript-starves-on-thin-link.md): The TypeScript client could not move 1 MiB over 100 kB/s.
 - [typescript-stuck-on-silent-node](bugs/typescript-stuck-on-silent-node.md): With short time-outs, the TypeScript client never left a silent node.
 - [typescript-verify-accepts-removed-digest](bugs/typescript-verify-accepts-removed-digest.md): The TypeScript `verify` took a reused verdict that named no rejected contents.
@@ -754,6 +790,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [unread-segment-is-never-replayed](bugs/unread-segment-is-never-replayed.md): A segment that one start could not read was never replayed.
 - [unreadable-contents-say-no-leader](bugs/unreadable-contents-say-no-leader.md): A read of contents that no replica had never ended, and was told that the shard had no leader.
 - [unreadable-folder-passes-strict-status](bugs/unreadable-folder-passes-strict-status.md): `status --strict` passed a node that could not have started again.
+- [unsaved-renewal-counts-as-arrived](bugs/unsaved-renewal-counts-as-arrived.md): A certificate that an appliance could not save counted as arrived.
 - [unstored-revert-outlives-its-abort](bugs/unstored-revert-outlives-its-abort.md): A revert went on committing after its abort had exited 0.
 - [unused-plan-pages-stay](bugs/unused-plan-pages-stay.md): The pages of a plan that never got its root stayed for ever.
 - [unverified-evidence-after-ca-rotate](bugs/unverified-evidence-after-ca-rotate.md): Unverified evidence got a signed loss after the CA was replaced.

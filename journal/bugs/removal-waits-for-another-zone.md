@@ -1,0 +1,27 @@
+# The manual did not say that a removal waits for a node of another zone
+
+Status: fixed
+
+## Who found it
+
+Independent testing of the core.
+
+## How it showed
+
+With four zones and one dead node, `node remove` of a live node of another zone did not end. Release 0.4 finished it.
+
+## Cause
+
+The planner keeps a replica where it is, if moving it now would put two of a shard's three in one zone while a better node is only down. Finishing would let the loss of that zone stop the shard. The manual named only a node of the same zone.
+
+## Fix
+
+The behaviour stays, and the manual gives the rule and its cures.
+
+## Test
+
+None is new.
+
+## Cost
+
+None.
