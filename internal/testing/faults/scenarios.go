@@ -158,7 +158,7 @@ var Scenarios = []Scenario{
 	},
 	{
 		Name: "fleet-return", About: "after an outage every appliance starts at once, while one of three sites is still down",
-		Size:   Size{Clients: 90000, Rate: 200, Duration: 16 * time.Second},
+		Size:   Size{Clients: 90000, Rate: 2000, Duration: 16 * time.Second},
 		script: fleetReturn, victims: 0.2, timeout: usualTimeout, zoned: true,
 	},
 	{
