@@ -37,6 +37,7 @@ func TestARestoreKeepsTheJoinedAppliancesThoughTheRotationStillWaited(t *testing
 	c.stopsWaiting("rotate")
 	c.each([]string{"node-1", "anchor-1", "anchor-2"}, c.Kill)
 	restored := c.admin().restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")
+	a1.at(restored).run(ok, "renew", "--self")
 	restored.admin().run(ok, "keys", "ca", "rotate").says("replaced already")
 	a1.at(restored).run(ok, "renew", "--self")
 }

@@ -10,5 +10,6 @@ In a scripted scene with 10% loss on the third node, the longest of 30 commits t
 **Cause.** Every majority needs either the broken link or the lossy node, since [Raft's messages are not relayed](../partial-partitions.md).
 
 **Attempt.** None. The simulator's check is skipped while a machine goes on losing packets.
+With that scene forced, one of about 45 runs had no answer within 30 s, so a longer bound can't replace the skip.
 
 **Test.** `scenario.TestABrokenLinkBesideALossyNodeStallsNoCall` is expected to fail.

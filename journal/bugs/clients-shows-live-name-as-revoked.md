@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A new revocation has one more byte after its number, which earlier releases ignore. A name with no entry and no such byte is `maybe_revoked`. The first release's own command can still readmit without a record.
 
-**Test.** `e2e.TestClientsDoesNotVouchForTheFirstReleasesRevocations`
+**Test.** `admin.TestARevocationByTheFirstReleaseIsInDoubtUntilTheNameIsRevokedOrEnrolledAgain`
 
 **Cost.** One byte for each revocation. A name that the second release revoked, and that was never in the register, is also `maybe_revoked` until it is revoked again.

@@ -20,7 +20,7 @@ The verdict has no ID, and its JSON no `id`. The exit code stays 4, and the erro
 
 ## Test
 
-`ledgerlock.TestInDoubtNamesNoIDThatMayBeOfOtherContents`. `e2e.TestARepeatedCommitThatCannotReachTheClusterIsStillUnknown` required the ID, and now requires that there is none.
+`ledgerlock.TestInDoubtNamesNoIDThatMayBeOfOtherContents`. `e2e.TestACommandWithoutAnIDSendsNothingWhileAnIntentIsUnsettled` requires that the command prints no ID as its own.
 
 ## Cost
 

@@ -20,7 +20,8 @@ An intent that may have committed is dropped only by [its owner's kind](parallel
 
 ## Test
 
-`ledgerlock.TestAnIntentStaysForTheKindOfCallerThatSentIt`.
+Since 0.4 an intent has no owner, and a command without an ID is a new change, so that fix and its test are gone.
+`e2e.TestARepeatWithAnIDFileCommitsOnceThoughAProgramHasSettledItsIntent` has the same scene for a command that is meant to be repeated.
 
 ## Cost
 
