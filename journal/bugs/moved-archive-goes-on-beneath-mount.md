@@ -16,11 +16,11 @@ The archive was moved to a disk, which was mounted at the old path. When the arc
 
 ## Fix
 
-Each run leaves a mark with a new random name, and records that. One ID for the life of the archive would not do, since a copy has it too.
+Each run leaves a mark with a new random name, and records that. It leaves another if a copy takes the directory's place while it runs, which the first fix had missed. One ID for the life of the archive would not do, since a copy has it too.
 
 ## Test
 
-`place.TestAnArchiveDoesNotGoOnWhereItWasCopiedFrom`.
+`place.TestAnArchiveDoesNotGoOnWhereItWasCopiedFrom` and `TestAnArchiveThatIsCopiedWhileItRunsDoesNotGoOnInTheOriginal`.
 
 ## Cost
 

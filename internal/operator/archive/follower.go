@@ -129,6 +129,7 @@ func (f *Follower) follow(ctx context.Context) error {
 	}
 	start(f.tend)
 	start(f.readBack)
+	start(f.watchBegun)
 	for ; ctx.Err() == nil; f.changed.Wait(ctx, host.Forever) {
 		if building != nil && building.tip.Load().ready() {
 			t := building.tip.Load()
@@ -210,8 +211,22 @@ func (f *Follower) survey(ctx context.Context) (ready, next *tip, _ error) {
 	}
 	if next.Number == 0 && len(bases) > 0 {
 		next, err = f.emptyTipByShard(ctx, next.base())
+	} else if len(bases) > 1 {
+		next, err = f.replaceUnreadable(ctx, next, bases[len(bases)-2].epoch)
 	}
 	return nil, next, err
+}
+
+// replaceUnreadable starts another base in place of one that was begun beside a base which has been given up since. No reader would lay it over that.
+func (f *Follower) replaceUnreadable(ctx context.Context, begun *tip, epochBefore uint32) (*tip, error) {
+	if may, err := f.mayLieOver(ctx, begun, epochBefore); may || err != nil {
+		return begun, err
+	}
+	next, err := f.emptyTipByShard(ctx, baseID{begun.Epoch, begun.Base + 1})
+	if len(next.FirstBounds) == 0 { // A base of one shard is ready with its first cut.
+		return begun, err
+	}
+	return next, err
 }
 
 // emptyTipByShard starts a base that may be read before it is ready (layers.go). Otherwise only a shard's page says where the next shard starts.

@@ -23,15 +23,15 @@ func (s source) mayLieOver(ctx context.Context, t *tip, epoch uint32) (bool, err
 	return err == nil && len(first.FirstBounds) > 0, err
 }
 
-// withLaterLayers adds, to the name of a segment from before some damage, those of the bases that were begun after the damaged one.
+// withLaterLayers adds, to the name of a segment from before some damage, the last sound one of each later base that is not ready.
 func (s source) withLaterLayers(ctx context.Context, name, damaged string) string {
 	under, _, found := parseName(name)
 	bases, _ := listBases(ctx, s.store) // The result is only advice.
 	for _, id := range bases {
-		if !found || id.prefix() < damaged {
+		if !found || id.String() <= under.String() {
 			continue
 		}
-		if t, err := s.lastTip(ctx, id); err == nil && !t.ready() {
+		if t, err := s.tipAt(ctx, id, s.unbrokenBefore(ctx, id, damaged)); err == nil && !t.ready() {
 			if may, _ := s.mayLieOver(ctx, t, under.epoch); may {
 				name, under = t.name()+layersJoin+name, id
 			}

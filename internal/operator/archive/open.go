@@ -172,10 +172,7 @@ func (s source) soundBefore(ctx context.Context, name string) string {
 		if id.prefix() > name {
 			continue
 		}
-		last, _, _ := s.listUnbroken(ctx, id, 0)
-		if damaged, number, _ := parseName(name); damaged == id {
-			last = min(last, number-1)
-		}
+		last := s.unbrokenBefore(ctx, id, name)
 		for number := last; number > 0 && number+tries > last; number-- {
 			if t, err := s.tipAt(ctx, id, number); err == nil && t.ready() {
 				return t.name()
@@ -185,6 +182,15 @@ func (s source) soundBefore(ctx context.Context, name string) string {
 		}
 	}
 	return ""
+}
+
+// unbrokenBefore counts a base's segments before the first that is missing, or has a name. It gives less if the store fails.
+func (s source) unbrokenBefore(ctx context.Context, id baseID, name string) uint64 {
+	last, _, _ := s.listUnbroken(ctx, id, 0)
+	if damaged, number, _ := parseName(name); damaged == id {
+		return min(last, number-1)
+	}
+	return last
 }
 
 // readMap returns the map of a tip's state.

@@ -35,6 +35,32 @@ func (f *Follower) readBack(ctx context.Context) error {
 	return nil
 }
 
+// watchBegun checks the base that is being made, since a restore reads that too while a shard refuses (layers.go). It ends with the context, or at damage.
+func (f *Follower) watchBegun(ctx context.Context) error {
+	var listed *tip
+	var scrubbed uint64
+	for host.Sleep(ctx, f.Runtime, glanceEvery/2) {
+		t := f.newestBegun()
+		if t == nil || t.Number == 0 {
+			continue
+		} else if listed == nil || listed.base() != t.base() {
+			listed, scrubbed = emptyTip(t.base()), 0
+		}
+		err := f.within(ctx, maxStoreLimit, func(ctx context.Context) (err error) {
+			if err = f.audit(ctx, listed, t); err == nil {
+				listed = t
+				scrubbed, err = f.scrub(ctx, t, scrubbed)
+			}
+			return err
+		})
+		if now := f.newestBegun(); isDamage(err) && now != nil && now.base() == t.base() {
+			return err
+		}
+		f.complain(ctx, err)
+	}
+	return nil
+}
+
 const (
 	// scrubWithin is the longest that a pass over a base should take.
 	scrubWithin = 24 * time.Hour

@@ -53,7 +53,9 @@ type progress struct {
 	// Stored and storedAt are the last such claim that the store has borne out.
 	ready, stored       *tip
 	currentAt, storedAt time.Duration
-	nextComplaint       time.Duration
+	// begun is the base that is being made, as its writer claims, or nil.
+	begun         *tip
+	nextComplaint time.Duration
 }
 
 // Status may be called by any goroutine.
@@ -87,9 +89,9 @@ func (f *Follower) claim(t *tip, current time.Duration) {
 	defer f.mu.Unlock()
 	switch {
 	case !t.ready():
-		f.status.Building = &Building{t.BaseBytes, countCuts(t.state), len(t.state.Ranges)}
+		f.begun, f.status.Building = t, &Building{t.BaseBytes, countCuts(t.state), len(t.state.Ranges)}
 	case f.ready == nil || f.ready.base().String() < t.base().String():
-		f.ready, f.currentAt, f.status.Building = t, current, nil
+		f.ready, f.currentAt, f.begun, f.status.Building = t, current, nil, nil
 	case f.ready.base() == t.base():
 		f.ready, f.currentAt = t, current
 	}
@@ -99,6 +101,12 @@ func (f *Follower) newestReady() (_ *tip, current time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.ready, f.currentAt
+}
+
+func (f *Follower) newestBegun() *tip {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.begun
 }
 
 // isNewest reports whether no later base than a tip's has become ready. Otherwise that tip may have been dropped.
@@ -114,6 +122,7 @@ func (f *Follower) forget(base baseID) {
 	if f.status.Failures++; f.ready != nil && f.ready.base() == base {
 		f.ready, f.stored = nil, nil
 	}
+	f.begun = nil // Its writer claims it again, if it goes on.
 }
 
 func (f *Follower) countSegment(size int) {

@@ -68,3 +68,16 @@ func TestAnArchiveDoesNotGoOnWhereItWasCopiedFrom(t *testing.T) {
 	must.Do(os.Rename(dir+"-beneath", dir))
 	must.Fail(t, runAndPut("3"), "mount its disk")
 }
+
+func TestAnArchiveThatIsCopiedWhileItRunsDoesNotGoOnInTheOriginal(t *testing.T) {
+	dir, stateDir := filepath.Join(t.TempDir(), "archive"), t.TempDir()
+	state := func() (string, error) { return stateDir, nil }
+	running := must.Get(place.OpenArchive(dir, state, false))
+	must.Do(backup.Put(t.Context(), running, "1", nil))
+	must.Do(os.Rename(dir, dir+"-beneath"))
+	must.Do(os.CopyFS(dir, os.DirFS(dir+"-beneath")))
+	must.Do(backup.Put(t.Context(), running, "2", nil))
+	must.Do(os.Rename(dir, dir+"-unmounted"))
+	must.Do(os.Rename(dir+"-beneath", dir))
+	must.Fail(t, backup.Put(t.Context(), must.Get(place.OpenArchive(dir, state, false)), "3", nil), "mount its disk")
+}

@@ -22,7 +22,7 @@ import (
 // Each run leaves a new one, so the directory from which an archive was moved or copied never passes for it again.
 
 // marksDir has an empty file for each mark, with a random name. The old ones stay, since other archivers may require them.
-const marksDir = ".ledgerlock-archive"
+const marksDir = ".ledgerlock-marks"
 
 // markedTree is a tree that fails every call while it lacks its mark.
 type markedTree struct {
@@ -32,8 +32,8 @@ type markedTree struct {
 	mu sync.Mutex
 	// required is the mark's name. It is empty while any directory will do.
 	required string
-	// marked says that this run has made the mark.
-	marked bool
+	// made is the file of the mark that this run has made, or nil.
+	made fs.FileInfo
 }
 
 // OpenArchive is Open for an archiver. If anew is set, it takes a directory that lacks the mark.
@@ -71,12 +71,12 @@ func (t *markedTree) check() error {
 	return nil
 }
 
-// mark makes the mark and then its record, unless it has.
+// mark makes the mark and then its record, unless it has. It makes another in a copy that has taken the directory's place.
 func (t *markedTree) mark() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.marked {
-		return nil
+	if now, err := os.Stat(filepath.Join(t.path(marksDir), t.required)); t.made != nil && (err != nil || os.SameFile(now, t.made)) {
+		return err
 	}
 	name := rand.Text()
 	if err := writeDurably(t.path(marksDir), name, ""); err != nil {
@@ -85,8 +85,9 @@ func (t *markedTree) mark() error {
 	if err := writeDurably(t.stateDir, t.record, name); err != nil {
 		return err
 	}
-	t.required, t.marked = name, true
-	return nil
+	made, err := os.Stat(filepath.Join(t.path(marksDir), name))
+	t.required, t.made = name, made
+	return err
 }
 
 func writeDurably(path, name, text string) error {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -128,23 +130,14 @@ func TestHealthyShardsAreArchivedAfterDamageWhileAnotherShardRefuses(t *testing.
 		v.follow(keepAll)
 		c.c.kill()
 		c.RunFor(patience)
-		putHealthy := func() {
-			for i, verdict := range c.verdicts {
-				if verdict.Receipt.Shard == 4 {
-					c.put(i)
-					c.RunFor(time.Second)
-				}
-			}
-			c.RunFor(3 * patience)
-		}
 		sound, putBack := len(v.names()), v.snapshot()
-		if putHealthy(); hole {
+		if c.putInLastShard(); hole {
 			v.replace(v.names()[sound], nil)
 		} else {
 			putBack()
 		}
 		c.RunFor(3 * patience)
-		putHealthy()
+		c.putInLastShard()
 		u, err := v.readAt("")
 		if damage, damaged := errors.AsType[*archive.DamagedError](err); hole {
 			must.Equal(t, damaged, true)
@@ -169,4 +162,36 @@ func TestAnOldBaseGoesWhileANewEpochHasNoRoomForItsFirst(t *testing.T) {
 	v.follow(archive.Config{Keep: time.Minute})
 	c.RunFor(3 * time.Minute)
 	must.Equal(t, v.bases(), "0/2")
+}
+
+// putInLastShard commits to the shard that does without c, and gives a follower time.
+func (c *chronicle) putInLastShard() {
+	for i, verdict := range c.verdicts {
+		if verdict.Receipt.Shard == 4 {
+			c.put(i)
+			c.RunFor(time.Second)
+		}
+	}
+	c.RunFor(3 * patience)
+}
+
+// The second base is begun beside a sound one. That is then damaged, and later so is the third, which is never ready either.
+func TestHealthyShardsAreArchivedThoughNoNewBaseCanBeFinished(t *testing.T) {
+	c := newChronicle(t, withShards(4), onlyTheLastWithoutC)
+	v := c.newVault()
+	v.follow(keepAll).Kill()
+	c.c.kill()
+	v.follow(archive.Config{Keep: keepAll.Keep, NewBase: true})
+	for _, base := range []string{"base-000001", "base-000003"} {
+		c.putInLastShard()
+		names := slices.DeleteFunc(v.names(), func(name string) bool { return !strings.Contains(name, base) })
+		v.replace(names[len(names)-2], nil)
+		c.RunFor(3 * patience)
+		c.putInLastShard()
+	}
+	_, err := v.readAt("")
+	damage, damaged := errors.AsType[*archive.DamagedError](err)
+	must.Equal(t, damaged && strings.Contains(damage.LastSound, "base-000003"), true)
+	c.restoreFrom(must.Get(v.readAt(damage.LastSound)))
+	c.lacksExactly(nil)
 }
