@@ -165,3 +165,21 @@ func TestTheWordThatTheOldClusterIsOffCoversNoRestoreThatThePlanDidNotShow(t *te
 	safe.run(failed, append(restore, "--confirm", token)...).says("does not confirm", "ANY EARLIER RESTORE")
 	safe.run(ok, append(restore, "--confirm", safe.token(restore...))...)
 }
+
+// The restore is killed while it waits to write the new register, when it has yet to write its machines' folders.
+func TestARestoreThatIsKilledBeforeItsFoldersCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	restore := c.restoreArgs()
+	c.each(c.Nodes(), c.Kill)
+	dir, confirmed := restore[len(restore)-1], append(restore, "--confirm", c.admin().token(restore...))
+	newRegister := must(must(host.OpenDir(filepath.Join(dir, profile.RegisterDir))).Lock())
+	first := c.admin().spawn(confirmed...)
+	eventually(t, "it has ended the old cluster", func() bool {
+		return must(filepath.Glob(filepath.Join(dir, ".*", "node-*", "data", "log", "*access*"))) != nil
+	})
+	check(t, first.Kill())
+	first.code()
+	check(t, newRegister.Close())
+	c.admin().run(ok, confirmed...)
+}

@@ -20,7 +20,7 @@ A loss was accepted from a backup that was older than the archive, and the clust
 
 A loss that neither the source nor the admin's copy records can't be seen. The restore then finds its access log unproven, and serves no client until the admin confirms it. Like `accept-loss`, the check goes by indexes, so after a false word to `resume` it misses a lost branch that is shorter than the one that was kept.
 
-A second restore from a later source had the same flaw. The lineage now records how much each restore has kept, and the check covers those whose clusters may have started. A rehearsal is never refused.
+A second restore from a later source had the same flaw. The lineage now records how much each restore has kept, and the check covers those whose clusters may have started. A restore that went back to an earlier cluster has given up all of the later one, which the first check missed. A rehearsal is never refused.
 
 ## Test
 

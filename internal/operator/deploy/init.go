@@ -79,6 +79,9 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 	}
 	c.autoResume = t.AutoResume
 	admin, err := c.write(scratch, t)
+	if err == nil && c.attempt != nil {
+		err = c.attempt.write(scratch)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -174,6 +177,8 @@ type newCluster struct {
 	rootKeys   seal.RootKeys
 	// These are for anchors' folders. One that replaces another has no records, and never the word of a development cluster.
 	replacesAnchor, autoResume bool
+	// attempt is set by a restore. It is noted once every file has been written, so one that is missing afterwards has been moved into place.
+	attempt *Attempt
 	// succeed is set by a restore. It adds the new cluster to the old one's lineage, just before its folders appear.
 	succeed func(*lineage.Cluster) (*lineage.Lineage, error)
 }

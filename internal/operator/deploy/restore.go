@@ -351,10 +351,7 @@ func (r *Restore) Write(ctx context.Context, t *topology.Topology) error {
 				noted = false // The note stays from here on, since a repeat would finish this cluster.
 				return all, nil
 			}
-			attempt := Attempt{Tag: r.tag, Request: r.request, Machines: machineNames(t), Unconfirmed: r.Access.NeedsConfirmation()}
-			if err := attempt.write(scratch); err != nil {
-				return c, err
-			}
+			c.attempt = &Attempt{Tag: r.tag, Request: r.request, Machines: machineNames(t), Unconfirmed: r.Access.NeedsConfirmation()}
 		}
 		if err := r.writeAccess(ctx, c.clusterMap, scratch, adminPath); err != nil {
 			return c, err

@@ -20,7 +20,7 @@ import (
 // attemptFile is in unfinishedDir.
 const attemptFile = ".attempt"
 
-// Attempt is what a restore notes beside the folders that it is writing.
+// Attempt is what a restore notes beside the folders that it has written.
 type Attempt struct {
 	Tag string `json:"tag"`
 	// Request is as in RestoreOptions.

@@ -76,9 +76,11 @@ func New(first *pb.ClusterMap, dir string) (*Cluster, error) {
 
 // CheckGivenUp fails if a source has entries that were given up by a restore whose cluster may have served.
 func (l *Lineage) CheckGivenUp(b *pb.Backup) error {
-	for _, c := range l.Clusters {
+	own := slices.Index(l.Clusters, l.Find(b.Map.RestoreTag()))
+	for i, c := range l.Clusters {
+		later := own >= 0 && i > own && c.Restore != ""
 		for _, part := range b.Parts {
-			if (c.Development || !c.Unstarted) && c.gaveUp(part) {
+			if (c.Development || !c.Unstarted) && c.gaveUp(part, later) {
 				return fmt.Errorf("the source has more of shard %d than the restore %s has kept. It would bring back IDs of which clients were told that they can never commit",
 					part.LogOf().Id, c.Restore)
 			}
@@ -87,12 +89,18 @@ func (l *Lineage) CheckGivenUp(b *pb.Backup) error {
 	return nil
 }
 
-// gaveUp compares a part with what a restore has kept of its range. A shard has a higher ID than those that it came from.
-func (c *Cluster) gaveUp(part *pb.Part) bool {
-	from, last := part.LogOf().Id, part.Log.GetLastIndex()
+// gaveUp compares a part with what a restore has kept of its range. Later says that the restore came after the part's cluster was made.
+func (c *Cluster) gaveUp(part *pb.Part, later bool) bool {
+	from, last := part.LogOf(), part.Log.GetLastIndex()
 	return last > 0 && slices.ContainsFunc(c.Kept, func(s *pb.ShardInfo) bool {
-		sameRange := s.GetLoss().GetFirstEpoch() == part.FirstEpoch && s.GetFirst() <= part.Shard.Last && part.Shard.First <= s.GetLast()
-		return sameRange && cmp.Or(cmp.Compare(from, s.GetLoss().GetShard()), cmp.Compare(last, s.GetLoss().GetIndex())) > 0
+		switch kept := s.GetLoss(); {
+		case s.GetFirst() > part.Shard.Last || part.Shard.First > s.GetLast():
+			return false
+		case kept.GetFirstEpoch() == part.FirstEpoch: // A shard has a higher ID than those that it came from.
+			return cmp.Or(cmp.Compare(from.Id, kept.GetShard()), cmp.Compare(last, kept.GetIndex())) > 0
+		default: // One that has gone back to an earlier cluster has given up all that the part's cluster decided.
+			return later && kept.GetFirstEpoch() < part.FirstEpoch && last > min(from.Loss.GetIndex(), kept.GetIndex())
+		}
 	})
 }
 
