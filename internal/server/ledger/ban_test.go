@@ -43,3 +43,13 @@ func TestBansAreBoundedAndEndAtTheFloor(t *testing.T) {
 	s.edit(func(state *pb.ShardState) { state.Floor = id(10) })
 	must.Equal(t, s.banID(object, maxBans+1, false), pb.Reply_OK)
 }
+
+func TestABanOutlastsASplit(t *testing.T) {
+	opened(t, func(s *shard) {
+		s.startLevel2()
+		s.banID(object, 1, false)
+		s.splitOff(false)
+		c := s.child(s.emptyStore())
+		c.want(c.commit(tx{id: 1, by: "1a"}), "closed resolved")
+	})
+}
