@@ -53,13 +53,16 @@ func (c cluster) liveTables(node string) (paths []string) {
 }
 
 // zeroBlock zeroes the start of the newest table of a stopped node's store that has some bytes, up to the end of those.
-func (c cluster) zeroBlock(node string, piece []byte) {
+// Of several pieces it takes the last that the table has.
+func (c cluster) zeroBlock(node string, pieces ...[]byte) {
 	for _, path := range slices.Backward(c.liveTables(node)) {
 		table := must(os.ReadFile(path))
-		if at := bytes.Index(table, piece); at >= 0 {
-			clear(table[:at+len(piece)])
-			check(c.t, os.WriteFile(path, table, 0o600))
-			return
+		for _, piece := range slices.Backward(pieces) {
+			if at := bytes.Index(table, piece); at >= 0 {
+				clear(table[:at+len(piece)])
+				check(c.t, os.WriteFile(path, table, 0o600))
+				return
+			}
 		}
 	}
 	c.t.Fatal("no table has those bytes")
@@ -72,11 +75,19 @@ func TestAShardReturnsByItselfWithHeadsAndValuesZeroedInEveryStore(t *testing.T)
 	writer, fenced := c.client(), c.client()
 	held := must(must(fenced.Open(ctx, "site/held")).Prepare(ctx, ledgerlock.Head{}, []byte("late"))) // A connection in a proxy would not outlive the nodes.
 	must(writer.Open(ctx, "site/held"))
+	for _, node := range c.Nodes() {
+		eventually(t, "the node has the first entry", func() bool { return c.checkpoint(node, 1) > 0 })
+	}
 	c.each(c.Nodes(), c.Kill) // The next checkpoints then delete the first segments, from which a node could replay everything.
+	segments := func(node string) []string { return must(filepath.Glob(filepath.Join(c.DataDir(node), "log", "????????????????-*.log"))) }
+	early := map[string][]string{}
+	for _, node := range c.Nodes() {
+		early[node] = segments(node)
+	}
 	c.each(c.Nodes(), c.restart)
 
 	var all []ledgerlock.Verdict
-	heads, entries := map[string][]byte{}, map[uint64]bool{}
+	heads, entries := [][]byte{}, map[uint64]bool{}
 	for _, node := range c.Nodes() {
 		c.admin().run(ok, "keys", "rotate")
 		for i := range 20 {
@@ -85,14 +96,17 @@ func TestAShardReturnsByItselfWithHeadsAndValuesZeroedInEveryStore(t *testing.T)
 		c.checkpoint(node, 0)
 		last := all[len(all)-1]
 		eventually(t, "the store has the last commit", func() bool { return c.checkpoint(node, 1) >= last.Receipt.Index })
-		heads[node], entries[c.checkpoint(node, 1)] = slices.Concat(last.Receipt.Hash[:], last.ID[:]), true
+		eventually(t, "the first segments are gone", func() bool {
+			return !slices.ContainsFunc(segments(node), func(name string) bool { return slices.Contains(early[node], name) })
+		})
+		heads, entries[c.checkpoint(node, 1)] = append(heads, slices.Concat(last.Receipt.Hash[:], last.ID[:])), true
 	}
 	if len(entries) != len(c.Nodes()) {
 		t.Fatalf("the stores are at the entries %v", entries)
 	}
 	c.each(c.Nodes(), c.Kill)
 	for _, node := range c.Nodes() {
-		c.zeroBlock(node, heads[node])
+		c.zeroBlock(node, heads...) // On a slow machine, a node has made a later checkpoint by itself.
 		c.zeroBlock(node, []byte("hard")) // The key of the shard's state may share its start with the one before.
 	}
 	c.each(c.Nodes(), c.restart)
