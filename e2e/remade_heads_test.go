@@ -79,7 +79,9 @@ func TestAShardReturnsByItselfWithHeadsAndValuesZeroedInEveryStore(t *testing.T)
 		eventually(t, "the node has the first entry", func() bool { return c.checkpoint(node, 1) > 0 })
 	}
 	c.each(c.Nodes(), c.Kill) // The next checkpoints then delete the first segments, from which a node could replay everything.
-	segments := func(node string) []string { return must(filepath.Glob(filepath.Join(c.DataDir(node), "log", "????????????????-*.log"))) }
+	segments := func(node string) []string {
+		return must(filepath.Glob(filepath.Join(c.DataDir(node), "log", "????????????????-*.log")))
+	}
 	early := map[string][]string{}
 	for _, node := range c.Nodes() {
 		early[node] = segments(node)
@@ -106,7 +108,7 @@ func TestAShardReturnsByItselfWithHeadsAndValuesZeroedInEveryStore(t *testing.T)
 	}
 	c.each(c.Nodes(), c.Kill)
 	for _, node := range c.Nodes() {
-		c.zeroBlock(node, heads...) // On a slow machine, a node has made a later checkpoint by itself.
+		c.zeroBlock(node, heads...)       // On a slow machine, a node has made a later checkpoint by itself.
 		c.zeroBlock(node, []byte("hard")) // The key of the shard's state may share its start with the one before.
 	}
 	c.each(c.Nodes(), c.restart)
