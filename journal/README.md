@@ -172,6 +172,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 
 ## Testing
 
+- [audit-of-the-tests](audit-of-the-tests.md): Which changed or deleted tests had become looser, and what was put back.
 - [simulator](simulator.md): The simulator, and what it has found.
 - [history-checker](history-checker.md): The history checker, and faults on real processes.
 - [any-schedule](any-schedule.md): Making scripted cases pass with any seed.
@@ -201,31 +202,31 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 ## Open bugs
 
 - [access-log-only-grows](bugs/access-log-only-grows.md): The access log only grows.
+- [added-nodes-free-no-space](bugs/added-nodes-free-no-space.md): A node that gives up some of its replicas frees little space.
 - [any-writer-reaches-a-plans-root](bugs/any-writer-reaches-a-plans-root.md): Any writer that knows a rollout's ID can take it before it has a plan, and learn its prefix afterwards.
 - [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
 - [commits-total-misses-restart](bugs/commits-total-misses-restart.md): `commits_total` misses the commits of a leader that restarts before it applies them.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md): An agent that is cut off can go back to a version that the cluster has lost meanwhile.
-- [distant-rollout-takes-more-round-trips](bugs/distant-rollout-takes-more-round-trips.md): A distant client's rollout takes more round trips than it should.
-- [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exits if a full disk shows only at the sync.
+- [grown-cluster-never-balances](bugs/grown-cluster-never-balances.md): `shard list --wait` waits for a split or a move that has no room.
 - [late-cut-strands-appliance](bugs/late-cut-strands-appliance.md): A change that cuts the link late strands its appliance, despite `--confirm-within`.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
 - [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md): An appliance whose profile is from a replaced CA can be shut out.
 - [one-client-fills-a-disk](bugs/one-client-fills-a-disk.md): One client can fill a disk, and a restart forgets its growth.
 - [outage-rejects-good-version](bugs/outage-rejects-good-version.md): An outage that ends just after the agent has gone back gets a good version rejected.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
-- [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
 - [reconcile-takes-old-programs-cursor](bugs/reconcile-takes-old-programs-cursor.md): `reconcile` skips the versions that a gateway of release 0.3 has committed.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-cluster-resumes-out-of-reach](bugs/replaced-cluster-resumes-out-of-reach.md): A replaced cluster with auto_resume resumes where its successor can't reach it.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md): A returning fleet that fills the network costs shards their leaders.
 - [revoke-waits-for-a-shard-that-is-down](bugs/revoke-waits-for-a-shard-that-is-down.md): `revoke` does not finish while any shard is down.
+- [root-change-forgets-lost-issuer](bugs/root-change-forgets-lost-issuer.md): After a restore, a change of the root key shuts out renewed appliances that are still off.
 - [salvage-cannot-see-a-version-without-a-trace](bugs/salvage-cannot-see-a-version-without-a-trace.md): A salvage can't keep a head whose row, record and request are all gone.
 - [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md): Without the anchors, a salvage can apply an entry that never committed.
+- [shell-loop-starves](bugs/shell-loop-starves.md): A distant shell loop of `get` and `commit --expect` never won.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
-- [split-pins-shards-on-full-nodes](bugs/split-pins-shards-on-full-nodes.md): A split that runs out of room keeps its shards on the full nodes.
 - [starved-nodes-get-new-handshakes](bugs/starved-nodes-get-new-handshakes.md): Clients of starved nodes add handshakes to an overload.
 - [starved-nodes-leave-callers-in-doubt](bugs/starved-nodes-leave-callers-in-doubt.md): On starved nodes, an overload leaves some callers in doubt for over 30 s.
 - [token-takes-unregistered-name](bugs/token-takes-unregistered-name.md): A token's holder can take a name that the cluster has never heard of.
@@ -288,6 +289,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [backup-with-fast-clock-cannot-be-restored](bugs/backup-with-fast-clock-cannot-be-restored.md): A backup taken on a fast clock could not be restored.
 - [bad-sector-on-leader-hangs-reads](bugs/bad-sector-on-leader-hangs-reads.md): A bad sector on the leader made an object unreadable until the next scrub.
 - [bad-sector-replica-never-repairs](bugs/bad-sector-replica-never-repairs.md): A bad sector under an old receipt kept a replica out for good.
+- [begun-base-is-ignored-after-damage](bugs/begun-base-is-ignored-after-damage.md): A restore ignored a base that had been begun before the old one was damaged.
 - [block-snapshots-of-every-anchor](bugs/block-snapshots-of-every-anchor.md): Block snapshots of the nodes and too many anchors look like a restart.
 - [bookmark-misjudges-dropped-records](bugs/bookmark-misjudges-dropped-records.md): A history retention could hide a rollback from a follower, or pass for one.
 - [bursty-upload-loses-its-connection](bugs/bursty-upload-loses-its-connection.md): An upload that arrived in bursts lost its connection.
@@ -317,6 +319,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [combine-drops-contents-the-backup-has](bugs/combine-drops-contents-the-backup-has.md): `backup combine` left out contents that the other backup had.
 - [combine-drops-unborn-child](bugs/combine-drops-unborn-child.md): A combined backup left out a child whose split had not ended.
 - [combine-ignores-backup-from-before-split](bugs/combine-ignores-backup-from-before-split.md): `backup combine` left a hole that a backup from before a split could fill.
+- [combine-ignores-lenders-log](bugs/combine-ignores-lenders-log.md): `backup combine` left a hole unfilled if the other backup had those commits only in its log.
 - [combine-prefers-parent-over-child](bugs/combine-prefers-parent-over-child.md): `backup combine` replaced a child's part with its parent's older one.
 - [commit-closed-without-its-reseal](bugs/commit-closed-without-its-reseal.md): A running `Commit` was closed as `key_retired` without its one reseal.
 - [commit-takes-rollouts-intent](bugs/commit-takes-rollouts-intent.md): A first commit took an interrupted rollout's intent for its own.
@@ -343,13 +346,16 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [days-wrapper-hides-bare-minutes](bugs/days-wrapper-hides-bare-minutes.md): A wrapper for durations turned off the check for months.
 - [dead-calls-clog-the-uplink](bugs/dead-calls-clog-the-uplink.md): Calls that had timed out were still uploaded.
 - [dead-node-is-replaced-by-full-one](bugs/dead-node-is-replaced-by-full-one.md): Removing a dead node never ended, since its replica was sent to a full one.
+- [dead-node-is-replaced-by-one-without-inodes](bugs/dead-node-is-replaced-by-one-without-inodes.md): A dead node's replicas were sent to a node without inodes.
 - [dead-spare-hides-from-site-commands](bugs/dead-spare-hides-from-site-commands.md): Status takes a lost site's dead, empty node for its replacement.
 - [delete-refuses-damaged-object](bugs/delete-refuses-damaged-object.md): `delete` refused an object whose contents were damaged.
 - [delete-with-id-stays-unknown](bugs/delete-with-id-stays-unknown.md): A repeated `delete --id` stayed unknown once another client had deleted the object.
+- [deleted-objects-never-free-full-node](bugs/deleted-objects-never-free-full-node.md): Deleting objects never freed a full node.
 - [deletion-passes-for-a-reverts](bugs/deletion-passes-for-a-reverts.md): A plain deletion under a rollout's ID can pass for a revert's.
 - [departed-clone-speaks-for-appliance](bugs/departed-clone-speaks-for-appliance.md): A clone that had left still spoke for a held appliance.
 - [different-records-damaged-livelock](bugs/different-records-damaged-livelock.md): Retries that met different damaged records kept every repair from finishing.
 - [distant-compare-and-commit-starves](bugs/distant-compare-and-commit-starves.md): A distant loop of Head and Commit starves.
+- [distant-rollout-takes-more-round-trips](bugs/distant-rollout-takes-more-round-trips.md): A distant client's rollout takes more round trips than it should.
 - [downgraded-node-applies-differently](bugs/downgraded-node-applies-differently.md): Replicas differed after a node was put back to the first release.
 - [dropped-contents-called-damaged](bugs/dropped-contents-called-damaged.md): Contents that a retention dropped can be reported as damaged.
 - [dry-run-counts-too-old-as-to-commit](bugs/dry-run-counts-too-old-as-to-commit.md): A dry run said "6 to commit" for an ID that could never commit.
@@ -380,6 +386,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [forged-join-outlives-ca](bugs/forged-join-outlives-ca.md): A thief's client could outlive the replacement of a stolen CA.
 - [full-archive-is-never-pruned](bugs/full-archive-is-never-pruned.md): On a full disk an old base outstayed its retention, so the archive stayed stopped.
 - [full-archive-unpruned-after-restore](bugs/full-archive-unpruned-after-restore.md): After a restore, a full archive was never pruned.
+- [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exits if a full disk shows only at the sync.
 - [full-disk-cuts-mark-and-proofs](bugs/full-disk-cuts-mark-and-proofs.md): On a full disk, a client cut its marks and newest proofs off its log.
 - [full-disk-ends-node](bugs/full-disk-ends-node.md): A store's write that found no space ended the node.
 - [full-disk-first-read-fails](bugs/full-disk-first-read-fails.md): On a full disk, reads failed if the state directory did not exist.
@@ -408,7 +415,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [heads-damaged-in-overlapping-tables](bugs/heads-damaged-in-overlapping-tables.md): Different damaged heads stop a shard if their tables overlap.
 - [heads-damaged-on-every-replica](bugs/heads-damaged-on-every-replica.md): One flipped bit in another head on each replica stopped the shard.
 - [heads-reopened-on-every-replica](bugs/heads-reopened-on-every-replica.md): Heads that are damaged on every replica can't always be rebuilt.
+- [history-retention-never-frees-full-node](bugs/history-retention-never-frees-full-node.md): A history retention never freed a full node.
 - [hold-erases-a-failure](bugs/hold-erases-a-failure.md): A hold erased a canary's failure, and its rollout went on.
+- [hold-hides-canary-that-went-back](bugs/hold-hides-canary-that-went-back.md): A hold hid a canary that had gone back.
 - [hold-loses-an-edit](bugs/hold-loses-an-edit.md): The agent overwrote a file that had just been held.
 - [hold-loses-an-edit-outside-linux](bugs/hold-loses-an-edit-outside-linux.md): Outside Linux, the agent could overwrite an edit that followed `local hold`.
 - [hook-outlives-agent-killed-at-its-start](bugs/hook-outlives-agent-killed-at-its-start.md): A hook outlived an agent that was killed just as it began.
@@ -448,6 +457,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [listing-loops-without-start-after](bugs/listing-loops-without-start-after.md): A bucket that ignored start-after was listed without end.
 - [load-blamed-a-stalled-clients-closure](bugs/load-blamed-a-stalled-clients-closure.md): The tests' load took a stalled client's closure for a fault.
 - [logout-deletes-anchors-memory](bugs/logout-deletes-anchors-memory.md): Anchors did not notice that their memory had been deleted.
+- [loss-forgets-mark-of-waves](bugs/loss-forgets-mark-of-waves.md): A loss could let a run without waves pass failed canaries.
 - [loss-from-archive-empties-split-range](bugs/loss-from-archive-empties-split-range.md): Accepting a loss from an archive could empty half of a shard.
 - [loss-names-wrong-kept](bugs/loss-names-wrong-kept.md): A signed loss said that lost versions had come through.
 - [loss-test-counts-a-later-segment](bugs/loss-test-counts-a-later-segment.md): The test of accepting a loss counted a segment that no store points into.
@@ -520,6 +530,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [pipeline-cancel-is-quadratic](bugs/pipeline-cancel-is-quadratic.md): A large pipeline took seconds to notice that its context had ended.
 - [plain-backup-waits-on-unreadable-version](bugs/plain-backup-waits-on-unreadable-version.md): A plain backup never ended if one version was unreadable everywhere.
 - [prefix-covers-its-neighbours](bugs/prefix-covers-its-neighbours.md): A prefix without a separator still covered its neighbours.
+- [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
 - [prefix-displaces-readable-copy](bugs/prefix-displaces-readable-copy.md): A salvage that ended before a damaged record displaced a readable copy.
 - [program-not-told-of-lost-version](bugs/program-not-told-of-lost-version.md): A running program was not told of its lost version if another process acknowledged the loss.
 - [program-open-makes-repeat-commit-twice](bugs/program-open-makes-repeat-commit-twice.md): A repeated line committed twice after a program had opened the object.
@@ -615,6 +626,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restored-copy-halts-original](bugs/restored-copy-halts-original.md): A restore without `--rehearsal` can halt the original cluster.
 - [restored-date-is-taken-once](bugs/restored-date-is-taken-once.md): A restored cluster takes its date at its first start, and no longer at its first write.
 - [restored-parent-drops-childs-range](bugs/restored-parent-drops-childs-range.md): A parent that was restored under an old map lost later commits.
+- [restored-state-puts-old-version-over-held-file](bugs/restored-state-puts-old-version-over-held-file.md): A release wrote an old version after the state directory had been restored.
 - [restored-state-revives-told-intent](bugs/restored-state-revives-told-intent.md): A restored state directory revives an intent that has been told.
 - [restored-trial-undoes-later-versions](bugs/restored-trial-undoes-later-versions.md): A record from a snapshot made an agent go back too far.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
@@ -688,6 +700,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-skips-unreadable-stores](bugs/salvage-skips-unreadable-stores.md): A salvage neither read nor named a store that was kept as unreadable.
 - [salvage-stops-at-log-damage-unflagged](bugs/salvage-stops-at-log-damage-unflagged.md): A salvage stopped at damage in a log, and called itself intact.
 - [salvage-takes-given-up-epoch](bugs/salvage-takes-given-up-epoch.md): A salvage went by one node's old map, and took an epoch that had been given up.
+- [salvage-test-assumes-a-checkpoint](bugs/salvage-test-assumes-a-checkpoint.md): A test of a salvage failed when the disk was slow.
 - [salvage-trusts-folder-map](bugs/salvage-trusts-folder-map.md): One flipped bit in the last disk's saved map cost a salvage a shard, or everything.
 - [scavenged-contents-read-as-dropped](bugs/scavenged-contents-read-as-dropped.md): Contents that a salvage passed over could read as dropped.
 - [second-ca-rotate-makes-no-ca](bugs/second-ca-rotate-makes-no-ca.md): A second `keys ca rotate` exited 0 with no new CA.
@@ -701,7 +714,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [shared-name-is-told-once](bugs/shared-name-is-told-once.md): Machines that shared a certificate were told of a loss only once between them.
 - [shared-state-hides-loss](bugs/shared-state-hides-loss.md): A process that shared the state directory erased the proof of a lost version.
 - [shared-state-hides-rollback](bugs/shared-state-hides-rollback.md): A process that shares the state directory can erase the proof of an unnoticed rollback.
-- [shell-loop-starves](bugs/shell-loop-starves.md): A distant shell loop of `get` and `commit --expect` never won.
 - [short-deadlines-never-fail-over](bugs/short-deadlines-never-fail-over.md): A client with short deadlines never left a node that could not reach its leader.
 - [short-log-keeps-preferred-leader-out](bugs/short-log-keeps-preferred-leader-out.md): With a very short log in memory, the preferred leader never got its group back.
 - [short-manifest-ignores-its-copy](bugs/short-manifest-ignores-its-copy.md): A manifest that was cut short was not filled from its copy.
@@ -730,8 +742,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [slow-nodes-elect-twice](bugs/slow-nodes-elect-twice.md): Starved nodes with slow disks lost their first leader after a power cut.
 - [slow-update-outlasts-its-turn](bugs/slow-update-outlasts-its-turn.md): An Update on a slow link outlasts its turn.
 - [small-backlog-declined-stops-reads](bugs/small-backlog-declined-stops-reads.md): A nearly full follower declined a backlog that would have fitted.
+- [small-node-copies-for-ever](bugs/small-node-copies-for-ever.md): A node with a small disk copied a shard again and again.
 - [small-wave-crawls-over-moved-objects](bugs/small-wave-crawls-over-moved-objects.md): A small first wave closed moved objects three at a time.
 - [split-fails-beside-accepted-loss](bugs/split-fails-beside-accepted-loss.md): `shard split` failed while a loss was being accepted.
+- [split-pins-shards-on-full-nodes](bugs/split-pins-shards-on-full-nodes.md): A split that runs out of room keeps its shards on the full nodes.
 - [split-repeated-splits-again](bugs/split-repeated-splits-again.md): An interrupted `shard split 2`, repeated, split twice.
 - [split-strands-last-intact-copy](bugs/split-strands-last-intact-copy.md): A split stranded the last intact copy of some contents in the parent.
 - [stall-within-a-tls-record-is-never-closed](bugs/stall-within-a-tls-record-is-never-closed.md): A connection that stopped within a small request was never closed.
@@ -790,10 +804,12 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [unread-segment-is-never-replayed](bugs/unread-segment-is-never-replayed.md): A segment that one start could not read was never replayed.
 - [unreadable-contents-say-no-leader](bugs/unreadable-contents-say-no-leader.md): A read of contents that no replica had never ended, and was told that the shard had no leader.
 - [unreadable-folder-passes-strict-status](bugs/unreadable-folder-passes-strict-status.md): `status --strict` passed a node that could not have started again.
+- [unready-base-is-never-checked](bugs/unready-base-is-never-checked.md): The archiver did not notice damage in a base that was not ready.
 - [unsaved-renewal-counts-as-arrived](bugs/unsaved-renewal-counts-as-arrived.md): A certificate that an appliance could not save counted as arrived.
 - [unstored-revert-outlives-its-abort](bugs/unstored-revert-outlives-its-abort.md): A revert went on committing after its abort had exited 0.
 - [unused-plan-pages-stay](bugs/unused-plan-pages-stay.md): The pages of a plan that never got its root stayed for ever.
 - [unverified-evidence-after-ca-rotate](bugs/unverified-evidence-after-ca-rotate.md): Unverified evidence got a signed loss after the CA was replaced.
+- [unwritable-report-hides-failure](bugs/unwritable-report-hides-failure.md): An agent that could not write its report still vouched for it.
 - [unwritable-state-swallows-later-change](bugs/unwritable-state-swallows-later-change.md): With a read-only state directory, a later change was reported and never made.
 - [unwritten-mark-swallows-later-change](bugs/unwritten-mark-swallows-later-change.md): A mark that could not be written let an intent swallow a later change.
 - [unwritten-register-goes-unsaid](bugs/unwritten-register-goes-unsaid.md): Commands said nothing when they could not write `ca.register/`.
@@ -821,3 +837,4 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [write-passes-reconciles-fence](bugs/write-passes-reconciles-fence.md): A write that was still running committed after `reconcile` had said that none could.
 - [writer-queues-behind-dead-calls](bugs/writer-queues-behind-dead-calls.md): A writer queued behind its own cancelled calls.
 - [zero-padded-version-is-octal](bugs/zero-padded-version-is-octal.md): A number with a leading zero was read as octal.
+- [zeroed-stores-test-replays-its-log](bugs/zeroed-stores-test-replays-its-log.md): A test of rebuilt stores did not always set its scene.
