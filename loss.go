@@ -88,7 +88,7 @@ func (c *Client) AcknowledgeLoss(ctx context.Context, loss *LossError) error {
 	}
 	answer, err := c.pool.Acknowledge(ctx, &pb.Acknowledge{Epoch: loss.Epoch, ForMachine: true})
 	if own := answer.GetToKeep(); own != nil {
-		c.state.Acknowledgement(c.identity.Name).Keep(own.CloneVT())
+		return c.state.Acknowledgement(c.identity.Name).Keep(ctx, own.CloneVT())
 	}
 	return err
 }

@@ -1,5 +1,5 @@
 import { resolve as resolvePath } from "node:path";
-import { type Bytes, hex } from "./bytes.js";
+import { type Bytes, hex, sha256 } from "./bytes.js";
 import { Calls, type Cluster } from "./calls.js";
 import { messageOf } from "./errors.js";
 import { Heads } from "./heads.js";
@@ -60,7 +60,8 @@ export class Client {
     const intents = await Intents.open(resolvePath(directory, "intents"));
     const heads = new Heads(resolvePath(directory, "heads"), trust);
     const nodes = new Nodes(profile, () => heads.latestProofs());
-    return new Client({ nodes, trust, heads, notices: new Notices(nodes, resolvePath(directory, "acknowledged.json")), races: new Races() }, intents);
+    const acknowledgement = resolvePath(directory, `acknowledged-${hex(sha256(profile.subject))}.json`);
+    return new Client({ nodes, trust, heads, notices: new Notices(nodes, acknowledgement), races: new Races() }, intents);
   }
 
   /** Mints an ID for a change to this object, dated by the authority's clock. */

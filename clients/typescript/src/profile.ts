@@ -13,6 +13,8 @@ export interface Profile {
   readonly addresses: readonly string[];
   readonly trust: Trust;
   readonly identity: SecureContext;
+  /** The certificate's subject, which has the client's name. */
+  readonly subject: string;
 }
 
 export function parseAddress(address: string): { host: string; port: number } {
@@ -41,7 +43,7 @@ export async function readProfile(path: string): Promise<Profile> {
     const key = "key_file" in table ? await readText(keyPath) : text("key");
     const identity = createSecureContext({ cert: certificateIn(text("certificate")), key, ca: text("ca"), minVersion: "TLSv1.3" });
     await makePrivate(keyPath);
-    return { path: resolve(path), addresses, trust: new Trust(text("ca")), identity };
+    return { path: resolve(path), addresses, trust: new Trust(text("ca")), identity, subject: new X509Certificate(text("certificate")).subject };
   } catch (cause) {
     // The parser's own error quotes nearby lines, which may be a private key's.
     const flaw = cause instanceof TomlError ? `line ${cause.line} is not valid TOML` : messageOf(cause);

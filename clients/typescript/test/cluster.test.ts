@@ -150,7 +150,7 @@ test("a name is told of a restore whatever its state, until it acknowledges", as
   await assert.rejects((await openClient(t, restored.profile)).get("app/a"), notice); // This stands for another machine with the name.
 
   await restored.run(["enroll", "other", "--read", "app/", "--out", other]);
-  const hasty = await openClient(t, other);
+  const hasty = await openClient(t, other, state);
   await assert.rejects(hasty.get("app/a"), notice);
   void hasty.acknowledgeLoss("app/a");
   await expectHead(hasty, "app/a", 1n, ONE);

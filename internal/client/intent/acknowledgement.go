@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 
@@ -38,15 +39,30 @@ func (d *Directory) acknowledgementOf(name string) *Acknowledgement {
 // Get returns nil if nothing has been acknowledged. It does not wait for the log to be read.
 func (a *Acknowledgement) Get() *pb.OwnAcknowledgement { return a.latest.Load() }
 
-// Keep stores what the cluster has answered. It follows a read of the log.
-func (a *Acknowledgement) Keep(own *pb.OwnAcknowledgement) {
-	a.directory.mu.Lock()
-	defer a.directory.mu.Unlock()
+// Keep makes what the cluster has answered durable. On a full or read-only disk, it lasts until the directory is closed.
+func (a *Acknowledgement) Keep(ctx context.Context, own *pb.OwnAcknowledgement) error {
+	d := a.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed {
+		return d.refusal
+	}
 	if a.yieldsTo(own) {
 		a.latest.Store(own)
-		a.unlogged = true
-		a.directory.changed()
 	}
+	if d.open == nil {
+		return nil
+	}
+	a.unlogged, d.queue = true, append(d.queue, change{record: a.appendTo(nil)})
+	if err := d.await(ctx, &d.savers); !isUnwritable(err) {
+		return err
+	}
+	return nil
+}
+
+func (a *Acknowledgement) appendTo(b []byte) []byte {
+	fields, _ := a.Get().MarshalVT() // The message has no field that can fail to encode.
+	return appendRecord(b, kindAcknowledgement, a.name, fields)
 }
 
 func (a *Acknowledgement) yieldsTo(other *pb.OwnAcknowledgement) bool {
@@ -75,8 +91,7 @@ func (all acknowledgements) forgetLog() {
 func (all acknowledgements) appendTo(b []byte) []byte {
 	for _, a := range all {
 		if a.unlogged {
-			fields, _ := a.Get().MarshalVT() // The message has no field that can fail to encode.
-			b, a.unlogged = appendRecord(b, kindAcknowledgement, a.name, fields), false
+			b, a.unlogged = a.appendTo(b), false
 		}
 	}
 	return b

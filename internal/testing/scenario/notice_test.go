@@ -342,3 +342,12 @@ func (c *cluster) staysServed(k *client) {
 	must.Get(next.head())
 	next.process.Kill()
 }
+
+func TestAnAcknowledgementSurvivesACrashRightAfterIt(t *testing.T) {
+	c := newCluster(t, tellingNames)
+	c.restoreWithoutVersion2()
+	k, loss := c.notice(applianceID)
+	k.acknowledge(loss)
+	k.process.PowerOff()
+	must.Get(c.newClientOn(applianceID, k.disk).head())
+}
