@@ -312,7 +312,7 @@ func (w *op) chooseTurnForAttempt(size int) {
 
 // chooseTurnForCommand is for a shell's loop, of which only the state directory knows that its last commit was closed.
 func (w *op) chooseTurnForCommand(size int) {
-	if !w.state.IsCommand() || w.known.getRace() != (turn.Race{}) {
+	if !w.state.IsCommand() || w.known.getRace() != (turn.Race{}) || w.expected.Version > w.view.head.Version {
 		return
 	}
 	if closure, found := w.state.LastClosure(w.object); found {

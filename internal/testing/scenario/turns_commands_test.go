@@ -59,3 +59,14 @@ func TestALoopOfCommandsThatOutlastsATurnCommits(t *testing.T) {
 	}
 	known.Issue(t, "shell-loop-starves", broken)
 }
+
+func TestCommandsThatExpectAFutureVersionGetNoTurn(t *testing.T) {
+	c := newCluster(t)
+	k := c.newClient()
+	for range 4 {
+		asCommand(k, func(ctx context.Context, k *ledgerlock.Client) (ledgerlock.Verdict, error) {
+			return k.Commit(ctx, object, ledgerlock.Head{Version: 99}, nil)
+		})
+	}
+	must.Equal(t, c.a.figures().Turns, 0)
+}
