@@ -188,3 +188,37 @@ func TestAnOpenStopsARunningWriteWithAnotherStateDirectory(t *testing.T) {
 	})
 	knownissue.Issue(t, "write-of-another-directory-passes-reconcile", broken)
 }
+
+func TestAnOpenOnAFullDiskIsRefusedWhileAGatewayRuns(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		gateway := s.clientOn(disk).state.WatchOpens()
+		gateway.Look(s.ctx)
+		gateway.Confirm()
+		disk.Full = true
+		_, err := s.clientOn(disk).Open(s.within(time.Second), object)
+		s.equal("the Open is refused for want of room", host.NoRoom(err), true)
+		gateway.Close()
+		must.Get(s.clientOn(disk).Open(s.within(time.Second), object))
+		disk.Full = false
+	})
+}
+
+func TestAPausedGatewaySeesAnOpenThatARestoreHasErased(t *testing.T) {
+	var broken error
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		first, reconciler := s.clientOn(disk), s.clientOn(disk)
+		s.put(first, "first")
+		s.is(first.Close(), nil)
+		snapshot, gateway := disk.Copy(), s.clientOn(disk).state.WatchOpens()
+		before := gateway.Look(s.ctx)
+		must.Get(reconciler.Open(s.ctx, object))
+		s.is(reconciler.Close(), nil)
+		snapshot.CopyFile("intents.log", disk)
+		if gateway.Look(s.ctx) == before {
+			broken = fmt.Errorf("the gateway still counts %d Opens", before)
+		}
+	})
+	knownissue.Issue(t, "restore-erases-reconciles-mark", broken)
+}

@@ -24,6 +24,9 @@ import (
 // opensPoll is how often an idle gateway looks for Opens.
 const opensPoll = 100 * time.Millisecond
 
+// maxAccepted bounds the connections that wait in the gateway. It is above the usual size of a backlog.
+const maxAccepted = 8192
+
 // maxRecentIDs is how many of its latest IDs a gateway remembers at least.
 const maxRecentIDs = 4096
 
@@ -41,6 +44,8 @@ type opensListener struct {
 	socketListener
 	opens  *intent.OpensWatcher
 	before intent.OpenCount // Every connection that has yet to be accepted was made after so many Opens.
+
+	accepted []opensConn // These wait to be served, oldest first.
 }
 
 // opensConn gives that count to a handler, through the local address that net/http puts in its context.
@@ -63,22 +68,40 @@ func listenAfterOpens(state *intent.Directory, listen func() (net.Listener, erro
 		return nil, err
 	}
 	opens.Confirm()
-	return &opensListener{listener.(socketListener), opens, before}, nil
+	return &opensListener{socketListener: listener.(socketListener), opens: opens, before: before}, nil
 }
 
 func (l *opensListener) Accept() (net.Conn, error) {
 	for {
-		if count := l.opens.Look(context.Background()); !hasBacklog(l) {
-			l.before = count
-			l.opens.Confirm()
-		}
+		count := l.opens.Look(context.Background())
 		_ = l.SetDeadline(time.Now().Add(opensPoll)) // Accept reports a listener that has been closed.
+		if l.passOpens(count); len(l.accepted) > 0 {
+			next := l.accepted[0]
+			l.accepted = l.accepted[1:]
+			return next, nil
+		}
 		if conn, err := l.socketListener.Accept(); err == nil {
 			return opensConn{conn, l.before}, nil
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil, err
 		}
 	}
+}
+
+// passOpens takes the connections that may be older than some Opens out of the backlog, which may never become empty by itself.
+func (l *opensListener) passOpens(count intent.OpenCount) {
+	for count != l.before && hasBacklog(l) {
+		if len(l.accepted) >= maxAccepted {
+			return
+		}
+		conn, err := l.socketListener.Accept()
+		if err != nil { // The next Accept meets the error again, if it lasts.
+			return
+		}
+		l.accepted = append(l.accepted, opensConn{conn, l.before})
+	}
+	l.before = count
+	l.opens.Confirm()
 }
 
 func (l *opensListener) Close() error {

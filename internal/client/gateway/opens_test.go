@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -74,4 +77,27 @@ func TestAWriteThatWaitedInItsSocketDoesNotFollowAnOpen(t *testing.T) {
 	must.Equal(t, other.put("a", newID()).status(), http.StatusServiceUnavailable)
 	_, err := other.answers.ReadByte()
 	must.Equal(t, err != nil, true)
+}
+
+func TestAConnectionFollowsAnOpenThoughOthersHaveAlwaysBeenWaiting(t *testing.T) {
+	state := intent.New(host.Real, pki.ClusterID{}, nil)
+	l := must.Get(listenAfterOpens(state, func() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }))
+	defer l.Close()
+	dial := func() {
+		conn := must.Get(net.Dial("tcp", l.Addr().String()))
+		t.Cleanup(func() { _ = conn.Close() })
+	}
+	accept := func() intent.OpenCount {
+		conn := must.Get(l.Accept())
+		defer conn.Close()
+		return conn.(opensConn).before
+	}
+	dial()
+	dial()
+	must.Do(state.Heads("a").MarkOpened(t.Context()))
+	accept()
+	dial()
+	accept()
+	dial()
+	must.Equal(t, accept(), 1)
 }

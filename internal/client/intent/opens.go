@@ -136,10 +136,13 @@ func (h *Heads) MarkOpened(ctx context.Context) error {
 			return nil
 		}
 		if writing, unknown := d.log.dir.IsAnyNumberLocked(fileName, firstWriting, lastWriting); !writing {
-			return d.describe(unknown)
+			// A write may also be waiting in the socket of any gateway.
+			if watched, err := d.log.dir.IsAnyNumberLocked(fileName, firstWatching, lastWatching); !watched {
+				return d.describe(errors.Join(unknown, err))
+			}
 		}
 		if d.wait(ctx, d.rt.NewSignal(), pause); ctx.Err() != nil {
-			return fmt.Errorf("a write is under way, and can't be told to stop: %w: %w", err, context.Cause(ctx))
+			return fmt.Errorf("a write is under way, or a gateway runs, and can't be told to stop: %w: %w", err, context.Cause(ctx))
 		}
 	}
 }
