@@ -218,6 +218,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [reconcile-takes-old-programs-cursor](bugs/reconcile-takes-old-programs-cursor.md): `reconcile` skips the versions that a gateway of release 0.3 has committed.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-cluster-resumes-out-of-reach](bugs/replaced-cluster-resumes-out-of-reach.md): A replaced cluster with auto_resume resumes where its successor can't reach it.
+- [restore-erases-reconciles-mark](bugs/restore-erases-reconciles-mark.md): A restore of the state directory right after `reconcile` frees a paused gateway's write.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md): A returning fleet that fills the network costs shards their leaders.
 - [revoke-waits-for-a-shard-that-is-down](bugs/revoke-waits-for-a-shard-that-is-down.md): `revoke` does not finish while any shard is down.
@@ -293,6 +294,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [block-snapshots-of-every-anchor](bugs/block-snapshots-of-every-anchor.md): Block snapshots of the nodes and too many anchors look like a restart.
 - [bookmark-misjudges-dropped-records](bugs/bookmark-misjudges-dropped-records.md): A history retention could hide a rollback from a follower, or pass for one.
 - [bursty-upload-loses-its-connection](bugs/bursty-upload-loses-its-connection.md): An upload that arrived in bursts lost its connection.
+- [busy-gateway-refuses-reconciled-object](bugs/busy-gateway-refuses-reconciled-object.md): A gateway at its limit of connections refused a reconciled object for good.
 - [busy-object-never-recovers](bugs/busy-object-never-recovers.md): After one short stall, a busy object never committed again.
 - [ca-replaced-by-old-list-of-machines](bugs/ca-replaced-by-old-list-of-machines.md): `keys ca rotate` could make a CA that left out a new node.
 - [ca-retire-misses-old-clients](bugs/ca-retire-misses-old-clients.md): `keys ca retire` shut out connected appliances without `--force`.
@@ -327,6 +329,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [compression-leaks-by-default](bugs/compression-leaks-by-default.md): Compression and differences could give a secret away under the default settings.
 - [concurrent-deletes-both-commit](bugs/concurrent-deletes-both-commit.md): Two delete commands both deleted one object.
 - [concurrent-slow-puts-starve](bugs/concurrent-slow-puts-starve.md): Several Puts that share a slow link starve.
+- [confirmed-acknowledgement-is-not-stored](bugs/confirmed-acknowledgement-is-not-stored.md): `AcknowledgeLoss` returned before its acknowledgement was stored.
 - [confirmed-move-is-copy-after-upgrade](bugs/confirmed-move-is-copy-after-upgrade.md): A move that the second release confirmed counted as a copy at the next upgrade.
 - [conflict-ends-backup](bugs/conflict-ends-backup.md): A bucket's answer of a passing conflict ends a backup.
 - [copied-entries-fill-the-disk](bugs/copied-entries-fill-the-disk.md): The entries of a copy filled a follower's disk for good.
@@ -391,6 +394,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [full-disk-ends-node](bugs/full-disk-ends-node.md): A store's write that found no space ended the node.
 - [full-disk-first-read-fails](bugs/full-disk-first-read-fails.md): On a full disk, reads failed if the state directory did not exist.
 - [full-disk-forgets-rejection](bugs/full-disk-forgets-rejection.md): A version that was rejected on a full disk was installed again after a restart.
+- [full-disk-reconcile-misses-queued-write](bugs/full-disk-reconcile-misses-queued-write.md): On a full disk, `reconcile` missed a write in the gateway's socket.
 - [full-disk-strands-appliance](bugs/full-disk-strands-appliance.md): A version that filled the disk was never taken back.
 - [full-followers-refuse-new-leader](bugs/full-followers-refuse-new-leader.md): With two nearly full disks, a new leader left its shard with no service.
 - [full-revocations-block-anchor-replace](bugs/full-revocations-block-anchor-replace.md): Once the revocations were full, a dead anchor could not be replaced.
@@ -422,6 +426,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [hold-loses-an-edit-outside-linux](bugs/hold-loses-an-edit-outside-linux.md): Outside Linux, the agent could overwrite an edit that followed `local hold`.
 - [hook-outlives-agent-killed-at-its-start](bugs/hook-outlives-agent-killed-at-its-start.md): A hook outlived an agent that was killed just as it began.
 - [hook-unkillable](bugs/hook-unkillable.md): A hung hook that the agent could not kill stopped it without a word.
+- [hopeless-command-loop-stalls-writers](bugs/hopeless-command-loop-stalls-writers.md): A loop of commands that could not win still got turns.
 - [id-file-loop-ends-in-outage](bugs/id-file-loop-ends-in-outage.md): The loop with an ID file gave up if it began in an outage.
 - [idle-client-makes-too-old-id](bugs/idle-client-makes-too-old-id.md): A client that had lost its connection made an ID that was too old to tell.
 - [idle-client-stranded](bugs/idle-client-stranded.md): An idle client loses the cluster after its node vanishes.
@@ -782,6 +787,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [typescript-never-rereads-profile](bugs/typescript-never-rereads-profile.md): A running TypeScript client never took up a new profile.
 - [typescript-never-saves-refused-proof](bugs/typescript-never-saves-refused-proof.md): The TypeScript client never tries again to save a proof.
 - [typescript-offers-no-proofs](bugs/typescript-offers-no-proofs.md): The TypeScript client kept its proofs from a cluster that was about to resume.
+- [typescript-one-name-acknowledges-for-another](bugs/typescript-one-name-acknowledges-for-another.md): In a shared TypeScript state directory, one name acknowledged a loss for another.
 - [typescript-read-only-state-cannot-acknowledge](bugs/typescript-read-only-state-cannot-acknowledge.md): The TypeScript client could not acknowledge a loss on a read-only state directory.
 - [typescript-rehearsal-verdicts-differ](bugs/typescript-rehearsal-verdicts-differ.md): TypeScript's verdicts from a rehearsal did not say so.
 - [typescript-removed-state-stops-writes](bugs/typescript-removed-state-stops-writes.md): The TypeScript client never wrote again once its state directory was removed.
