@@ -18,6 +18,7 @@ The first trusts only a CA that counts no more. For the second, the restored nod
 ## What was tried
 
 Joined appliances [now survive such a restore](restore-during-ca-replacement.md), and [a lost reply](renew-hides-appliance-from-ca-retire.md).
+Independent testing showed the same for a read-only profile whose state directory is emptied, as the manual advised after a forged proof. That step now keeps the renewed certificate.
 
 The snapshot has the same bytes as a stolen copy of the old profile, which the retirement must refuse. Moving an enrolled key to the new CA without the admin would do that for a stolen one too.
 
