@@ -178,13 +178,12 @@ func (r *Replica) dueReplacement() error {
 
 // deleteStore leaves a replica that is out of its group with an empty store and no log, unless it has promised more than its peers were found to have.
 func (r *Replica) deleteStore(found *Replacement) error {
-	if found.index < r.promise.LastIndex {
-		return nil
+	if r.Close(); found.index < r.promise.LastIndex {
+		return r.orReplace(r.openInPlace()) // It has left without a checkpoint, and will apply the entries after the last one again.
 	}
 	r.Logger.Warn("deleting a store to make room for a smaller copy, since most of its group has been read and found whole", "their_index", found.index)
 	r.tail.reset(hardState{}, store.Point{}, nil)
 	clear(r.places)
-	r.Close()
 	if err := store.Delete(r.Store); err != nil {
 		return err
 	}
