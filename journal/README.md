@@ -278,6 +278,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [applied-row-bit-makes-store-useless](bugs/applied-row-bit-makes-store-useless.md): One flipped bit in the row that names a store's last entry made all of that store useless.
 - [archive-drops-last-intact-copy](bugs/archive-drops-last-intact-copy.md): An archive could drop the last intact copy of a version.
 - [archive-lag-starts-again-at-zero](bugs/archive-lag-starts-again-at-zero.md): An archiver that restarted during an outage reported a lag near zero.
+- [archive-scenario-hides-its-failure](bugs/archive-scenario-hides-its-failure.md): The archive's fault scenario panicked, and hid an earlier failure.
 - [archive-unreadable-after-ca-rotation](bugs/archive-unreadable-after-ca-rotation.md): Replacing the CA could make the whole archive unreadable.
 - [archiver-feeds-a-base-that-no-restore-takes](bugs/archiver-feeds-a-base-that-no-restore-takes.md): An archiver could keep a base current that no restore would take.
 - [archiver-writes-past-lost-segments](bugs/archiver-writes-past-lost-segments.md): The archiver wrote past lost segments, and reported no lag.
@@ -716,6 +717,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [second-restore-gives-up-root-key](bugs/second-restore-gives-up-root-key.md): A second restore went back to a root key that had been given up.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
 - [settled-intent-swallows-next-change](bugs/settled-intent-swallows-next-change.md): After A, B, A, the second A was reported and never made.
+- [seven-broken-rules-went-uncaught](bugs/seven-broken-rules-went-uncaught.md): Seven broken rules were not caught.
 - [shared-name-is-told-once](bugs/shared-name-is-told-once.md): Machines that shared a certificate were told of a loss only once between them.
 - [shared-state-hides-loss](bugs/shared-state-hides-loss.md): A process that shared the state directory erased the proof of a lost version.
 - [shared-state-hides-rollback](bugs/shared-state-hides-rollback.md): A process that shares the state directory can erase the proof of an unnoticed rollback.
