@@ -54,6 +54,7 @@ type Cluster struct {
 	router Router
 	local  Local
 	roster atomic.Pointer[roster] // Only FollowMap replaces it.
+	found  *host.Mailbox[*pb.NewAddress]
 }
 
 // roster is one version of the map, with what this node keeps about each of its nodes. It is never changed.
@@ -79,7 +80,7 @@ type member struct {
 
 // New returns a Cluster that knows no nodes until its first FollowMap.
 func New(env *nodeenv.Env, router Router, local Local) *Cluster {
-	c := &Cluster{Env: env, router: router, local: local}
+	c := &Cluster{Env: env, router: router, local: local, found: host.NewMailbox[*pb.NewAddress](env.Runtime)}
 	c.roster.Store(new(roster))
 	return c
 }

@@ -22,8 +22,19 @@ func (c *Cluster) RecordAddresses() {
 	}
 }
 
-// RecordFound has the control group put an anchor's new address into the map, which its peers have learnt from it. It never waits.
-func (c *Cluster) RecordFound(found *pb.NewAddress) {
+// NoteFound takes an anchor's new address, which its peers have learnt from it. It never waits, and may be called while the node is being made.
+func (c *Cluster) NoteFound(found *pb.NewAddress) { c.found.Put(found) }
+
+// RecordFound has the control group put those addresses into the map, until this node stops.
+func (c *Cluster) RecordFound() {
+	for c.found.Wait(c.Ctx, host.Forever) && c.Ctx.Err() == nil {
+		for _, found := range c.found.Take() {
+			c.startRecording(found)
+		}
+	}
+}
+
+func (c *Cluster) startRecording(found *pb.NewAddress) {
 	c.Goroutines.Go(func() {
 		for all := (pb.Addresses{found}); c.Sleep(c.Election) && len(all.Lacking(c.Map())) > 0; {
 			if obstacle := c.record(all); obstacle != "" {

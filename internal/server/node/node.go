@@ -155,6 +155,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.watchHealth)
 	n.Goroutines.Go(n.cluster.Gossip)
 	n.Goroutines.Go(n.cluster.RecordAddresses)
+	n.Goroutines.Go(n.cluster.RecordFound)
 	n.Goroutines.Go(n.cluster.RecordFirstStart)
 	n.Goroutines.Go(n.time.Run)
 	n.Goroutines.Go(n.resume.Run)
@@ -243,7 +244,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.anchors = anchor.NewSet(n.Ctx, n.Goroutines, anchor.SetConfig{
 		Runtime: c.Runtime, Network: n.Dialer, Budget: int(c.Map.Settings.AnchorBudget), Timeout: 4 * n.Election,
 		Anchors: n.Map().AnchorsOf(c.Map.Node(c.ID)), Addresses: c.Addresses,
-		Anchored: n.log.Anchored, Superseded: n.Stop, Found: n.cluster.RecordFound, LevelInUse: func() uint32 { return n.Map().LevelInUse() },
+		Anchored: n.log.Anchored, Superseded: n.Stop, Found: n.cluster.NoteFound, LevelInUse: func() uint32 { return n.Map().LevelInUse() },
 	})
 	n.hosting = hosting.New(hosting.Config{
 		Env: env, Router: n.router, Shards: n.shards, Reconcile: n.cluster.Reconcile, StatusOf: n.cluster.StatusOf,
