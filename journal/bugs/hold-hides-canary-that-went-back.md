@@ -17,10 +17,11 @@ The agent had yet to blame the version, so it reported it as `held`, like any he
 ## Fix
 
 A version that the agent has gone back from is reported as failed during a hold. It is judged after the release.
+The first fix missed an agent that had gone back by two steps, or was on its second trial. Further testing found both.
 
 ## Test
 
-`agent.TestAHoldDoesNotHideThatTheAgentHasGoneBack`
+`agent.TestAHoldDoesNotHideThatTheAgentHasGoneBack`, `agent.TestAHoldHidesNoVersionThatTheAgentHasLeft`
 
 ## Cost
 

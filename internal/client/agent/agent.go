@@ -107,6 +107,7 @@ type agent struct {
 	clearings  retry // This paces the question whether the file holds a lost version.
 	admissions retry // This paces the head's checks, and the rest of its admission.
 	recalls    retry // This paces the fetches of the record's version.
+	returns    retry // This paces the tries of an applied version that the agent has left.
 	writes     retry // This paces its writes.
 	steps      retry // This paces the steps that follow its write.
 
@@ -225,6 +226,7 @@ func (a *agent) advance(ctx context.Context) {
 		func() { a.announceRelease(ctx) },
 		func() { a.attempt(&a.admissions, func() error { return a.admit(ctx) }) },
 		func() { a.attempt(&a.recalls, func() error { return a.recallKept(ctx) }) },
+		func() { a.attempt(&a.returns, func() error { return a.retryApplied(ctx) }) },
 		func() { a.giveUpOnHook(ctx) },
 		a.lookAfterFile,
 		func() { a.attempt(&a.steps, a.finish) },

@@ -46,7 +46,7 @@ func (a *agent) announce() {
 	r := &a.record
 	if a.held {
 		a.announceSetback()
-		if a.tell(outcome(r.Version, fleet.Held)); a.head != nil && !r.rejects(a.head.Version) && !r.hasLeft(a.head.Version) && a.head.isAfter(r.Version) {
+		if a.tell(outcome(r.Version, fleet.Held)); a.head != nil && !r.rejects(a.head.Version) && a.head.isAfter(r.Version) {
 			a.tell(outcome(a.head.Version, fleet.Held))
 		}
 		return
@@ -64,9 +64,16 @@ func (a *agent) announce() {
 
 // announceSetback reports the version that the agent has gone back from.
 func (a *agent) announceSetback() {
-	switch r := &a.record; {
-	case a.held && r.wentBack() && r.State != rejected: // The hold puts off whatever could clear the version.
-		a.tell(failure(r.Left.Version, r.Left.Step, r.Left.Error))
+	r := &a.record
+	if a.held { // The hold puts off whatever could clear these.
+		for _, v := range r.unjudged() {
+			a.tell(failure(v, r.Left.Step, r.Left.Error))
+		}
+	}
+	switch {
+	case a.held && r.awaitsLastTest() && r.Hash == r.Suspect:
+		a.tell(failure(r.Version, "confirm", "it has failed a last test of the link, and has passed none since"))
+	case a.held && r.State != rejected:
 	case r.State == returning, r.State == postponed && !r.Suspect.IsZero(): // The report may still say that it was applied.
 		a.tell(outcome(r.Left.Version, fleet.Confirming))
 	case r.State == rejected && (r.Done || a.hooked):

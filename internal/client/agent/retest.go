@@ -1,8 +1,12 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 )
 
@@ -52,4 +56,38 @@ func (a *agent) forgetEarlierAfterLoss() {
 	if a.inChain != a.source.withdrawn() || a.doubtsGood() {
 		a.record.Earlier = nil
 	}
+}
+
+// retryApplied tries an applied version again that an outage has made the agent leave, if the head can't take its place.
+func (a *agent) retryApplied(ctx context.Context) error {
+	head, r := a.head, &a.record
+	if r.State != postponed || a.contents == nil || time.Now().Before(a.nextTry) || head == nil || !r.rejects(head.Version) && (a.admissions.pause == 0 || a.checked == head) {
+		return nil
+	}
+	left := r.unjudged()
+	i := slices.IndexFunc(left, func(v Version) bool {
+		return v.Head != head.Head && v.Epoch == head.Epoch && (v.Hash == r.Suspect || slices.Contains(r.Succeeded, v.Head))
+	})
+	if i < 0 || a.inChain != head.withdrawals {
+		return nil
+	}
+	var o offer
+	if err := a.await(ctx, askTimeout, func(ctx context.Context) error { _, err := a.source.connect(ctx); return err }); err != nil {
+		return fmt.Errorf("a new connection does not reach the cluster: %w", err)
+	}
+	if err := a.await(ctx, fetchTimeout, func(ctx context.Context) (err error) {
+		o, err = a.source.fetch(ctx, left[i].Version)
+		return err
+	}); err != nil || o.Head != left[i].Head {
+		return fmt.Errorf("cannot fetch %s: %w", left[i].name(), cmp.Or(err, errCannotTell))
+	}
+	good := r.entry
+	o.withdrawals = head.withdrawals
+	next := r.try(entry{o.Version, sha256.Sum256(o.contents)}, &good, r.Within)
+	next.Older = true
+	err := a.install(&o, next, a.contents)
+	if r.Head == o.Head {
+		a.trial = trial{vouched: o.withdrawals, hadLink: true}
+	}
+	return err
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 )
 
 // cutLate has the link cut some time from now, for as long as the hook's last run was on contents that say "late".
@@ -114,4 +116,36 @@ func TestAVersionThatWasTakenBackIsAppliedOnlyOnceItPassesALastTest(t *testing.T
 		s.run(10 * time.Minute)
 		s.expect("the reports", strings.Join(reports, ", "), "new: 2 applied, good: 2 confirming, new: 2 confirming, new: 2 applied")
 	})
+}
+
+func TestAHoldHidesNoVersionThatTheAgentHasLeft(t *testing.T) {
+	for _, secondTrial := range []bool{false, true} {
+		settledSite(t, func(s *site) {
+			if !secondTrial {
+				s.commit("new")
+			}
+			s.after(10*time.Second, func() { s.duringHook(func() { s.outage(4 * time.Minute) }); s.commit("cuts") })
+			holdAt, file := 230*time.Second, "good"
+			if secondTrial {
+				holdAt, file = 270*time.Second, "cuts"
+			}
+			s.after(holdAt, func() { s.byHand(Hold(s.path())); s.locked(func() { s.linkCut = false }) })
+			s.run(6 * time.Minute)
+			s.expect("the end", s.file()+": "+s.reported(), fmt.Sprint(file, ": ", len(s.chain), " failed confirm"))
+		})
+	}
+}
+
+func TestAnAppliedVersionReturnsAfterAnOutageThoughTheHeadHasFailed(t *testing.T) {
+	for _, bad := range []string{"fails", "invalid"} {
+		settledSite(t, func(s *site) {
+			s.checkTakes = time.Second
+			s.commit("new")
+			s.after(10*time.Second, func() { s.commit(bad) })
+			s.after(30*time.Second, func() { s.outage(5 * time.Minute) })
+			s.run(15 * time.Minute)
+			s.expect("the end", fmt.Sprint(s.file(), s.applied(), s.outcome.Status), fmt.Sprint("new", 2, fleet.Failed))
+			s.expect("the head was tried again", s.runs["LEDGERLOCK_VERSION=3"] > maxTries, false)
+		})
+	}
 }

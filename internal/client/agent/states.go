@@ -28,7 +28,7 @@ import (
 type state string
 
 const (
-	// In keeping, the version has succeeded here, or there is none. Left is nil, and Rejected is empty.
+	// In keeping, the version has succeeded here, or there is none. Left is nil, and Rejected is empty unless Older is set.
 	// Good is nil too, except until the last test of the link, which comes Within after the hook.
 	keeping state = "keeping"
 
@@ -87,6 +87,8 @@ type record struct {
 	Earlier []entry `json:"earlier,omitempty"`
 	// Suspect is the hash of a version that has failed its last test. It counts as applied again only once it has passed one.
 	Suspect ledgerlock.Hash `json:"suspect,omitzero"`
+	// Older means that the agent has tried the version again because the head has failed.
+	Older bool `json:"older,omitzero"`
 }
 
 // setback is a version that the agent has gone back from.
@@ -96,6 +98,8 @@ type setback struct {
 	Error string `json:"error"`
 	Times int    `json:"times"`
 	Late  bool   `json:"late,omitzero"` // After one of its trials, the link was slow to return.
+	// Later has the versions that the agent had left just before this one, newest first.
+	Later []Version `json:"later,omitempty"`
 }
 
 func (r *record) onTrial() bool { return r.State == trying || r.State == confirming }
@@ -115,7 +119,15 @@ func (r *record) awaitsLastTest() bool {
 
 func (r *record) rejects(v Version) bool { return slices.Contains(r.Rejected, v.Hash) }
 
-func (r *record) hasLeft(v Version) bool { return r.wentBack() && r.Left.Head == v.Head }
+// unjudged returns the versions that the agent has gone back from, and has neither rejected nor passed since, newest first.
+func (r *record) unjudged() []Version {
+	if r.Left == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Concat(r.Left.Later, []Version{r.Left.Version}), func(v Version) bool {
+		return r.rejects(v) || !r.wentBack() && v.Head != r.Head
+	})
+}
 
 // isSound reports whether a record that was read has what its state needs.
 func (r *record) isSound() bool {
@@ -173,8 +185,12 @@ func (r *record) fileChanged() {
 	}
 }
 
+// accept forgets the rejected versions, unless the version is older than the head, which may be one of them.
 func (r *record) accept() {
-	*r = record{entry: r.entry, Cluster: r.Cluster, Replaces: r.Replaces, Done: r.Done, State: keeping, Succeeded: r.Succeeded}
+	if !r.Older {
+		r.Rejected = nil
+	}
+	*r = record{entry: r.entry, Cluster: r.Cluster, Replaces: r.Replaces, Done: r.Done, State: keeping, Succeeded: r.Succeeded, Rejected: r.Rejected, Older: r.Older}
 }
 
 // linkWorks ends the first test of the link. The good version stays for a last test, since a change may be slow to take effect.
@@ -201,6 +217,9 @@ func (r *record) goBack(step, why string) {
 	left := &setback{entry: r.entry, Step: step, Error: why, Times: 1}
 	if r.Left != nil && r.Left.Head == left.Head {
 		left.Times, left.Late = left.Times+r.Left.Times, r.Left.Late
+	}
+	if r.wentBack() {
+		left.Later = slices.Concat(r.Left.Later, []Version{r.Left.Version})
 	}
 	*r = record{
 		entry: *r.Good, Cluster: r.Cluster, State: returning, Within: r.Within, Earlier: r.Earlier,
