@@ -50,3 +50,17 @@ func TestOnlyThePagesThatTheRootNamesAreKept(t *testing.T) {
 	must.Equal(t, len(r.send(adminID, r.a, &pb.Request{Call: &pb.Request_List{List: list}}).wait().GetListing().GetEntries()), 2)
 	must.Equal(t, r.show(r.admin).NoPlan, false)
 }
+
+func TestThePlannersOwnStateCanAbortALostPlan(t *testing.T) {
+	r := newRegions(t)
+	d, state := r.newDesk(), r.NewDisk("planner")
+	saved := d.backUp(false)
+	plan, planner := r.plan("new", "site/eu/"), r.newClientOn(adminID, state)
+	plan.PlanOnly = true
+	r.commits(planner, plan, 0)
+	get(planner, func(context.Context) (bool, error) { return true, planner.Close() })
+	r.switchTo(r.writeFolders(d, saved))
+	must.Equal(t, must.Get(r.abort(r.newClientOn(adminID, r.NewDisk("state")), "site/eu/")).Aborted, true)
+	_, err := r.abort(r.newClientOn(adminID, state), "site/eu/")
+	known.Issue(t, "planner-cannot-abort-lost-plan", err)
+}
