@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -109,20 +110,24 @@ func TestARestoreNoticesAnotherThoughTheOldAnchorsAreGone(t *testing.T) {
 	known.Issue(t, "restore-overlooks-another", fmt.Errorf("both %s and %s have committed version 1", one.ID, other.ID))
 }
 
-// The restore waits for the register's lock while the test puts a directory where its last rename will go.
+// failAtLastStep has a restore wait for the register's lock, and puts a directory where its last rename will go.
+func (c cluster) failAtLastStep(dir string, confirmed []string) {
+	lock := must(host.DirAt(c.Path(profile.RegisterDir)).Lock())
+	first := c.admin().spawn(confirmed...)
+	eventually(c.t, "it has begun to write", func() bool { return must(filepath.Glob(filepath.Join(dir, ".*", "node-*"))) != nil })
+	check(c.t, os.Mkdir(filepath.Join(dir, profile.AdminFile), 0o700))
+	check(c.t, lock.Close())
+	first.exits(failed).says("rename")
+	check(c.t, os.Remove(filepath.Join(dir, profile.AdminFile)))
+}
+
 func TestARestoreThatFailsAtItsLastStepCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	restore := c.restoreArgs()
 	c.each(c.Nodes(), c.Kill)
 	dir, confirmed := restore[len(restore)-1], append(restore, "--confirm", c.admin().token(restore...))
-	lock := must(host.DirAt(c.Path(profile.RegisterDir)).Lock())
-	first := c.admin().spawn(confirmed...)
-	eventually(t, "it has begun to write", func() bool { return must(filepath.Glob(filepath.Join(dir, ".*", "node-*"))) != nil })
-	check(t, os.Mkdir(filepath.Join(dir, profile.AdminFile), 0o700))
-	check(t, lock.Close())
-	first.exits(failed).says("rename")
-	check(t, os.Remove(filepath.Join(dir, profile.AdminFile)))
+	c.failAtLastStep(dir, confirmed)
 	c.admin().run(failed, append(confirmed, "--history-retention", "0")...).says("was interrupted", "--confirm=")
 	c.admin().run(ok, confirmed...)
 	must(os.Stat(filepath.Join(dir, profile.AdminFile+".root-key")))
@@ -182,4 +187,19 @@ func TestARestoreThatIsKilledBeforeItsFoldersCanBeRepeated(t *testing.T) {
 	first.code()
 	check(t, newRegister.Close())
 	c.admin().run(ok, confirmed...)
+}
+
+func TestTheRepeatOfARestoreNoticesOneThatHasReplacedIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	restore, safe := c.restoreArgs(), newShell(t, c.safeCopy())
+	c.each(c.Nodes(), c.Kill)
+	confirmed := slices.Concat(restore, []string{"--confirm", c.admin().token(restore...)})
+	c.failAtLastStep(restore[len(restore)-1], confirmed)
+	rival := slices.Concat(restore, []string{"--dir", t.TempDir(), oldClusterIsOff})
+	check(t, os.RemoveAll(filepath.Join(filepath.Dir(safe.profile), profile.RegisterDir))) // It would lead the rival to the first admin's directory.
+	safe.run(ok, append(rival, "--confirm", safe.token(rival...))...)
+	c.admin().run(failed, confirmed...).says("has made another cluster meanwhile")
+	c.each(c.Anchors(), c.Kill)
+	c.admin().run(failed, confirmed...).says("no other restore has followed")
 }

@@ -82,7 +82,7 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 		return err
 	}
 	if f.options.Request = givenFlags(cmd); f.confirm != "" {
-		if finished, err := deploy.FinishRestore(c.Ctx, profile, f.layout.Dir, f.options.Request); err != nil {
+		if finished, err := deploy.FinishRestore(c.Ctx, profile, rescuer, f.layout.Dir, f.options); err != nil {
 			return err
 		} else if finished != nil {
 			return f.reportFinished(cmd, t, finished)

@@ -352,6 +352,9 @@ func (r *Restore) Write(ctx context.Context, t *topology.Topology) error {
 				return all, nil
 			}
 			c.attempt = &Attempt{Tag: r.tag, Request: r.request, Machines: machineNames(t), Unconfirmed: r.Access.NeedsConfirmation()}
+			for _, a := range r.old.Anchors {
+				c.attempt.Retired = append(c.attempt.Retired, a.AnchorInfo)
+			}
 		}
 		if err := r.writeAccess(ctx, c.clusterMap, scratch, adminPath); err != nil {
 			return c, err

@@ -8,10 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // A restore has made its cluster once the lineage has that, and only then moves the machines' folders into place.
@@ -26,6 +29,8 @@ type Attempt struct {
 	// Request is as in RestoreOptions.
 	Request  string   `json:"request"`
 	Machines []string `json:"machines"`
+	// Retired has the old anchors that name it as their successor.
+	Retired []*pb.AnchorInfo `json:"retired"`
 	// Unconfirmed says that the cluster will wait for its admin to confirm its access.
 	Unconfirmed bool `json:"unconfirmed"`
 }
@@ -39,7 +44,7 @@ func (a Attempt) write(scratch string) error {
 }
 
 // FinishRestore settles the attempt that was interrupted in a directory, if any. It returns that if the directory now has its cluster.
-func FinishRestore(ctx context.Context, admin *profile.Profile, dir, request string) (*Attempt, error) {
+func FinishRestore(ctx context.Context, admin *profile.Profile, rescuer *rescue.Admin, dir string, o RestoreOptions) (*Attempt, error) {
 	scratch, top := filepath.Join(dir, unfinishedDir), host.DirAt(dir)
 	if MustBeFree(filepath.Join(scratch, attemptFile)) == nil {
 		return nil, nil
@@ -72,8 +77,11 @@ func FinishRestore(ctx context.Context, admin *profile.Profile, dir, request str
 		return nil, fmt.Errorf("a restore into %s was interrupted: repeat it with the same profile, or empty that directory", dir)
 	case !made.Ended.IsZero():
 		return nil, fmt.Errorf("%s has an unfinished cluster, which a later restore has replaced: empty that directory", dir)
-	case a.Request != request:
+	case a.Request != o.Request:
 		return nil, fmt.Errorf("a restore into %s was interrupted once it had made its cluster: to finish it, repeat it with %s", dir, a.Request)
+	}
+	if err := a.checkLast(ctx, rescuer, known, o.OldClusterIsOff); err != nil {
+		return nil, err
 	}
 	if err := (lineage.File{Dir: dir, CA: record.CA}).Write(known); err != nil {
 		return nil, err
@@ -82,6 +90,29 @@ func FinishRestore(ctx context.Context, admin *profile.Profile, dir, request str
 		return nil, err
 	}
 	return a, errors.Join(os.RemoveAll(scratch), os.RemoveAll(filepath.Join(dir, seedsDir)))
+}
+
+// checkLast makes sure that no restore has replaced the attempt's cluster from another copy of the admin's directory.
+func (a Attempt) checkLast(ctx context.Context, rescuer *rescue.Admin, known *lineage.Lineage, oldClusterIsOff bool) error {
+	old := rescuer.FindOld(ctx, &pb.ClusterMap{Anchors: a.Retired})
+	answered := map[string]int{} // This says by how many a set's anchors that answer outnumber the others.
+	for _, anchor := range old.Anchors {
+		successors := anchor.Report.Retirement.GetSuccessors()
+		for _, tag := range successors[slices.Index(successors, a.Tag)+1:] {
+			if !slices.Contains(known.Abandoned, tag) && known.Find(tag) == nil {
+				return errOvertaken(tag)
+			}
+		}
+		answered[anchor.Set] += 2
+	}
+	for _, anchor := range a.Retired {
+		answered[anchor.Set]--
+	}
+	if !oldClusterIsOff && slices.ContainsFunc(a.Retired, func(anchor *pb.AnchorInfo) bool { return answered[anchor.Set] <= 0 }) {
+		return fmt.Errorf("too few of the old anchors answer to show that no other restore has followed: start %s. "+
+			"If they are off for good, and there has been none, add --old-cluster-is-off", strings.Join(namesOf(a.Retired), ", "))
+	}
+	return context.Cause(ctx)
 }
 
 // abandon records that a restore has made no cluster, and never will.
