@@ -192,9 +192,6 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Sou
 	if err := r.checkCA(admin.Credentials.CA, o); err != nil {
 		return nil, err
 	}
-	if err := r.checkGivenUp(o); err != nil {
-		return nil, err
-	}
 	if r.LastSeen, err = r.registrar.Machines(); err != nil {
 		return nil, err
 	}
@@ -211,7 +208,13 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Sou
 	if o.HistoryRetention != nil {
 		settings.HistoryRetentionMs = o.HistoryRetention.Milliseconds()
 	}
-	return r, r.chooseRootKey(admin, o)
+	if err := r.chooseRootKey(admin, o); err != nil {
+		return nil, err
+	}
+	if err := r.checkGivenUp(o); err != nil {
+		return nil, errors.Join(r.RootKeyDoubt, err)
+	}
+	return r, nil
 }
 
 // checkGivenUp refuses a source with entries that a loss or another restore has given up. A rehearsal tells no client anything.

@@ -22,3 +22,9 @@ func TestARestoreOfAnEarlierClusterGivesUpAllOfTheLaterOne(t *testing.T) {
 	must.Do(l.CheckGivenUp(sourceOf(7, "anchor-first1", 10)))
 	must.Fail(t, l.CheckGivenUp(sourceOf(7, "anchor-first1", 11)), "the restore second")
 }
+
+func TestARestoreThatDidNotRecordWhatItKeptMayHaveGivenUpAnything(t *testing.T) {
+	l := &Lineage{Clusters: []*Cluster{{}, {Restore: "first1"}}}
+	must.Do(l.CheckGivenUp(sourceOf(7, "anchor-first1", 11)))
+	must.Fail(t, l.CheckGivenUp(sourceOf(0, "anchor", 11)), "did not record")
+}

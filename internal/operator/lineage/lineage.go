@@ -79,6 +79,10 @@ func (l *Lineage) CheckGivenUp(b *pb.Backup) error {
 	own := slices.Index(l.Clusters, l.Find(b.Map.RestoreTag()))
 	for i, c := range l.Clusters {
 		later := own >= 0 && i > own && c.Restore != ""
+		if later && c.Kept == nil && (!c.Unstarted || b.Map.Settings.GetDevelopment()) {
+			return fmt.Errorf("an earlier release's restore %s has replaced the source's cluster, and did not record how much it kept. "+
+				"The source may bring back IDs of which clients were told that they can never commit", c.Restore)
+		}
 		for _, part := range b.Parts {
 			if (c.Development || !c.Unstarted) && c.gaveUp(part, later) {
 				return fmt.Errorf("the source has more of shard %d than the restore %s has kept. It would bring back IDs of which clients were told that they can never commit",
