@@ -1,14 +1,16 @@
 package e2e
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
-func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Shards: 1})
+// giveUpABackedUpVersion has some admin accept a loss, and stops the nodes. It returns the arguments of a restore that has the lost version.
+func (c cluster) giveUpABackedUpVersion(acceptor shell) []string {
+	t := c.t
 	admin, saved := c.admin(), map[string]string{}
 	admin.put("config", "kept")
 	monday := t.TempDir()
@@ -24,9 +26,25 @@ func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {
 	c.each(c.Machines(), c.restart)
 	admin.run(failed, "get", "config").says("rolled back")
 	accept := []string{"accept-loss", "1", "--from", monday}
-	admin.run(ok, append(accept, "--confirm", admin.token(accept...))...)
-
+	acceptor.run(ok, append(accept, "--confirm", acceptor.token(accept...))...)
 	c.each(c.Nodes(), c.Kill)
+	return restore
+}
+
+func TestARestoreRefusesWhatAnotherAdminsLossHasGivenUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	admin := c.admin()
+	restore := c.giveUpABackedUpVersion(admin.enroll("alice", "--role", "admin"))
+	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...).says("serves only admin.toml", "another admin accepted a loss")
+	known.Issue(t, "second-admins-loss-is-undone-by-restore", errors.New("the restore has made a cluster with the version that was given up"))
+}
+
+func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 1})
+	admin := c.admin()
+	restore := c.giveUpABackedUpVersion(admin)
 	admin.run(failed, restore...).says("was given up", "--undo-losses")
 	restore = append(restore, "--undo-losses", oldClusterIsOff)
 	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)

@@ -278,7 +278,8 @@ func describeAccess(a *rescue.Access) string {
 // confirmationNeeded tells the admin of a cluster whose access could not be proven current what to do.
 func confirmationNeeded(a *rescue.Access) string {
 	return "the new cluster's access is not proven current, so it serves only admin.toml." + missingAccess(a) +
-		" Once it runs, check `ledgerlock clients`, repeat what is missing, and confirm it with the number that this shows"
+		" Once it runs, check `ledgerlock clients`, repeat what is missing, and confirm it with the number that this shows. " +
+		"It is UNKNOWN whether another admin accepted a loss after the source was made. If one did, this cluster may have verdicts that were given up"
 }
 
 func missingAccess(a *rescue.Access) string {
