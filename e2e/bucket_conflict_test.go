@@ -13,6 +13,9 @@ import (
 )
 
 func TestABackupOutlastsAConflictThatEndsAnUploadInParts(t *testing.T) {
+	if local.Race {
+		t.Skip("its large uploads take minutes under the race detector")
+	}
 	t.Parallel()
 	s3, c := objects.S3For(t), start(t, local.Options{Shards: 1})
 	admin, client, contents := c.admin(), c.client(), make([]byte, 900<<10)
