@@ -354,7 +354,7 @@ func (r *Restore) Write(ctx context.Context, t *topology.Topology) error {
 				noted = false // The note stays from here on, since a repeat would finish this cluster.
 				return all, nil
 			}
-			c.attempt = &Attempt{Tag: r.tag, Request: r.request, Machines: machineNames(t), Unconfirmed: r.Access.NeedsConfirmation()}
+			c.attempt = &Attempt{Tag: r.tag, Request: r.request, Machines: machineNames(t), Earlier: r.earlier, Unconfirmed: r.Access.NeedsConfirmation()}
 			for _, a := range r.old.Anchors {
 				c.attempt.Retired = append(c.attempt.Retired, a.AnchorInfo)
 			}

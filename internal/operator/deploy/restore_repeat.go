@@ -31,6 +31,8 @@ type Attempt struct {
 	Machines []string `json:"machines"`
 	// Retired has the old anchors that name it as their successor.
 	Retired []*pb.AnchorInfo `json:"retired"`
+	// Earlier has the other restores that those named when it began, and that the admin's word has ended.
+	Earlier []string `json:"earlier"`
 	// Unconfirmed says that the cluster will wait for its admin to confirm its access.
 	Unconfirmed bool `json:"unconfirmed"`
 }
@@ -97,9 +99,8 @@ func (a Attempt) checkLast(ctx context.Context, rescuer *rescue.Admin, known *li
 	old := rescuer.FindOld(ctx, &pb.ClusterMap{Anchors: a.Retired})
 	answered := map[string]int{} // This says by how many a set's anchors that answer outnumber the others.
 	for _, anchor := range old.Anchors {
-		successors := anchor.Report.Retirement.GetSuccessors()
-		for _, tag := range successors[slices.Index(successors, a.Tag)+1:] {
-			if !slices.Contains(known.Abandoned, tag) && known.Find(tag) == nil {
+		for _, tag := range anchor.Report.Retirement.GetSuccessors() {
+			if !slices.Contains(known.Abandoned, tag) && known.Find(tag) == nil && !slices.Contains(a.Earlier, tag) {
 				return errOvertaken(tag)
 			}
 		}
