@@ -16,14 +16,14 @@ An enrolled admin accepted a loss. The first admin then restored a later backup.
 
 ## Fix
 
-From feature level 3 on, the release of a loss is anchored. Such a restore is now unproven, serves no client until the admin confirms it, and says that it does not know of other admins' losses.
+None is in yet. We tried anchoring the release of a loss, by having that change restate the machines. The restore was then unproven, and served no client until the admin confirmed it. But a run of the simulator's losses with it ran out of time in `TestALossMeetsAChangeOfRootKey`, on a very busy machine. That is untraced, so the change was taken out.
 
-It is still not refused, since the anchors hold only the number of the last change, and not what it was. They would have to hold each loss's cut.
+Even with it the restore is not refused, since the anchors hold only the number of the last change. They would have to hold each loss's cut.
 
 ## Test
 
-`control.TestTheReleaseOfALossIsAnchored`. `e2e.TestARestoreRefusesWhatAnotherAdminsLossHasGivenUp` is expected to fail.
+`e2e.TestARestoreRefusesWhatAnotherAdminsLossHasGivenUp` is expected to fail.
 
 ## Cost
 
-`accept-loss` waits for one more write to the anchors.
+None.

@@ -114,9 +114,7 @@ func describeSettings(change *pb.AccessChange, call *pb.ControlCall, before, aft
 	if now := register.RetentionsOf(after); !now.EqualVT(register.RetentionsOf(before)) {
 		change.Retentions = now
 	}
-	// A change that has only acts is not anchored. The release of a loss has to be, so that a restore can't overlook it.
-	released := before.LevelInUse() >= seedLevel && slices.ContainsFunc(before.Shards, func(s *pb.ShardInfo) bool { return Held(before, s) && !Held(after, s) })
-	if now := register.MachinesOf(after); released || !now.EqualVT(register.MachinesOf(before)) {
+	if now := register.MachinesOf(after); !now.EqualVT(register.MachinesOf(before)) {
 		change.Machines = now
 	}
 }

@@ -111,13 +111,3 @@ func TestEachChangeOfAccessIsNumberedAndHasItsAuthor(t *testing.T) {
 		must.Equal(t, change.Author == "alice" && change.TimeMs == 1234, true)
 	}
 }
-
-func TestTheReleaseOfALossIsAnchored(t *testing.T) {
-	nodes := nodesInThreeZones(3)
-	m := &pb.ClusterMap{Nodes: nodes, Shards: control.Place(nodes, 1, 3), Settings: control.DefaultSettings(), Values: pb.LevelValues(pb.Level)}
-	m.Shards[1].Loss = &pb.Loss{Epoch: 1}
-	g := &group{store: openStore(t)}
-	g.apply(&pb.ControlCall{FirstMap: m})
-	must.Equal(t, g.apply(&pb.ControlCall{Change: &pb.MapChange{Values: []*pb.Value{control.ReleaseValue(1, &pb.Release{Epoch: 1})}}}), "")
-	must.Equal(t, g.Map.Access.Anchored().Number, 1)
-}
