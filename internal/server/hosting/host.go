@@ -239,9 +239,10 @@ func (h *Host) reshape(m *pb.ClusterMap) error {
 	return h.WAL.Collect()
 }
 
-// splitCancelled reports whether a map has dropped a child whose parent still has all of its range.
+// splitCancelled reports whether a map has dropped a child with no loss accepted since, which is the only other reason to drop one.
 func splitCancelled(m *pb.ClusterMap, child *pb.ShardInfo) bool {
-	return child.Unborn && m.Shard(child.Id) == nil && m.Shard(child.Parent).GetLast() == child.Last
+	return child.Unborn && m.Shard(child.Id) == nil && m.Shard(child.Parent) != nil &&
+		!slices.ContainsFunc(m.Shards, func(s *pb.ShardInfo) bool { return s.Loss != nil && s.Id > child.Id })
 }
 
 // storesAtOnce is how many are opened, or filled from seeds, side by side. Either waits for many syncs, and a seed takes up to about 50 MB of memory.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -17,7 +18,7 @@ import (
 //
 //  1. It sweeps up to their horizon. That drops only contents that it has seen replaced.
 //  2. If that is not enough, it reads a whole copy from each of a majority of its group, and keeps none of it.
-//     If those are whole, are past the end of its log, and would fit in its store's place, it deletes its store and repairs itself as a wiped replica does.
+//     If those pass a check, are past the end of its log, and would fit in its store's place, it deletes its store and repairs itself as a wiped replica does.
 
 // compareRest is how long a replica rests after it has read its peers' copies, as a multiple of the time that this took.
 const compareRest = 10
@@ -79,7 +80,7 @@ func (r *Replica) FindReplacement(ctx context.Context) *Replacement {
 	}
 	found := &Replacement{store: s, index: math.MaxUint64}
 	for _, m := range sources {
-		if index := r.readCopy(ctx, m.Node, limit); index > last.Index {
+		if index := r.readCopy(ctx, m.Node, limit); index > last.Index && r.passesCheck(ctx, m.Node) {
 			found.source, found.index = m.Node, min(found.index, index)
 			if majority--; majority == 0 {
 				return found
@@ -161,6 +162,24 @@ func (r *Replica) readCopy(ctx context.Context, node uint32, limit int64) (index
 		}
 	}
 	return source.first.Offer.GetStoreIndex()
+}
+
+// passesCheck has a peer do a check, and reports whether it lacks nothing afterwards. Its copy may have come from Pebble's cache, which hides damage.
+func (r *Replica) passesCheck(ctx context.Context, node uint32) bool {
+	for check := host.Random() | 1; ctx.Err() == nil && r.outOfRoom(); host.Sleep(ctx, r.Runtime, r.ElectionTimeout) {
+		w := Witness{node, replicaIn(r.StatusOf(node), r.shard)}
+		s := w.GetStore()
+		if !w.GetJoined() || s.GetDamage() != "" || s.GetMending() || s.GetUnmended() > 0 {
+			return false
+		}
+		if slices.Contains(s.GetChecks(), check) {
+			return true
+		}
+		if source, err := r.ask(ctx, node, w.CheckRequest(check)); err == nil {
+			source.close()
+		}
+	}
+	return false
 }
 
 // dueReplacement returns a replaceError if the store should go now, or else nil. It is for the replica's goroutine.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"io"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -64,6 +66,8 @@ func (f *lateFile) Write(b []byte) (int, error) {
 	return f.File.Write(b)
 }
 
+func (f *lateFile) SyncTo(int64) (bool, error) { return true, f.Sync() }
+
 func (f *lateFile) SyncData() error { return f.Sync() }
 
 func (f *lateFile) Sync() error {
@@ -87,4 +91,24 @@ func TestAStoreOutlastsAFullDiskThatShowsOnlyAtTheSync(t *testing.T) {
 	}
 	r.restart()
 	r.holds(12)
+}
+
+func TestALargeTableOutlastsAFullDiskAtASyncOfItsFirstPart(t *testing.T) {
+	files := pebblefs.WaitingForRoom(lateFS{vfs.NewMem(), new(atomic.Int64)}, func(time.Duration) bool { return true })
+	f := must.Get(files.Create("table", vfs.WriteCategoryUnspecified))
+	must.Get(f.Write([]byte("rows")))
+	must.Get(f.SyncTo(4))
+	must.Equal(t, string(must.Get(io.ReadAll(must.Get(files.Open("table"))))), "rows")
+}
+
+func TestAStoreOutlastsAFullDiskAtTheSyncOfADirectory(t *testing.T) {
+	var failed atomic.Bool
+	full := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && !failed.Swap(true) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	dir := must.Get(pebblefs.WaitingForRoom(full, func(time.Duration) bool { return true }).OpenDir(""))
+	known.Issue(t, "full-disk-at-sync-ends-node", dir.Sync())
 }

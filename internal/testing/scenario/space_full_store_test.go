@@ -113,6 +113,7 @@ func TestAFullNodeReturnsThoughItRestartsAsItsStoreGoes(t *testing.T) {
 	if !c.RunUntil(2*time.Minute, func() bool { return !kept() }) {
 		t.Fatal("it has kept its store:", c.c.replica(), c.c.err)
 	}
+	each([]*server{c.a, c.b}, func(s *server) { must.Equal(t, len(s.replica().Store.Checks) > 0, true) }) // They have read past their caches.
 	c.c.restart()
 	c.reliesOnTheFullNode()
 }

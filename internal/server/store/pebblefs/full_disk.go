@@ -112,6 +112,14 @@ type compactedFile struct{ waitingFile }
 func (f compactedFile) Sync() error     { return f.try(f.File.Sync) }
 func (f compactedFile) SyncData() error { return f.try(f.File.SyncData) }
 
+func (f compactedFile) SyncTo(length int64) (fullSync bool, err error) {
+	err = f.try(func() (err error) {
+		fullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return fullSync, err
+}
+
 // rewritingFile keeps what it has written until a sync has succeeded.
 type rewritingFile struct {
 	waitingFile
@@ -126,17 +134,25 @@ func (f *rewritingFile) Write(b []byte) (int, error) {
 	return n, err
 }
 
-func (f *rewritingFile) Sync() error     { return f.syncBy(f.File.Sync) }
-func (f *rewritingFile) SyncData() error { return f.syncBy(f.File.SyncData) }
+func (f *rewritingFile) Sync() error     { return f.finishSync(f.File.Sync()) }
+func (f *rewritingFile) SyncData() error { return f.finishSync(f.File.SyncData()) }
 
-func (f *rewritingFile) syncBy(sync func() error) error {
-	err := sync()
+func (f *rewritingFile) SyncTo(length int64) (fullSync bool, err error) {
+	if fullSync, err = f.File.SyncTo(length); !fullSync && !host.NoRoom(err) {
+		return false, err
+	}
+	err = f.finishSync(err)
+	return err == nil, err
+}
+
+// finishSync takes the outcome of a sync, and writes again if that found no room.
+func (f *rewritingFile) finishSync(err error) error {
 	if host.NoRoom(err) {
 		err = f.try(func() error {
 			if _, err := f.WriteAt(bytes.Join(f.unsynced, nil), f.synced); err != nil {
 				return err
 			}
-			return sync()
+			return f.File.Sync()
 		})
 	}
 	if err != nil {
