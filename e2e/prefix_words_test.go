@@ -53,3 +53,15 @@ func TestAPrefixCoversNoNeighbourThatJoinsUnasked(t *testing.T) {
 	admin.run(failed, "enroll", "other", "--read", "fleet/b", "--out", filepath.Join(t.TempDir(), "out")).says("fleet/{name}/")
 	admin.enroll("other", "--read", "fleet/b/config")
 }
+
+func TestTheSecondOfAPairOfPrefixesIsRefusedWhateverGivesThem(t *testing.T) {
+	t.Parallel()
+	admin, out := start(t, local.Options{Nodes: 1}).admin(), filepath.Join(t.TempDir(), "out")
+	admin.enroll("gateway", "--write", "one/a")
+	admin.enroll("reader", "--read", "two/a17/")
+	admin.run(ok, "token", "create", "--write", "three/a", "--read", "four/n{name}/")
+	for _, rights := range [][]string{{"--read", "one/a17/"}, {"--write", "two/a"}, {"--read", "three/a17/"}, {"--write", "four/n"}} {
+		admin.run(failed, append([]string{"enroll", "late", "--out", out}, rights...)...).says("--open-prefix")
+		admin.run(failed, append([]string{"token", "create"}, rights...)...).says("--open-prefix")
+	}
+}

@@ -54,7 +54,7 @@ Those that join renew their certificates by themselves. See: ledgerlock issuer -
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
 			terms.ExpiresIn, terms.ValidFor = time.Duration(expiresIn), time.Duration(validFor)
 			if !openPrefix {
-				if err := checkJoinersApart(c, terms.Write); err != nil {
+				if err := checkJoinersApart(c, slices.Concat(terms.Read, terms.Write, terms.Follow)); err != nil {
 					return err
 				}
 			}
@@ -64,21 +64,34 @@ Those that join renew their certificates by themselves. See: ledgerlock issuer -
 	return cmd
 }
 
-// checkJoinersApart refuses patterns under which a client's prefix, such as fleet/a, would cover some of the names that join.
+// checkJoinersApart refuses a token's patterns if one makes a pair such as fleet/a and fleet/a17/ with a client's or a valid token's prefix.
 func checkJoinersApart(c *cli.Invocation, patterns []string) error {
+	check := func(holder string, prefixes ...[]string) error {
+		for _, prefix := range slices.Concat(prefixes...) {
+			for _, pattern := range patterns {
+				if register.ReachesJoiners(prefix, pattern) || register.ReachesJoiners(pattern, prefix) {
+					return fmt.Errorf("%s has the prefix %q, which overlaps %q for lack of a separator. If that is meant, add --open-prefix", holder, prefix, pattern)
+				}
+			}
+		}
+		return nil
+	}
 	c.NoteAccess() // The cluster may lack names that were enrolled offline.
 	for h, err := range c.Admin().Holders(c.Ctx, "") {
+		if c.Timer.Reset(c.Timeout); err == nil && !h.Revoked {
+			err = check(fmt.Sprintf("%q", h.Name), h.Read, h.Write, h.Follow)
+		}
 		if err != nil {
 			return err
 		}
-		c.Timer.Reset(c.Timeout)
-		for _, prefix := range slices.Concat(h.Read, h.Write, h.Follow) {
-			if !h.Revoked && slices.ContainsFunc(patterns, func(pattern string) bool { return register.ReachesJoiners(prefix, pattern) }) {
-				return fmt.Errorf("%q has the prefix %q, which would also cover some of the names that join. If that is meant, add --open-prefix", h.Name, prefix)
-			}
+	}
+	tokens, err := c.Admin().Tokens(c.Ctx)
+	for _, t := range tokens {
+		if t.State == "valid" {
+			err = cmp.Or(err, check("token "+t.ID, t.Read, t.Write, t.Follow))
 		}
 	}
-	return nil
+	return cmp.Or(err, check("this token", patterns))
 }
 
 func createToken(c *cli.Invocation, terms admin.TokenTerms) error {

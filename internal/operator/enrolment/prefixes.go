@@ -52,12 +52,12 @@ func (e *Enrolment) checkPrefixes(ctx context.Context, names []string) error {
 			}
 		}
 	}
-	return cmp.Or(e.checkNeighbours(names), e.checkTokens())
+	return cmp.Or(e.checkNeighbours(names), e.checkTokens(names))
 }
 
-// checkTokens refuses a prefix that would cover some of the names that may yet join.
-func (e *Enrolment) checkTokens() error {
-	if e.Registrar == nil || !slices.ContainsFunc(e.Prefixes(), register.IsOpen) {
+// checkTokens refuses a prefix that would cover some of the names that may yet join, or that they would cover.
+func (e *Enrolment) checkTokens(names []string) error {
+	if e.Registrar == nil {
 		return nil
 	}
 	all, err := e.Registrar.wholeCopy()
@@ -68,10 +68,14 @@ func (e *Enrolment) checkTokens() error {
 		if t.Revoked || t.EndedByRotation || t.Used >= t.Token.Uses || t.Token.ExpiresMs < time.Now().UnixMilli() {
 			continue
 		}
-		for _, pattern := range register.Joining(t.Token, NamePlace).Write {
+		rights := register.Joining(t.Token, NamePlace)
+		for _, pattern := range slices.Concat(rights.Read, rights.Write, rights.Follow) {
 			for _, prefix := range e.Prefixes() {
 				if register.ReachesJoiners(prefix, pattern) {
 					return errOpenPrefix(prefix, pattern)
+				}
+				if register.IsOpen(pattern) && slices.ContainsFunc(names, func(name string) bool { return register.ReachesJoiners(pattern, fill(prefix, name)) }) {
+					return fmt.Errorf("token %s: %w", pki.KeyID(t.Token.Key), errOpenPrefix(pattern, prefix))
 				}
 			}
 		}
@@ -79,9 +83,9 @@ func (e *Enrolment) checkTokens() error {
 	return nil
 }
 
-// checkNeighbours refuses to let these names write where another client's prefix reaches only by ending within a word.
+// checkNeighbours refuses a prefix that another client's covers only by ending within a word.
 func (e *Enrolment) checkNeighbours(names []string) error {
-	if e.Registrar == nil || len(e.Write) == 0 {
+	if e.Registrar == nil {
 		return nil
 	}
 	all, err := e.Registrar.wholeCopy()
@@ -90,9 +94,9 @@ func (e *Enrolment) checkNeighbours(names []string) error {
 	}
 	open := all.OpenPrefixes()
 	for _, name := range names {
-		for _, pattern := range e.Write {
+		for _, pattern := range e.Prefixes() {
 			prefix := fill(pattern, name)
-			if holder, shorter := open.Cutting(name, prefix); holder != "" && !all.Lookup(name).CanWrite(prefix) {
+			if holder, shorter := open.Cutting(name, prefix); holder != "" && !all.Lookup(name).CanFollow(prefix) {
 				return fmt.Errorf("%q has the prefix %q, which also covers %q: revoke that name, and enroll it with --readmit and a prefix "+
 					"that ends with a separator. If it is meant as it is, add --open-prefix", holder, shorter, prefix)
 			}

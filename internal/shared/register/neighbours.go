@@ -44,5 +44,5 @@ func (open OpenPrefixes) Cutting(name, prefix string) (holder, shorter string) {
 func ReachesJoiners(prefix, pattern string) bool {
 	stem, _, named := strings.Cut(pattern, NamePlace)
 	start, within := strings.CutPrefix(prefix, stem)
-	return goesOn(prefix, stem) || named && within && IsOpen(start) && CheckJoinedName(start) == nil
+	return goesOn(prefix, stem) || named && within && IsOpen(prefix) && (start == "" || CheckJoinedName(start) == nil)
 }
