@@ -79,3 +79,15 @@ func TestAJoinGoesOnRenewingAnExpiredCertificateAfterALostConnection(t *testing.
 	}()
 	token.repeats(a1, "a1", "--address", listener.Addr().String(), "--timeout", patience.String()).exits(ok)
 }
+
+func TestAClientsRolloutSeeksNoRightsToItsPlansRoot(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	admin.run(ok, "issuer", "allow", "*")
+	admin.put("site/1/config", "old")
+	region := admin.enroll("region", "--write", "site/")
+	region.with("new").run(ok, "rollout", "-", "--prefix", "site/", "--objects", names(t, "site/1/config"), "--id", admin.newID())
+	if region.ownCredentials().Identity.Online != nil {
+		t.Error("the client has renewed its certificate")
+	}
+}

@@ -17,6 +17,7 @@ A client had gained a prefix by renewing. The admin renewed its own copy of the 
 ## Fix
 
 An enrolled client whose certificate does not cover an object first tries to renew. After a refusal it does not ask again for that certificate.
+The first attempt did so for a plan's root too, which no prefix covers, and so delayed a client's rollout while a node was dead. `e2e.TestAClientsRolloutSeeksNoRightsToItsPlansRoot` shows that.
 
 ## Test
 
