@@ -16,7 +16,7 @@ An enrolled admin accepted a loss. The first admin then restored a later backup.
 
 ## Fix
 
-None is in yet. We tried anchoring the release of a loss, by having that change restate the machines. The restore was then unproven, and served no client until the admin confirmed it. But a run of the simulator's losses with it ran out of time in `TestALossMeetsAChangeOfRootKey`, on a very busy machine. That is untraced, so the change was taken out.
+None is in yet. We tried anchoring the release of a loss, by having that change restate the machines. The restore was then unproven, and served no client until the admin confirmed it. But a run of the simulator's losses with it ran out of time in `TestALossMeetsAChangeOfRootKey`, five seconds into seed 26 of 40. That was no hang, but the change is left out until such a run has finished.
 
 Even with it the restore is not refused, since the anchors hold only the number of the last change. They would have to hold each loss's cut.
 
