@@ -208,6 +208,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [commits-total-misses-restart](bugs/commits-total-misses-restart.md): `commits_total` misses the commits of a leader that restarts before it applies them.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md): An agent that is cut off can go back to a version that the cluster has lost meanwhile.
+- [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exits if a full disk shows only at the sync.
 - [grown-cluster-never-balances](bugs/grown-cluster-never-balances.md): `shard list --wait` waits for a split or a move that has no room.
 - [late-cut-strands-appliance](bugs/late-cut-strands-appliance.md): A change that cuts the link late strands its appliance, despite `--confirm-within`.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
@@ -215,16 +216,19 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [one-client-fills-a-disk](bugs/one-client-fills-a-disk.md): One client can fill a disk, and a restart forgets its growth.
 - [outage-rejects-good-version](bugs/outage-rejects-good-version.md): An outage that ends just after the agent has gone back gets a good version rejected.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
+- [planner-cannot-abort-lost-plan](bugs/planner-cannot-abort-lost-plan.md): The state directory that made a lost plan can't abort it.
 - [reconcile-takes-old-programs-cursor](bugs/reconcile-takes-old-programs-cursor.md): `reconcile` skips the versions that a gateway of release 0.3 has committed.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-cluster-resumes-out-of-reach](bugs/replaced-cluster-resumes-out-of-reach.md): A replaced cluster with auto_resume resumes where its successor can't reach it.
 - [restore-erases-reconciles-mark](bugs/restore-erases-reconciles-mark.md): A restore of the state directory right after `reconcile` frees a paused gateway's write.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md): A returning fleet that fills the network costs shards their leaders.
+- [returning-replica-renews-overdue-keys](bugs/returning-replica-renews-overdue-keys.md): A replica that had been down committed again under overdue keys.
 - [revoke-waits-for-a-shard-that-is-down](bugs/revoke-waits-for-a-shard-that-is-down.md): `revoke` does not finish while any shard is down.
 - [root-change-forgets-lost-issuer](bugs/root-change-forgets-lost-issuer.md): After a restore, a change of the root key shuts out renewed appliances that are still off.
 - [salvage-cannot-see-a-version-without-a-trace](bugs/salvage-cannot-see-a-version-without-a-trace.md): A salvage can't keep a head whose row, record and request are all gone.
 - [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md): Without the anchors, a salvage can apply an entry that never committed.
+- [second-admins-loss-is-undone-by-restore](bugs/second-admins-loss-is-undone-by-restore.md): A restore can bring back verdicts that another admin's loss gave up.
 - [shell-loop-starves](bugs/shell-loop-starves.md): A distant shell loop of `get` and `commit --expect` never won.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
@@ -391,7 +395,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [found-anchor-races-with-a-start](bugs/found-anchor-races-with-a-start.md): A node could record an anchor's new address before it was ready to make calls.
 - [full-archive-is-never-pruned](bugs/full-archive-is-never-pruned.md): On a full disk an old base outstayed its retention, so the archive stayed stopped.
 - [full-archive-unpruned-after-restore](bugs/full-archive-unpruned-after-restore.md): After a restore, a full archive was never pruned.
-- [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exits if a full disk shows only at the sync.
 - [full-disk-cuts-mark-and-proofs](bugs/full-disk-cuts-mark-and-proofs.md): On a full disk, a client cut its marks and newest proofs off its log.
 - [full-disk-ends-node](bugs/full-disk-ends-node.md): A store's write that found no space ended the node.
 - [full-disk-first-read-fails](bugs/full-disk-first-read-fails.md): On a full disk, reads failed if the state directory did not exist.
@@ -520,6 +523,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [open-files-many-shards](bugs/open-files-many-shards.md): A node with many replicas admitted more clients than it had files for, and exited.
 - [open-never-finishes-with-many-intents](bugs/open-never-finishes-with-many-intents.md): Open never finished on an object with many intents.
 - [options-bit-stops-shard](bugs/options-bit-stops-shard.md): One flipped bit in each store's OPTIONS file stopped the shard.
+- [outage-undoes-applied-version-for-good](bugs/outage-undoes-applied-version-for-good.md): An outage undid an applied version for good if the head had failed.
 - [overdrawn-callers-are-served-unevenly](bugs/overdrawn-callers-are-served-unevenly.md): Some calls of a client that had spent its overdraft were never served.
 - [overload-collapses-without-the-gate](bugs/overload-collapses-without-the-gate.md): An overload collapses if impatient callers are not held back.
 - [overload-drops-healthy-follower](bugs/overload-drops-healthy-follower.md): An overloaded leader dropped a healthy follower.
@@ -626,6 +630,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restore-replaces-the-first-key](bugs/restore-replaces-the-first-key.md): A restore could replace the key of generation 1, and leave all contents unreadable.
 - [restore-revives-retired-ca](bugs/restore-revives-retired-ca.md): A restore brought back a CA that had been retired.
 - [restore-shuts-out-renewed-fleet](bugs/restore-shuts-out-renewed-fleet.md): A restore shut out appliances that had renewed since the backup.
+- [restore-undoes-restore-of-04](bugs/restore-undoes-restore-of-04.md): A restore brought back an ID that a restore by release 0.4 had given up.
 - [restored-appliance-shows-wrong-version](bugs/restored-appliance-shows-wrong-version.md): `fleet status` named a version that a restored appliance no longer had.
 - [restored-cluster-cannot-finish-removal](bugs/restored-cluster-cannot-finish-removal.md): A restored cluster refused the command that its status gave for an unfinished removal.
 - [restored-cluster-refuses-some-reads](bugs/restored-cluster-refuses-some-reads.md): A restored cluster on very slow disks refuses reads for over a minute after its start.
@@ -645,7 +650,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [returned-appliance-stays-off](bugs/returned-appliance-stays-off.md): An appliance that returned and was cut off still counted as off.
 - [returned-log-loses-last-copy](bugs/returned-log-loses-last-copy.md): A node deleted the last copy of contents from a log that was put back.
 - [returning-anchor-unseats-its-successor](bugs/returning-anchor-unseats-its-successor.md): An anchor that was replaced under the same DNS name kept unseating its successor.
-- [returning-replica-renews-overdue-keys](bugs/returning-replica-renews-overdue-keys.md): A replica that had been down committed again under overdue keys.
 - [revert-deletes-a-recreated-object](bugs/revert-deletes-a-recreated-object.md): A revert deleted an object that its rollout had made again.
 - [revert-leaves-a-canary-of-its-rollout](bugs/revert-leaves-a-canary-of-its-rollout.md): A revert left a version that its rollout had counted as its own.
 - [revert-never-ends-over-damage](bugs/revert-never-ends-over-damage.md): A revert over damaged contents asked to be run again, for ever.
