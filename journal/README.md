@@ -204,10 +204,12 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [access-log-only-grows](bugs/access-log-only-grows.md): The access log only grows.
 - [added-nodes-free-no-space](bugs/added-nodes-free-no-space.md): A node that gives up some of its replicas frees little space.
 - [any-writer-reaches-a-plans-root](bugs/any-writer-reaches-a-plans-root.md): Any writer that knows a rollout's ID can take it before it has a plan, and learn its prefix afterwards.
+- [archive-lag-takes-silence-for-no-news](bugs/archive-lag-takes-silence-for-no-news.md): The archive's lag takes a leader's silence for no news.
 - [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
 - [commits-total-misses-restart](bugs/commits-total-misses-restart.md): `commits_total` misses the commits of a leader that restarts before it applies them.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md): An agent that is cut off can go back to a version that the cluster has lost meanwhile.
+- [failed-change-after-outage-goes-back-two](bugs/failed-change-after-outage-goes-back-two.md): A change that fails just after an outage takes the agent back two versions.
 - [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exits if a full disk shows only at the sync.
 - [grown-cluster-never-balances](bugs/grown-cluster-never-balances.md): `shard list --wait` waits for a split or a move that has no room.
 - [late-cut-strands-appliance](bugs/late-cut-strands-appliance.md): A change that cuts the link late strands its appliance, despite `--confirm-within`.
