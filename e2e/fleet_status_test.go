@@ -70,7 +70,12 @@ func TestWavesTellAppliancesThatWereOffFromThoseThatWentSilent(t *testing.T) {
 	id := f.admin().newID()
 	rollout := []string{"rollout", file(t, []byte("new")), "--prefix", "fleet/", "--id", id, "--waves", "3,100%", "--timeout", "5s"}
 	running := f.admin().spawn(append(rollout, "--watch", "8s")...)
-	f.awaitCounts("3 current, 1 behind")
+	f.awaitCounts("3 current, 1 behind") // This also holds just after the wave's first commit.
+	eventually(t, "two appliances have applied it", func() bool {
+		var counts struct{ Applied int }
+		check(t, json.Unmarshal([]byte(f.admin().run(ok, "rollouts", "show", id, "--json").stdout.String()), &counts))
+		return counts.Applied == 2
+	})
 	check(t, f.agents[3].Signal(syscall.SIGSTOP))
 	running.exits(stopped).says("1 applied, 0 failed, 1 silent, 1 off", `silent: "fleet/a3/config" (it applied the change, and then lost contact)`, `off: "fleet/a2/config"`)
 	f.admin().run(ok, "rollouts", "show", id, "--json").reports(map[string]any{"applied": 1, "silent": 1, "off": 1, "pending": 1, "watch_seconds": 8})

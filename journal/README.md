@@ -846,6 +846,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [waves-pass-lost-canary](bugs/waves-pass-lost-canary.md): A stopped rollout went on once a loss had taken its failed canary.
 - [waves-pass-silent-canaries-after-hotfix](bugs/waves-pass-silent-canaries-after-hotfix.md): A stopped rollout went on past silent canaries once they had a hotfix.
 - [waves-stuck-after-canary-replaced](bugs/waves-stuck-after-canary-replaced.md): A rollout could never go on once its only canary had skipped to a hotfix.
+- [waves-test-pauses-an-agent-too-early](bugs/waves-test-pauses-an-agent-too-early.md): A test of waves paused an agent before it had applied the change.
 - [wiped-node-exits-on-full-disk](bugs/wiped-node-exits-on-full-disk.md): A wiped node exited if its disk was full as it started.
 - [witness-window-full-disk](bugs/witness-window-full-disk.md): On a full disk, anchors that were put back in place went unnoticed at any age.
 - [witness-window-idle-disk](bugs/witness-window-idle-disk.md): Anchors that were put back in place within a second of the copy went unnoticed.
