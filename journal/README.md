@@ -383,6 +383,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [failed-save-fills-disk-for-good](bugs/failed-save-fills-disk-for-good.md): A client filled a small disk with its own garbage.
 - [failing-chunk-holds-up-mending](bugs/failing-chunk-holds-up-mending.md): Contents that a peer was slow to read kept all others from being mended.
 - [fast-clock-restore-second-verdict](bugs/fast-clock-restore-second-verdict.md): A fast clock at one restore gave a second verdict at the next.
+- [fault-scenarios-share-a-full-machine](bugs/fault-scenarios-share-a-full-machine.md): A fault scenario failed under the race detector, beside the simulated tests.
 - [finish-upgrade-claims-too-much](bugs/finish-upgrade-claims-too-much.md): `finish-upgrade` claimed more than it had checked.
 - [finish-upgrade-excuses-unfinished-loss](bugs/finish-upgrade-excuses-unfinished-loss.md): Finishing an upgrade excused every name from a loss that had yet to be released.
 - [first-folders-start-an-empty-cluster](bugs/first-folders-start-an-empty-cluster.md): The folders that init wrote start a second, empty cluster.

@@ -1,0 +1,27 @@
+# A fault scenario failed under the race detector, beside the simulated tests
+
+Status: fixed
+
+## Who found it
+
+CI.
+
+## How it showed
+
+`restore-cluster` killed `keys root use` 16 times in a minute, and the root key never changed. Nodes lost their anchors though no fault had begun, and most calls ended unknown. The load average was over 200 on 32 cores.
+
+## Cause
+
+The scenario gives that command at most 2 s each time. That starvation kept it from finishing is likely, and not proven.
+
+## Fix
+
+CI runs those scenarios alone. The scenario is unchanged.
+
+## Test
+
+None is new.
+
+## Cost
+
+About two minutes of CI.
