@@ -16,7 +16,7 @@ The scenario gives that command at most 2 s each time. That starvation kept it f
 
 ## Fix
 
-CI runs those scenarios alone. The scenario is unchanged.
+CI runs those scenarios alone, and gives each about four cores. Running them alone but all at once failed in the same way. The scenario is unchanged.
 
 ## Test
 
