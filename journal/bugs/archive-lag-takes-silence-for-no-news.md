@@ -1,6 +1,6 @@
-# The archive's lag takes a leader's silence for no news
+# The archive's lag took a leader's silence for no news
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -8,20 +8,22 @@ A run of the tests on a busy machine.
 
 ## How it showed
 
-`e2e.TestALostShardGoesOnFromTheArchive` failed once. Every machine had restarted, and a commit followed. The lag then said that the archive was current, but `accept-loss` from it lacked that commit.
+`e2e.TestALostShardGoesOnFromTheArchive` failed now and then. Every machine had restarted, and a commit followed. The lag then said that the archive was current, but `accept-loss` from it lacked that commit.
 
 ## Cause
 
-By reading, and not reproduced: a range counts as current while its call for news is unanswered. That call may still be looking for a leader, or its answer may be held up, and it fails only after about 15 s. The time that a restore prints is signed, and does not depend on this.
+A range counted as current while its call for news was unanswered. That call may still be looking for a leader, or its answer may be held up, and it fails only after about 15 s.
 
 ## Fix
 
-Not made. The lag should count only what a leader has answered. An idle archive's lag would then rise between answers, which come every 10 s, so its documented bounds change too.
+The lag goes only by reads that a shard's quorum has confirmed. Each second the archiver asks every quiet shard where its records end (`archive/quiet.go`).
+
+Counting the leader's answers to the call for news would not have been enough, since a leader that has been replaced unawares gives them too. Counting only the stored pages would let an idle archive's lag rise to a minute.
 
 ## Test
 
-`archive.TestAnUnansweredCallForNewsDoesNotMakeTheArchiveCurrent` is expected to fail.
+`scenario.TestTheLagCoversAllTheTimeSinceTheFollowerHeardAQuorum`.
 
 ## Cost
 
-None yet.
+An archived shard that is idle wakes once a second for a read, which writes nothing. It used to stay dormant for a minute.

@@ -20,8 +20,8 @@ import (
 //     Whenever the body is full, it is uploaded as an annex (annex.go).
 //  3. If there is anything to write, it has the control group confirm its map, and a node seal the header.
 //
-// A range that has a cut then waits for news at its leader, so an idle shard stays dormant. But only a page says, with a signature,
-// that a shard has decided nothing. So each segment also takes one from the few that have been quiet the longest, and all give one each minute.
+// A range that has a cut then waits for news at its leader. That is only a hint, so the lag goes by the checks in quiet.go.
+// A restore goes by the times in the archive's pages. So each segment also takes one from the few that have been quiet the longest, and all give one each minute.
 
 const (
 	// interval is the least time from one round to the next, unless the segment was full. A bucket charges for each object.
@@ -53,6 +53,8 @@ type stint struct {
 	due    []*track
 	// reads says since when each range has awaited a page, until the result is taken.
 	reads map[*track]time.Duration
+	// checks says the same of the checks of quiet ranges.
+	checks map[*track]time.Duration
 	// slowness is four times as long as the last page took.
 	slowness time.Duration
 	calls    *host.Group
@@ -66,8 +68,8 @@ type track struct {
 	// reading is set while it is due, or a page of it is on its way.
 	reading bool
 	// current is when the state last had all of the range, by the monotonic clock.
-	// That takes the silence of its leader for no news, and falls back to heard if the leader turns out to be gone.
-	current, heard time.Duration
+	// It is when the call for a cut or a check was sent, which the shard's quorum has since confirmed.
+	current time.Duration
 	// cutAt is when the call for its last cut was sent.
 	cutAt time.Duration
 	// waiting is set while a call waits for news.
@@ -78,11 +80,13 @@ type track struct {
 	readAhead
 }
 
-// result ends a call: for a page, or else for news.
+// result ends a call: for a page, for a check, or else for news.
 type result struct {
 	track *track
 	sent  time.Duration // This is when the stint began to wait for it.
-	call  *pageCall     // This is nil after a wait for news.
+	call  *pageCall     // This is nil unless the call was for a page.
+	check bool
+	end   *pb.RecordsPosition // A check has found the shard's records to end here.
 	news  bool
 	err   error
 }
@@ -95,7 +99,7 @@ func (s *stint) rangeOf(t *track) *pb.ArchiveState_Range {
 func (s *stint) trackRanges(ranges []*pb.ArchiveState_Range, current time.Duration) {
 	for _, r := range ranges {
 		if first := r.Position.First; s.tracks[first] == nil {
-			s.tracks[first] = &track{first: first, current: current, heard: current}
+			s.tracks[first] = &track{first: first, current: current}
 			s.makeDue(s.tracks[first])
 		}
 	}
@@ -157,9 +161,7 @@ func (s *stint) endRound(stage pb.SegmentHeader_Stage, current time.Duration, hu
 func (s *stint) current(began time.Duration) time.Duration {
 	current := began
 	for _, t := range s.tracks {
-		if t.reading || t.failed || !t.waiting {
-			current = min(current, t.current)
-		}
+		current = min(current, t.current)
 	}
 	return current
 }
@@ -208,6 +210,7 @@ func (s *stint) readRanges(began time.Duration, hurried bool) error {
 		return err
 	}
 	s.chooseRanges(began)
+	s.checkQuietRanges()
 	end, since := s.Runtime.Elapsed()+interval, began
 	if hurried { // The last round has run out of time, so its last calls are not slow ones.
 		since -= interval
@@ -218,7 +221,7 @@ func (s *stint) readRanges(began time.Duration, hurried bool) error {
 			s.due = s.due[1:]
 		}
 		left := end - s.Runtime.Elapsed()
-		if own == 0 || left <= 0 || !s.results.Wait(s.ctx, left) {
+		if own == 0 && !s.checksSince(began) || left <= 0 || !s.results.Wait(s.ctx, left) {
 			break
 		}
 		taken, err := s.takeResults(since)
@@ -250,7 +253,7 @@ func (s *stint) chooseRanges(began time.Duration) {
 		case !t.waiting || s.handover.lacks(r) || t.cutAt < s.closingSince:
 			s.makeDue(t)
 		default:
-			t.current, quiet = began, append(quiet, r)
+			quiet = append(quiet, r)
 		}
 	}
 	slices.SortStableFunc(quiet, func(a, b *pb.ArchiveState_Range) int { return cmp.Compare(a.Cut.GetAskedMs(), b.Cut.GetAskedMs()) })
@@ -300,7 +303,9 @@ func (s *stint) hold(t *track) {
 func (s *stint) takeResults(since time.Duration) (count int, _ error) {
 	for s.unread = append(s.unread, s.results.Take()...); len(s.unread) > 0 && !s.full(); s.unread = slices.Delete(s.unread, 0, 1) {
 		r, t := s.unread[0], s.unread[0].track
-		if r.call == nil {
+		if r.check {
+			s.takeCheck(r)
+		} else if r.call == nil {
 			s.takeNews(r)
 		} else if r.err = s.takePage(t, r.call); r.sent >= since {
 			count++
@@ -308,7 +313,7 @@ func (s *stint) takeResults(since time.Duration) (count int, _ error) {
 		if errors.Is(r.err, errLaterEpoch) || isFatal(r.err) {
 			return count, r.err
 		} else if r.err != nil {
-			t.failed, t.current = true, t.heard
+			t.failed = true
 			s.complain(s.ctx, fmt.Errorf("%s: %w", describeRange(s.rangeOf(t).Position), r.err))
 		}
 	}
@@ -326,7 +331,6 @@ func describeRange(p *pb.RecordsPosition) string {
 func (s *stint) takeNews(r result) {
 	t, now := r.track, s.rangeOf(r.track)
 	if t.waiting, t.failed = false, false; r.err == nil && !r.news && !t.reading && t.failedReads == 0 && now.Position.Next == cutEnd(now) {
-		t.heard = t.current
 		s.hold(t)
 	}
 }
@@ -355,7 +359,7 @@ func (s *stint) takePage(t *track, c *pageCall) error {
 	switch {
 	case p.Archive.Cut:
 		news = news || old.Position.Next != cutEnd(old) || p.Archive.AskedMs-old.Cut.GetAskedMs() >= refreshEvery.Milliseconds()/2
-		t.current, t.heard, t.cutAt = c.sent, c.sent, c.sent
+		t.current, t.cutAt = c.sent, c.sent
 		s.hold(t)
 	case news:
 		s.makeDue(t)

@@ -12,7 +12,7 @@ import (
 
 // Status is how a follower stands. The counts are those of this process.
 type Status struct {
-	// Lag is how long ago a restore would last have lost nothing, as far as the shards' leaders have said.
+	// Lag is how long ago a restore would last have lost nothing, as far as the shards' quorums have confirmed.
 	// It is UnknownLag until a sound base has been found in the store.
 	Lag time.Duration
 	// WholeUntil is the time that a restore would print, which nodes have signed. It is zero while the lag is unknown.

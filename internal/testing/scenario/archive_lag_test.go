@@ -128,3 +128,29 @@ func TestAFollowerThatStandsByOutlastsARefusal(t *testing.T) {
 	c.RunFor(patience)
 	must.Equal(t, second.err == nil && second.Status().Lag < shortLag, true)
 }
+
+func TestTheLagCoversAllTheTimeSinceTheFollowerHeardAQuorum(t *testing.T) {
+	faults := map[string]func(*chronicle, *archiver, *server){
+		"the follower is cut off": func(c *chronicle, a *archiver, _ *server) { c.Part(a.Machine, c.a.Machine, c.b.Machine, c.c.Machine) },
+		"it reaches only a node that is cut off": func(c *chronicle, a *archiver, lone *server) {
+			for _, other := range c.nodes {
+				if other != lone {
+					c.Part(other.Machine, a.Machine, lone.Machine)
+				}
+			}
+		},
+	}
+	for name, strike := range faults {
+		for lone := range 3 {
+			c := newChronicle(t)
+			a := c.newVault().follow(keepAll)
+			c.RunFor(shortLag)
+			must.Equal(t, a.Status().Lag < shortLag, true)
+			strike(c, a, c.nodes[lone])
+			struck := c.Now() // From here on the other nodes may commit unheard.
+			if c.RunUntil(20*time.Second, func() bool { return c.Now()-a.Status().Lag > struck }) {
+				t.Errorf("%s: the lag is %v after %v", name, a.Status().Lag, c.Now()-struck)
+			}
+		}
+	}
+}

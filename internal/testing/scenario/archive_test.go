@@ -324,14 +324,14 @@ func TestAnArchiveThatLacksARevocationHasNoLaterRecordOrDate(t *testing.T) {
 	must.Equal(t, v.read().wholeUntil() > revoked, true)
 }
 
-func TestAnIdleClusterStaysDormantWhileItIsArchived(t *testing.T) {
+func TestArchivingAnIdleClusterAddsNoEntryAndOneSegmentAMinute(t *testing.T) {
 	c := newCluster(t, withShards(40))
-	writes, v := c.countRaftWrites(), c.newVault()
+	v := c.newVault()
 	a := v.follow(keepAll)
 	c.RunFor(patience)
-	*writes = 0
+	applied := c.a.replica().Applied
 	c.RunFor(45 * time.Second)
-	must.Equal(t, *writes, 0)
+	must.Equal(t, c.a.replica().Applied, applied)
 	must.Equal(t, a.Status().Lag < shortLag, true)
 	before := len(v.names())
 	c.RunFor(3 * time.Minute)
