@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
 )
@@ -81,8 +81,20 @@ func (o *operator) beginRootChange() (id string) {
 	}
 	o.editRootKeys(func(keys []byte) []byte { return slices.Concat(keys, line) })
 	id = strings.Fields(string(line))[2]
+	use := []string{"keys", "root", "use", id}
+	o.interrupt(2*time.Second, use...)
+
+	// The next try is killed as soon as the key is in use, however long it takes to get there.
+	var trying sync.WaitGroup
+	defer trying.Wait()
+	ctx, kill := context.WithCancel(o.ctx)
+	defer kill()
+	trying.Go(func() {
+		if _, err := o.command(ctx, append(use, "--timeout", o.limit().String())...); ctx.Err() == nil {
+			o.must(err)
+		}
+	})
 	o.until(func() error {
-		o.interrupt(2*time.Second, "keys", "root", "use", id)
 		out, err := o.command(o.ctx, "keys", "root", "status")
 		if !strings.Contains(string(out), id+" is in use") {
 			return errors.Join(errors.New("the root key has not changed"), err)
@@ -99,16 +111,11 @@ func (o *operator) restore(backup string, oldClusterIsOff bool) {
 	if !o.must(errors.Join(os.Rename(dir, old), os.WriteFile(topology, o.cluster.topology(), 0o600))) {
 		return
 	}
-	args := []string{
+	plan := []string{
 		"restore", "--from", backup, "--dir", dir, "--topology", topology, fmt.Sprint("--old-cluster-is-off=", oldClusterIsOff),
 		"--profile", filepath.Join(old, profile.AdminFile), "--root-keys", filepath.Join(old, o.cluster.Nodes()[0], "root-keys"),
 	}
-	var shown struct{ Confirm string }
-	if out, err := o.command(o.ctx, append(args, "--json")...); json.Unmarshal(out, &shown) != nil || shown.Confirm == "" {
-		o.fail(errors.Join(errors.New("restore does not show what is missing"), err))
-		return
-	}
-	args = append(args, "--confirm", shown.Confirm)
+	args := o.confirmed(plan)
 
 	// It spends most of its time waiting, so the kill is aimed at its writes.
 	ctx, kill := context.WithCancel(o.ctx)
@@ -125,15 +132,21 @@ func (o *operator) restore(backup string, oldClusterIsOff bool) {
 	} else {
 		o.must(err)
 	}
-	if _, err := os.Stat(filepath.Join(dir, profile.CAFile)); err == nil { // the kill came too late
+	if _, err := os.Stat(filepath.Join(dir, profile.AdminFile)); err == nil {
+		// The kill came too late, so there is one more cluster, which only the admin can call off.
 		o.must(os.RemoveAll(dir))
-	}
-	// If the first try had got as far as recording its cluster, that is one more which only the admin can call off.
-	known, err := lineage.File{Dir: old, CA: o.cluster.AdminProfile().Credentials.CA}.Read()
-	if o.must(err) && len(known.Clusters) > 1 {
-		args = append(args, "--old-cluster-is-off")
+		args = o.confirmed(append(plan, "--old-cluster-is-off"))
 	}
 	o.do(args...)
+}
+
+// confirmed adds to a restore's arguments the token that its plan shows.
+func (o *operator) confirmed(plan []string) []string {
+	var shown struct{ Confirm string }
+	if out, err := o.command(o.ctx, slices.Concat(plan, []string{"--json"})...); json.Unmarshal(out, &shown) != nil || shown.Confirm == "" {
+		o.fail(errors.Join(errors.New("restore does not show what is missing"), err))
+	}
+	return slices.Concat(plan, []string{"--confirm", shown.Confirm})
 }
 
 // confirmAccess lets the restored cluster serve its clients, unless it does already.
