@@ -52,6 +52,7 @@ It refuses if anything shows a rollback, or a later restore.`,
 			if err != nil {
 				return err
 			}
+			r.AwaitFill(c.Ctx, admin)
 			return errors.Join(f.Print(cmd, resumptionJSON(r), describeResumption(r, call)), resumptionError(cmd, r, call))
 		})
 	}
@@ -77,9 +78,7 @@ func resumptionError(cmd *cobra.Command, r *deploy.Resumption, call *pb.Resume) 
 		return cli.Unconfirmed(call.Confirm, cli.Suggest(cmd, "resume", nil, flags...))
 	case len(r.Obstacles) > 0:
 		return cli.CodeUnavailable.Errorf("some nodes still wait: %s", strings.Join(r.Obstacles, ";\nand "))
-	case slices.ContainsFunc(r.Anchors, func(a *pb.ResumePlan_Anchor) bool {
-		return a.NeedsWord && a.State != pb.StateWarm
-	}):
+	case r.Filling():
 		return cli.CodeUnavailable.Errorf("the anchors have your word, and some have yet to fill themselves. Check that they can reach each other, and see: %s", cli.Suggest(cmd, "status", nil))
 	}
 	return nil

@@ -226,6 +226,9 @@ func putAside(dir, name string) error {
 	return os.Rename(home, filepath.Join(dir, replacedDir, name+time.Now().UTC().Format("-20060102-150405.000")))
 }
 
+// unusedSetTimeout limits a call to an anchor of a new set, and the wait for those that the set can do without.
+const unusedSetTimeout = 5 * time.Second
+
 // startUnusedSet gives the word for a set that no node uses, which has nothing to forget. M must be the control group's own map.
 // Whatever goes wrong here shows when the new node is registered.
 func (r *Resizer) startUnusedSet(ctx context.Context, m *pb.ClusterMap, anchorName string) {
@@ -235,24 +238,27 @@ func (r *Resizer) startUnusedSet(ctx context.Context, m *pb.ClusterMap, anchorNa
 	if used(m) {
 		return
 	}
-	const timeout = 5 * time.Second
-	set, caller := m.AnchorSetOf(anchorName), anchoradmin.Caller{Runtime: host.Real, Network: transport.ClientTLS(r.profile.Credentials), Timeout: timeout}
-	for end := time.Now().Add(timeout); time.Now().Before(end); {
+	set, caller := m.AnchorSetOf(anchorName), anchoradmin.Caller{Runtime: host.Real, Network: transport.ClientTLS(r.profile.Credentials), Timeout: unusedSetTimeout}
+	for end := time.Now().Add(unusedSetTimeout); ; {
 		reports, _ := caller.InspectAll(ctx, set.Anchors)
 		if now, err := r.send(ctx, nil); err != nil || used(now) { // So the word is only for lives that began before any use of the set.
 			return
 		}
-		filling := false
+		warm, filling := 0, 0
 		for i, report := range reports {
 			if report != nil && report.Set == nil { // A release before 0.4 has added it.
 				report, _ = caller.Start(ctx, set.Anchors[i], set)
 			}
-			if state := report.GetLife().GetState(); state == pb.AnchorLifeState_LIFE_COLD || state == pb.AnchorLifeState_LIFE_ATTESTED {
+			if state := report.GetLife().GetState(); state == pb.AnchorLifeState_LIFE_WARM {
+				warm++
+			} else if slices.Contains([]pb.AnchorLifeState{pb.AnchorLifeState_LIFE_COLD, pb.AnchorLifeState_LIFE_ATTESTED}, state) {
 				_, _ = caller.Attest(ctx, set.Anchors[i], &pb.AnchorCall_Attest{Life: report.Id})
-				filling = true
+				filling++
 			}
 		}
-		if !filling || !host.Sleep(ctx, host.Real, 50*time.Millisecond) {
+		majority := len(set.Anchors)/2 + 1
+		needed := warm < majority && warm+filling >= majority
+		if filling == 0 || !needed && time.Now().After(end) || !host.Sleep(ctx, host.Real, 50*time.Millisecond) {
 			return
 		}
 	}

@@ -3,7 +3,9 @@ package deploy
 import (
 	"context"
 	"log/slog"
+	"net"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,4 +44,33 @@ func TestNodeAddGivesNoWordToASetThatHasComeIntoUseMeanwhile(t *testing.T) {
 	g.current = unused
 	r.startUnusedSet(ctx, unused, "anchor-1")
 	must.Equal(t, state(), pb.AnchorLifeState_LIFE_WARM)
+}
+
+func TestNodeAddWaitsForANewSetThatFillsSlowly(t *testing.T) {
+	dir, ports, log := t.TempDir(), must.Get(topology.ReservePorts(4)), slog.New(slog.DiscardHandler)
+	defer ports.Release()
+	admin := must.Get(Init(dir, topology.Loopback(ports.Addresses, 1)))
+	m := must.Get(folder.Read(filepath.Join(dir, "node-1"))).Map
+	m.Nodes = nil
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	tasks, linked := host.NewGroup(host.Real), time.Now().Add(unusedSetTimeout+2*time.Second)
+	defer tasks.Wait()
+	defer cancel()
+	slowly := func(ctx context.Context, address string) (net.Conn, error) {
+		host.Sleep(ctx, host.Real, max(time.Until(linked), time.Millisecond))
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	for _, a := range m.Anchors {
+		f, records := must.Get(folder.Read(filepath.Join(dir, a.Name))), host.DirAt(t.TempDir())
+		network := transport.TLS{Credentials: f.Credentials, DialFunc: slowly}
+		listener := must.Get(network.Listen(f.Listen, log))
+		tasks.Go(func() {
+			must.Do(anchor.Serve(ctx, anchor.Config{Name: a.Name, Set: f.Set, Runtime: host.Real, Network: network, Listener: listener, Dir: records, Logger: log}))
+		})
+	}
+
+	(&Resizer{profile: admin, send: (&controlGroup{current: m}).apply}).startUnusedSet(ctx, m, "anchor-1")
+	reports, _ := anchoradmin.Caller{Runtime: host.Real, Network: transport.ClientTLS(admin.Credentials), Timeout: time.Minute}.InspectAll(ctx, m.Anchors)
+	warm := slices.DeleteFunc(reports, func(r *pb.AnchorReport) bool { return r.GetLife().GetState() != pb.AnchorLifeState_LIFE_WARM })
+	must.Equal(t, len(warm) >= 2, true)
 }
