@@ -1,8 +1,11 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -44,8 +47,9 @@ type Call struct {
 
 	// These belong to the owner.
 	tries   int
-	pausing bool  // The next try waits until due.
-	last    error // This is why the last try failed.
+	pausing bool   // The next try waits until due.
+	last    error  // This is why the last try failed.
+	refusal string // This is the last reason that a node gave for this call. A later try may know only of its connection.
 }
 
 // NewCall takes over a request, and sends nothing yet. Commit is nil, or the encoded transaction that the request lacks.
@@ -158,6 +162,7 @@ func (w *Call) Advance(ctx context.Context) (_ *pb.Reply, wait time.Duration, _ 
 		default:
 			return w.reply, 0, nil
 		}
+		w.refusal = cmp.Or(w.reply.GetDetail(), w.refusal)
 		w.conn, w.reply, w.err = nil, nil, nil
 		w.tries, w.pausing, w.due = w.tries+1, true, w.pool.rt.Elapsed()+pause
 	}
@@ -166,6 +171,9 @@ func (w *Call) Advance(ctx context.Context) (_ *pb.Reply, wait time.Duration, _ 
 func (w *Call) expired(ctx context.Context) error {
 	if w.last == nil {
 		return fmt.Errorf("no reply from the cluster: %w", context.Cause(ctx))
+	}
+	if w.refusal != "" && !strings.Contains(w.last.Error(), strconv.Quote(w.refusal)) {
+		return fmt.Errorf("a node answered %q; after that, %w: %w", w.refusal, w.last, context.Cause(ctx))
 	}
 	return fmt.Errorf("%w: %w", w.last, context.Cause(ctx))
 }
@@ -225,9 +233,6 @@ func (p *Pool) review(ctx context.Context, w *Call, now time.Duration) (wait tim
 			w.err = fmt.Errorf("%s: %w", c.address, c.trouble)
 		} else if c.holdUp != "" {
 			w.err = fmt.Errorf("no reply yet, and the node says %q", c.holdUp)
-			if w.last != nil { // The node says that of any call that waits, so the last try may know better why.
-				w.err = fmt.Errorf("%w; at the next try, %w", w.last, w.err)
-			}
 		}
 		return 0, true
 	}
