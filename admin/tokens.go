@@ -19,6 +19,8 @@ import (
 type TokenTerms struct {
 	// In these prefixes, {name} stands for the name that joins. It needs text before it, and a separator such as / after it.
 	Read, Write, Follow []string
+	// OpenPrefix allows a pair of prefixes such as fleet/a and fleet/{name}/, of which this token has one, and a client or a valid token the other.
+	OpenPrefix bool
 	// Uses is how many names may join. The default is 1.
 	Uses uint64
 	// ExpiresIn is how long they may do so. The default is a day.
@@ -82,7 +84,7 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	if err := c.date(ctx, token, cmp.Or(terms.ExpiresIn, day)); err != nil {
 		return "", Token{}, err
 	}
-	if _, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}}); err != nil {
+	if _, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}, KeepApart: !terms.OpenPrefix}); err != nil {
 		return "", Token{}, err
 	}
 	return made.Text(), c.tokenOf(&pb.TokenState{Token: token}, before.Ca), nil

@@ -23,9 +23,31 @@ func TestATokenTakesNoNameThatWasEnrolledOffline(t *testing.T) {
 	admin.enroll("before", "--write", "fleet/before/", "--offline")
 	token := admin.makesToken()
 	token.refuses("before", "in use")
+	admin.cannotEnroll("after", "--write", "fleet/after/", "--offline").says(`could join as "after"`)
+	admin.enroll("before", "--write", "fleet/before/", "--offline")
+	admin.enroll("monitor", "--read", "fleet/", "--offline")
+	admin.enroll("after", "--write", "fleet/after/")
+	token.refuses("after", "in use")
+}
+
+func TestAnotherAdminsTokenTakesNoNameThatWasEnrolledOffline(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	alice := admin.enroll("alice", "--role", "admin")
 	admin.enroll("after", "--write", "fleet/after/", "--offline")
+	token := alice.makesToken()
 	_, join := token.tries("after")
 	known.Issue(t, "token-takes-unregistered-name", brokenIf(join.code() == ok, "the token's holder has the name and its objects"))
+}
+
+func TestAPrefixThatWasEnrolledOfflineCoversNoJoinerOfAnotherAdmin(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	alice := admin.enroll("alice", "--role", "admin")
+	gateway := admin.enroll("gateway", "--write", "fleet/a", "--offline")
+	alice.makesToken().joins("a17")
+	commit := gateway.with("v1").spawn("commit", "fleet/a17/config", "-", "--timeout", patience.String())
+	known.Issue(t, "prefix-covers-later-neighbour", brokenIf(commit.code() == ok, "the gateway has written its neighbour's object"))
 }
 
 func TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 func TokenCommand() *cobra.Command {
@@ -41,8 +40,7 @@ Those that join renew their certificates by themselves. See: ledgerlock issuer -
 	cmd.Flags().Var(&expiresIn, "expires-in", "how long they may join")
 	cmd.Flags().Var(&validFor, "valid-for", "how long each of their certificates lasts")
 	cmd.Flags().StringArrayVar(&terms.Addresses, "address", nil, "a `host:port` at which appliances reach the cluster (default: those in the profile)")
-	var openPrefix bool
-	cli.AddOpenPrefixFlag(cmd, &openPrefix)
+	cli.AddOpenPrefixFlag(cmd, &terms.OpenPrefix)
 	cmd.MarkFlagsOneRequired("write", "read", "follow")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		switch err := cmp.Or(profile.CheckAddresses(terms.Addresses), checkPlainPrefixes(slices.Concat(terms.Write, terms.Read, terms.Follow))); {
@@ -53,45 +51,10 @@ Those that join renew their certificates by themselves. See: ledgerlock issuer -
 		}
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
 			terms.ExpiresIn, terms.ValidFor = time.Duration(expiresIn), time.Duration(validFor)
-			if !openPrefix {
-				if err := checkJoinersApart(c, slices.Concat(terms.Read, terms.Write, terms.Follow)); err != nil {
-					return err
-				}
-			}
 			return createToken(c, terms)
 		})
 	}
 	return cmd
-}
-
-// checkJoinersApart refuses a token's patterns if one makes a pair such as fleet/a and fleet/a17/ with a client's or a valid token's prefix.
-func checkJoinersApart(c *cli.Invocation, patterns []string) error {
-	check := func(holder string, prefixes ...[]string) error {
-		for _, prefix := range slices.Concat(prefixes...) {
-			for _, pattern := range patterns {
-				if register.ReachesJoiners(prefix, pattern) || register.ReachesJoiners(pattern, prefix) {
-					return fmt.Errorf("%s has the prefix %q, which overlaps %q for lack of a separator. If that is meant, add --open-prefix", holder, prefix, pattern)
-				}
-			}
-		}
-		return nil
-	}
-	c.NoteAccess() // The cluster may lack names that were enrolled offline.
-	for h, err := range c.Admin().Holders(c.Ctx, "") {
-		if c.Timer.Reset(c.Timeout); err == nil && !h.Revoked {
-			err = check(fmt.Sprintf("%q", h.Name), h.Read, h.Write, h.Follow)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	tokens, err := c.Admin().Tokens(c.Ctx)
-	for _, t := range tokens {
-		if t.State == "valid" {
-			err = cmp.Or(err, check("token "+t.ID, t.Read, t.Write, t.Follow))
-		}
-	}
-	return cmp.Or(err, check("this token", patterns))
 }
 
 func createToken(c *cli.Invocation, terms admin.TokenTerms) error {

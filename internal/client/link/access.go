@@ -84,9 +84,14 @@ func (p *Pool) Entries(ctx context.Context, prefix string, onlyRevoked bool) ite
 }
 
 // Record adds entries to the access log, and returns its state after them, or nil if there were none. After an error it may have added some.
-func (p *Pool) Record(ctx context.Context, entries iter.Seq[register.Entry]) (state *pb.AccessState, err error) {
+func (p *Pool) Record(ctx context.Context, entries iter.Seq[register.Entry]) (*pb.AccessState, error) {
+	return p.RecordNew(ctx, entries, false)
+}
+
+// RecordNew is Record for certificates that nobody may have yet. With keepApart, the cluster refuses what register.Table.CheckApart does.
+func (p *Pool) RecordNew(ctx context.Context, entries iter.Seq[register.Entry], keepApart bool) (state *pb.AccessState, err error) {
 	for batch := range register.Batches(entries, register.MaxChange) {
-		reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: batch}})
+		reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: batch}, KeepApart: keepApart})
 		if err != nil {
 			return nil, err
 		}

@@ -1,7 +1,6 @@
 package enrolment
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -52,57 +51,21 @@ func (e *Enrolment) checkPrefixes(ctx context.Context, names []string) error {
 			}
 		}
 	}
-	return cmp.Or(e.checkNeighbours(names), e.checkTokens(names))
-}
-
-// checkTokens refuses a prefix that would cover some of the names that may yet join, or that they would cover.
-func (e *Enrolment) checkTokens(names []string) error {
 	if e.Registrar == nil {
 		return nil
 	}
+	// The cluster checks this again, but only a part of a long list at a time.
 	all, err := e.Registrar.wholeCopy()
 	if err != nil {
 		return err
 	}
-	for t := range all.Tokens("") {
-		if t.Revoked || t.EndedByRotation || t.Used >= t.Token.Uses || t.Token.ExpiresMs < time.Now().UnixMilli() {
-			continue
-		}
-		rights := register.Joining(t.Token, NamePlace)
-		for _, pattern := range slices.Concat(rights.Read, rights.Write, rights.Follow) {
-			for _, prefix := range e.Prefixes() {
-				if register.ReachesJoiners(prefix, pattern) {
-					return errOpenPrefix(prefix, pattern)
-				}
-				if register.IsOpen(pattern) && slices.ContainsFunc(names, func(name string) bool { return register.ReachesJoiners(pattern, fill(prefix, name)) }) {
-					return fmt.Errorf("token %s: %w", pki.KeyID(t.Token.Key), errOpenPrefix(pattern, prefix))
-				}
+	return all.CheckApart(func(yield func(pki.Identity) bool) {
+		for _, name := range names {
+			if id, _ := e.identity(name); !yield(id) { // Making the profile reports any failure.
+				return
 			}
 		}
-	}
-	return nil
-}
-
-// checkNeighbours refuses a prefix that another client's covers only by ending within a word.
-func (e *Enrolment) checkNeighbours(names []string) error {
-	if e.Registrar == nil {
-		return nil
-	}
-	all, err := e.Registrar.wholeCopy()
-	if err != nil {
-		return err
-	}
-	open := all.OpenPrefixes()
-	for _, name := range names {
-		for _, pattern := range e.Prefixes() {
-			prefix := fill(pattern, name)
-			if holder, shorter := open.Cutting(name, prefix); holder != "" && !all.Lookup(name).CanFollow(prefix) {
-				return fmt.Errorf("%q has the prefix %q, which also covers %q: revoke that name, and enroll it with --readmit and a prefix "+
-					"that ends with a separator. If it is meant as it is, add --open-prefix", holder, shorter, prefix)
-			}
-		}
-	}
-	return nil
+	}, time.Now())
 }
 
 func errOpenPrefix(prefix, other string) error {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // This file decides what a new certificate means for a name's earlier ones. Enrolling never ends a certificate,
@@ -103,5 +105,29 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 
 // record enters certificates in the register, before any of them is written to a file.
 func (e *Enrolment) record(ctx context.Context, certificates []pki.Identity) error {
-	return e.Registrar.record(ctx, slices.DeleteFunc(certificates, e.revoked), e.Joined)
+	certificates = slices.DeleteFunc(certificates, e.revoked)
+	if err := e.checkNotOffered(certificates); err != nil {
+		return err
+	}
+	return e.Registrar.record(ctx, certificates, recording{joined: e.Joined, keepApart: !e.OpenPrefix})
+}
+
+// checkNotOffered refuses to enroll a name offline that a token's holder could take, or may have taken, since the cluster finds it vacant.
+func (e *Enrolment) checkNotOffered(certificates []pki.Identity) error {
+	if e.online() {
+		return nil
+	}
+	all, err := e.Registrar.wholeCopy()
+	if err != nil {
+		return err
+	}
+	for _, token := range all.ValidTokens(time.Now()) {
+		for _, id := range certificates {
+			if !e.Registrar.inLog.Lookup(id.Name).Issued() && register.Offers(token, id) {
+				return fmt.Errorf("whoever holds token %s could join as %q, and get its objects: enroll the name while the cluster runs, without --offline",
+					pki.KeyID(token.Key), id.Name)
+			}
+		}
+	}
+	return nil
 }

@@ -58,7 +58,7 @@ func OpenRegistrar(admin *profile.Profile, note func(format string, args ...any)
 func (r *Registrar) Connect(ctx context.Context, timeout time.Duration) error {
 	p := r.admin
 	r.pool, r.timeout = link.New(host.Real, transport.ClientTLS(p.Credentials), p.Addresses, proof.NewVerifier(p.Credentials.CA)), timeout
-	return r.record(ctx, nil, false)
+	return r.record(ctx, nil, recording{})
 }
 
 // Close ends its connections.
@@ -122,21 +122,28 @@ func (r *Registrar) cutBy(ctx context.Context, prefix string) (other string, err
 	return other, err
 }
 
+// recording says how certificates are recorded.
+type recording struct {
+	// joined is the admin's word that the appliances which have joined under those names are to get the same rights.
+	joined bool
+	// keepApart has the cluster refuse a prefix that covers a neighbour's. It is only for certificates that nobody has yet.
+	keepApart bool
+}
+
 // record adds certificates, whose names have been looked up, to both copies.
-// Joined is the admin's word that the appliances which have joined under those names are to get the same rights.
-func (r *Registrar) record(ctx context.Context, certificates []pki.Identity, joined bool) error {
+func (r *Registrar) record(ctx context.Context, certificates []pki.Identity, how recording) error {
 	certificates = slices.DeleteFunc(certificates, func(id pki.Identity) bool {
-		return !joined && r.inLog.Lookup(id.Name).Includes(register.Entry{Identity: id})
+		return !how.joined && r.inLog.Lookup(id.Name).Includes(register.Entry{Identity: id})
 	})
 	if r.hasLog() {
 		entries := make([]register.Entry, len(certificates))
 		for i, id := range certificates {
 			entries[i].Identity = id
-			if known := r.entry(id.Name); joined && known.Enrolled == id.Enrolled {
+			if known := r.entry(id.Name); how.joined && known.Enrolled == id.Enrolled {
 				entries[i].Token = known.Token
 			}
 		}
-		if err := r.send(ctx, entries); err != nil {
+		if err := r.send(ctx, entries, how.keepApart); err != nil {
 			return err
 		}
 	} else {
@@ -156,10 +163,10 @@ func (r *Registrar) record(ctx context.Context, certificates []pki.Identity, joi
 }
 
 // send adds entries to the cluster's access log.
-func (r *Registrar) send(ctx context.Context, entries []register.Entry) error {
+func (r *Registrar) send(ctx context.Context, entries []register.Entry, keepApart bool) error {
 	for some := range slices.Chunk(entries, namesAtOnce) {
 		err := r.bounded(ctx, func(ctx context.Context) error {
-			state, err := r.pool.Record(ctx, slices.Values(some))
+			state, err := r.pool.RecordNew(ctx, slices.Values(some), keepApart)
 			r.goal = max(r.goal, state.GetNumber())
 			return err
 		})
@@ -179,7 +186,7 @@ func (r *Registrar) sendLacking(ctx context.Context, t *register.Table) error {
 	if err := r.lookUp(ctx, names); err != nil {
 		return err
 	}
-	return r.send(ctx, slices.Collect(r.inLog.Lacking(t.Entries("", ""))))
+	return r.send(ctx, slices.Collect(r.inLog.Lacking(t.Entries("", ""))), false)
 }
 
 // Unsaved says why the admin's copy lacks what the last exchange has shown, or returns nil.
@@ -265,5 +272,5 @@ func (r *Registrar) renewed(ctx context.Context, certificates []pki.Identity) er
 	return r.record(ctx, slices.DeleteFunc(certificates, func(id pki.Identity) bool {
 		entry := r.entry(id.Name)
 		return entry.Role == "" || id.Enrolled != entry.Enrolled || !entry.Covers(id)
-	}), false)
+	}), recording{})
 }

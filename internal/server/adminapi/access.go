@@ -15,19 +15,27 @@ func (a *API) serveAccess(c *frontend.Call, call *pb.AccessCall) {
 		a.Runtime.Go(func() { c.Answer(&pb.Reply{Access: a.read(call)}) })
 		return
 	}
-	change := new(pb.ControlCall)
+	change, answer := new(pb.ControlCall), func() { c.Answer(&pb.Reply{Access: a.read(call)}) }
 	switch call := call.Call.(type) {
 	case *pb.AccessCall_Record:
 		given := &pb.AccessChange{Enrolments: call.Record.GetEnrolments(), Revocations: call.Record.GetRevocations(), FormerClients: call.Record.GetFormerClients()}
 		given.ReportedActs = call.Record.GetReportedActs()
 		change.Record, _ = given.MarshalVT() // The message has no field that can fail to encode.
+		if c.Request.GetAccess().KeepApart {
+			a.changeAccess(c, new(pb.ControlCall), func() {
+				if a.keepsApart(c, given, change) {
+					a.changeAccess(c, change, answer)
+				}
+			})
+			return
+		}
 	case *pb.AccessCall_Confirm:
 		change.Confirm = &call.Confirm
 	case *pb.AccessCall_CreateToken, *pb.AccessCall_RevokeToken, *pb.AccessCall_ReplaceIssuer, *pb.AccessCall_RetireIssuersBefore, *pb.AccessCall_Grace, *pb.AccessCall_Renewers:
 		a.changeAccess(c, change, func() { a.changeIssuer(c, c.Request.GetAccess()) })
 		return
 	}
-	a.changeAccess(c, change, func() { c.Answer(&pb.Reply{Access: a.read(call)}) })
+	a.changeAccess(c, change, answer)
 }
 
 // changeAccess makes a change, which may be empty, and goes on once this node's copy of the log has it. It answers any failure itself.
@@ -35,6 +43,8 @@ func (a *API) changeAccess(c *frontend.Call, change *pb.ControlCall, then func()
 	a.change(c, change, func(reply *pb.Reply) {
 		m := reply.Control.GetMap()
 		switch {
+		case reply.Status == pb.Reply_INVALID && change.JudgedAt != nil: // It has been overtaken, and the caller tries again.
+			c.Busy(reply.Detail)
 		case reply.Status != pb.Reply_OK:
 			c.Answer(frontend.StatusOnly(reply))
 		case m.LevelInUse() < register.Level:

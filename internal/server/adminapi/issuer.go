@@ -30,6 +30,9 @@ func (a *API) changeIssuer(c *frontend.Call, call *pb.AccessCall) {
 	}
 	change := new(pb.ControlCall)
 	change.Record, _ = record.MarshalVT() // The message has no field that can fail to encode.
+	if !a.keepsApart(c, record, change) {
+		return
+	}
 	_, replaces := call.Call.(*pb.AccessCall_ReplaceIssuer)
 	if first := t.NewestIssuer() == nil && len(change.Record) > 0; !first && !replaces {
 		a.changeAccess(c, change, answer)

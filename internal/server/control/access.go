@@ -13,7 +13,7 @@ import (
 
 // From feature level 2 on, whatever changes who may do what is appended to the access log. Each change is a row of the group's store.
 // The map has only the log's last state, so a change makes a new map, and the shards' fence (keyring.go) still goes by the map's version.
-// Appending has no limit but the disk, and only a join or a renewal reads rows (issuer.go).
+// Appending has no limit but the disk, and only a call that its node has judged reads rows (issuer.go, judged.go).
 
 // Row is an encoded change of the access log.
 type Row struct {
@@ -85,6 +85,9 @@ func logAccess(state *pb.ControlState, call *pb.ControlCall, before *pb.ClusterM
 // requestedChange returns the entries or the confirmation that a call brings. The result is never nil.
 func requestedChange(call *pb.ControlCall, access *pb.AccessState) (*pb.AccessChange, error) {
 	given := new(pb.AccessChange)
+	if call.JudgedAt != nil && len(call.Record) == 0 { // Screen has taken it out.
+		return given, errOvertaken
+	}
 	if err := given.UnmarshalVT(call.Record); err != nil {
 		return new(pb.AccessChange), errors.New("the entries for the register are malformed")
 	}

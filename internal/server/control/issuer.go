@@ -18,9 +18,12 @@ import (
 // maxUnseen bounds the changes that a call is checked against. If its node has missed more, all its keys are left out.
 const maxUnseen = 64
 
-// Screen returns a call without the keys that can't be recorded as their node has judged them. Advance needs a call that has been through it.
+// Screen returns a call without the keys or the prefixes that can't be recorded as their node has judged them. Advance needs a call that has been through it.
 // Rows returns an encoded change, or nil if the group lacks it.
 func Screen(state *pb.ControlState, call *pb.ControlCall, rows func(number uint64) ([]byte, error)) (*pb.ControlCall, error) {
+	if call != nil && call.JudgedAt != nil {
+		return screenJudged(state, call, rows)
+	}
 	asked := call.GetIssuer()
 	if len(asked.GetCertified()) == 0 {
 		return call, nil
@@ -47,25 +50,37 @@ func Screen(state *pb.ControlState, call *pb.ControlCall, rows func(number uint6
 
 // changesSince folds the changes after one number, up to another. It returns nil if they are too many, or any has ended something.
 func changesSince(seen, last uint64, rows func(number uint64) ([]byte, error)) (*register.Table, error) {
-	if seen > last || last-seen > maxUnseen {
-		return nil, nil
-	}
+	changes, whole, err := readChanges(seen, last, rows)
 	unseen := register.NewTable()
-	for number := seen + 1; number <= last; number++ {
-		encoded, err := rows(number)
-		if encoded == nil {
-			return nil, err
-		}
-		change := new(pb.AccessChange)
-		if change.UnmarshalVT(encoded) != nil {
-			return nil, fmt.Errorf("%w: change %d of the access log is malformed", store.ErrCorrupt, number)
-		}
+	for _, change := range changes {
 		if register.Revokes(change) || len(change.RevokedTokens) > 0 {
 			return nil, nil
 		}
 		unseen.Apply(change)
 	}
+	if !whole {
+		return nil, err
+	}
 	return unseen, nil
+}
+
+// readChanges returns the changes after one number, up to another. They are not whole if they are too many, or one can't be read.
+func readChanges(seen, last uint64, rows func(number uint64) ([]byte, error)) (changes []*pb.AccessChange, whole bool, _ error) {
+	if seen > last || last-seen > maxUnseen {
+		return nil, false, nil
+	}
+	for number := seen + 1; number <= last; number++ {
+		encoded, err := rows(number)
+		if encoded == nil {
+			return changes, false, err
+		}
+		change := new(pb.AccessChange)
+		if change.UnmarshalVT(encoded) != nil {
+			return changes, false, fmt.Errorf("%w: change %d of the access log is malformed", store.ErrCorrupt, number)
+		}
+		changes = append(changes, change)
+	}
+	return changes, true, nil
 }
 
 // changeIssuer adds to a change the keys that a call records, and gives the state the call's new key for the issuer.

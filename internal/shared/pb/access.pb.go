@@ -380,6 +380,7 @@ type AccessCall struct {
 	//	*AccessCall_Grace
 	//	*AccessCall_Renewers
 	Call          isAccessCall_Call `protobuf_oneof:"call"`
+	KeepApart     bool              `protobuf:"varint,667,opt,name=keep_apart,json=keepApart,proto3" json:"keep_apart,omitempty"` // with record or create_token: refuse the second of a pair of prefixes such as fleet/a and fleet/a17/
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +537,13 @@ func (x *AccessCall) GetRenewers() *Renewers {
 		}
 	}
 	return nil
+}
+
+func (x *AccessCall) GetKeepApart() bool {
+	if x != nil {
+		return x.KeepApart
+	}
+	return false
 }
 
 type isAccessCall_Call interface {
@@ -1128,7 +1136,7 @@ const file_access_proto_rawDesc = "" +
 	"\x03Act\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12+\n" +
-	"\adetails\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\adetails\"\xa0\x06\n" +
+	"\adetails\x18\x03 \x03(\v2\x11.ledgerlock.ValueR\adetails\"\xc0\x06\n" +
 	"\n" +
 	"AccessCall\x127\n" +
 	"\alook_up\x18\x01 \x01(\v2\x1c.ledgerlock.AccessCall.NamesH\x00R\x06lookUp\x121\n" +
@@ -1143,7 +1151,9 @@ const file_access_proto_rawDesc = "" +
 	"\x0ereplace_issuer\x18\x97\x05 \x01(\fH\x00R\rreplaceIssuer\x125\n" +
 	"\x15retire_issuers_before\x18\x98\x05 \x01(\fH\x00R\x13retireIssuersBefore\x12*\n" +
 	"\x05grace\x18\x99\x05 \x01(\v2\x11.ledgerlock.GraceH\x00R\x05grace\x123\n" +
-	"\brenewers\x18\x9a\x05 \x01(\v2\x14.ledgerlock.RenewersH\x00R\brenewers\x1a\x1d\n" +
+	"\brenewers\x18\x9a\x05 \x01(\v2\x14.ledgerlock.RenewersH\x00R\brenewers\x12\x1e\n" +
+	"\n" +
+	"keep_apart\x18\x9b\x05 \x01(\bR\tkeepApart\x1a\x1d\n" +
 	"\x05Names\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x1aW\n" +
 	"\x04Page\x12\x16\n" +

@@ -285,6 +285,7 @@ func (m *AccessCall) CloneVT() *AccessCall {
 		return (*AccessCall)(nil)
 	}
 	r := new(AccessCall)
+	r.KeepApart = m.KeepApart
 	if m.Call != nil {
 		r.Call = m.Call.(interface{ CloneVT() isAccessCall_Call }).CloneVT()
 	}
@@ -863,6 +864,9 @@ func (this *AccessCall) EqualVT(that *AccessCall) bool {
 		if !this.Call.(interface{ EqualVT(isAccessCall_Call) bool }).EqualVT(that.Call) {
 			return false
 		}
+	}
+	if this.KeepApart != that.KeepApart {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1892,6 +1896,18 @@ func (m *AccessCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.KeepApart {
+		i--
+		if m.KeepApart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xd8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2537,6 +2553,9 @@ func (m *AccessCall) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Call.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.KeepApart {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4894,6 +4913,26 @@ func (m *AccessCall) UnmarshalVT(dAtA []byte) error {
 				m.Call = &AccessCall_Renewers{Renewers: v}
 			}
 			iNdEx = postIndex
+		case 667:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepApart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepApart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7419,6 +7458,26 @@ func (m *AccessCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Call = &AccessCall_Renewers{Renewers: v}
 			}
 			iNdEx = postIndex
+		case 667:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepApart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepApart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

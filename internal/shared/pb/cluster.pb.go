@@ -1544,6 +1544,7 @@ type ControlCall struct {
 	Inherited      [][]byte      `protobuf:"bytes,353,rep,name=inherited,proto3" json:"inherited,omitempty"`    // take effect only if inherited_after is ControlState.access_imported
 	InheritedAfter uint64        `protobuf:"varint,354,opt,name=inherited_after,json=inheritedAfter,proto3" json:"inherited_after,omitempty"`
 	Issuer         *IssuerChange `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	JudgedAt       *uint64       `protobuf:"varint,661,opt,name=judged_at,json=judgedAt,proto3,oneof" json:"judged_at,omitempty"` // from feature level 3: the last change of the access log that the record's prefixes were checked against
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1660,6 +1661,13 @@ func (x *ControlCall) GetIssuer() *IssuerChange {
 		return x.Issuer
 	}
 	return nil
+}
+
+func (x *ControlCall) GetJudgedAt() uint64 {
+	if x != nil && x.JudgedAt != nil {
+		return *x.JudgedAt
+	}
+	return 0
 }
 
 // RotateKeys is answered with the control state, without keys, once the control group has rotated.
@@ -2811,7 +2819,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0faccess_imported\x18\xdf\x02 \x01(\x04R\x0eaccessImported\x12.\n" +
 	"\x06issuer\x18\x94\x05 \x01(\v2\x15.ledgerlock.IssuerKeyR\x06issuer\x12$\n" +
 	"\rjoin_versions\x18\x95\x05 \x01(\x04R\fjoinVersions\x12'\n" +
-	"\x0fasked_to_retire\x18\xda\x05 \x01(\x04R\raskedToRetire\"\xcb\x04\n" +
+	"\x0fasked_to_retire\x18\xda\x05 \x01(\x04R\raskedToRetire\"\xfc\x04\n" +
 	"\vControlCall\x126\n" +
 	"\x06rotate\x18\x01 \x01(\v2\x1e.ledgerlock.ControlCall.RotateR\x06rotate\x12!\n" +
 	"\fretire_below\x18\x02 \x01(\x04R\vretireBelow\x12-\n" +
@@ -2824,12 +2832,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\aconfirm\x18\xe0\x02 \x01(\x04H\x00R\aconfirm\x88\x01\x01\x12\x1d\n" +
 	"\tinherited\x18\xe1\x02 \x03(\fR\tinherited\x12(\n" +
 	"\x0finherited_after\x18\xe2\x02 \x01(\x04R\x0einheritedAfter\x121\n" +
-	"\x06issuer\x18\x94\x05 \x01(\v2\x18.ledgerlock.IssuerChangeR\x06issuer\x1aA\n" +
+	"\x06issuer\x18\x94\x05 \x01(\v2\x18.ledgerlock.IssuerChangeR\x06issuer\x12!\n" +
+	"\tjudged_at\x18\x95\x05 \x01(\x04H\x01R\bjudgedAt\x88\x01\x01\x1aA\n" +
 	"\x06Rotate\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12#\n" +
 	"\x02to\x18\x02 \x01(\v2\x13.ledgerlock.KeyringR\x02toB\n" +
 	"\n" +
-	"\b_confirm\">\n" +
+	"\b_confirmB\f\n" +
+	"\n" +
+	"_judged_at\">\n" +
 	"\n" +
 	"RotateKeys\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1c\n" +

@@ -607,6 +607,10 @@ func (m *ControlCall) CloneVT() *ControlCall {
 		}
 		r.Inherited = tmpContainer
 	}
+	if rhs := m.JudgedAt; rhs != nil {
+		tmpVal := *rhs
+		r.JudgedAt = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1772,6 +1776,9 @@ func (this *ControlCall) EqualVT(that *ControlCall) bool {
 		return false
 	}
 	if !this.Issuer.EqualVT(that.Issuer) {
+		return false
+	}
+	if p, q := this.JudgedAt, that.JudgedAt; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3824,6 +3831,13 @@ func (m *ControlCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JudgedAt != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.JudgedAt))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Issuer != nil {
 		size, err := m.Issuer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5410,6 +5424,9 @@ func (m *ControlCall) SizeVT() (n int) {
 	if m.Issuer != nil {
 		l = m.Issuer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.JudgedAt != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.JudgedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10208,6 +10225,26 @@ func (m *ControlCall) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 661:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JudgedAt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JudgedAt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16694,6 +16731,26 @@ func (m *ControlCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 661:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JudgedAt", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JudgedAt = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
