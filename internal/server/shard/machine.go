@@ -159,7 +159,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 			return err
 		}
 		now := int64(s.Runtime.Elapsed())
-		if m.heardFromControl(at, now); before != 0 && m.ledger.Generation() != before {
+		if m.heardFromControl(at, now, c != nil); before != 0 && m.ledger.Generation() != before {
 			m.rotated.Store(now)
 		}
 		if m.ledger.Generation() != before {

@@ -141,12 +141,15 @@ type Shard struct {
 	ledger     atomic.Pointer[ledger.Ledger]   // This is nil in the control group.
 	control    atomic.Pointer[pb.ControlState] // This is nil in any other.
 	roots      atomic.Pointer[rootsNeeded]
-	keyed      atomic.Int64               // This is when the shard last heard from the control group.
-	keyedIndex atomic.Uint64              // This is the entry that it heard by, or 0 if that is not known.
-	inquiries  atomic.Pointer[[]*inquiry] // These say when its peers last did.
-	rotated    atomic.Int64               // This is when it last went from one key generation to another.
-	retained   atomic.Int64               // This is when the shard's clock last moved, or later.
+	keyed      atomic.Int64  // This is when the shard last heard from the control group.
+	keyedIndex atomic.Uint64 // This is the entry that it heard by, or 0 if that is not known.
+	rotated    atomic.Int64  // This is when it last went from one key generation to another.
+	retained   atomic.Int64  // This is when the shard's clock last moved, or later.
 	metrics    shardMetrics
+
+	inquiries   atomic.Pointer[[]*inquiry] // These say when its peers last heard from the control group.
+	inquired    atomic.Int64               // This is when those began.
+	keyedUnsure atomic.Bool                // Since then, it has applied keys that another leader proposed.
 
 	reporting atomic.Bool // This is set while a report to the control group is under way.
 	noted     atomic.Bool // There may be a note of its silence on the disk.

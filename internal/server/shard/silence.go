@@ -39,17 +39,19 @@ func (m *machine) resumeSilence() {
 	if err == nil || m.ledger.Generation() != 0 {
 		m.set.restarted.Store(true)
 	}
-	m.askPeers()
+	m.askPeers(m.store.Stored().Index, nil)
 	if !m.set.noting.Swap(true) {
 		m.set.Goroutines.Go(m.set.noteSilences)
 	}
 }
 
 // heardFromControl follows an entry with keys. One that is only applied again says nothing new.
-func (m *machine) heardFromControl(at ledger.Position, now int64) {
+func (m *machine) heardFromControl(at ledger.Position, now int64, ownCall bool) {
 	if at.Index > m.resumed.Index || m.ledger.Generation() > m.resumed.Generation {
 		m.keyedIndex.Store(at.Index)
 		m.keyed.Store(now)
+		m.keyedUnsure.Store(!ownCall)
+		m.confirmKeyDate()
 	}
 }
 
@@ -59,6 +61,7 @@ func (s *Set) noteSilences() {
 	for s.Sleep(time.Second) {
 		for g := range s.All() {
 			if g.Id != control.Group && g.replica.Load() != nil {
+				g.confirmKeyDate()
 				saved[g.Id] = g.noteSilence(saved[g.Id], s.Runtime.Elapsed()-started)
 			}
 		}

@@ -12,12 +12,14 @@ import (
 )
 
 // A replica that was down, or has lost its disk, has no note of a silence. So each time that one joins its group, it asks its peers.
+// One that was paused, cut off or slow applies keys long after they came, and can't tell. So it also asks after keys that it did not propose.
 
 // maxInquiryPause is the longest time between two questions to a peer that has not answered, in election time-outs.
 const maxInquiryPause = 32
 
 // inquiry is what one peer has said of the silence.
 type inquiry struct {
+	node     uint32
 	wake     host.Signal
 	answered atomic.Bool
 	report   atomic.Pointer[silenceReport] // This is nil until the peer has applied all that the replica's store had.
@@ -67,29 +69,44 @@ func (g *Shard) awaitsPeers(r *replica.Replica) bool {
 	return true
 }
 
-// askPeers starts the inquiries of a new machine. The replicas of a shard that a split is still making all start together.
-func (m *machine) askPeers() {
-	var all []*inquiry
-	for _, member := range m.Info().Members {
-		if member.Node != m.set.ID && !m.Info().Unborn {
-			q, stored := &inquiry{wake: m.set.Runtime.NewSignal()}, m.store.Stored().Index
-			all = append(all, q)
-			m.set.Goroutines.Go(func() { m.inquire(q, member.Node, stored) })
-		}
+// confirmKeyDate asks the peers again if the replica may have applied keys late. Such keys are newer than what the peers
+// last reported on, so they can't be overdue until a deadline after that inquiry. Asking in half of that time is enough.
+func (g *Shard) confirmKeyDate() {
+	if g.keyedUnsure.Load() && g.set.Runtime.Elapsed()-time.Duration(g.inquired.Load()) > g.set.keyDeadline()/2 && g.keyedUnsure.Swap(false) {
+		g.askPeers(g.keyedIndex.Load(), g.peerInquiries())
 	}
-	m.inquiries.Store(&all)
 }
 
-// inquire asks until the node reports, the machine is replaced, or this replica has timed a whole deadline for itself.
-func (m *machine) inquire(q *inquiry, node uint32, stored uint64) {
-	s := m.set
+// askPeers starts inquiries of peers that have applied an entry. The reports of the earlier inquiries count until there are new ones.
+// The replicas of a shard that a split is still making all start together.
+func (g *Shard) askPeers(applied uint64, earlier []*inquiry) {
+	var all []*inquiry
+	for _, member := range g.Info().Members {
+		if member.Node != g.set.ID && !g.Info().Unborn {
+			q := &inquiry{node: member.Node, wake: g.set.Runtime.NewSignal()}
+			if i := slices.IndexFunc(earlier, func(e *inquiry) bool { return e.node == q.node }); i >= 0 {
+				q.report.Store(earlier[i].report.Load())
+			}
+			all = append(all, q)
+		}
+	}
+	g.inquired.Store(int64(g.set.Runtime.Elapsed()))
+	g.inquiries.Store(&all)
+	for _, q := range all {
+		g.set.Goroutines.Go(func() { g.inquire(q, applied) })
+	}
+}
+
+// inquire asks until the node reports, the inquiry is replaced, or this replica has timed a whole deadline for itself.
+func (g *Shard) inquire(q *inquiry, stored uint64) {
+	s := g.set
 	for pause, end := s.Election/4, s.Runtime.Elapsed()+s.keyDeadline(); s.Runtime.Elapsed() < end; pause = min(2*pause, maxInquiryPause*s.Election) {
-		r := m.replica.Load()
-		if r == nil || m.Ledger() != m.ledger || s.Ctx.Err() != nil {
+		r := g.replica.Load()
+		if r == nil || !slices.Contains(g.peerInquiries(), q) || s.Ctx.Err() != nil {
 			return
 		}
-		replicas := s.statusOf(r, node).GetReplicas()
-		if i := slices.IndexFunc(replicas, func(peer *pb.ReplicaStatus) bool { return peer.Shard == m.Id && peer.Joined }); i >= 0 {
+		replicas := s.statusOf(r, q.node).GetReplicas()
+		if i := slices.IndexFunc(replicas, func(peer *pb.ReplicaStatus) bool { return peer.Shard == g.Id && peer.Joined }); i >= 0 {
 			peer := replicas[i]
 			if peer.Applied >= stored {
 				since := s.Runtime.Elapsed() - time.Duration(peer.Figures.GetKeySilenceMs())*time.Millisecond

@@ -109,3 +109,33 @@ func TestAReplicaThatMissedTheSilenceDoesNotRenewOverdueKeys(t *testing.T) {
 		})
 	}
 }
+
+// The replica applies the last entry with keys long after its peers did.
+func TestAPausedReplicaDoesNotRenewOverdueKeys(t *testing.T) {
+	const period = 20 * time.Second
+	const deadline = 3*period + time.Minute
+	for name, scene := range map[string]struct{ rotating, silent time.Duration }{
+		"it misses one rotation":         {period, deadline + patience},
+		"it misses two rotations":        {2 * period, deadline + patience},
+		"it returns before the deadline": {2 * period, deadline - period},
+		"it returns soon":                {period, period},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithControlApart(t, period)
+			c.fill(1, 1)
+			resume := c.a.process.Pause()
+			c.RunFor(scene.rotating)
+			c.nodes[3].kill()
+			c.RunFor(scene.silent)
+			resume()
+			c.RunFor(max(deadline-scene.silent, moment))
+			k := c.newClient()
+			v := c.ends(k.put("v2"), "unknown")
+			c.awaitLeader(c.a)
+			must.Equal(t, c.a.replica().GetFigures().GetOverdue(), true)
+			c.ends(k.put("v2", withID(v.ID)), "unknown")
+			c.nodes[3].start()
+			c.ends(k.put("v2", withID(v.ID)), "v2")
+		})
+	}
+}
