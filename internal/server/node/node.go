@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -116,6 +117,10 @@ func Run(ctx context.Context, c Config) error {
 	defer c.Listener.Close()
 	c.Sizes, c.Limits = cmp.Or(c.Sizes, replica.DefaultSizes), cmp.Or(c.Limits, frontend.DefaultLimits)
 	disk, logs, err := wal.Open(c.LogDir, c.Sizes.Segment)
+	for host.NoRoom(err) && host.Sleep(ctx, c.Runtime, time.Second) {
+		c.Logger.Error("waiting for room on the disk", "error", err)
+		disk, logs, err = wal.Open(c.LogDir, c.Sizes.Segment)
+	}
 	if err != nil {
 		return fmt.Errorf("cannot read the log: %w", err)
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -102,13 +101,26 @@ func TestALargeTableOutlastsAFullDiskAtASyncOfItsFirstPart(t *testing.T) {
 }
 
 func TestAStoreOutlastsAFullDiskAtTheSyncOfADirectory(t *testing.T) {
-	var failed atomic.Bool
-	full := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSync && !failed.Swap(true) {
+	for _, dropped := range []bool{false, true} {
+		var failed atomic.Bool
+		disk := vfs.NewMem()
+		full := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpFileSync || failed.Swap(true) {
+				return nil
+			}
+			if dropped {
+				must.Do(disk.Remove("store/table"))
+			}
 			return syscall.ENOSPC
-		}
-		return nil
-	}))
-	dir := must.Get(pebblefs.WaitingForRoom(full, func(time.Duration) bool { return true }).OpenDir(""))
-	known.Issue(t, "full-disk-at-sync-ends-node", dir.Sync())
+		}))
+		files := pebblefs.WaitingForRoom(full, func(time.Duration) bool { return true })
+		must.Do(files.MkdirAll("store", 0o700))
+		must.Do(must.Get(files.Create("store/incoming", vfs.WriteCategoryUnspecified)).Close())
+		must.Do(files.Link("store/incoming", "store/linked"))
+		must.Do(files.Rename("store/linked", "store/table"))
+		must.Do(files.Remove("store/incoming"))
+		dir := must.Get(files.OpenDir("store"))
+		must.Equal(t, dir.Sync() != nil, dropped)
+		must.Equal(t, dir.Sync() != nil, dropped)
+	}
 }

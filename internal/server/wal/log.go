@@ -172,9 +172,13 @@ func (l *Log) createSegment(incarnation uint64, size int) error {
 	if err != nil {
 		return err
 	}
+	if err := l.dir.SyncDir(); err != nil { // The system may have dropped the file, so the next try makes it again.
+		_, _ = f.Close(), l.dir.Remove(id.String())
+		return err
+	}
 	err = l.Close()
 	l.file, l.next, l.room, l.unit = f, Place{Segment: id}, size, host.WriteUnit(f)
-	return errors.Join(err, l.dir.SyncDir())
+	return err
 }
 
 // needed reports whether a segment holds entries that no store has yet.

@@ -2,6 +2,7 @@ package wal_test
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -18,6 +19,17 @@ type meteredDir struct {
 	host.Dir
 	sizes []int64
 	full  bool
+	// fullAtSync makes the next sync of the directory find no room, and drop the newest file.
+	fullAtSync bool
+}
+
+func (d *meteredDir) SyncDir() error {
+	if !d.fullAtSync {
+		return d.Dir.SyncDir()
+	}
+	d.fullAtSync = false
+	must.Do(d.Remove(slices.Max(must.Get(d.List()))))
+	return syscall.ENOSPC
 }
 
 func (d *meteredDir) CreateDirect(name string, size int64) (host.File, error) {
@@ -56,7 +68,8 @@ func TestAWriteThatFindsNoRoomCanBeMadeAgain(t *testing.T) {
 	must.Do(errors.Join(writeEntry(log, 1), writeEntry(log, 2)))
 	dir.full = true
 	must.Equal(t, errors.Is(writeEntry(log, 3), wal.ErrNoRoom), true)
-	dir.full = false
+	dir.full, dir.fullAtSync = false, true
+	must.Equal(t, errors.Is(writeEntry(log, 3), wal.ErrNoRoom), true)
 	must.Do(writeEntry(log, 3))
 	again, logs, err := wal.Open(dir, 2<<20)
 	must.Do(errors.Join(err, again.Close()))

@@ -27,12 +27,13 @@ var ErrPutOff = errors.New("a compaction is put off")
 
 // WaitingForRoom returns a file system for stores whose writes outlast a full disk. Sleep returns false once they should fail.
 func WaitingForRoom(files vfs.FS, sleep func(time.Duration) bool) vfs.FS {
-	return waitingFS{files, sleep}
+	return waitingFS{files, sleep, &newNames{paths: map[string]uint64{}}}
 }
 
 type waitingFS struct {
 	vfs.FS
 	sleep func(time.Duration) bool
+	names *newNames
 }
 
 func (fs waitingFS) retry(write func() error) error {
@@ -64,6 +65,7 @@ func (fs waitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil {
 		return nil, err
 	}
+	fs.names.add(name)
 	if category == CompactionCategory {
 		return compactedFile{f}, nil
 	}
@@ -71,15 +73,16 @@ func (fs waitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 func (fs waitingFS) Rename(from, to string) error {
-	return fs.retry(func() error { return fs.FS.Rename(from, to) })
+	fs.names.forget(from)
+	return fs.makeName(to, func() error { return fs.FS.Rename(from, to) })
 }
 
 func (fs waitingFS) Link(from, to string) error {
-	return fs.retry(func() error { return fs.FS.Link(from, to) })
+	return fs.makeName(to, func() error { return fs.FS.Link(from, to) })
 }
 
 func (fs waitingFS) MkdirAll(dir string, perm os.FileMode) error {
-	return fs.retry(func() error { return fs.FS.MkdirAll(dir, perm) })
+	return fs.makeName(dir, func() error { return fs.FS.MkdirAll(dir, perm) })
 }
 
 func (fs waitingFS) Lock(name string) (lock io.Closer, err error) {
