@@ -239,12 +239,6 @@ func (h *Host) reshape(m *pb.ClusterMap) error {
 	return h.WAL.Collect()
 }
 
-// splitCancelled reports whether a map has dropped a child with no loss accepted since, which is the only other reason to drop one.
-func splitCancelled(m *pb.ClusterMap, child *pb.ShardInfo) bool {
-	return child.Unborn && m.Shard(child.Id) == nil && m.Shard(child.Parent) != nil &&
-		!slices.ContainsFunc(m.Shards, func(s *pb.ShardInfo) bool { return s.Loss != nil && s.Id > child.Id })
-}
-
 // storesAtOnce is how many are opened, or filled from seeds, side by side. Either waits for many syncs, and a seed takes up to about 50 MB of memory.
 const storesAtOnce = 16
 
@@ -259,6 +253,7 @@ func (h *Host) startReplicas(promises []*pb.Promise, logs map[uint32]*wal.Record
 		if !slices.ContainsFunc(h.replicas, func(rep *hosted) bool { return rep.first.Shard == promise.Shard }) {
 			rep := &hosted{first: promise, shard: shard.Of(h.Router.GroupFor(promise)), log: logs[promise.Shard], goroutines: host.NewGroup(h.Runtime)}
 			h.replicas = append(h.replicas, rep)
+			h.noteChild(promise)
 		}
 	}
 	added := h.replicas[running:]

@@ -60,9 +60,9 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 		case !isStore, !replaced && slices.ContainsFunc(promises, func(p *pb.Promise) bool { return storeName(p) == stem }):
 		case !replaced && m.Version < h.anchoredAtStart.Load():
 			h.undecided, unused = true, append(unused, stem)
-		case free[name]:
+		case free[name], h.notedAsCancelled(m, shard, name):
 			h.Logger.Info("deleting the store of a replica that has moved", "dir", path)
-			if err := h.StoreFS.RemoveAll(path); !host.Damaged(err) { // Only fsck can remove a file whose inode is damaged.
+			if err := h.deleteStore(name); !host.Damaged(err) { // Only fsck can remove a file whose inode is damaged.
 				failure = errors.Join(failure, err)
 			}
 		default:
@@ -76,6 +76,18 @@ func (h *Host) sortStores(promises []*pb.Promise) error {
 	h.unused.Store(&unused)
 	pins.UnpinAllBut(func(id wal.SegmentID) bool { return h.undecided || id.Compare(newest) <= 0 })
 	return failure
+}
+
+// deleteStore deletes a store, and once that is durable, any note of its split.
+func (h *Host) deleteStore(name string) error {
+	if err := h.StoreFS.RemoveAll(h.StoreFS.PathJoin(h.StoreDir, name)); err != nil {
+		return err
+	}
+	if err := h.syncStoreDir(h.StoreDir); err != nil {
+		return err
+	}
+	_ = h.LogDir.Remove(childFile(name)) // Most have none.
+	return nil
 }
 
 // keepReplaced pins the segments of a store that a replica has just replaced and kept, until sortStores has seen that store.

@@ -43,6 +43,7 @@ func (h *Host) keepSettledMaps(earlier, m *pb.ClusterMap) {
 	for _, rep := range h.replicas {
 		if shard := rep.first.Shard; !settled(earlier, shard) && settled(m, shard) {
 			h.keepMapIn(h.StoreFS.PathJoin(h.StoreDir, storeName(rep.first)), shard)
+			h.noteChild(rep.first)
 		}
 	}
 }
@@ -87,6 +88,10 @@ func (h *Host) writeMapIn(dir string, m *pb.ClusterMap) error {
 	if err := h.StoreFS.Rename(path+".tmp", path); err != nil {
 		return err
 	}
+	return h.syncStoreDir(dir)
+}
+
+func (h *Host) syncStoreDir(dir string) error {
 	parent, err := h.StoreFS.OpenDir(dir)
 	if err != nil {
 		return err

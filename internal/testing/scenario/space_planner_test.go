@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // tight is a free space at which a node takes commits, but no copy of the shard that newLoadedCluster has filled.
@@ -56,4 +58,30 @@ func TestNodesThatHaveFilledDuringASplitCanBeRemoved(t *testing.T) {
 	}
 	must.Equal(t, c.removes(c.a, c.b, c.c), true)
 	must.Equal(t, c.a.storesNamed("shard-2"), "")
+}
+
+func TestTheStoreOfACancelledSplitGoesThoughItsNodeStopsWhileDeletingIt(t *testing.T) {
+	c := newLoadedCluster(t)
+	c.leave(tight, c.a, c.b)
+	must.Equal(t, c.change(&pb.MapChange{Split: 1}) != nil, true)
+	c.RunFor(patience)
+	must.Equal(t, c.c.storesNamed("shard-2") != "", true)
+	c.c.disk.OnSync = func(*machine.Process, bool) {
+		saved := new(pb.ClusterMap)
+		c.c.disk.Copy().Damage("0-map", func(file []byte) []byte { must.Do(saved.UnmarshalVT(file[crc32.Size:])); return file })
+		if saved.Shard(2) == nil {
+			c.c.disk.OnSync = nil
+			c.After(0, c.c.kill)
+		}
+	}
+	for _, name := range []string{"d", "e", "f"} {
+		c.addNode(name)
+	}
+	c.change(&pb.MapChange{RemoveNode: "a"})
+	c.RunFor(2 * time.Minute)
+	must.Equal(t, c.c.process.Alive(), false)
+	must.Equal(t, c.c.storesNamed("shard-2") != "", true)
+	c.c.start()
+	c.RunFor(patience)
+	must.Equal(t, c.c.storesNamed("shard-2"), "")
 }
