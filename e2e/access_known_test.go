@@ -78,7 +78,7 @@ func TestAClientsGrowthOutlastsARestart(t *testing.T) {
 	check(t, c.Stop("node-1"))
 	check(t, c.Restart("node-1"))
 	check(t, c.WaitHealthy(patient(t)))
-	known.Issue(t, "one-client-fills-a-disk", brokenIf(commits(), "the client has another day's growth"))
+	check(t, brokenIf(commits(), "the client has another day's growth"))
 }
 
 func TestTheAccessLogDoesNotGrowWhileTheRegisterDoesNot(t *testing.T) {

@@ -1,6 +1,6 @@
-# One client can fill a disk, and a restart forgets its growth
+# A restart or a new leader forgot a client's growth
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -8,21 +8,22 @@ A review of the journal.
 
 ## How it showed
 
-A client that had used up its day's growth committed again after the node had restarted. Without a retention, the default growth fills a disk in about eight days.
+A client that had used up its day's growth committed again after the node had restarted. So it could fill a disk sooner than its quota allows.
 
 ## Cause
 
-Growth is a rate, which the leader counts in its memory. No store knows how many bytes of history each client has.
+The leader counted growth only in its memory.
 
-## What was tried
+## Fix
 
-Nothing is changed. Starting every account as used up would refuse honest clients after each failover. A default that shrinks with the free space only delays the day, and refuses the whole fleet with the culprit.
-A fix needs each client's stored bytes in the replicated state, through splits and retentions, which is a new format of the store.
+From feature level 3 on, the leader logs a client's account with one of its requests, each time that it has risen by 1/256 of the limit (`quota/logged.go`). Every replica keeps the last one in its store, so it also reaches a wiped or new replica.
+Starting every account as used up was rejected, since it would refuse honest clients after each failover. A note on each node's disk would not reach a new replica.
+Growth is still a rate. Without a retention, history is kept for ever, so any rate fills a disk in the end: the default does in about eight days, as [the manual](../../docs/storage.md#quotas) says. A limit on the total would in time shut out every honest client.
 
 ## Test
 
-`e2e.TestAClientsGrowthOutlastsARestart`
+`scenario.TestAClientsGrowthOutlastsItsLeader` and `e2e.TestAClientsGrowthOutlastsARestart`.
 
 ## Cost
 
-None.
+Such a request is about 30 bytes longer, and a store has a row for each client that has had one. Admission takes the meter's lock once more. That was not measured.

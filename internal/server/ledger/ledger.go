@@ -125,6 +125,11 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	if err := l.find(s, request.Object, result); err != nil || result.Status != pb.Reply_OK {
 		return err
 	}
+	if request.Growth != nil && encoded != nil {
+		if err := l.saveGrowth(request.Growth, at); err != nil {
+			return err
+		}
+	}
 	d := decision{l, s, request.Object, at, result}
 	seen, err := d.judge(request)
 	if err != nil {

@@ -1,7 +1,7 @@
 // Package quota keeps one client from filling a shard's disk. It limits the client's live bytes, and its growth in a day.
 //
 // A leader checks both before the log, so a refusal is never a verdict and replicas apply entries as ever. Live bytes
-// follow from the store's heads. Growth is an allowance in the leader's memory that refills steadily. So neither runs out with age.
+// follow from the store's heads. Growth is an allowance that refills steadily, and that leaders pass on through the log (logged.go). So neither runs out with age.
 //
 // A node has one Limits, and a Meter for each shard. Any goroutine may use them.
 package quota
@@ -97,6 +97,7 @@ type account struct {
 	at           time.Duration // Used was right at this time.
 	slowedUntil  time.Duration // Its small calls so far have been paid for by then.
 	queue        waitQueue
+	unlogged     float64 // It has been charged this much since its growth was last logged.
 }
 
 func (a account) overdraft() float64 { return max(a.perDay, minOverdraft) }
@@ -105,6 +106,7 @@ func (a account) refilled(now time.Duration) account {
 	if now > a.at {
 		a.overdrawn = max(a.overdrawn-a.overdraft()*float64(now-a.at)/float64(day), 0)
 		a.used, a.at = max(a.used-a.perDay*float64(now-a.at)/float64(day), 0), now
+		a.unlogged = min(a.unlogged, a.used+a.overdrawn)
 	}
 	return a
 }
@@ -154,7 +156,7 @@ func (a *account) overdraw(w Write) (wait time.Duration) {
 		wait = min(time.Duration(math.Ceil(max(lacking, 0)/a.overdraft()*float64(day))), maxPause)
 	}
 	if wait = max(wait, slowedUntil-w.Now-slowBurst*slowPace); wait <= 0 {
-		a.slowedUntil, a.overdrawn = slowedUntil, overdrawn
+		a.slowedUntil, a.overdrawn, a.unlogged = slowedUntil, overdrawn, a.unlogged+cost
 	}
 	return wait
 }
@@ -171,7 +173,7 @@ func (m *Meter) charge(w Write) bool {
 	a.used = min(a.used, a.perDay)
 	fits := a.used+cost <= a.perDay
 	if fits {
-		a.used += cost
+		a.used, a.unlogged = a.used+cost, a.unlogged+cost
 	}
 	m.accounts[key] = a
 	return fits

@@ -56,7 +56,9 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 	default:
 		logged, err := g.admit(c.Request, r, b)
 		if err == nil && hasQuota(c) {
-			logged, err = g.withinQuota(c, logged, b)
+			if logged, err = g.withinQuota(c, logged, b); err == nil && g.ledger.Load().TakesGrowth() {
+				logged.Growth = g.meter.TakeGrowth(c.Request.Caller)
+			}
 		}
 		if errors.Is(err, errNeedsReader) {
 			g.submitFromReader(c)

@@ -43,6 +43,9 @@ func (g *Shard) openMachine(s *store.Store) (replica.Machine, error) {
 	g.retained.Store(int64(g.set.Runtime.Elapsed()))
 	g.ledger.Store(m.ledger)
 	m.resumeSilence()
+	for _, growth := range m.ledger.Growths() {
+		g.learnGrowth(growth, growth.TimeMs)
+	}
 	return m, m.noteRoots(0)
 }
 
@@ -114,6 +117,9 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 
 func (m *machine) applyLogged(request *pb.Request, logged store.Request, at ledger.Position, c *frontend.Call) error {
 	at.Place, at.Checksum = logged.Place, logged.Checksum
+	if request.Growth != nil && c == nil {
+		m.learnGrowth(request.Growth, at.TimeMillis)
+	}
 	return m.apply(request, logged.Data, at, c)
 }
 

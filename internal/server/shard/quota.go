@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -77,6 +78,11 @@ func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb
 	}
 	w.Size = repeat.SizeVT()
 	return repeat, g.meter.AdmitSmall(w)
+}
+
+// learnGrowth tells the meter of a client's growth that was logged at some time.
+func (g *Shard) learnGrowth(growth *pb.Growth, timeMillis int64) {
+	g.meter.Learn(growth, g.set.Clock.Now().Sub(time.UnixMilli(timeMillis)), g.set.Runtime.Elapsed())
 }
 
 // answerOverQuota answers a call that a quota has turned away, and reports whether it was one.

@@ -23,6 +23,9 @@ import (
 
 const splitSnapshotPrefix = "heir/"
 
+// GrowthPrefix starts the names of the values that hold the clients' growth. They change during a split, so no child inherits them.
+const GrowthPrefix = "growth/"
+
 func splitSnapshotName(child uint32) string { return fmt.Sprint(splitSnapshotPrefix, child) }
 
 // SaveSplitSnapshot notes that the current entry gives a range to a child.
@@ -272,7 +275,8 @@ func (c *Cut) narrow(row *pb.Transfer_Row) (bool, error) {
 
 // inherits reports whether a child gets one of its parent's values. While it has a split child, a parent overwrites none that the child needs.
 func (c *Cut) inherits(row *pb.Transfer_Row) bool {
-	return modifiedIn(row.Value) <= c.Index && !strings.HasPrefix(string(row.Key[1:]), splitSnapshotPrefix)
+	name := string(row.Key[1:])
+	return modifiedIn(row.Value) <= c.Index && !strings.HasPrefix(name, splitSnapshotPrefix) && !strings.HasPrefix(name, GrowthPrefix)
 }
 
 // Last is the last hash of the cut's range.

@@ -549,6 +549,8 @@ type Request struct {
 	// With a commit: the client still has the contents. If scheduled rotations have retired all of its wraps,
 	// and its ID has no answer yet, the reply brings keys in place of a verdict. It is logged from feature level 3 on.
 	WouldReseal bool `protobuf:"varint,770,opt,name=would_reseal,json=wouldReseal,proto3" json:"would_reseal,omitempty"`
+	// Only in the log, from feature level 3 on: how much of its quota the caller has used, with this request.
+	Growth *Growth `protobuf:"bytes,910,opt,name=growth,proto3" json:"growth,omitempty"`
 	// With install_keys: no admin waits for them, so a shard that has only just rotated may put them off. It is not logged.
 	Unhurried bool `protobuf:"varint,230,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	// Set by a node whose link to the leader is broken: the node that gets the request forwards it once more.
@@ -782,6 +784,13 @@ func (x *Request) GetWouldReseal() bool {
 		return x.WouldReseal
 	}
 	return false
+}
+
+func (x *Request) GetGrowth() *Growth {
+	if x != nil {
+		return x.Growth
+	}
+	return nil
 }
 
 func (x *Request) GetUnhurried() bool {
@@ -2789,6 +2798,83 @@ func (x *Route) GetShard() uint32 {
 	return 0
 }
 
+// Growth is a client's use of its daily allowance on a shard, in bytes.
+type Growth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"` // a hash of its name
+	Used          int64                  `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	Overdrawn     int64                  `protobuf:"varint,3,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"` // what its small calls have taken beyond the allowance
+	PerDay        int64                  `protobuf:"varint,4,opt,name=per_day,json=perDay,proto3" json:"per_day,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // only in a store: the time of the entry that brought it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Growth) Reset() {
+	*x = Growth{}
+	mi := &file_client_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Growth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Growth) ProtoMessage() {}
+
+func (x *Growth) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Growth.ProtoReflect.Descriptor instead.
+func (*Growth) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Growth) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *Growth) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *Growth) GetOverdrawn() int64 {
+	if x != nil {
+		return x.Overdrawn
+	}
+	return 0
+}
+
+func (x *Growth) GetPerDay() int64 {
+	if x != nil {
+		return x.PerDay
+	}
+	return 0
+}
+
+func (x *Growth) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
@@ -2835,7 +2921,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xf6\x13\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xa3\x14\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -2864,7 +2950,8 @@ const file_client_proto_rawDesc = "" +
 	"\tabandoned\x18\x19 \x01(\fR\tabandoned\x12#\n" +
 	"\rciphertext_of\x18\x1a \x01(\x04R\fciphertextOf\x12\x1a\n" +
 	"\bpersists\x18\x1b \x01(\bR\bpersists\x12\"\n" +
-	"\fwould_reseal\x18\x82\x06 \x01(\bR\vwouldReseal\x12\x1d\n" +
+	"\fwould_reseal\x18\x82\x06 \x01(\bR\vwouldReseal\x12+\n" +
+	"\x06growth\x18\x8e\a \x01(\v2\x12.ledgerlock.GrowthR\x06growth\x12\x1d\n" +
 	"\tunhurried\x18\xe6\x01 \x01(\bR\tunhurried\x12\x15\n" +
 	"\x05relay\x18\x9a\x03 \x01(\bR\x05relay\x12&\n" +
 	"\x04ping\x18\x06 \x01(\v2\x10.ledgerlock.PingH\x00R\x04ping\x12/\n" +
@@ -3073,7 +3160,13 @@ const file_client_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12(\n" +
 	"\x10into_leader_zone\x18\x05 \x01(\bR\x0eintoLeaderZone\x12\x14\n" +
-	"\x05shard\x182 \x01(\rR\x05shardB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x05shard\x182 \x01(\rR\x05shard\"\x84\x01\n" +
+	"\x06Growth\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
+	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x1c\n" +
+	"\toverdrawn\x18\x03 \x01(\x03R\toverdrawn\x12\x17\n" +
+	"\aper_day\x18\x04 \x01(\x03R\x06perDay\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once
@@ -3088,7 +3181,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_client_proto_goTypes = []any{
 	(Hello_Purpose)(0),         // 0: ledgerlock.Hello.Purpose
 	(Reply_Status)(0),          // 1: ledgerlock.Reply.Status
@@ -3112,113 +3205,115 @@ var file_client_proto_goTypes = []any{
 	(*Keys)(nil),               // 19: ledgerlock.Keys
 	(*Sealed)(nil),             // 20: ledgerlock.Sealed
 	(*Route)(nil),              // 21: ledgerlock.Route
-	(*Place)(nil),              // 22: ledgerlock.Place
-	(*OwnAcknowledgement)(nil), // 23: ledgerlock.OwnAcknowledgement
-	(*List)(nil),               // 24: ledgerlock.List
-	(*Watch)(nil),              // 25: ledgerlock.Watch
-	(*Unwatch)(nil),            // 26: ledgerlock.Unwatch
-	(*ContactsCall)(nil),       // 27: ledgerlock.ContactsCall
-	(*Acknowledge)(nil),        // 28: ledgerlock.Acknowledge
-	(*Follow)(nil),             // 29: ledgerlock.Follow
-	(*ClusterStatusCall)(nil),  // 30: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),         // 31: ledgerlock.RotateKeys
-	(*MapChange)(nil),          // 32: ledgerlock.MapChange
-	(*UseRoot)(nil),            // 33: ledgerlock.UseRoot
-	(*Resume)(nil),             // 34: ledgerlock.Resume
-	(*AccessCall)(nil),         // 35: ledgerlock.AccessCall
-	(*ReadRecords)(nil),        // 36: ledgerlock.ReadRecords
-	(*ReadControl)(nil),        // 37: ledgerlock.ReadControl
-	(*NodeStatusCall)(nil),     // 38: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),       // 39: ledgerlock.EvidenceCall
-	(*Keyring)(nil),            // 40: ledgerlock.Keyring
-	(*ControlCall)(nil),        // 41: ledgerlock.ControlCall
-	(*Retention)(nil),          // 42: ledgerlock.Retention
-	(*Release)(nil),            // 43: ledgerlock.Release
-	(*Restate)(nil),            // 44: ledgerlock.Restate
-	(*Acknowledgements)(nil),   // 45: ledgerlock.Acknowledgements
-	(*Versions)(nil),           // 46: ledgerlock.Versions
-	(*Acknowledged)(nil),       // 47: ledgerlock.Acknowledged
-	(*Listing)(nil),            // 48: ledgerlock.Listing
-	(*Followed)(nil),           // 49: ledgerlock.Followed
-	(*Contacts)(nil),           // 50: ledgerlock.Contacts
-	(*ClusterStatus)(nil),      // 51: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),         // 52: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),         // 53: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),       // 54: ledgerlock.NodeEvidence
-	(*ControlState)(nil),       // 55: ledgerlock.ControlState
-	(*AccessReply)(nil),        // 56: ledgerlock.AccessReply
+	(*Growth)(nil),             // 22: ledgerlock.Growth
+	(*Place)(nil),              // 23: ledgerlock.Place
+	(*OwnAcknowledgement)(nil), // 24: ledgerlock.OwnAcknowledgement
+	(*List)(nil),               // 25: ledgerlock.List
+	(*Watch)(nil),              // 26: ledgerlock.Watch
+	(*Unwatch)(nil),            // 27: ledgerlock.Unwatch
+	(*ContactsCall)(nil),       // 28: ledgerlock.ContactsCall
+	(*Acknowledge)(nil),        // 29: ledgerlock.Acknowledge
+	(*Follow)(nil),             // 30: ledgerlock.Follow
+	(*ClusterStatusCall)(nil),  // 31: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),         // 32: ledgerlock.RotateKeys
+	(*MapChange)(nil),          // 33: ledgerlock.MapChange
+	(*UseRoot)(nil),            // 34: ledgerlock.UseRoot
+	(*Resume)(nil),             // 35: ledgerlock.Resume
+	(*AccessCall)(nil),         // 36: ledgerlock.AccessCall
+	(*ReadRecords)(nil),        // 37: ledgerlock.ReadRecords
+	(*ReadControl)(nil),        // 38: ledgerlock.ReadControl
+	(*NodeStatusCall)(nil),     // 39: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),       // 40: ledgerlock.EvidenceCall
+	(*Keyring)(nil),            // 41: ledgerlock.Keyring
+	(*ControlCall)(nil),        // 42: ledgerlock.ControlCall
+	(*Retention)(nil),          // 43: ledgerlock.Retention
+	(*Release)(nil),            // 44: ledgerlock.Release
+	(*Restate)(nil),            // 45: ledgerlock.Restate
+	(*Acknowledgements)(nil),   // 46: ledgerlock.Acknowledgements
+	(*Versions)(nil),           // 47: ledgerlock.Versions
+	(*Acknowledged)(nil),       // 48: ledgerlock.Acknowledged
+	(*Listing)(nil),            // 49: ledgerlock.Listing
+	(*Followed)(nil),           // 50: ledgerlock.Followed
+	(*Contacts)(nil),           // 51: ledgerlock.Contacts
+	(*ClusterStatus)(nil),      // 52: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),         // 53: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),         // 54: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),       // 55: ledgerlock.NodeEvidence
+	(*ControlState)(nil),       // 56: ledgerlock.ControlState
+	(*AccessReply)(nil),        // 57: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
 	3,  // 1: ledgerlock.Hello.nodes:type_name -> ledgerlock.NodeList
-	22, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
+	23, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
 	4,  // 3: ledgerlock.Request.seen:type_name -> ledgerlock.Head
-	23, // 4: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
-	7,  // 5: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
-	10, // 6: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
-	11, // 7: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
-	13, // 8: ledgerlock.Request.open:type_name -> ledgerlock.Open
-	14, // 9: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
-	15, // 10: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
-	16, // 11: ledgerlock.Request.read:type_name -> ledgerlock.Read
-	18, // 12: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
-	24, // 13: ledgerlock.Request.list:type_name -> ledgerlock.List
-	25, // 14: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
-	26, // 15: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
-	27, // 16: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
-	18, // 17: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
-	28, // 18: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
-	29, // 19: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	30, // 20: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	31, // 21: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	32, // 22: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	33, // 23: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	34, // 24: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	35, // 25: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	36, // 26: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
-	37, // 27: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
-	38, // 28: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	39, // 29: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	40, // 30: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	41, // 31: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	8,  // 32: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	9,  // 33: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	42, // 34: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	43, // 35: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	44, // 36: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	45, // 37: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	4,  // 38: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 39: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 40: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 41: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 42: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 43: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	4,  // 44: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	1,  // 45: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 46: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 47: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 48: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 49: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 50: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 51: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	46, // 52: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	47, // 53: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	48, // 54: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	49, // 55: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	50, // 56: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	51, // 57: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	52, // 58: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	53, // 59: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	54, // 60: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	55, // 61: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	56, // 62: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 63: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 64: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	24, // 4: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
+	22, // 5: ledgerlock.Request.growth:type_name -> ledgerlock.Growth
+	7,  // 6: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
+	10, // 7: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
+	11, // 8: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
+	13, // 9: ledgerlock.Request.open:type_name -> ledgerlock.Open
+	14, // 10: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
+	15, // 11: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
+	16, // 12: ledgerlock.Request.read:type_name -> ledgerlock.Read
+	18, // 13: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
+	25, // 14: ledgerlock.Request.list:type_name -> ledgerlock.List
+	26, // 15: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
+	27, // 16: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
+	28, // 17: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
+	18, // 18: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
+	29, // 19: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
+	30, // 20: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	31, // 21: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	32, // 22: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	33, // 23: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	34, // 24: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	35, // 25: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	36, // 26: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	37, // 27: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
+	38, // 28: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
+	39, // 29: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	40, // 30: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	41, // 31: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	42, // 32: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 33: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 34: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	43, // 35: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	44, // 36: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	45, // 37: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	46, // 38: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	4,  // 39: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 40: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 41: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 42: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 43: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 44: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	4,  // 45: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	1,  // 46: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 47: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 48: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 49: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 50: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 51: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 52: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	47, // 53: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	48, // 54: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	49, // 55: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	50, // 56: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	51, // 57: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	52, // 58: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	53, // 59: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	54, // 60: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	55, // 61: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	56, // 62: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	57, // 63: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 64: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 65: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3277,7 +3372,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
