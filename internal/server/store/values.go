@@ -153,11 +153,11 @@ func (s *valueSet) SetValue(name string, data []byte) {
 }
 
 // ChangedValues returns about size bytes of the values that an entry or a later one has set, by rising name and above one name.
-// It leaves out the split snapshots, which are of use only to a child. Any goroutine may call it.
+// It leaves out the split snapshots, which are of use only to a child, and the clients' growth. Any goroutine may call it.
 func (s *valueSet) ChangedValues(since uint64, after string, size int) (values []*pb.ArchiveSupplement_Value, more bool, err error) {
 	found := map[string]value{}
 	wanted := func(name string, modified uint64) bool {
-		return name > after && modified >= since && !strings.HasPrefix(name, splitSnapshotPrefix)
+		return name > after && modified >= since && !strings.HasPrefix(name, splitSnapshotPrefix) && !strings.HasPrefix(name, GrowthPrefix)
 	}
 	s.mu.Lock()
 	for _, t := range slices.Backward(s.tables()) { // Memory comes first: what a checkpoint takes out of it meanwhile is in Pebble by then.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	clientlink "github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -123,6 +124,8 @@ func (s *sim) finishArchive(c *caller) {
 		for i, rows := range s.readArchive(p, base) {
 			if part := base.Backup.Parts[i]; indexes[part.Shard.Id] > 0 {
 				id := part.Shard.Id
+				// An archive does not follow the clients' growth, and the copy of a range leaves that out.
+				rows = slices.DeleteFunc(rows, func(row *pb.Transfer_Row) bool { return bytes.HasPrefix(row.Key, []byte("s"+store.GrowthPrefix)) })
 				if !s.agree(part.Log.LastIndex, rows, indexes[id], stores[id], true) || !sameContents(rows, stores[id]) {
 					s.failf("shard %d in %s, at entry %d, disagrees with its store at entry %d", id, base.Name, part.Log.LastIndex, indexes[id])
 				}
