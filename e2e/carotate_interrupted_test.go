@@ -53,17 +53,30 @@ func TestARestoreRefusesARetiredCAThoughTheRetirementStillWaited(t *testing.T) {
 	stolen.at(c.admin().restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")).failsWith("denied", "renew", "--self")
 }
 
-func TestARestoreThatLacksARetirementOfTheCASaysSo(t *testing.T) {
-	t.Parallel()
-	c, backup := start(t, local.Options{Nodes: 1}), t.TempDir()
-	stolen := c.admin().makesToken().joins("a1")
+// restoreFromBeforeRetiring retires the CA, kills some machines, and restores with files that lack the retirement.
+func (c cluster) restoreFromBeforeRetiring(killed []string) (restored cluster, stolen shell) {
+	backup := c.t.TempDir()
+	stolen = c.admin().makesToken().joins("a1")
 	c.admin().run(ok, "keys", "ca", "rotate")
 	c.admin().run(ok, "backup", "create", backup)
 	offSite := c.adminElsewhere()
 	c.admin().run(ok, "keys", "ca", "retire", "--force")
-	check(t, c.Kill("node-1"))
+	c.each(killed, c.Kill)
+	return offSite.restoredAsItIs("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1"), stolen
+}
 
-	restored := offSite.restoredAsItIs("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")
+func TestARestoreTakesARetirementOfTheCAFromTheOldAnchors(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	restored, stolen := c.restoreFromBeforeRetiring(c.Nodes())
+	restored.confirmAccess()
+	stolen.at(restored).failsWith("denied", "renew", "--self")
+}
+
+func TestARestoreThatLacksARetirementOfTheCASaysSo(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	restored, stolen := c.restoreFromBeforeRetiring(c.Machines())
 	if !must(restored.client().Admin().Access(patient(t))).Unconfirmed {
 		t.Fatal("the restore has not noticed that a change is missing")
 	}

@@ -1,11 +1,9 @@
 package e2e
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
 // giveUpABackedUpVersion has some admin accept a loss, and stops the nodes. It returns the arguments of a restore that has the lost version.
@@ -36,8 +34,9 @@ func TestARestoreRefusesWhatAnotherAdminsLossHasGivenUp(t *testing.T) {
 	c := start(t, local.Options{Shards: 1})
 	admin := c.admin()
 	restore := c.giveUpABackedUpVersion(admin.enroll("alice", "--role", "admin"))
+	admin.run(failed, restore...).says("was made by accepting a loss", "--undo-losses")
+	restore = append(restore, "--undo-losses")
 	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
-	known.Issue(t, "second-admins-loss-is-undone-by-restore", errors.New("the restore has made a cluster with the version that was given up"))
 }
 
 func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {

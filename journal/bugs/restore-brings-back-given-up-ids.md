@@ -18,7 +18,7 @@ A loss was accepted from a backup that was older than the archive, and the clust
 
 `restore` reads the losses that followed its source from the admin's copy of the access log, and refuses a part with a verdict beyond one. At first we compared a part's last entry, which refused later backups of idle shards. `--undo-losses` is for an admin who has no other source. A loss that goes on from an ancestor's log now records that shard in the admin log.
 
-A loss that neither the source nor the admin's copy records [can't be seen](second-admins-loss-is-undone-by-restore.md). Like `accept-loss`, the check goes by indexes, so after a false word to `resume` it misses a lost branch that is shorter than the one that was kept.
+A loss that neither the source nor the admin's copy records [shows only at the old anchors](second-admins-loss-is-undone-by-restore.md). Like `accept-loss`, the check goes by indexes, so after a false word to `resume` it misses a lost branch that is shorter than the one that was kept.
 
 A second restore from a later source had the same flaw. The lineage now records how much each restore has kept, and the check covers those whose clusters may have started. A restore that went back to an earlier cluster has given up all of the later one, which the first check missed. A rehearsal is never refused.
 

@@ -29,7 +29,7 @@ Where a disk does survive, a salvage takes the newest map from it. Where none do
 The argument assumes that only nodes record a change, and that a restored cluster must serve at once. Neither holds any more. Every change of access has a number, which the anchors of the node that took it hold before the admin hears of it ([access-log](../access-log.md)).
 A restore that can't show from the old anchors that it has the last change serves only `admin.toml`, until `clients --confirm NUMBER`. Clients wait meanwhile, and need no new profiles.
 
-**What remains** is an admin who confirms a state that lacks a revocation. If every copy of a change is lost, nothing can name its client.
+[What remains](confirmed-restore-lacks-a-change.md) is an admin who confirms a state that lacks a revocation. If every copy of a change is lost, nothing can name its client.
 
 ## Tests
 

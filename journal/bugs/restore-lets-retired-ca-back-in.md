@@ -16,13 +16,14 @@ The retirement was recorded after it took effect, and as an act, which the ancho
 
 ## Fix
 
-The command first ends the CA's list, with a change that is anchored. A restore that lacks it waits for `clients --confirm`, as for a missing revocation, and `keys ca status` says that the old CA still counts.
+The command first ends the CA's list, with a change that is anchored. The anchored records also name the CA that is left, so a restore that lacks the change repeats it from them.
+If [the anchors are lost too](confirmed-restore-lacks-a-change.md), the restore waits for `clients --confirm`, as for a missing revocation, and `keys ca status` says that the old CA still counts.
 We weighed refusing old profiles after every restore that lacks a change. That would strand the appliances that were off during any real disaster.
 
 ## Test
 
-`e2e.TestARestoreRefusesARetiredCAThoughTheRetirementStillWaited` and `TestARestoreThatLacksARetirementOfTheCASaysSo`.
+`e2e.TestARestoreRefusesARetiredCAThoughTheRetirementStillWaited`, `TestARestoreTakesARetirementOfTheCAFromTheOldAnchors` and `TestARestoreThatLacksARetirementOfTheCASaysSo`.
 
 ## Cost
 
-`keys ca retire` needs the control group, even with `--force`.
+`keys ca retire` needs the control group, even with `--force`. Afterwards each anchored record has the CA's ID.

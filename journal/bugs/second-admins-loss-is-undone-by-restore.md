@@ -1,6 +1,6 @@
-# A restore can bring back verdicts that another admin's loss gave up
+# A restore brought back verdicts that another admin's loss had given up
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,18 +12,21 @@ An enrolled admin accepted a loss. The first admin then restored a later backup.
 
 ## Cause
 
-[The check](restore-brings-back-given-up-ids.md) reads the first admin's copy of the access log, which lacked the loss. The anchors did not show that it was short, since changes that have only acts are not anchored.
+[The check](restore-brings-back-given-up-ids.md) read only the first admin's copy of the access log, which lacked the loss. The anchors did not show that it was short, since changes that have only acts are not anchored.
 
 ## Fix
 
-None is in yet. We tried anchoring the release of a loss, by having that change restate the machines. The restore was then unproven, and served no client until the admin confirmed it. But a run of the simulator's losses with it ran out of time in `TestALossMeetsAChangeOfRootKey`, five seconds into seed 26 of 40. That was no hang, but the change is left out until such a run has finished.
+A node's anchored record now names the last shard that a loss has made, and those that are not yet released. A leader releases such a shard only once its node has anchored that.
+`restore` takes from the old anchors any release that its log lacks. If they show a loss of which it knows nothing, it can't tell what was given up, and refuses without `--undo-losses`.
 
-Even with it the restore is not refused, since the anchors hold only the number of the last change. They would have to hold each loss's cut.
+We first tried anchoring the release as a change of access. That only made the restore wait for a confirmation, since the anchors then held a number, and not what it stood for.
+
+If the anchors are lost too, [nothing is left that records the loss](confirmed-restore-lacks-a-change.md).
 
 ## Test
 
-`e2e.TestARestoreRefusesWhatAnotherAdminsLossHasGivenUp` is expected to fail.
+`e2e.TestARestoreRefusesWhatAnotherAdminsLossHasGivenUp` and `rescue.TestTheAnchorsShowTheLossesThatTheLogLacks`.
 
 ## Cost
 
-None.
+After a loss, each anchored record is a few bytes longer. With an outdated `ca.register/`, even a harmless source from before the loss needs `--undo-losses`.

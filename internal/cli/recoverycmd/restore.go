@@ -279,7 +279,7 @@ func describeAccess(a *rescue.Access) string {
 func confirmationNeeded(a *rescue.Access) string {
 	return "the new cluster's access is not proven current, so it serves only admin.toml." + missingAccess(a) +
 		" Once it runs, check `ledgerlock clients`, repeat what is missing, and confirm it with the number that this shows. " +
-		"It is UNKNOWN whether another admin accepted a loss after the source was made. If one did, this cluster may have verdicts that were given up"
+		"Without most of the old anchors it is also UNKNOWN whether another admin accepted a loss after the source was made. If one did, this cluster may have verdicts that were given up"
 }
 
 func missingAccess(a *rescue.Access) string {

@@ -62,6 +62,10 @@ func (r *CARotation) endList(ctx context.Context, issuer *pki.Issuer) error {
 	}
 	pool := connect(r.Admin)
 	defer pool.Close()
+	// The anchors keep this value for a restore that lacks the change below. That change is answered only once both are anchored.
+	if _, err := pool.ChangeMap(ctx, &pb.MapChange{Values: []*pb.Value{{Name: pb.SettledCA, Data: []byte(pki.KeyID(issuer.CA.Key()))}}}); err != nil {
+		return err
+	}
 	if _, err := pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: register.EndList(issuer)}}); err != nil {
 		return err
 	}

@@ -114,14 +114,15 @@ type Restore struct {
 	// LaterRootKey is the ID of a key that the admin put in use after the backup, if the file lacks it.
 	LaterRootKey string
 	// RootKeyDoubt says why the admin has to name the root key. While it is set, nothing can be written.
-	RootKeyDoubt error
-	notes        rootNotes
-	backedUpKey  string
-	source       rescue.Source
-	dir, request string
-	seedsLock    io.Closer
-	tag          string
-	registrar    *enrolment.Registrar
+	RootKeyDoubt  error
+	notes         rootNotes
+	backedUpKey   string
+	mayUndoLosses bool
+	source        rescue.Source
+	dir, request  string
+	seedsLock     io.Closer
+	tag           string
+	registrar     *enrolment.Registrar
 	newCluster
 	ending
 }
@@ -161,7 +162,7 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Sou
 			r.Close()
 		}
 	}()
-	r.record, r.OldClusterIsOff = lineageOf(admin), o.OldClusterIsOff
+	r.record, r.OldClusterIsOff, r.mayUndoLosses = lineageOf(admin), o.OldClusterIsOff, o.UndoLosses || o.Rehearsal
 	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
 		return nil, err
 	}
@@ -211,15 +212,15 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Sou
 	if err := r.chooseRootKey(admin, o); err != nil {
 		return nil, err
 	}
-	if err := r.checkGivenUp(o); err != nil {
+	if err := r.checkGivenUp(r.Access.Acts); err != nil {
 		return nil, errors.Join(r.RootKeyDoubt, err)
 	}
 	return r, nil
 }
 
 // checkGivenUp refuses a source with entries that a loss or another restore has given up. A rehearsal tells no client anything.
-func (r *Restore) checkGivenUp(o RestoreOptions) error {
-	if o.UndoLosses || o.Rehearsal {
+func (r *Restore) checkGivenUp(later []*pb.Act) error {
+	if r.mayUndoLosses {
 		return nil
 	}
 	known, err := r.record.Read()
@@ -227,7 +228,7 @@ func (r *Restore) checkGivenUp(o RestoreOptions) error {
 		return err
 	}
 	decided := rescue.UpToLastVerdicts(r.Backup, r.Censuses)
-	if err := cmp.Or(rescue.CheckGivenUp(decided, r.Access.Acts), known.CheckGivenUp(decided)); err != nil {
+	if err := cmp.Or(rescue.CheckGivenUp(decided, later), known.CheckGivenUp(decided)); err != nil {
 		return fmt.Errorf("%w. Use a source from after that, or one that ends no later, as an archive may with --up-to. "+
 			"If there is none, add --undo-losses, and check for changes that were made twice", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
@@ -143,6 +144,13 @@ func (a *Access) Prove(anchored map[string]Anchored) {
 				a.Proven = false
 			}
 		}
+	}
+}
+
+// KeepRetirement repeats the retirement of the former CA, if the old anchors' records show it. The log may lack it.
+func (a *Access) KeepRetirement(issuer *pki.Issuer, records []*pb.Record) {
+	if slices.ContainsFunc(records, func(r *pb.Record) bool { return string(r.SettledCa) == pki.KeyID(issuer.CA.Key()) }) {
+		a.others = append(a.others, register.EndList(issuer))
 	}
 }
 

@@ -9,17 +9,15 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-const releasePrefix = "release/"
-
 // ReleaseValue is how the map lets a shard's new epoch serve.
 func ReleaseValue(shard uint32, r *pb.Release) *pb.Value {
 	data, _ := r.MarshalVT() // The message has no field that can fail to encode.
-	return &pb.Value{Name: fmt.Sprint(releasePrefix, shard), Data: data}
+	return &pb.Value{Name: fmt.Sprint(pb.ReleasePrefix, shard), Data: data}
 }
 
 // ReleaseOf returns a shard's release, or nil.
 func ReleaseOf(m *pb.ClusterMap, shard uint32) *pb.Release {
-	data, r := m.Value(fmt.Sprint(releasePrefix, shard)), new(pb.Release)
+	data, r := m.Value(fmt.Sprint(pb.ReleasePrefix, shard)), new(pb.Release)
 	if data == nil || r.UnmarshalVT(data) != nil {
 		return nil
 	}
@@ -38,7 +36,7 @@ func LossBefore(m *pb.ClusterMap, epoch uint32) uint32 {
 }
 
 func latestLossUpTo(m *pb.ClusterMap, limit uint32) (epoch uint32, floorMillis int64) {
-	for _, v := range m.ValuesUnder(releasePrefix) {
+	for _, v := range m.ValuesUnder(pb.ReleasePrefix) {
 		if r := new(pb.Release); r.UnmarshalVT(v.Data) == nil && r.Epoch <= limit {
 			epoch, floorMillis = max(epoch, r.Epoch), max(floorMillis, r.FloorMs)
 		}

@@ -109,6 +109,9 @@ func (g *Shard) release() *pb.Request {
 	}
 	var release *pb.Release
 	if l.Held() {
+		if g.set.Log.MapVersion() < m.Version { // A restore has to find the release at this node's anchors.
+			return nil
+		}
 		release = control.ReleaseOf(m, g.Id)
 	} else if l.Epoch() < m.Settings.FirstEpoch {
 		release = control.ReleaseOf(m, control.Group)

@@ -32,15 +32,36 @@ func NewAct(kind string, subject any, details ...any) *Act {
 	return act
 }
 
-// Roster returns what a map gives a node's record: its version, the end of its access log, its sets of anchors, and the first promises of the node's replicas.
+const (
+	// ReleasePrefix and a shard's ID name the map's value that lets that shard serve after a loss.
+	ReleasePrefix = "release/"
+	// SettledCA names a map's value: the ID of the last CA whose predecessor has been retired.
+	SettledCA = "settled-ca"
+)
+
+// Roster returns what a map gives a node's record: its version, the end of its access log, its sets of anchors,
+// what a restore must not undo, and the first promises of the node's replicas.
 func (m *ClusterMap) Roster(node uint32) *Record {
 	access := m.Access.Anchored()
-	return &Record{MapVersion: m.Version, AccessNumber: access.GetNumber(), AccessHash: access.ShortHash(), SetsHash: m.SetsHash(), Promises: m.FirstPromises(node)}
+	r := &Record{MapVersion: m.Version, AccessNumber: access.GetNumber(), AccessHash: access.ShortHash(), SetsHash: m.SetsHash(), Promises: m.FirstPromises(node)}
+	r.SettledCa = m.Value(SettledCA)
+	for _, s := range m.Shards {
+		if s.Loss == nil {
+			continue
+		}
+		if r.LastHeir = max(r.LastHeir, s.Id); m.Value(fmt.Sprint(ReleasePrefix, s.Id)) == nil {
+			r.HeldHeirs = append(r.HeldHeirs, s.Id)
+		}
+	}
+	return r
 }
 
 // With returns a record of the same map, with another version and other promises.
 func (r *Record) With(version *Stamp, promises []*Promise) *Record {
-	return &Record{Version: version, Promises: promises, MapVersion: r.MapVersion, AccessNumber: r.AccessNumber, AccessHash: r.AccessHash, SetsHash: r.SetsHash}
+	return &Record{
+		Version: version, Promises: promises, MapVersion: r.MapVersion, AccessNumber: r.AccessNumber, AccessHash: r.AccessHash, SetsHash: r.SetsHash,
+		LastHeir: r.LastHeir, HeldHeirs: r.HeldHeirs, SettledCa: r.SettledCa,
+	}
 }
 
 // LongerRetention compares retentions, of which 0 is for ever.

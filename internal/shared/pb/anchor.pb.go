@@ -320,7 +320,11 @@ type Record struct {
 	AccessNumber uint64 `protobuf:"varint,350,opt,name=access_number,json=accessNumber,proto3" json:"access_number,omitempty"`
 	AccessHash   uint64 `protobuf:"fixed64,351,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
 	// That map's SetsHash. It tells a restore of sets of anchors that are newer than its backup.
-	SetsHash      uint64 `protobuf:"fixed64,330,opt,name=sets_hash,json=setsHash,proto3" json:"sets_hash,omitempty"`
+	SetsHash uint64 `protobuf:"fixed64,330,opt,name=sets_hash,json=setsHash,proto3" json:"sets_hash,omitempty"`
+	// The rest tells a restore of what it must not undo. These are that map's last shard that a loss has made, and those that are not released.
+	LastHeir      uint32   `protobuf:"varint,360,opt,name=last_heir,json=lastHeir,proto3" json:"last_heir,omitempty"`
+	HeldHeirs     []uint32 `protobuf:"varint,361,rep,packed,name=held_heirs,json=heldHeirs,proto3" json:"held_heirs,omitempty"`
+	SettledCa     []byte   `protobuf:"bytes,362,opt,name=settled_ca,json=settledCa,proto3" json:"settled_ca,omitempty"` // that map's value SettledCA
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +399,27 @@ func (x *Record) GetSetsHash() uint64 {
 		return x.SetsHash
 	}
 	return 0
+}
+
+func (x *Record) GetLastHeir() uint32 {
+	if x != nil {
+		return x.LastHeir
+	}
+	return 0
+}
+
+func (x *Record) GetHeldHeirs() []uint32 {
+	if x != nil {
+		return x.HeldHeirs
+	}
+	return nil
+}
+
+func (x *Record) GetSettledCa() []byte {
+	if x != nil {
+		return x.SettledCa
+	}
+	return nil
 }
 
 // AnchorRequest is a claim, or a write if it has a record. The node is named by its certificate.
@@ -1759,7 +1784,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\amembers\x18\b \x03(\v2\x12.ledgerlock.MemberR\amembers\x12'\n" +
 	"\x05stamp\x18\t \x01(\v2\x11.ledgerlock.StampR\x05stamp\x12\x16\n" +
 	"\x06parent\x18\n" +
-	" \x01(\rR\x06parent\"\xed\x01\n" +
+	" \x01(\rR\x06parent\"\xcb\x02\n" +
 	"\x06Record\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.ledgerlock.StampR\aversion\x12/\n" +
 	"\bpromises\x18\x02 \x03(\v2\x13.ledgerlock.PromiseR\bpromises\x12\x1f\n" +
@@ -1768,7 +1793,12 @@ const file_anchor_proto_rawDesc = "" +
 	"\raccess_number\x18\xde\x02 \x01(\x04R\faccessNumber\x12 \n" +
 	"\vaccess_hash\x18\xdf\x02 \x01(\x06R\n" +
 	"accessHash\x12\x1c\n" +
-	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\"\xf7\x02\n" +
+	"\tsets_hash\x18\xca\x02 \x01(\x06R\bsetsHash\x12\x1c\n" +
+	"\tlast_heir\x18\xe8\x02 \x01(\rR\blastHeir\x12\x1e\n" +
+	"\n" +
+	"held_heirs\x18\xe9\x02 \x03(\rR\theldHeirs\x12\x1e\n" +
+	"\n" +
+	"settled_ca\x18\xea\x02 \x01(\fR\tsettledCa\"\xf7\x02\n" +
 	"\rAnchorRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +
