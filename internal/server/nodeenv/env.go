@@ -124,10 +124,12 @@ func (e *Env) DialNode(node *pb.NodeInfo, purpose pb.Hello_Purpose) (conn *trans
 	return e.Dial(pki.Identity{Role: pki.Node, Name: node.Name}, node.Address, purpose)
 }
 
-// Await waits for something that usually takes a round trip or two, and reports whether it has come about in time.
+// Await waits for something that takes a round trip or two and a few writes, and reports whether it has come about in time.
+// It allows for slow writes, since a caller that tries again may start them all afresh. Writes that never end earn no time.
 func (e *Env) Await(condition func() bool) bool {
-	for pause, end := time.Millisecond/2, e.Runtime.Elapsed()+e.RouteTimeout(); !condition(); pause = min(pause+pause/2, e.Election/4) {
-		if e.Runtime.Elapsed() > end || !e.Sleep(pause) {
+	const writes = 16
+	for pause, began := time.Millisecond/2, e.Runtime.Elapsed(); !condition(); pause = min(pause+pause/2, e.Election/4) {
+		if e.Runtime.Elapsed()-began > e.RouteTimeout()+writes*e.Health.Own().LastWrite || !e.Sleep(pause) {
 			return false
 		}
 	}
