@@ -3,7 +3,14 @@
 
 logs=$(mktemp -d)
 set -m # Each background job gets a process group, so that an interrupt can end all of it.
-trap 'for job in $(jobs -pr); do kill -- "-$job"; done; rm -rf "$logs"' EXIT
+disk=$(mktemp -d -t XXXX) # A short name leaves room for the paths of sockets.
+clean_up() {
+	local job
+	for job in $(jobs -pr); do kill -- "-$job"; done
+	! mountpoint -q "$disk" || umount --lazy "$disk"
+	rm -rf "$logs" "$disk"
+}
+trap clean_up EXIT
 trap 'exit 130' INT TERM
 
 # Compilers yield to the tests of real processes, whose servers hold elections if they are starved.
@@ -23,7 +30,10 @@ step() {
 	status=$?
 	set -e
 	result=passed
-	((status == 0)) || result=FAILED
+	if ((status != 0)); then
+		result=FAILED
+		grep -a -m 20 -A 5 -E '^ *(--- FAIL|panic:|not ok)' "$log" >>"$logs/failures" || tail "$log" >>"$logs/failures"
+	fi
 	printf '== %s: %s in %d s\n' "$name" "$result" $((SECONDS - started)) | tee -a "$logs/results" >>"$log"
 	flock "$logs" cat "$log"
 }
@@ -34,7 +44,24 @@ finish() {
 	for job in $(jobs -p); do wait "$job"; done
 	echo "==== after $SECONDS s"
 	cat "$logs/results"
-	if grep -q ': FAILED in' "$logs/results"; then exit 1; fi
+	if grep -q ': FAILED in' "$logs/results"; then
+		cut -c 1-400 "$logs/failures"
+		exit 1
+	fi
+}
+
+# use_own_disk keeps temporary files on an ext4 in memory, which takes root. The tests run about a hundred clusters at once,
+# and on one real disk each of their syncs can wait for seconds.
+use_own_disk() {
+	local image
+	image=$(mktemp -p /dev/shm)
+	if mkfs.ext4 -q -O ^has_journal "$image" "$(df --output=avail /dev/shm | tail -n 1 | tr -d ' ')k" && mount -o loop,discard "$image" "$disk"; then
+		chmod 1777 "$disk"
+		export TMPDIR=$disk
+	else
+		echo "The tests share this machine's disk, and fail if that is slow."
+	fi
+	rm "$image"
 }
 
 # need takes pairs of a program and the Debian package that has it.

@@ -25,13 +25,18 @@ import (
 func (c cluster) checkpoint(node string, shard uint32) uint64 {
 	p, who := c.AdminProfile(), pki.Identity{Role: pki.Node, Name: node}
 	address := p.Addresses[slices.Index(c.Nodes(), node)]
-	conn := must(transport.DialMachine(patient(c.t), host.Real, transport.TLS{Credentials: p.Credentials}, address, who, pb.Hello_TRANSFER, patience))
-	defer conn.Close()
-	conn.Send(&pb.TransferRequest{Promise: &pb.Promise{Shard: shard}, Applied: math.MaxUint64, Unhurried: true})
-	must(conn.ReceiveHello())
-	var first pb.Transfer
-	check(c.t, conn.Receive(&first, transport.MaxFrame))
-	return first.Offer.StoreIndex
+	ask := func(request *pb.TransferRequest) uint64 {
+		conn := must(transport.DialMachine(patient(c.t), host.Real, transport.TLS{Credentials: p.Credentials}, address, who, pb.Hello_TRANSFER, patience))
+		defer conn.Close()
+		request.Promise, request.Applied = &pb.Promise{Shard: shard}, math.MaxUint64
+		conn.Send(request)
+		must(conn.ReceiveHello())
+		var first pb.Transfer
+		check(c.t, conn.Receive(&first, transport.MaxFrame))
+		return first.Offer.StoreIndex
+	}
+	ask(&pb.TransferRequest{Unhurried: true}) // This offer may count rows that are still on their way to the disk.
+	return ask(&pb.TransferRequest{Pieces: true})
 }
 
 type quietLogger struct{ pebble.Logger }

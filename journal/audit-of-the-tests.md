@@ -19,7 +19,6 @@ It asked of each change whether the test is as strict as before, or its behaviou
 
 - **The simulator does not check progress beside a broken link while a machine loses packets.** That hides [an open bug](bugs/broken-link-beside-lossy-node.md), which has a test that is expected to fail. With the loss forced and the bound raised from 10 s to 30 s, one of about 45 scenes in 400 seeds still failed, so the skip stays.
 - **No test of package `anchor` needs a starting node's second round of claims** (`heldTogether`), and its broken rule is deleted. [The ranks close the same hole](bugs/late-claim-loses-commit.md).
-- **No simulated cluster starts at feature level 2**, where an upgrade from 0.4 begins. They start at level 1 or 3. In a trial with level 2 in place of 3, 360 seeds passed.
 - **A fixture's appliance need only be told of its missed version last**, and no longer of that one alone, since a program now has no cursor.
 
 ## What is as strict, or has lost its behaviour

@@ -64,7 +64,10 @@ func goTest(root, warmCache string, files map[string]string, args []string) (fai
 	if err != nil {
 		return "", err
 	}
-	goCache, err := buildCache(dir, warmCache)
+	goCache, err := buildCache(warmCache)
+	if warmCache != "" {
+		defer func() { err = errors.Join(err, os.RemoveAll(goCache)) }()
+	}
 	if err != nil {
 		return "", err
 	}
@@ -85,7 +88,7 @@ func goTest(root, warmCache string, files map[string]string, args []string) (fai
 			return "", fmt.Errorf("it does not build: %s", bytes.TrimSpace(out))
 		}
 	}
-	out, err := goCommand(append([]string{"test", "-json", "-vet=off", "-count=1", "-failfast", "-timeout=5m"}, args...)...)
+	out, err := goCommand(append([]string{"test", "-json", "-vet=off", "-count=1", "-failfast", "-timeout=15m"}, args...)...)
 	if err == nil {
 		return "", nil
 	}

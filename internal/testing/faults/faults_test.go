@@ -58,14 +58,15 @@ func TestScenarios(t *testing.T) {
 				Size: size, Seed: 1, Dir: dir, Binary: binary, FleetCommand: []string{os.Args[0], "fleet"},
 				Bound: time.Minute, Out: &out,
 			})
-			t.Logf("\n%s%v", &out, result.Report)
+			defer t.Logf("\n%s%v", &out, result.Report)
 			if err != nil {
+				t.Error(err)
 				logs, _ := filepath.Glob(filepath.Join(dir, "cluster", "*.log"))
 				for _, path := range logs {
 					log, _ := os.ReadFile(path)
 					t.Logf("%s ends:\n%s", filepath.Base(path), log[max(0, len(log)-4000):])
 				}
-				t.Fatal(err)
+				return
 			}
 			if result.Report.Versions < size.Clients || len(result.Faults) == 0 {
 				t.Errorf("the run did too little: %v, with faults %v", result.Report, result.Faults)

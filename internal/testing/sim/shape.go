@@ -34,7 +34,8 @@ type shape struct {
 	hasSites                   bool
 	leaderZone                 string
 	beingUpgraded              bool          // It starts at level 1.
-	neverFinished              bool          // It stays there.
+	neverFinished              bool          // It stays at its first level.
+	fromPreviousLevel          bool          // Unless it starts at level 1, it starts at the previous release's.
 	anchorsRemember            bool          // through a restart of their processes
 	keepHistory                time.Duration // the history retention; 0 is for ever
 }
@@ -96,7 +97,12 @@ func (s *sim) build() {
 	if s.rotateEvery < s.storm/2 { // The storm's first or second rotation then closes a page of keys.
 		s.cluster.Settings.LeastGeneration = 126 + uint64(s.rotateEvery%2)
 	}
-	if s.cluster.Values = pb.LevelValues(pb.LowestLevel); !s.beingUpgraded {
+	switch {
+	case s.beingUpgraded:
+		s.cluster.Values = pb.LevelValues(pb.LowestLevel)
+	case s.fromPreviousLevel:
+		s.cluster.Values = pb.LevelValues(pb.PreviousLevel)
+	default:
 		s.cluster.Values = pb.FirstValues()
 	}
 	s.current = s.cluster

@@ -67,7 +67,11 @@ type sim struct {
 }
 
 // Run runs one seed, and fails the test if a rule or a promise breaks. Logs go to out, unless that is nil.
-func Run(t *testing.T, seed uint64, out io.Writer) Result { return newSim(t, seed, out).runSeed(seed) }
+func Run(t *testing.T, seed uint64, out io.Writer) Result {
+	s := newSim(t, seed, out)
+	s.fromPreviousLevel, s.neverFinished = seed%7 < 2, seed%7 == 6
+	return s.runSeed(seed)
+}
 
 func (s *sim) runSeed(seed uint64) Result {
 	s.collectEagerly()
