@@ -107,6 +107,9 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	if s.OnPool != nil {
 		s.OnPool(c.pool, c.verifier)
 	}
+	if s.OnRights != nil {
+		s.OnRights(c.seekRights)
+	}
 	if s.OnMarkers != nil {
 		s.OnMarkers(c.fleetCalls().MarkerContents)
 	}
@@ -194,32 +197,4 @@ func (c *idClock) next(now time.Time) ID {
 	c.mu.Unlock()
 	binary.BigEndian.PutUint64(id[:], uint64(tick>>12<<16|0x7000|tick&0xfff))
 	return id
-}
-
-// rightsFor returns the client's identity, with its rights. If those don't suffice for a name, it looks whether the profile's
-// file has been replaced. The nodes go by the certificate of each connection, so other rights need new connections.
-func (c *Client) rightsFor(suffice func(pki.Identity, string) bool, name string) *pki.Identity {
-	known := c.rights.Load()
-	if suffice(*known, name) {
-		return known
-	}
-	return c.newestRights()
-}
-
-// seekRights is rightsFor, and also asks the cluster for the rights that a renewal would give.
-func (c *Client) seekRights(ctx context.Context, suffice func(pki.Identity, string) bool, name string) *pki.Identity {
-	if rights := c.rightsFor(suffice, name); c.renewer == nil || suffice(*rights, name) {
-		return rights
-	}
-	c.renewer.SeekRights(ctx)
-	return c.newestRights()
-}
-
-func (c *Client) newestRights() *pki.Identity {
-	known, now := c.rights.Load(), &c.credentials.Current().Identity
-	if !now.SameRights(*known) {
-		c.pool.Reconnect()
-		c.rights.Store(now)
-	}
-	return now
 }

@@ -52,8 +52,10 @@ const (
 // FleetStatus passes on the appliances that the profile may read, one call at a time, in the order of their objects.
 // To find the reports, it lists all that the profile may read. It changes nothing, and needs feature level 2.
 func (c *Client) FleetStatus(ctx context.Context, q FleetQuery, each func(Appliance)) error {
-	if _, err := c.readable(q.Prefix); err != nil {
-		return err
+	if _, err := c.readable(q.Prefix); err != nil { // Otherwise the listing seeks the rights, within the query's patience.
+		if _, err = c.seekReadable(ctx, q.Prefix); err != nil {
+			return err
+		}
 	}
 	if q.Progress == nil {
 		q.Progress = func(string, int, int) {}
@@ -83,7 +85,7 @@ func (c *Client) fleetCalls() fleetClient {
 
 func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.Head, error] {
 	return func(yield func(fleet.Head, error) bool) {
-		prefixes, err := f.client.readable(prefix)
+		prefixes, err := f.client.seekReadable(ctx, prefix)
 		for more := true; more && err == nil && len(prefixes) > 0; prefixes = prefixes[1:] {
 			more, err = f.shards().Each(ctx, &pb.List{Prefix: []byte(prefixes[0]), RolloutRecords: true, Deleted: true}, func(e *pb.Listing_Entry) bool {
 				return yield(fleet.Head{Object: strings.Clone(e.Object), Version: Version(e.Version), Hash: proof.HashOf(e.Hash), Deleted: e.Deleted}, nil)

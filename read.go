@@ -334,11 +334,7 @@ func (c *Client) ListWithDeleted(ctx context.Context, prefix, after string) iter
 // list is ListAfter for the kinds of objects that a call would ask for.
 func (c *Client) list(ctx context.Context, prefix, after string, kinds *pb.List) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		prefixes, err := c.readable(prefix)
-		if errors.Is(err, ErrDenied) {
-			c.seekRights(ctx, pki.Identity.CanRead, prefix)
-			prefixes, err = c.readable(prefix)
-		}
+		prefixes, err := c.seekReadable(ctx, prefix)
 		if len(prefix) > MaxObjectName || len(after) > MaxObjectName {
 			err = fmt.Errorf("%w: an object name has at most %d bytes", ErrInvalid, MaxObjectName)
 		}

@@ -168,7 +168,10 @@ func (c RolloutCounts) Outcome() Outcome {
 // If the ID belongs to another plan, it commits nowhere. Like any write, it returns an error only if it sent no commit to
 // any of the objects. That matches ErrTooOld if the ID can get no plan: it is from before a loss, or before feature level 2.
 func (c *Client) Rollout(ctx context.Context, plan Rollout) (RolloutCounts, error) {
-	f := c.fleet(plan.Patience)
+	return withFleet(ctx, c, plan.Patience, func(f fleet.Fleet) (RolloutCounts, error) { return runRollout(ctx, f, plan) })
+}
+
+func runRollout(ctx context.Context, f fleet.Fleet, plan Rollout) (RolloutCounts, error) {
 	if plan.Prefix == "" && plan.All {
 		return RolloutCounts{}, errors.New("a rollout of All needs a Prefix")
 	} else if plan.Prefix == "" {
@@ -291,26 +294,26 @@ type BegunRollout = fleet.Begun
 
 // RecentRollouts returns up to limit rollouts under a prefix, by when their plans were stored, newest first.
 func (c *Client) RecentRollouts(ctx context.Context, prefix string, limit int) ([]BegunRollout, error) {
-	return c.fleet(0).Recent(ctx, prefix, limit)
+	return withFleet(ctx, c, 0, func(f fleet.Fleet) ([]BegunRollout, error) { return f.Recent(ctx, prefix, limit) })
 }
 
 // ShowRollout reports the state of each object that a rollout is meant for, and what its agent has reported.
 // To find the reports, it lists all that the profile may read. It changes nothing.
 func (c *Client) ShowRollout(ctx context.Context, q RolloutQuery) (RolloutReport, error) {
-	return c.fleet(q.Patience).Show(ctx, q.query())
+	return withFleet(ctx, c, q.Patience, func(f fleet.Fleet) (RolloutReport, error) { return f.Show(ctx, q.query()) })
 }
 
 // AbortRollout closes the ID on every object of the plan where it has not committed, so that no run ever commits there.
 // An ID that has no plan yet can't get one afterwards.
 func (c *Client) AbortRollout(ctx context.Context, q RolloutQuery) (RolloutReport, error) {
-	return c.fleet(q.Patience).Abort(ctx, q.query())
+	return withFleet(ctx, c, q.Patience, func(f fleet.Fleet) (RolloutReport, error) { return f.Abort(ctx, q.query()) })
 }
 
 // RevertRollout aborts a rollout, and then puts back each object's own earlier contents wherever the rollout's version is
 // still the head. It starts at most rate commits a second, unless that is 0, and reports on the objects where the rollout
 // had committed, or may have before a loss. The revert is a rollout under the new ID: it can be run again, shown, aborted and reverted.
 func (c *Client) RevertRollout(ctx context.Context, q RolloutQuery, id ID, rate float64) (RolloutReport, error) {
-	return c.fleet(q.Patience).Revert(ctx, q.query(), id, rate)
+	return withFleet(ctx, c, q.Patience, func(f fleet.Fleet) (RolloutReport, error) { return f.Revert(ctx, q.query(), id, rate) })
 }
 
 func (q RolloutQuery) query() fleet.Query {

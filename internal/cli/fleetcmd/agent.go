@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/client/agent"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -79,9 +78,6 @@ func runAgent(c *cli.Invocation, config agent.Config) error {
 	profile, err := c.LoadProfile()
 	if err = cmp.Or(err, proof.CheckObject(config.Object)); err != nil {
 		return err
-	}
-	if who := profile.Credentials.Identity; !who.CanRead(config.Object) {
-		return fmt.Errorf("%w: %s may not read %q", ledgerlock.ErrDenied, who, config.Object)
 	}
 	if config.StateDir, err = c.StateDir(); err != nil {
 		return err

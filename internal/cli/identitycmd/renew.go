@@ -17,7 +17,8 @@ func RenewCommand() *cobra.Command {
 		Long: `Renew certificates in place. A PATH is a profile, a machine's folder, a copy of its certificate.pem or
 signer-certificate.pem, or a directory of profiles and folders. It needs admin.toml and ca.key, and no running cluster.
 
-The key, the name and the prefixes stay, and so does a revocation. Put each file back where it came from:
+The key and the name stay, and so does a revocation. A client keeps its prefixes, and gets those that renewing by itself would add.
+Put each file back where it came from:
 running machines and clients take it with no restart.
 
 With --self a client has the running cluster renew its own profile now, with the rights that the register has for its name.`,

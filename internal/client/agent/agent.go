@@ -139,6 +139,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err := errors.Join(checkSystem(), c.checkReport()); err != nil {
 		return err
 	}
+	if err := c.checkRights(ctx); err != nil {
+		return err
+	}
 	if a.target, err = findTarget(c.File); err != nil {
 		return err
 	}

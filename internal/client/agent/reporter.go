@@ -43,7 +43,6 @@ type news struct {
 
 // checkReport refuses a report that could never be committed, or that would replace the configuration.
 func (c *Config) checkReport() error {
-	who := c.Profile.Credentials.Identity
 	switch err := proof.CheckObject(c.Report); {
 	case c.Report == "":
 		return nil
@@ -53,8 +52,6 @@ func (c *Config) checkReport() error {
 		return fmt.Errorf("the report needs an object of its own, not %q", c.Report)
 	case len(c.Report) > fleet.MaxReportName:
 		return fmt.Errorf("a report's name has at most %d bytes, and this one has %d", fleet.MaxReportName, len(c.Report))
-	case !who.CanWrite(c.Report):
-		return fmt.Errorf("%w: %s may not write the report %q: enroll it with --write for that name", ledgerlock.ErrDenied, who, c.Report)
 	}
 	return nil
 }

@@ -136,6 +136,19 @@ func (r *Renewer) SeekRights(ctx context.Context) {
 	}
 }
 
+// MayLackRights reports whether a node asks the client to renew an enrolled certificate, as it does if the name has more rights.
+// It calls connect first, which returns once a node has greeted the client.
+func (r *Renewer) MayLackRights(connect func() error) (bool, error) {
+	c := r.Current()
+	if c.Identity.Online != nil || c.Identity.NoRenewal {
+		return false, nil
+	}
+	err := connect()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return c.Certificate.Equal(r.unwanted), err
+}
+
 func (r *Renewer) await(ctx context.Context, d *demand) error {
 	r.mu.Lock()
 	if r.closed {

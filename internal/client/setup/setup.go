@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -53,6 +54,8 @@ type Client struct {
 	OnState func(*intent.Directory)
 	// OnPool is given the client's connections, and what verifies their replies.
 	OnPool func(*link.Pool, *proof.Verifier)
+	// OnRights is given the client's way to learn its rights.
+	OnRights func(SeekRights)
 	// OnMarkers is given the client's way to make a report's marker.
 	OnMarkers func(MarkerContents)
 	// Told returns the epoch up to which calls on an object need no notice of a loss. It is for a program that can answer
@@ -66,3 +69,6 @@ type Client struct {
 
 // MarkerContents returns what the marker of a report on an object holds, if a reader of that object has made it.
 type MarkerContents func(ctx context.Context, report, object string) ([]byte, error)
+
+// SeekRights returns a client's identity. If its rights don't suffice for a name, it first tries to get more by a renewal.
+type SeekRights func(ctx context.Context, suffice func(pki.Identity, string) bool, name string) *pki.Identity

@@ -10,14 +10,14 @@ import (
 // A client that renews by itself gains the rights that its name has been given since it was enrolled. The certificate from an admin's
 // renewal takes the place of the one with those rights, so it must have them too.
 
-// renewWithGains is pki.Issuer.Renew with such rights. InUse is the identity that the certificate's profile shows, if it has one.
-func (r *Registrar) renewWithGains(issuer *pki.Issuer, old *pki.Credentials, inUse pki.Identity, now, expires time.Time) (*pki.Credentials, error) {
+// renewWithGains is pki.Issuer.Renew with such rights.
+func (r *Registrar) renewWithGains(issuer *pki.Issuer, old *pki.Credentials, now, expires time.Time) (*pki.Credentials, error) {
 	if id := old.Identity; id.Role == pki.Client && !id.NoRenewal {
 		all, err := r.wholeCopy()
 		if err != nil {
 			return nil, err
 		}
-		if gained := withGains(all, issuer.CA, old, inUse); !id.Covers(gained) {
+		if gained := withGains(all, issuer.CA, old); !id.Covers(gained) {
 			gained.Expires = expires
 			return issuer.Certify(gained, old.Certificate.PublicKey, now)
 		}
@@ -25,15 +25,15 @@ func (r *Registrar) renewWithGains(issuer *pki.Issuer, old *pki.Credentials, inU
 	return issuer.Renew(old, now, expires)
 }
 
-// withGains returns a certificate's identity with all the rights that its key is known to have got.
-func withGains(t *register.Table, ca *pki.CA, old *pki.Credentials, inUse pki.Identity) pki.Identity {
+// withGains returns a certificate's identity with all the rights that its key is known to have got, or would get by renewing.
+func withGains(t *register.Table, ca *pki.CA, old *pki.Credentials) pki.Identity {
 	id, entry := old.Identity, t.Lookup(old.Identity.Name)
 	if entry.Role != pki.Client || entry.Enrolled != id.Enrolled {
 		return id
 	}
-	// The admin's copy may be older than the profile's renewal. Anyone can make such a certificate, so it counts only for what the issuer would give.
-	if inUse.Online != nil && t.LetsRenew(&id) && entry.Covers(inUse) && inUse.Covers(id) && ca.Issued(old.Certificate) {
-		id = id.WithRights(inUse)
+	// The admin's copy may be older than the client's renewal.
+	if t.LetsRenew(&id) && entry.Covers(id) && ca.Issued(old.Certificate) {
+		id = id.WithRights(entry.Identity)
 	}
 	for _, rights := range t.CertifiedRights(id.Name) {
 		wider := id.WithRights(rights)

@@ -81,13 +81,10 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 	issued := make([]Issued, len(files))
 	err = writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
 		data, err := profile.ParseFile(files[i], func(text []byte) ([]byte, error) {
-			var inUse pki.Identity
 			if filepath.Ext(files[i]) != filepath.Ext(folder.CertificateFile) {
-				p, err := profile.Inspect(files[i])
-				if err != nil {
+				if _, err := profile.Inspect(files[i]); err != nil {
 					return nil, errors.Unwrap(err)
 				}
-				inUse = p.Credentials.Identity
 			}
 			return profile.ReplaceCertificate(profile.ReplaceCA(profile.Text(text), issuer.CA), func(der []byte) (*pki.Credentials, error) {
 				if isOnline(der) {
@@ -97,7 +94,7 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 				if err != nil {
 					return nil, err
 				}
-				c, err := r.renewWithGains(issuer, old, inUse, now, now.Add(cmp.Or(term, old.Term())))
+				c, err := r.renewWithGains(issuer, old, now, now.Add(cmp.Or(term, old.Term())))
 				if err == nil {
 					renewed[i], issued[i] = c.Identity, issuedOf(c)
 				}
