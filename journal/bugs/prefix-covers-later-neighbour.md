@@ -19,6 +19,7 @@ A prefix is plain text. The guard let a number follow a word, and saw only the p
 Whichever command comes second refuses, unless it has `--open-prefix`: `enroll` of `fleet/a`, `enroll` of `fleet/a17/`, or `token create` for `fleet/{name}/`.
 The first attempt looked only at a neighbour's right to write, and not at a token's own prefixes. Independent testing showed both, as `e2e.TestTheSecondOfAPairOfPrefixesIsRefusedWhateverGivesThem` does.
 The second attempt checked only in the commands, so racing admins and `admin.CreateToken` passed. A node now checks each enrolment and token against its register. From feature level 3, the control group turns one back if another has overtaken it, and it is checked again.
+Independent testing showed that the names of one list were not compared with each other, as `register.TestTheNamesOfOneListAreKeptApartToo` does.
 Refusing the join itself would leave no admin there to overrule it. Requiring a separator would refuse the scripts that give an object's whole name.
 
 ## What remains

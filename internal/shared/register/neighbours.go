@@ -17,16 +17,18 @@ import (
 
 // A prefix is plain text, so fleet/a covers fleet/a17/. This file refuses the second of such a pair, whether clients or tokens have them.
 
-// CheckApart refuses new certificates if one makes a pair with another name that is not revoked, or with a token that is valid.
+// CheckApart refuses new certificates if one makes a pair with another of them, with a name that is not revoked, or with a token that is valid.
 // A name may keep what it has.
 func (t *Table) CheckApart(certificates iter.Seq[pki.Identity], now time.Time) error {
 	tokens, samples := t.ValidTokens(now), sync.OnceValue(t.sampleHolders)
 	anyOpen := slices.ContainsFunc(t.rights, MayBeOpen)
+	var fresh []pki.Identity
 	for id := range certificates {
 		had := t.Lookup(id.Name)
 		if had.Revoked <= had.Enrolled && had.Covers(id) {
 			continue
 		}
+		fresh = append(fresh, id)
 		for _, prefix := range prefixesOf(id) {
 			if err := checkApartFromTokens(prefix, tokens, false); err != nil {
 				return err
@@ -35,6 +37,25 @@ func (t *Table) CheckApart(certificates iter.Seq[pki.Identity], now time.Time) e
 				continue
 			}
 			if err := t.checkApartFromNames(prefix, had, samples()); err != nil {
+				return err
+			}
+		}
+	}
+	return t.checkApartFromEachOther(fresh)
+}
+
+func (t *Table) checkApartFromEachOther(certificates []pki.Identity) error {
+	if !slices.ContainsFunc(certificates, func(id pki.Identity) bool { return slices.ContainsFunc(prefixesOf(id), IsOpen) }) {
+		return nil
+	}
+	all := NewTable()
+	for _, id := range certificates {
+		all.Add(Entry{Identity: id})
+	}
+	samples := all.sampleHolders()
+	for _, id := range certificates {
+		for _, prefix := range prefixesOf(id) {
+			if err := all.checkApartFromNames(prefix, t.Lookup(id.Name), samples); err != nil {
 				return err
 			}
 		}

@@ -39,3 +39,13 @@ func TestCheckApartFindsWhatComparingEveryNameWould(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNamesOfOneListAreKeptApartToo(t *testing.T) {
+	var list []pki.Identity
+	for _, name := range []string{"a17", "b2"} {
+		list = append(list, pki.Identity{Role: pki.Client, Name: name, Write: []string{"fleet/" + name + "/"}, Read: []string{"fleet/a"}})
+		if err := NewTable().CheckApart(slices.Values(list), time.Now()); (err != nil) != (len(list) == 2) {
+			t.Errorf("a list of %d gets %v", len(list), err)
+		}
+	}
+}
