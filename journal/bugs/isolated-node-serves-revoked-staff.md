@@ -18,7 +18,7 @@ These calls pass no shard's fence, and must work without the control group.
 
 `revoke` returns only once every group has the revocation, so any group can vouch. A seal or a page with news first passes the fence of one that answers. A status needs answers from a majority of any group, which needs no leader.
 
-Asking for every page woke an idle cluster, so a page without news asks nobody.
+Asking for every page woke an idle cluster, so a page without news asks nobody. [That is open](cut-off-node-answers-revoked-archiver.md).
 
 ## Test
 

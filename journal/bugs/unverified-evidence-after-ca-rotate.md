@@ -25,7 +25,7 @@ A new CA lists no signer of a cluster from before a restore. So that honest clie
 | Any other, as from two CAs ago | Only a possible loss is stated, which the client can acknowledge. |
 
 Refusing the last kind would strand honest clients, and a new kind of statement would be unreadable to those that are deployed.
-Whoever has stolen the replaced CA's key, and also has a current profile, can still have a made-up head called lost. That changes nothing in the shard, and no current `ca.pem` accepts the receipt that would have to go with it.
+Whoever has stolen the replaced CA's key, and also has a current profile, can still have a made-up head called lost, [which is open](stolen-ca-gets-a-made-up-loss.md). That changes nothing in the shard, and no current `ca.pem` accepts the receipt that would have to go with it.
 
 ## Test
 
