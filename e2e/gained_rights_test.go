@@ -25,8 +25,10 @@ func TestEveryCommandGetsBackTheRightsThatAnOldCopyOfItsProfileLacks(t *testing.
 	t.Parallel()
 	admin := start(t, local.Options{Nodes: 1}).admin()
 	admin.run(ok, "issuer", "allow", "*")
-	narrow := read(admin.enroll("a1", "--write", "a1/").profile)
+	a1 := admin.enroll("a1", "--write", "a1/")
+	narrow := read(a1.profile)
 	admin.enroll("a1", "--write", "a1/", "--write", "more/")
+	a1.run(ok, "renew", "--self")
 	admin.put("a1/x", "v1")
 	admin.put("more/x", "v1")
 	old := func() shell { return newShell(t, file(t, narrow)) }

@@ -40,7 +40,7 @@ func TestAnOldProfileTrustsNoNodeThatARetiredCAHasMadeUp(t *testing.T) {
 func TestNoLiveDiskKeepsAKeyUnderARootKeyThatWasGivenUp(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})
-	old := must(folder.Read(c.Path("node-1"))).RootKeys
+	old := must(folder.ParseRootKeys(read(filepath.Join(c.Path("node-1"), folder.RootKeysFile))))
 	c.admin().put("object", "v1")
 	c.resize(ok, "keys", "root", "use", c.giveRootKey("node-1"))
 	check(t, c.Kill("node-1"))
