@@ -124,8 +124,7 @@ func (s *sim) finishArchive(c *caller) {
 		for i, rows := range s.readArchive(p, base) {
 			if part := base.Backup.Parts[i]; indexes[part.Shard.Id] > 0 {
 				id := part.Shard.Id
-				// An archive does not follow the clients' growth, and the copy of a range leaves that out.
-				rows = slices.DeleteFunc(rows, func(row *pb.Transfer_Row) bool { return bytes.HasPrefix(row.Key, []byte("s"+store.GrowthPrefix)) })
+				rows, stores[id] = withoutGrowth(rows), withoutGrowth(stores[id])
 				if !s.agree(part.Log.LastIndex, rows, indexes[id], stores[id], true) || !sameContents(rows, stores[id]) {
 					s.failf("shard %d in %s, at entry %d, disagrees with its store at entry %d", id, base.Name, part.Log.LastIndex, indexes[id])
 				}
@@ -136,6 +135,11 @@ func (s *sim) finishArchive(c *caller) {
 	for inspector.Alive() {
 		host.Sleep(context.Background(), c.process, s.election/10)
 	}
+}
+
+// withoutGrowth leaves out the clients' growth, which an archive does not follow.
+func withoutGrowth(rows []*pb.Transfer_Row) []*pb.Transfer_Row {
+	return slices.DeleteFunc(rows, func(row *pb.Transfer_Row) bool { return bytes.HasPrefix(row.Key, []byte("s"+store.GrowthPrefix)) })
 }
 
 // awaitArchive stops the followers once the archive has reached a map, and an entry of each of its shards.

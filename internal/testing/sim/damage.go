@@ -73,6 +73,9 @@ func (s *sim) replace(p *program, change func(current *data) *data) bool {
 	if s.replaceData(p, next); trusted {
 		s.forgets(p)
 	}
+	if p.replaced() {
+		s.counts["disks of replaced anchors struck"]++
+	}
 	return true
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 )
 
@@ -19,6 +20,28 @@ func TestEveryAnchorIsReplacedWhileANodeStaysDown(t *testing.T) {
 		})
 	}
 	s.finish()
+}
+
+// The old process gets back the disk that init wrote, whose word it takes with no admin. A node on its first disk still dials it.
+func TestAReplacedAnchorAndANodeGoBackToTheirFirstDisks(t *testing.T) {
+	for seed := *first; seed < *first+max(*seeds, 4); seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			s := newSim(t, seed, nil)
+			s.setCount, s.reshapes, s.anchorsRemember = 1, false, false
+			s.begin()
+			s.RunFor(10 * s.election)
+			s.does(func(a reshaper) { a.moveAnchor(s.anchors[0]) })
+			s.RunFor(10 * s.election)
+			s.startFaults()
+			for _, m := range []*member{s.anchors[0], s.victims[0]} {
+				s.replace(m.programs[0], func(*data) *data { return m.saved[0].copy() })
+			}
+			s.RunFor(s.storm)
+			if s.finish().Counts["a replaced anchor forgets"] == 0 {
+				t.Error("the anchor has not gone back")
+			}
+		})
+	}
 }
 
 // The anchors all reboot before the map has the move, so no node can tell the old program that its place is its own again.

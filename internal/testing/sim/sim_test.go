@@ -75,13 +75,15 @@ func TestSeeds(t *testing.T) {
 	for _, rare := range []string{
 		"good disks returned", "exit: superseded", "exit: failed write", "followers told that they are behind the log",
 		"aimed at: rows sent", "stated: key_retired", "calls: reused", "stores compared", "fault: restore of every node and anchor",
-		"segments damaged", "a replaced anchor forgets", "reshape: anchor set added", "reshape: a node stays down",
+		"segments damaged", "disks of replaced anchors struck", "reshape: anchor set added", "reshape: a node stays down",
 		"invitations to move", "provisional requests overtaken", "reads that wrote nothing", "broken links named",
 		"contents read compressed", "compressed contents read plain", "contents read as differences",
 		"anchors that filled themselves", "words given", "anchors' newest disks returned", "fault: anchor twin",
 		"acknowledgements relayed", "reads relayed", "fault: node site lost",
 		"gates closed", "clients called back", "writes that ended at a gate",
 		"tables of heads damaged", "tables of records damaged", "tables of values damaged", "heads compared with records", "records read", "gaps in the records: dropped",
+		"archived shards compared", "changes judged by a site's loss", "evidence judged", "omissions from listings checked", "calls of revoked clients",
+		"versions applied", "versions followed", "versions watched", "commits over a quota", "root keys given up", "replicas deleted", "joins", "renewals",
 	} {
 		if count >= 250 && total[rare] == 0 {
 			t.Errorf("%d seeds never reached %q", count, rare)
