@@ -219,7 +219,7 @@ func (f *Follower) survey(ctx context.Context) (ready, next *tip, _ error) {
 
 // replaceUnreadable starts another base in place of one that was begun beside a base which has been given up since. No reader would lay it over that.
 func (f *Follower) replaceUnreadable(ctx context.Context, begun *tip, epochBefore uint32) (*tip, error) {
-	if may, err := f.mayLieOver(ctx, begun, epochBefore); may || err != nil {
+	if may, err := f.mayLieOver(ctx, begun, epochBefore, false); may || err != nil {
 		return begun, err
 	}
 	next, err := f.emptyTipByShard(ctx, baseID{begun.Epoch, begun.Base + 1})

@@ -11,7 +11,7 @@ import (
 // RewindTo returns the archive as it was when it had a shard's range up to the entry from which that shard's epoch starts.
 // That is this base, or an earlier state of it or of another. It returns nil if there is none.
 func (b *Base) RewindTo(ctx context.Context, shard *pb.ShardInfo) (*Base, error) {
-	if b.under == nil && compareCut(b.tip, shard) == 0 {
+	if b.under == nil && compareCut(b.state, shard) == 0 {
 		return b, nil
 	}
 	bases, err := listBases(ctx, b.store)
@@ -26,7 +26,7 @@ func (b *Base) RewindTo(ctx context.Context, shard *pb.ShardInfo) (*Base, error)
 			return nil, b.explain(ctx, err)
 		} else if t == nil {
 			continue
-		} else if found, err := b.openTip(ctx, b.rt, t); found != nil || err != nil {
+		} else if found, err := b.openTip(ctx, b.rt, t); err != nil || found != nil && compareCut(found.state, shard) == 0 {
 			return found, err
 		}
 	}
@@ -50,7 +50,7 @@ func (b *Base) findCut(ctx context.Context, id baseID, shard *pb.ShardInfo) (fou
 		if err != nil {
 			return nil, err
 		}
-		switch order := compareCut(t, shard); {
+		switch order := compareCut(t.state, shard); {
 		case order < 0:
 			low = t.Number + 1
 		case order == 0:
@@ -63,7 +63,7 @@ func (b *Base) findCut(ctx context.Context, id baseID, shard *pb.ShardInfo) (fou
 }
 
 // compareCut orders a state's cut of a shard's range against the start of that shard. A range passes only to shards with higher IDs.
-func compareCut(t *tip, shard *pb.ShardInfo) int {
-	cut := t.state.Ranges[rangeAt(t.state, shard.First)].Cut
+func compareCut(s *pb.ArchiveState, shard *pb.ShardInfo) int {
+	cut := s.Ranges[rangeAt(s, shard.First)].Cut
 	return cmp.Or(cmp.Compare(cut.GetShard(), shard.Loss.Shard), cmp.Compare(cut.GetIndex(), shard.Loss.Index))
 }

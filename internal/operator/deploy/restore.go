@@ -212,27 +212,10 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Sou
 	if err := r.chooseRootKey(admin, o); err != nil {
 		return nil, err
 	}
-	if err := r.checkGivenUp(r.Access.Acts); err != nil {
+	if err := r.checkGivenUp(new(rescue.OldMachines)); err != nil {
 		return nil, errors.Join(r.RootKeyDoubt, err)
 	}
 	return r, nil
-}
-
-// checkGivenUp refuses a source with entries that a loss or another restore has given up. A rehearsal tells no client anything.
-func (r *Restore) checkGivenUp(later []*pb.Act) error {
-	if r.mayUndoLosses {
-		return nil
-	}
-	known, err := r.record.Read()
-	if err != nil {
-		return err
-	}
-	decided := rescue.UpToLastVerdicts(r.Backup, r.Censuses)
-	if err := cmp.Or(rescue.CheckGivenUp(decided, later), known.CheckGivenUp(decided)); err != nil {
-		return fmt.Errorf("%w. Use a source from after that, or one that ends no later, as an archive may with --up-to. "+
-			"If there is none, add --undo-losses, and check for changes that were made twice", err)
-	}
-	return nil
 }
 
 // takeSettings gives the backup's map those that a topology file has set.

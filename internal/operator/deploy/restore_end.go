@@ -56,28 +56,7 @@ func (r *Restore) FindOld(ctx context.Context, rescuer *rescue.Admin, planned *p
 		return err
 	}
 	r.earlier = r.successors()
-	return r.checkAnchoredLosses()
-}
-
-// checkAnchoredLosses refuses a source that the old anchors can't clear of having what a loss has given up.
-func (r *Restore) checkAnchoredLosses() error {
-	if r.mayUndoLosses {
-		return nil
-	}
-	acts, err := rescue.WithAnchoredLosses(r.Backup.Map, r.Access.Acts, r.old.Records(r.isOfSourceCluster))
-	if err != nil {
-		return fmt.Errorf("%w. Use a source or a ca.register from after that loss. If you have neither, add --undo-losses", err)
-	}
-	return r.checkGivenUp(acts)
-}
-
-// isOfSourceCluster reports whether a machine's name has the same restore's tag as those of the source. Each cluster numbers its own shards.
-func (r *Restore) isOfSourceCluster(name string) bool {
-	hasTag := func(tag string) bool { return tag != "" && strings.HasSuffix(name, "-"+tag) }
-	if own := r.Backup.Map.RestoreTag(); own != "" {
-		return hasTag(own)
-	}
-	return !slices.ContainsFunc(r.successors(), hasTag) && !slices.ContainsFunc(r.known.Clusters, func(c *lineage.Cluster) bool { return hasTag(c.Restore) })
+	return r.checkGivenUp(r.old)
 }
 
 func (e *ending) look(ctx context.Context) error {
@@ -237,7 +216,7 @@ func (r *Restore) endOld(ctx context.Context) error {
 	}
 	r.Access.Prove(r.old.Anchored(r.Access.Machines, reason))
 	r.Access.KeepRetirement(r.issuer, r.old.Records(func(string) bool { return true }))
-	return r.checkAnchoredLosses()
+	return r.checkGivenUp(r.old)
 }
 
 // recordSuccessor records that a new cluster replaces the old ones.

@@ -28,3 +28,17 @@ func TestARestoreThatDidNotRecordWhatItKeptMayHaveGivenUpAnything(t *testing.T) 
 	must.Do(l.CheckGivenUp(sourceOf(7, "anchor-first1", 11)))
 	must.Fail(t, l.CheckGivenUp(sourceOf(0, "anchor", 11)), "did not record")
 }
+
+func TestARestoreMayHaveServedThoughThisFileLacksItsStart(t *testing.T) {
+	l := &Lineage{Clusters: []*Cluster{{}, {Restore: "first1", Unstarted: true, Kept: []*pb.ShardInfo{{Loss: &pb.Loss{Shard: 2, Index: 10}}}}}}
+	must.Do(l.CheckGivenUp(sourceOf(0, "anchor", 10)))
+	must.Fail(t, l.CheckGivenUp(sourceOf(0, "anchor", 11)), "the restore first1")
+}
+
+func TestARestoreOfAnEmptyShardGivesUpAllThatCameBefore(t *testing.T) {
+	for _, firstEpoch := range []uint32{0, 7} { // The shard is from a split, or from an earlier restore.
+		l := &Lineage{Clusters: []*Cluster{{}, {Restore: "second", Kept: []*pb.ShardInfo{{Loss: &pb.Loss{FirstEpoch: firstEpoch, Shard: 3}}}}}}
+		must.Do(l.CheckGivenUp(sourceOf(9, "anchor-second", 11)))
+		must.Fail(t, l.CheckGivenUp(sourceOf(0, "anchor", 11)), "the restore second")
+	}
+}

@@ -51,9 +51,7 @@ type Cluster struct {
 	// Unstarted is set from when the cluster is made until its first start. FirstLives are then the anchors' lives at that start, by name.
 	Unstarted  bool              `json:"unstarted,omitempty"`
 	FirstLives map[string]uint64 `json:"first_lives,omitempty"`
-	// Development says that it starts without the admin's word, so that no start is recorded.
-	Development bool `json:"development,omitempty"`
-	// Kept has the range of each of a restore's shards, and the point of the old log from which that goes on.
+	// Kept has the ID and range of each of a restore's shards, and the point of the old log from which that goes on.
 	Kept []*pb.ShardInfo `json:"kept,omitempty"`
 	// Ended is when a restore replaced it.
 	Ended time.Time `json:"ended,omitzero"`
@@ -65,32 +63,38 @@ type Cluster struct {
 // New describes a cluster with that first map, whose admin's profile goes in dir.
 func New(first *pb.ClusterMap, dir string) (*Cluster, error) {
 	dir, err := host.Abs(dir)
-	c := &Cluster{Restore: first.RestoreTag(), Dir: dir, Unstarted: true, Development: first.Settings.GetDevelopment(), Nodes: first.Nodes, Anchors: first.Anchors}
+	c := &Cluster{Restore: first.RestoreTag(), Dir: dir, Unstarted: true, Nodes: first.Nodes, Anchors: first.Anchors}
 	for _, s := range first.Shards {
 		if loss := s.Loss; loss != nil {
-			c.Kept = append(c.Kept, &pb.ShardInfo{First: s.First, Last: s.Last, Loss: &pb.Loss{FirstEpoch: loss.FirstEpoch, Shard: loss.Shard, Index: loss.Index}})
+			c.Kept = append(c.Kept, &pb.ShardInfo{Id: s.Id, First: s.First, Last: s.Last, Loss: &pb.Loss{FirstEpoch: loss.FirstEpoch, Shard: loss.Shard, Index: loss.Index}})
 		}
 	}
 	return c, err
 }
 
-// CheckGivenUp fails if a source has entries that were given up by a restore whose cluster may have served.
+// CheckGivenUp fails if a source has entries that were given up by a restore.
+// Even a cluster that is Unstarted here may have served, since its start may be recorded only in another copy of this file.
 func (l *Lineage) CheckGivenUp(b *pb.Backup) error {
 	own := slices.Index(l.Clusters, l.Find(b.Map.RestoreTag()))
 	for i, c := range l.Clusters {
 		later := own >= 0 && i > own && c.Restore != ""
-		if later && c.Kept == nil && (!c.Unstarted || b.Map.Settings.GetDevelopment()) {
+		if later && c.Kept == nil {
 			return fmt.Errorf("an earlier release's restore %s has replaced the source's cluster, and did not record how much it kept. "+
 				"The source may bring back IDs of which clients were told that they can never commit", c.Restore)
 		}
 		for _, part := range b.Parts {
-			if (c.Development || !c.Unstarted) && c.gaveUp(part, later) {
+			if c.gaveUp(part, later) {
 				return fmt.Errorf("the source has more of shard %d than the restore %s has kept. It would bring back IDs of which clients were told that they can never commit",
 					part.LogOf().Id, c.Restore)
 			}
 		}
 	}
 	return nil
+}
+
+// After returns the clusters that were made after the one with a restore's tag. If that is not known, any may have been.
+func (l *Lineage) After(restore string) []*Cluster {
+	return l.Clusters[slices.Index(l.Clusters, l.Find(restore))+1:]
 }
 
 // gaveUp compares a part with what a restore has kept of its range. Later says that the restore came after the part's cluster was made.
@@ -100,6 +104,8 @@ func (c *Cluster) gaveUp(part *pb.Part, later bool) bool {
 		switch kept := s.GetLoss(); {
 		case s.GetFirst() > part.Shard.Last || part.Shard.First > s.GetLast():
 			return false
+		case kept.GetIndex() == 0: // It has kept nothing, of any shard or cluster before it.
+			return later || kept.GetFirstEpoch() == part.FirstEpoch
 		case kept.GetFirstEpoch() == part.FirstEpoch: // A shard has a higher ID than those that it came from.
 			return cmp.Or(cmp.Compare(from.Id, kept.GetShard()), cmp.Compare(last, kept.GetIndex())) > 0
 		default: // One that has gone back to an earlier cluster has given up all that the part's cluster decided.

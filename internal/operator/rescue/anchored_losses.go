@@ -23,7 +23,7 @@ func WithAnchoredLosses(m *pb.ClusterMap, later []*pb.Act, records []*pb.Record)
 	}
 	if i := slices.IndexFunc(records, func(r *pb.Record) bool { return r.GetLastHeir() >= next }); i >= 0 {
 		return nil, fmt.Errorf("the old anchors show that shard %d was made by accepting a loss, which neither the source nor ca.register records. "+
-			"So it is UNKNOWN whether the source has IDs of which clients were told that they can never commit", records[i].LastHeir)
+			"Without a newer ca.register, it is UNKNOWN whether any source from before that loss has IDs of which clients were told that they can never commit", records[i].LastHeir)
 	}
 	later = slices.Clone(later)
 	for _, heir := range heirs {

@@ -1,7 +1,6 @@
 package rescue
 
 import (
-	"fmt"
 	"strconv"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -35,8 +34,7 @@ func CheckGivenUp(b *pb.Backup, later []*pb.Act) error {
 				}
 			}
 			if cut != nil {
-				return fmt.Errorf("the source has shard %d up to entry %d, but all after entry %d was given up when the loss of shard %d was accepted. "+
-					"It would bring back IDs of which clients were told that they can never commit", from, last, cut.Index, cut.Lost)
+				return errGivenUp(part, cut)
 			}
 		}
 	}

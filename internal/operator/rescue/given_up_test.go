@@ -50,3 +50,12 @@ func TestASourceIsRefusedIfALaterLossHasGivenUpItsEntries(t *testing.T) {
 		})
 	}
 }
+
+func TestALossFromAnEmptyShardGivesUpWhatItsAncestorHad(t *testing.T) {
+	for _, kept := range []uint64{0, 20} {
+		heir := &pb.ShardInfo{Id: 4, Loss: &pb.Loss{Epoch: 1, Lost: 3, Shard: 3, Index: kept, Last: math.MaxUint64}}
+		b := sourceUpTo(15, heir)
+		b.Map.Settings, b.Map.Values = new(pb.Settings), []*pb.Value{control.ReleaseValue(4, &pb.Release{Epoch: 1})}
+		must.Equal(t, checkDescent(b, b.Parts[0], nil, false, b.Map, heir) != nil, kept == 0)
+	}
+}

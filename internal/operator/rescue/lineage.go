@@ -67,8 +67,9 @@ type inheritance struct {
 }
 
 // gaveUp reports whether the loss has given up any of a shard's entries up to an index.
+// The log that it kept has all that it took over from its ancestors, unless it is empty.
 func (loss inheritance) gaveUp(from uint32, last uint64) bool {
-	return from < loss.heir && (from > loss.Shard || from == loss.Shard && last > loss.Index)
+	return from < loss.heir && (from > loss.Shard || (from == loss.Shard || loss.Index == 0) && last > loss.Index)
 }
 
 // lossesBefore returns the losses in a shard's past. One whose epoch has never served has told no client anything.

@@ -119,7 +119,7 @@ func (a *Access) takeSettings(m *pb.ClusterMap, change *pb.AccessChange, retenti
 	if change.Machines != nil {
 		a.Machines = change.Machines
 	}
-	a.replaced = a.replaced || change.Event == pb.AccessChange_RESTORE || change.Event == pb.AccessChange_UNPROVEN_RESTORE
+	a.replaced = a.replaced || isRestore(change)
 	if !a.replaced {
 		a.Acts = append(a.Acts, change.Acts...)
 	}

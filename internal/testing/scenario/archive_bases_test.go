@@ -3,10 +3,12 @@ package scenario
 import (
 	"errors"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -115,4 +117,25 @@ func TestAWipedNodeDoesNotClaimThatTheUpgradeIsUnfinished(t *testing.T) {
 	c.b.start()
 	c.RunFor(patience)
 	ask(pb.Reply_OK)
+}
+
+func TestAShardThatIsLostDuringAHandoverHidesNoOtherShardsCommits(t *testing.T) {
+	c := newChronicle(t, withShards(2), func(m *pb.ClusterMap) { m.Shards[2].Members = []*pb.Member{m.Shards[2].MemberOn(3)} })
+	in := func(shard uint32) int {
+		return slices.IndexFunc(c.verdicts, func(v ledgerlock.Verdict) bool { return v.Receipt.Shard == shard })
+	}
+	v := c.newVault()
+	v.follow(keepAll).Kill()
+	a := v.follow(archive.Config{Keep: keepAll.Keep, NewBase: true})
+	c.RunFor(patience)
+	a.Kill()
+	for strings.Contains(v.read().Name, "base-000002") { // This takes the archive back to when the first base had just been closed.
+		v.replace(v.read().Name, nil)
+	}
+	c.c.kill()
+	v.follow(keepAll)
+	c.put(in(1))
+	c.RunFor(patience)
+	c.restoreFrom(v.read())
+	c.lacksExactly(nil)
 }
