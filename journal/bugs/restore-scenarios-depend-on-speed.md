@@ -12,7 +12,7 @@ A run of the tests on a busy machine.
 
 ## Cause
 
-It killed every try of `keys root use` within two seconds. Reading showed two more races. A restore that was killed late was repeated in an emptied directory, with a token that no longer held. And the cluster could log a change between the reading of its access and the confirmation.
+It killed every try of `keys root use` within two seconds. Reading showed two more races. A restore that was killed late was repeated in an emptied directory, with a token that no longer held. And a confirmation would fail if the cluster logged a change just before it, which we have not seen.
 
 ## Fix
 

@@ -125,17 +125,24 @@ func TestAShardThatIsLostDuringAHandoverHidesNoOtherShardsCommits(t *testing.T) 
 		return slices.IndexFunc(c.verdicts, func(v ledgerlock.Verdict) bool { return v.Receipt.Shard == shard })
 	}
 	v := c.newVault()
-	v.follow(keepAll).Kill()
-	a := v.follow(archive.Config{Keep: keepAll.Keep, NewBase: true})
-	c.RunFor(patience)
-	a.Kill()
-	for strings.Contains(v.read().Name, "base-000002") { // This takes the archive back to when the first base had just been closed.
-		v.replace(v.read().Name, nil)
+	a := v.follow(archive.Config{Keep: keepAll.Keep, BaseEvery: 5 * time.Second})
+	for strings.Count(a.log.String(), "the base is ready") < 2 {
+		c.put(in(2))
+		c.RunFor(10 * time.Millisecond)
 	}
+	a.Kill()
+	for _, name := range v.names() { // This leaves the first base closed, and the second behind it.
+		if strings.Contains(name, "base-000002") && !strings.HasSuffix(name, "/001") {
+			v.replace(name, nil)
+		}
+	}
+	closedAt := v.read().Backup.Parts[1].Log.LastIndex
 	c.c.kill()
 	v.follow(keepAll)
 	c.put(in(1))
 	c.RunFor(patience)
-	c.restoreFrom(v.read())
-	c.lacksExactly(nil)
+	u := v.read()
+	must.Equal(t, u.Backup.Parts[0].Log.LastIndex >= c.verdicts[in(1)].Receipt.Index, true)
+	must.Equal(t, u.Backup.Parts[1].Log.LastIndex, closedAt)
+	c.restoreFrom(u)
 }
