@@ -14,11 +14,17 @@ It asked of each change whether the test is as strict as before, or its behaviou
 | Widening a client's rights was tested only with `--open-prefix`. | `TestNarrowingIsRefusedOrTakesEffect` also widens without it. |
 | A slow node's client had 8 s to move. | It has 19 election time-outs, or 5.7 s, of which the product waits 16 on purpose. 100 seeds pass. |
 | Five scenes had been exchanged for others: a relay's shorter wait, one busy notice of 10 s, a token with three uses, a thief who connects before a restart, and a renewal before a restored cluster's rotation is repeated. | Each test has both scenes. The relay's passes on 300 seeds, and the thief's in 20 runs under the race detector. |
+| Nothing tested that a node distrusts an earlier release's anchor which serves at level 1. | `TestANodeTrustsNoAnchorThatServesAtLevel1`, with a broken rule |
+| The fault scenarios repeated a refused confirmation of access, as a precaution. | They confirm once, since a restored cluster's log must hold still. |
 
 ## What is still looser
 
 - **The simulator does not check progress beside a broken link while a machine loses packets.** That hides [an open bug](bugs/broken-link-beside-lossy-node.md), which has a test that is expected to fail. With the loss forced and the bound raised from 10 s to 30 s, one of about 45 scenes in 400 seeds still failed, so the skip stays.
-- **No test of package `anchor` needs a starting node's second round of claims** (`heldTogether`), and its broken rule is deleted. [The ranks close the same hole](bugs/late-claim-loses-commit.md).
+- **CI's real processes no longer meet slow syncs or starved processors by chance.** Their files are [in memory](bugs/tests-swamp-one-disk.md), and they start after the simulated tests. No test, bound or workload changed, but that chance had found [a real bug](bugs/slow-disks-block-revocations.md). The run that passed in memory also ran half as many tests at once, and the failures on the real disk were not explained one by one.
+- **The restore scenarios kill `keys root use` at most twice**, and no longer at random until the key changes. The second try may take any time, but must not fail.
+- **An archived shard need no longer stay dormant.** That is [the cost of a true lag](bugs/archive-lag-takes-silence-for-no-news.md). The test that is left watches one of its 40 shards for new entries.
+- **Fewer seeds start at the newest feature level**, about 43% in place of 60%. About 17% start at level 2, where none did before.
+- **`TestABackupOutlastsAConflictThatEndsAnUploadInParts` is skipped under the race detector.**
 - **A fixture's appliance need only be told of its missed version last**, and no longer of that one alone, since a program now has no cursor.
 
 ## What is as strict, or has lost its behaviour
@@ -37,10 +43,68 @@ It asked of each change whether the test is as strict as before, or its behaviou
 | The agent's tests wait longer. | A change must now settle for 5 s, and none of the four times grew by more. |
 | `TestARepeatNeverPlansAgainAfterALoss` waits for a node to join. | That only sets the scene. Without the wait, 24 seeds pass. |
 | The simulator's admin tells an old anchor of a move back to it. | No command does that. It stands in for the new folder that `anchor replace` writes, so the simulator shows nothing about an old process that nobody tells. |
+| The restore scenarios repeat a killed restore. | They call off the first try's cluster only if that try had finished, and no longer as soon as it was recorded. That is stricter. |
+| A broken rule's test has 15 minutes in place of 5. | A time-out was never a catch, and is none now. |
+| The simulator compares an archive with a store without the clients' growth. | Those rows are new, and [no archive follows them](bugs/usual-seeds-fail-two-checks.md). |
 
 Release 0.4 deleted 156 tests. Of those, 51 went with the rollouts' records, which plans replaced, and 45 with the guess whether a command is a repeat.
 Most others served the first two releases' programs, the anchors' counter, the repeated dating of a restored cluster, or a salvage that ended at a hole.
 About 45 older entries in `bugs/` still name only such tests.
+
+## Tests deleted since 0.4
+
+Thirty tests of release 0.4 (`bdfd0c5a`) are gone. Each was read. Only the first had left a behaviour untested.
+
+| Deleted | Successor |
+|---|---|
+| `TestANodeOfLevel2TrustsNoAnchorOfLevel1` | It had none for the node's side. That is now `TestANodeTrustsNoAnchorThatServesAtLevel1`. |
+| `TestDisksFromLevel1GiveNoAnswerAfterTheUpgrade`, `TestAnUpgradedFolderHasLevel2OnAnyDisk`, `TestAtLevel1TheWordConfirmsOneMove` | `TestDisksOfLevel1ServeOnlyAfterAWordEachTime` |
+| `TestOnlyTheMapsLevelEndsLevel1`, `TestAnUpgradeNeedsEveryAnchorReady`, `TestFinishingAnUpgradeMakesTheAnchorsWarm`, `TestAnAnchorThatCannotRecordTheUpgradeIsNamed`, `TestAnAnchorThatLooksLikeLevel1IsReadyOnlyOnceANodeHasWritten` | None is needed, since finishing an upgrade no longer changes the anchors' rule. `TestSnapshotsGiveNoAnswerBeforeAnUpgradeIsFinished` shows that. |
+| `TestMoreCopiesThanTheBudgetMakeANodeWait`, `TestEmptyAnchorsCountAgainstTheBudget`, `TestBeyondTheBudgetOnlyAnchorsThatNeverRestartedCount` | `TestAFillNeedsEnoughWarmPeers`, `TestTheWordAllowsForAsManyAnchorsAsItsBudget` |
+| `TestANodesWriteClearsItsMark`, `TestAnotherNodesWriteLeavesTheMark` | `TestEvidenceOfACopyLastsUntilALifeIsWarm` |
+| `TestAnUnreadableWitnessCountsAsACopy` | `TestAWitnessIsUnreadableOnlyIfTheErrorLasts` |
+| `TestTheBudgetHoldsWhileANodeStaysDown`, `TestOnlyAtLevel1DoesAReplacementThatHasYetToStartSpendTheBudget` | `TestEveryAnchorIsReplacedWhileANodeStaysDown`, `TestAnAnchorIsReplacedOnlyIfAMajorityIsLeft` |
+| `TestRoundSuffices` | `TestARoundNeedsAMajority` |
+| `TestRunningNodeRefillsWipedAnchors` | `TestAnchorsThatAreEmptiedInTurnBesideARunningNodeKeepItsRecord` |
+| `TestRestartedSpareIsNotLeftSuspect` | `TestARestartedSpareIsWrittenToAgain` |
+| `TestAnchorThatGetsItsOldAddressBackIsSuspect` | `TestAnchorThatGetsItsOldAddressBackFillsItselfFirst` |
+| `TestAPeerKeepsARestoredNodeFromJoiningReplacedAnchors` | `TestARestoredNodeDoesNotJoinReplacedAnchors` |
+| `TestEntriesOfAnEarlierTermDoNotFollowAStore` | `TestEntriesFollowAStoreOnlyIfTheirLogHadItsEntry` |
+
+In the other seven, a fix has changed the behaviour on purpose.
+
+| Deleted | Successor |
+|---|---|
+| `TestSixAnchorsWithAutoResumeSurviveASiteAndThenAReboot` | `TestHalfOfSixAnchorsFillNoneEvenWithAutoResume` |
+| `TestARestartOfTheNodesMakesNoAbsentApplianceSilent` | `TestAfterARestartAWaveExcusesAnApplianceOnceTheNodesSayThatItIsOff` |
+| `TestAnIdleClusterStaysDormantWhileItIsArchived` | `TestArchivingAnIdleClusterAddsNoEntryAndOneSegmentAMinute` |
+| `TestEachCommandCompressesUnlessItIsToldNotTo` | `TestEachCommandCompressesOnlyIfItIsToldTo` |
+| `TestTheCursorOfAnEarlierReleaseIsKept` | `TestOnlyTheCommandsCursorOfAnEarlierReleaseIsKept` |
+| `TestTheFactorysFileIsNotKeptAgainstEdits` | `TestTheFactorysFileIsKeptAgainstEditsOnceAFirstVersionHasFailed` |
+| `TestWatchPastAConnectionsLimitIsRefused` | `TestOneConnectionMayHaveAllOfItsNamesWatchesAndNoMore` |
+
+## The second round of claims is redundant
+
+Within the fault model, the ranks make `heldTogether` unnecessary. It stays as a second guard, and costs a start one round trip.
+
+A claim is counted as a write is, so any later life of a place that counted has copied it. A copy's claim and its original's write each have a majority, and those share a place.
+If the write came first there, or in an earlier life, the claim's answer has it. Otherwise the write is refused.
+
+The exhaustive search agrees: its processes join after a single round, and [no state within its bounds](anchors-fill-themselves.md#what-the-search-found) loses a promise. It leaves out addresses and memory on tmpfs.
+`TestAClaimThatARestoreForgetsHidesNoRecord` passes with either guard switched off, and fails without both. Its broken rule therefore breaks both.
+
+## The simulator's checks that could not fire
+
+We measured which of the simulator's own code 200 seeds run, and searched for fields that nothing sets.
+
+| Check | What was wrong |
+|---|---|
+| No client compresses at level 1. | No seed set `neverFinished`. One in seven now does. |
+| Each test of a disaster reaches its scenes, such as an accepted loss. | That takes 30 seeds, and both scripts ran 8. All five pass with 30, and `.ci/long` now gives them 100. |
+| The seeds reach "a replaced anchor forgets". | [They did so only by luck.](bugs/usual-seeds-fail-two-checks.md) |
+| Thirteen more checks and scenes, such as the comparison of archives | They ran, but nothing would have shown if they had stopped. `TestSeeds` now requires them. |
+
+Two scenes stay rare. A replica failed without its node once in 360 seeds, and 200 seeds never took the last copy of any contents.
 
 ## Earlier bugs whose first reproductions no longer run
 

@@ -16,7 +16,8 @@ The scenario gives that command at most 2 s each time. That starvation kept it f
 
 ## Fix
 
-CI runs those scenarios alone, and gives each about four cores. Running them alone but all at once failed in the same way. The scenario is unchanged.
+CI runs those scenarios alone, and gives each about four cores. Running them alone but all at once failed in the same way.
+The scenario now kills one try at random, and the next as soon as the key is in use.
 
 ## Test
 

@@ -15,7 +15,7 @@ Status: fixed
 **Cause.** A round added up answers from different moments. At no moment did a majority hold the copy's claim.
 
 **Fix.** A starting node takes its record only from boots that have answered two sufficient rounds (`heldTogether`), which [need not be consecutive](start-needs-the-same-majority-twice.md). They all held its claim at one moment, so the original can no longer reach a majority. That adds a round trip to a start.
-At feature level 2, the [ranks](../anchors-fill-themselves.md) close the same hole in another way.
+At feature level 2, the [ranks](../anchors-fill-themselves.md) close the same hole in another way, so [either guard is enough](../audit-of-the-tests.md#the-second-round-of-claims-is-redundant).
 
 **A fix that fails.** Starting afresh when a late answer shows a newer record does not work. The copy's half-written record has the higher stamp, and wins the next round.
 

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -74,4 +75,27 @@ func TestANodeBelowTheLevelInUseGivesNoWord(t *testing.T) {
 	r.as(nodeID, func(p *machine.Process, c anchoradmin.Caller) { _, err = c.Attest(p.Context(), s.info(), word) })
 	must.Fail(t, err, "earlier release")
 	r.stay(cold, s)
+}
+
+// An earlier release, on a disk of level 1, grants every request and describes no life.
+func TestANodeTrustsNoAnchorThatServesAtLevel1(t *testing.T) {
+	r := newEmptyRig(t, 3)
+	record := &pb.Record{Version: &pb.Stamp{Incarnation: 5, Counter: 1}, Promises: []*pb.Promise{{Term: 1}}}
+	for _, s := range r.anchors {
+		s.Start(pki.Identity{Role: pki.Anchor, Name: s.name}, func(p *machine.Process) {
+			_ = p.Listen(s.Name).Serve(func(stream transport.Stream) {
+				conn := transport.NewConn(p, stream, &pb.Hello{Purpose: pb.Hello_ANCHOR, Boot: 1})
+				defer conn.Close()
+				_, err := conn.ReceiveHello()
+				for request := new(pb.AnchorRequest); err == nil && conn.Receive(request, transport.MaxFrame) == nil; {
+					conn.Send(&pb.AnchorReply{Tag: request.Tag, Record: record})
+				}
+			})
+		})
+	}
+	n := r.start()
+	must.Equal(t, n.joins(), false)
+	var status pb.NodeStatus
+	n.set.Describe(&status)
+	must.Equal(t, status.Anchors[0].Problem, "it runs an earlier release: upgrade it")
 }

@@ -154,13 +154,9 @@ func (o *operator) confirmAccess() {
 	ctx, cancel := context.WithTimeout(o.ctx, o.Bound)
 	defer cancel()
 	admin := o.admin.library.Admin()
-	access, err := admin.Access(ctx)
-	for o.must(err) && access.Unconfirmed {
+	if access, err := admin.Access(ctx); o.must(err) && access.Unconfirmed {
 		o.inject("access confirmed", access.Number)
-		shown, refusal := access.Number, admin.ConfirmAccess(ctx, access.Number)
-		if access, err = admin.Access(ctx); err == nil && access.Number == shown { // Otherwise the cluster has logged a change meanwhile.
-			err = refusal
-		}
+		o.must(admin.ConfirmAccess(ctx, access.Number))
 	}
 }
 
