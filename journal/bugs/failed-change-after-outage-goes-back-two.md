@@ -1,6 +1,6 @@
 # A change that fails just after an outage takes the agent back two versions
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,12 +16,15 @@ Version 3's trial has version 1 as its good one. Going back from it forgets vers
 
 ## Fix
 
-Not tried. The last test stays, since without it a change that cuts the link late strands the appliance.
+The record lists the applied versions that the agent has left and not rejected, as `undone`. Later trials keep that list, until a version passes its last test.
+While the head is rejected or fails its check, the newest of them gets another trial. This replaces the guess from the last setback.
+
+Version 2 is not made the good version of version 3's trial, since nothing has shown yet that the link works with it.
 
 ## Test
 
-`agent.TestAnAppliedVersionReturnsThoughAFailingOneCameInTheOutage` is expected to fail.
+`agent.TestAnAppliedVersionReturnsThoughAFailingOneCameInTheOutage` and `agent.TestAnAppliedVersionThatWasRejectedDoesNotReturn`.
 
 ## Cost
 
-None yet.
+The hook runs on version 1 once more, on the way to version 2. So the failure's `back_to` is 1, while the report gives 2 as applied.

@@ -101,6 +101,8 @@ func (a *agent) mayHoldLost(ctx context.Context, head *offer) (bool, error) {
 	return !inChain, nil
 }
 
+func (v Version) is(other Version) bool { return v.Head == other.Head }
+
 // isAfter orders versions across losses, after which numbers repeat.
 func (v Version) isAfter(other Version) bool {
 	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.Version > other.Version

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -61,14 +60,17 @@ func (a *agent) forgetEarlierAfterLoss() {
 // retryApplied tries an applied version again that an outage has made the agent leave, if the head can't take its place.
 func (a *agent) retryApplied(ctx context.Context) error {
 	head, r := a.head, &a.record
-	if r.State != postponed || a.contents == nil || time.Now().Before(a.nextTry) || head == nil || !r.rejects(head.Version) && (a.admissions.pause == 0 || a.checked == head) {
+	isDue := r.State == postponed && !time.Now().Before(a.nextTry) || r.State == rejected && (r.Done || a.hooked)
+	if !isDue || a.contents == nil || head == nil || !r.rejects(head.Version) && (a.admissions.pause == 0 || a.checked == head) {
 		return nil
 	}
-	left := r.unjudged()
-	i := slices.IndexFunc(left, func(v Version) bool {
-		return v.Head != head.Head && v.Epoch == head.Epoch && (v.Hash == r.Suspect || slices.Contains(r.Succeeded, v.Head))
-	})
-	if i < 0 || a.inChain != head.withdrawals {
+	newest := r.Version
+	for _, v := range r.Undone {
+		if v.Head != head.Head && v.Epoch == head.Epoch && v.isAfter(newest) {
+			newest = v
+		}
+	}
+	if newest.is(r.Version) || a.inChain != head.withdrawals {
 		return nil
 	}
 	var o offer
@@ -76,15 +78,19 @@ func (a *agent) retryApplied(ctx context.Context) error {
 		return fmt.Errorf("a new connection does not reach the cluster: %w", err)
 	}
 	if err := a.await(ctx, fetchTimeout, func(ctx context.Context) (err error) {
-		o, err = a.source.fetch(ctx, left[i].Version)
+		o, err = a.source.fetch(ctx, newest.Version)
 		return err
-	}); err != nil || o.Head != left[i].Head {
-		return fmt.Errorf("cannot fetch %s: %w", left[i].name(), cmp.Or(err, errCannotTell))
+	}); err != nil || o.Head != newest.Head {
+		return fmt.Errorf("cannot fetch %s: %w", newest.name(), cmp.Or(err, errCannotTell))
+	}
+	a.announceSetback() // The record is about to forget why the head has failed.
+	if err := a.await(ctx, contactTimeout, a.reporter.flush); errors.Is(err, errInterrupted) {
+		return err
 	}
 	good := r.entry
 	o.withdrawals = head.withdrawals
 	next := r.try(entry{o.Version, sha256.Sum256(o.contents)}, &good, r.Within)
-	next.Older = true
+	next.Older, next.Suspect = true, o.Hash
 	err := a.install(&o, next, a.contents)
 	if r.Head == o.Head {
 		a.trial = trial{vouched: o.withdrawals, hadLink: true}

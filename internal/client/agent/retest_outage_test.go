@@ -1,3 +1,5 @@
+//go:build unix
+
 package agent
 
 import (
@@ -5,19 +7,43 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 )
 
 func TestAnAppliedVersionReturnsThoughAFailingOneCameInTheOutage(t *testing.T) {
-	var broken error
-	settledSite(t, func(s *site) {
-		s.commit("new")
-		s.after(30*time.Second, func() { s.outage(5 * time.Minute) })
-		s.after(5*time.Minute, func() { s.commit("fails") })
-		s.run(15 * time.Minute)
-		if s.file() != "new" {
-			broken = fmt.Errorf("the file holds %q", s.file())
+	for _, later := range [][]string{{"fails"}, {"cuts"}, {"invalid"}, {"late"}, {"fails", "fails too"}, {"cuts", "invalid"}} {
+		for _, restart := range []time.Duration{time.Second, 345 * time.Second} {
+			t.Run(fmt.Sprint(later, restart), func(t *testing.T) {
+				t.Parallel()
+				settledSite(t, func(s *site) {
+					s.checkTakes = time.Second
+					s.onHook = func() {
+						if file := s.file(); file != "cuts" {
+							s.locked(func() { s.linkCut, s.sparedUntil = file == "late", time.Now().Add(20*time.Second) })
+						}
+					}
+					s.commit("new")
+					s.after(30*time.Second, func() { s.outage(5 * time.Minute) })
+					for i, contents := range later {
+						s.after(5*time.Minute+time.Duration(i)*34*time.Second, func() { s.commit(contents) })
+					}
+					s.run(restart)
+					s.run(20 * time.Minute)
+					s.expect("the end", fmt.Sprint(s.file(), s.applied(), s.outcome.Version, s.outcome.Status), fmt.Sprint("new", 2, len(s.chain), fleet.Failed))
+				})
+			})
 		}
+	}
+}
+
+func TestAnAppliedVersionThatWasRejectedDoesNotReturn(t *testing.T) {
+	settledSite(t, func(s *site) {
+		s.onHook = func() {
+			s.locked(func() { s.linkCut, s.sparedUntil = s.file() != "good", time.Now().Add(20*time.Second) })
+		}
+		s.commit("late")
+		s.after(5*time.Minute, func() { s.commit("late too") })
+		s.run(20 * time.Minute)
+		s.ends("good", "good, late, good, late too, good", "3 failed confirm, back to 1")
 	})
-	known.Issue(t, "failed-change-after-outage-goes-back-two", broken)
 }

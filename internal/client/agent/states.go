@@ -87,6 +87,9 @@ type record struct {
 	Earlier []entry `json:"earlier,omitempty"`
 	// Suspect is the hash of a version that has failed its last test. It counts as applied again only once it has passed one.
 	Suspect ledgerlock.Hash `json:"suspect,omitzero"`
+	// Undone has the applied versions that the agent has gone back from, and has not rejected. The newest is tried again if the head fails.
+	// They are forgotten once a version has passed its last test.
+	Undone []Version `json:"undone,omitempty"`
 	// Older means that the agent has tried the version again because the head has failed.
 	Older bool `json:"older,omitzero"`
 }
@@ -166,7 +169,7 @@ func (r *record) try(next entry, good *entry, within time.Duration) record {
 	earlier = slices.DeleteFunc(earlier, func(e entry) bool { return good == nil || within == 0 || e.Epoch != next.Epoch })
 	return record{
 		entry: next, Cluster: r.Cluster, State: trying, Within: within, Good: good, Earlier: earlier,
-		Left: r.Left, Rejected: r.Rejected, Succeeded: succeeded, Suspect: r.Suspect,
+		Left: r.Left, Rejected: r.Rejected, Succeeded: succeeded, Suspect: r.Suspect, Undone: r.Undone,
 	}
 }
 
@@ -198,7 +201,7 @@ func (r *record) accept() {
 func (r *record) linkWorks() {
 	was := *r
 	if r.accept(); was.Within > settleTime && was.Good != nil && !was.Good.isBlank() {
-		r.Good, r.Earlier, r.Within, r.Suspect = was.Good, was.Earlier, was.Within, was.Suspect
+		r.Good, r.Earlier, r.Within, r.Suspect, r.Undone = was.Good, was.Earlier, was.Within, was.Suspect, was.Undone
 	}
 }
 
@@ -214,6 +217,9 @@ func (r *record) goBack(step, why string) {
 	if r.State == keeping {
 		r.Suspect = r.Hash
 	}
+	if (r.State == keeping || slices.Contains(r.Succeeded, r.Head)) && !slices.ContainsFunc(r.Undone, r.Version.is) {
+		r.Undone = slices.Concat(r.Undone[max(len(r.Undone)+1-maxSucceeded, 0):], []Version{r.Version})
+	}
 	left := &setback{entry: r.entry, Step: step, Error: why, Times: 1}
 	if r.Left != nil && r.Left.Head == left.Head {
 		left.Times, left.Late = left.Times+r.Left.Times, r.Left.Late
@@ -223,12 +229,12 @@ func (r *record) goBack(step, why string) {
 	}
 	*r = record{
 		entry: *r.Good, Cluster: r.Cluster, State: returning, Within: r.Within, Earlier: r.Earlier,
-		Left: left, Rejected: r.Rejected, Succeeded: r.Succeeded, Suspect: r.Suspect,
+		Left: left, Rejected: r.Rejected, Succeeded: r.Succeeded, Suspect: r.Suspect, Undone: r.Undone,
 	}
 }
 
 func (r *record) reject() {
-	r.State = rejected
+	r.State, r.Undone = rejected, slices.DeleteFunc(slices.Clone(r.Undone), r.Left.is)
 	r.Rejected = slices.Concat(r.Rejected[max(len(r.Rejected)+1-maxRejected, 0):], []ledgerlock.Hash{r.Left.Hash})
 }
 
