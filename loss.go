@@ -196,10 +196,24 @@ func (k *call) submitEvidence(ctx context.Context) error {
 	if err == nil && k.unjudged != nil {
 		k.unjudged.Drop()
 	}
-	if loss, ok := errors.AsType[*LossError](err); ok && !loss.AnyObject && k.isAcknowledged(ctx, loss) {
+	if loss, ok := errors.AsType[*LossError](err); ok && !loss.AnyObject && (k.forgetLostPlan(loss) || k.isAcknowledged(ctx, loss)) {
 		return nil
 	}
 	return err
+}
+
+// forgetLostPlan gives up the proof of a lost part of a rollout's plan or record, and reports whether the object is one.
+// No application knows those names, and a rollout finds the loss by itself, as on any other machine. The notice for all objects still comes.
+func (k *call) forgetLostPlan(loss *LossError) bool {
+	_, isRoot := proof.IsPlanRoot(k.object)
+	_, _, _, isPage := proof.CutPlanPage(k.object)
+	_, _, _, isRecord := proof.CutOldSegment(k.object)
+	if !isRoot && !isPage && !isRecord {
+		return false
+	}
+	k.known.heads.Forget(loss.Lost)
+	k.known.heads.DropUnjudged(loss.Lost)
+	return true
 }
 
 // hasDisplaced reports whether the state directory has a proof that no request has named. See intent/displaced.go.

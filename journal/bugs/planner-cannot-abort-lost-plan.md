@@ -1,6 +1,6 @@
 # The state directory that made a lost plan can't abort it
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,11 +16,12 @@ The directory has proof of the root, so the call on it reports the loss. The roo
 
 ## Fix
 
-Not tried. The rollout's calls could acknowledge the loss of their own hidden objects.
+Once the shard has stated the loss of a plan's root, page or earlier record, the client forgets its proof of that, and asks again. It then finds a lost plan, as any other machine does.
+This acknowledges nothing else: the notice for all objects, and the loss of any version of the application's, are still reported. A rollback that no admin has accepted still halts the shard.
 
 ## Test
 
-`scenario.TestThePlannersOwnStateCanAbortALostPlan` is expected to fail.
+`scenario.TestThePlannersOwnStateCanAbortALostPlan`, and the planner's cases in `scenario.TestARepeatNeverPlansAgainAfterALoss`.
 
 ## Cost
 

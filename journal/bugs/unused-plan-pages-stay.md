@@ -17,11 +17,14 @@ Each try stores its pages under a new random name, and nothing deleted any.
 ## Fix
 
 Once the root has its verdict, the run that tried to store it deletes the ID's other pages under its prefix. A run that is refused for its quota deletes its own.
+An abort gives the root its verdict too, and at first deleted nothing. It now deletes every page of the ID that the root does not name.
 
 ## Test
 
-`scenario.TestOnlyThePagesThatTheRootNamesAreKept`
+`scenario.TestOnlyThePagesThatTheRootNamesAreKept` and `scenario.TestAnAbortDeletesThePagesOfARunThatWasKilled`.
 
 ## Cost
 
-One small listing for each plan. An ID whose run is killed while it plans, and is never run again, keeps those pages, as a finished rollout keeps its plan.
+One small listing for each plan and each abort.
+
+An ID whose run is killed while it plans keeps those pages until it is run again or aborted, and must. The cluster sees the same from a run that is only paused, and whose root will name them. They take no more room than the plan would have, which is kept for good.

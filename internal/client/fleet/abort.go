@@ -29,6 +29,7 @@ var (
 func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 	p, err := f.open(ctx, q, true)
 	if errors.Is(err, errAbortedFirst) {
+		f.deleteDrafts(ctx, q.Prefix, q.ID, func(string) bool { return true })
 		return Report{Aborted: true}, nil
 	} else if err != nil {
 		return Report{}, err
@@ -38,6 +39,9 @@ func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 	}
 	report := Report{Prefix: p.under, Aborted: p.partial == nil, NoPlan: p.old != nil}
 	err = f.newJudge(p.plan).askAll(ctx, p.entries, f.Client.Resolve, q.ticker("closing", p.count), q.collect(&report))
+	if err == nil && p.name != "" && p.under == p.prefix {
+		f.deleteDrafts(ctx, proof.PlanNamesOf(p.prefix, p.id), p.id, func(page string) bool { return !strings.HasPrefix(page, p.name) })
+	}
 	return report, cmp.Or(err, p.partial)
 }
 

@@ -149,7 +149,7 @@ func (f Fleet) checkLevel(ctx context.Context) error {
 
 // storePlan returns the ID's one plan. That is the draft, unless another has been stored first.
 func (f Fleet) storePlan(ctx context.Context, draft *plan) (*plan, error) {
-	name := proof.NewPlanName(draft.prefix, draft.id)
+	name, drafts := proof.NewPlanName(draft.prefix, draft.id), proof.PlanNamesOf(draft.prefix, draft.id)
 	if draft.Pages = len(draft.pages.packed); draft.Pages > maxPages {
 		return nil, fmt.Errorf("the plan would have %d pages, and the limit is %d", draft.Pages, maxPages)
 	}
@@ -163,7 +163,7 @@ func (f Fleet) storePlan(ctx context.Context, draft *plan) (*plan, error) {
 		})
 	})
 	if errors.Is(err, link.ErrOverQuota) { // Each try would otherwise leave less room for the next.
-		f.deleteDrafts(ctx, draft, func(page string) bool { return strings.HasPrefix(page, name) })
+		f.deleteDrafts(ctx, drafts, draft.id, func(page string) bool { return strings.HasPrefix(page, name) })
 	}
 	if err != nil {
 		return nil, fmt.Errorf("storing the rollout's plan: %w", err)
@@ -177,18 +177,18 @@ func (f Fleet) storePlan(ctx context.Context, draft *plan) (*plan, error) {
 		draft.name, draft.isNew = name, true
 	}
 	if aborted := errors.Is(err, errAbortedFirst); aborted || err == nil { // The root has its verdict, so no other draft can become the plan.
-		f.deleteDrafts(ctx, draft, func(page string) bool { return aborted || !strings.HasPrefix(page, stored.name) })
+		f.deleteDrafts(ctx, drafts, draft.id, func(page string) bool { return aborted || !strings.HasPrefix(page, stored.name) })
 	}
 	return stored, err
 }
 
-// deleteDrafts deletes some of the pages that have a draft's ID and prefix, so that they take no quota, and a retention can drop them.
+// deleteDrafts deletes some of an ID's pages under a prefix, so that they take no quota, and a retention can drop them.
 // No root may ever name those. It gives up at any failure, since nothing else depends on it.
-func (f Fleet) deleteDrafts(ctx context.Context, draft *plan, isUnused func(page string) bool) {
+func (f Fleet) deleteDrafts(ctx context.Context, under string, id proof.ID, isUnused func(page string) bool) {
 	var pages []string
 	f.IdleTimeout = tidyPatience
-	_ = f.list(ctx, proof.PlanNamesOf(draft.prefix, draft.id), func(head Head) {
-		if _, id, _, ok := proof.CutPlanPage(head.Object); ok && id == draft.id && !head.Deleted && isUnused(head.Object) {
+	_ = f.list(ctx, under, func(head Head) {
+		if _, named, _, ok := proof.CutPlanPage(head.Object); ok && named == id && !head.Deleted && isUnused(head.Object) {
 			pages = append(pages, head.Object)
 		}
 	})

@@ -46,8 +46,7 @@ func TestOnlyThePagesThatTheRootNamesAreKept(t *testing.T) {
 	r.borrowID(r.id, proof.NewPlanName("site/", r.id)+"0", "the header of a run that was killed")
 	first, second := r.admin.rollout(r.plan("new", "site/")), r.writerOf("site/").rollout(r.plan("new", "site/"))
 	must.Equal(t, must.Get(first.wait()).Committed+must.Get(second.wait()).Committed, 10)
-	list := &pb.List{Prefix: []byte("site/" + proof.RolloutRecordMark), Last: math.MaxUint64, RolloutRecords: true}
-	must.Equal(t, len(r.send(adminID, r.a, &pb.Request{Call: &pb.Request_List{List: list}}).wait().GetListing().GetEntries()), 2)
+	must.Equal(t, r.countPages(), 2)
 	must.Equal(t, r.show(r.admin).NoPlan, false)
 }
 
@@ -60,7 +59,27 @@ func TestThePlannersOwnStateCanAbortALostPlan(t *testing.T) {
 	r.commits(planner, plan, 0)
 	get(planner, func(context.Context) (bool, error) { return true, planner.Close() })
 	r.switchTo(r.writeFolders(d, saved))
+	must.Equal(t, must.Get(r.abort(r.newClientOn(adminID, state), "site/eu/")).Aborted, true)
 	must.Equal(t, must.Get(r.abort(r.newClientOn(adminID, r.NewDisk("state")), "site/eu/")).Aborted, true)
-	_, err := r.abort(r.newClientOn(adminID, state), "site/eu/")
-	known.Issue(t, "planner-cannot-abort-lost-plan", err)
+}
+
+func TestAnAbortDeletesThePagesOfARunThatWasKilled(t *testing.T) {
+	for _, prefix := range []string{"", "site/"} {
+		for _, kept := range []int{0, 2} {
+			r := newRegions(t)
+			if kept > 0 {
+				r.commits(r.admin, r.plan("new", "site/"), 5)
+			}
+			r.borrowID(r.id, proof.NewPlanName("site/", r.id)+"0", "the header of a run that was killed")
+			another := get(r.admin, r.admin.NewID)
+			r.borrowID(another, proof.NewPlanName("site/", another)+"0", "the header of a run that is paused")
+			must.Equal(t, must.Get(r.abort(r.admin, prefix)).Aborted, true)
+			must.Equal(t, r.countPages(), kept+1)
+		}
+	}
+}
+
+func (r *regions) countPages() int {
+	list := &pb.List{Prefix: []byte("site/" + proof.RolloutRecordMark), Last: math.MaxUint64, RolloutRecords: true}
+	return len(r.send(adminID, r.a, &pb.Request{Call: &pb.Request_List{List: list}}).wait().GetListing().GetEntries())
 }

@@ -197,7 +197,7 @@ func TestAnAbortBeforeThePlanIsFinal(t *testing.T) {
 
 // The backup is from before the plan. The hotfix is on a shard that loses nothing.
 func TestARepeatNeverPlansAgainAfterALoss(t *testing.T) {
-	for _, lost := range []string{"the root", "a page", "a page, before the upgrade"} {
+	for _, lost := range []string{"the root", "the root, to its planner", "a page", "a page, to its planner", "a page, before the upgrade"} {
 		t.Run(lost, func(t *testing.T) {
 			// The first shard holds nearly everything that is hidden, but not these objects.
 			var id ledgerlock.ID
@@ -215,7 +215,7 @@ func TestARepeatNeverPlansAgainAfterALoss(t *testing.T) {
 					atPreviousLevel(m)
 				}
 			})
-			for id = c.newID(); proof.Locate(proof.PlanRoot(id)) < border != (lost == "the root"); {
+			for id = c.newID(); proof.Locate(proof.PlanRoot(id)) < border != strings.HasPrefix(lost, "the root"); {
 				id = c.newID()
 			}
 			r := &regions{cluster: c, admin: c.newClientOn(adminID, c.NewDisk("state")), id: id}
@@ -231,7 +231,9 @@ func TestARepeatNeverPlansAgainAfterALoss(t *testing.T) {
 			must.Equal(t, c.a.joins(), true) // A node that has yet to join its anchors can take no new replica.
 			must.Do(d.acceptLoss())
 
-			r.admin = c.newClientOn(adminID, c.NewDisk("state"))
+			if !strings.HasSuffix(lost, "planner") {
+				r.admin = c.newClientOn(adminID, c.NewDisk("state"))
+			}
 			_, err := r.admin.rollout(r.plan("new", "site/", names...)).wait()
 			must.Equal(t, err != nil, true)
 			must.Equal(t, r.contentsOf(names[1]), "hotfix")
