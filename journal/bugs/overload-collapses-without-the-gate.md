@@ -21,7 +21,7 @@ The TypeScript client had no gate. It did not say how long its callers wait, so 
 - The TypeScript client has the same gate, and waits for a node that says that it is behind.
 - Both clients state their patience in every call on an object, so an overloaded node drops those that have expired. Evidence of a rollback is always served.
 
-[An earlier entry](../shedding-late-calls.md) has the rules that were tried on the nodes' side alone.
+[An earlier entry](../shedding-late-calls.md) has the rules that were tried on the nodes' side alone. [Callers that state no deadline](overload-misses-callers-without-deadline.md) are still not held back.
 
 ## Test
 

@@ -29,7 +29,7 @@ var (
 func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 	p, err := f.open(ctx, q, true)
 	if errors.Is(err, errAbortedFirst) {
-		f.deleteDrafts(ctx, q.Prefix, q.ID, func(string) bool { return true })
+		f.deleteUnnamedPages(ctx, &plan{id: q.ID, prefix: q.Prefix})
 		return Report{Aborted: true}, nil
 	} else if err != nil {
 		return Report{}, err
@@ -39,10 +39,19 @@ func (f Fleet) Abort(ctx context.Context, q Query) (Report, error) {
 	}
 	report := Report{Prefix: p.under, Aborted: p.partial == nil, NoPlan: p.old != nil}
 	err = f.newJudge(p.plan).askAll(ctx, p.entries, f.Client.Resolve, q.ticker("closing", p.count), q.collect(&report))
-	if err == nil && p.name != "" && p.under == p.prefix {
-		f.deleteDrafts(ctx, proof.PlanNamesOf(p.prefix, p.id), p.id, func(page string) bool { return !strings.HasPrefix(page, p.name) })
+	if err == nil && p.under == p.prefix {
+		f.deleteUnnamedPages(ctx, p.plan)
 	}
 	return report, cmp.Or(err, p.partial)
+}
+
+// deleteUnnamedPages deletes what runs have left that were killed while they planned. It keeps all if a lost root may have named them.
+func (f Fleet) deleteUnnamedPages(ctx context.Context, p *plan) {
+	if p.name != "" {
+		f.deleteDrafts(ctx, proof.PlanNamesOf(p.prefix, p.id), p.id, func(page string) bool { return !strings.HasPrefix(page, p.name) })
+	} else if closed, _ := f.hasMark(ctx, proof.PlanRoot(p.id), p.id); closed {
+		f.deleteDrafts(ctx, p.prefix, p.id, func(string) bool { return true })
+	}
 }
 
 // openLost is openOld for a rollout that may have lost its plan. The ban comes first, so that the listing shows all that the ID ever creates.

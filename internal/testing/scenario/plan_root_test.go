@@ -63,6 +63,20 @@ func TestThePlannersOwnStateCanAbortALostPlan(t *testing.T) {
 	must.Equal(t, must.Get(r.abort(r.newClientOn(adminID, r.NewDisk("state")), "site/eu/")).Aborted, true)
 }
 
+func TestAnAbortThatFindsNoRoomForItsBanDoesNotClaimToBeFinal(t *testing.T) {
+	r := newRegions(t)
+	writer := r.writerOf("site/")
+	for range 64 {
+		id := get(r.admin, r.admin.NewID)
+		ban := &pb.List{Prefix: []byte("site/"), Last: math.MaxUint64, Ban: id[:]}
+		must.Equal(t, r.send(adminID, r.a, &pb.Request{Call: &pb.Request_List{List: ban}}).wait().Status, pb.Reply_OK)
+	}
+	r.borrowID(r.id, proof.PlanRoot(r.id), "a root that can't be read")
+	report, err := r.abort(writer, "site/")
+	must.Equal(t, fmt.Sprint(report.Aborted, errors.Is(err, ledgerlock.ErrPartial)), "false true")
+	must.Equal(t, must.Get(r.abort(r.admin, "site/")).Aborted, true)
+}
+
 func TestAnAbortDeletesThePagesOfARunThatWasKilled(t *testing.T) {
 	for _, prefix := range []string{"", "site/"} {
 		for _, kept := range []int{0, 2} {

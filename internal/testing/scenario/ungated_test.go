@@ -40,6 +40,32 @@ func TestAnOverloadLeavesNoRareImpatientWriterInDoubt(t *testing.T) {
 	must.Equal(t, get(k.client, put).Outcome, ledgerlock.Committed)
 }
 
+func TestAnOverloadLeavesNoWriterInDoubtThatCancelsWithoutADeadline(t *testing.T) {
+	c := newCluster(t)
+	crowd := c.newImpatientClient("crowd", c.a, time.Second)
+	get(crowd.client, crowd.NewID)
+	k := c.newImpatientClient("rare", c.a, time.Second)
+	put := func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Put(ctx, k.Name, nil) }
+	get(k.client, put)
+	c.fallBehind(2 * time.Second)
+	var broken error
+	for range 3 {
+		c.a.status()
+		ctx, cancel := context.WithCancel(context.Background())
+		k.process.Go(func() {
+			v, err := put(ctx)
+			if broken = nil; err == nil && v.Outcome == ledgerlock.Unknown {
+				broken = fmt.Errorf("the write was sent into the overload: %w", v.Cause)
+			}
+		})
+		c.RunFor(time.Second)
+		cancel()
+		c.RunFor(2 * patience)
+	}
+	c.fallBehind(0)
+	known.Issue(t, "overload-misses-callers-without-deadline", broken)
+}
+
 func TestAStarvedNodeGetsNoNewHandshakes(t *testing.T) {
 	c := newCluster(t)
 	k := c.newLoggedClient(c.NewDisk("state"), "a")
