@@ -182,6 +182,7 @@ func (d *driver) save() (result, time.Duration) {
 	}
 	d.fitTurn(d.ctx)
 	d.link = d.pool.NewCall(d.ctx, d.complete(&pb.Request{WouldReseal: d.wouldReseal()}), d.sending.transaction(), d.wake)
+	d.underWay = d.underWay.WithFences(d.sending.replaces, d.sending.writer)
 	if !d.usesDirectory() {
 		return d.block(func() result {
 			err := d.intents.Save(d.ctx, d.object, d.id, slices.Clone(d.sending.saved))

@@ -57,14 +57,18 @@ func TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt(t *testing.T) {
 		holds           func(*pb.Request) bool
 		restored, wiped bool
 		ownStore        bool
+		erased          bool // The state is restored after the Open.
 	}
 	scenes := map[string]scene{
-		"unsent":                       {holds: anyRequest},
-		"unsent, with an own store":    {holds: anyRequest, ownStore: true},
-		"unsent, and the state wiped":  {holds: anyRequest, wiped: true},
-		"sent":                         {holds: isCommit},
-		"sent, and the state restored": {holds: isCommit, restored: true},
-		"sent, and the state wiped":    {holds: isCommit, wiped: true},
+		"unsent":                        {holds: anyRequest},
+		"unsent, with an own store":     {holds: anyRequest, ownStore: true},
+		"unsent, and the state wiped":   {holds: anyRequest, wiped: true},
+		"unsent, and the mark erased":   {holds: anyRequest, erased: true},
+		"sent, and the mark erased":     {holds: isCommit, erased: true},
+		"an own store, the mark erased": {holds: anyRequest, ownStore: true, erased: true},
+		"sent":                          {holds: isCommit},
+		"sent, and the state restored":  {holds: isCommit, restored: true},
+		"sent, and the state wiped":     {holds: isCommit, wiped: true},
 	}
 	for kind, write := range writes {
 		for name, scene := range scenes {
@@ -91,6 +95,11 @@ func TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt(t *testing.T) {
 					recovered := s.clientOn(disk, "node-2")
 					s.equal("the head", must.Get(recovered.Open(s.ctx, object)).Head().Version, 1)
 					s.put(recovered, "newer")
+					if scene.erased {
+						s.is(recovered.Close(), nil)
+						snapshot.CopyFile("intents.log", disk)
+						must.Get(s.clientOn(disk, "node-2").Open(s.ctx, "site/8"))
+					}
 					release()
 					s.is(s.expect(Closed)(stale()).Cause, nil)
 					s.equal("the version of a write that began later", s.put(writer, "later").Receipt.Version, 3)
@@ -205,7 +214,6 @@ func TestAnOpenOnAFullDiskIsRefusedWhileAGatewayRuns(t *testing.T) {
 }
 
 func TestAPausedGatewaySeesAnOpenThatARestoreHasErased(t *testing.T) {
-	var broken error
 	play(t, func(s *stage) {
 		disk := s.NewDisk("state")
 		first, reconciler := s.clientOn(disk), s.clientOn(disk)
@@ -216,9 +224,6 @@ func TestAPausedGatewaySeesAnOpenThatARestoreHasErased(t *testing.T) {
 		must.Get(reconciler.Open(s.ctx, object))
 		s.is(reconciler.Close(), nil)
 		snapshot.CopyFile("intents.log", disk)
-		if gateway.Look(s.ctx) == before {
-			broken = fmt.Errorf("the gateway still counts %d Opens", before)
-		}
+		s.equal("the count has risen", gateway.Look(s.ctx) > before, true)
 	})
-	knownissue.Issue(t, "restore-erases-reconciles-mark", broken)
 }

@@ -31,6 +31,8 @@ type Request struct {
 	id       ID
 	attempt  uint32
 	contents contents
+	replaces proof.Writer
+	writer   proof.Writer
 	saved    []byte // all of it, in that layout. It never changes.
 }
 
@@ -45,7 +47,7 @@ func newRequest(buffer []byte, cluster pki.ClusterID, object string, t *pb.Trans
 	_, _ = t.MarshalToSizedBufferVT(b[len(b) : len(b)+size]) // The buffer has room, so this can't fail.
 	b = b[:len(b)+size]
 	return &Request{
-		cluster, object, ID(t.Id), t.Attempt, contents{proof.HashOf(t.Digest), proof.HashOf(t.Change)},
+		cluster, object, ID(t.Id), t.Attempt, contents{proof.HashOf(t.Digest), proof.HashOf(t.Change)}, proof.WriterOf(t.Replaces), proof.WriterOf(t.Writer),
 		binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)),
 	}
 }

@@ -21,9 +21,6 @@ import (
 //
 // Any other write is answered as unknown. A caller that still wants it sends it again, on a new connection.
 
-// opensPoll is how often an idle gateway looks for Opens.
-const opensPoll = 100 * time.Millisecond
-
 // maxAccepted bounds the connections that wait in the gateway. It is above the usual size of a backlog.
 const maxAccepted = 8192
 
@@ -63,18 +60,19 @@ type opensAddr struct {
 func listenAfterOpens(state *intent.Directory, listen func() (net.Listener, error)) (net.Listener, error) {
 	opens := state.WatchOpens()
 	before := opens.Look(context.Background())
+	opens.Confirm()
 	listener, err := listen()
 	if err != nil {
+		opens.Close()
 		return nil, err
 	}
-	opens.Confirm()
 	return &opensListener{socketListener: listener.(socketListener), opens: opens, before: before}, nil
 }
 
 func (l *opensListener) Accept() (net.Conn, error) {
 	for {
 		count := l.opens.Look(context.Background())
-		_ = l.SetDeadline(time.Now().Add(opensPoll)) // Accept reports a listener that has been closed.
+		_ = l.SetDeadline(time.Now().Add(intent.WatcherPoll)) // Accept reports a listener that has been closed.
 		if l.passOpens(count); len(l.accepted) > 0 {
 			next := l.accepted[0]
 			l.accepted = l.accepted[1:]

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,7 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -77,6 +81,30 @@ func TestAWriteThatWaitedInItsSocketDoesNotFollowAnOpen(t *testing.T) {
 	must.Equal(t, other.put("a", newID()).status(), http.StatusServiceUnavailable)
 	_, err := other.answers.ReadByte()
 	must.Equal(t, err != nil, true)
+}
+
+func TestAWriteThatWaitedInItsSocketDoesNotFollowAnErasedOpen(t *testing.T) {
+	dir := must.Get(os.MkdirTemp("", ""))
+	t.Cleanup(func() { must.Do(os.RemoveAll(dir)) })
+	profile, state := local.StartTest(t, local.Options{Nodes: 1, Shards: 1}).AdminProfile(), dir+"/state"
+	var g *intent.Directory
+	client := must.Get(ledgerlock.New(profile, ledgerlock.WithStateDir(state), func(s *setup.Client) { s.OnState = func(d *intent.Directory) { g = d } }))
+	defer client.Close()
+	l := must.Get(Listen(Config{Address: dir + "/s", Timeout: time.Minute, State: g}))
+
+	reconciler := must.Get(ledgerlock.New(profile, ledgerlock.WithStateDir(state)))
+	id := must.Get(reconciler.NewID(t.Context()))
+	stale, again := dialRaw(t, l).put("a", id), dialRaw(t, l)
+	must.Get(reconciler.Open(t.Context(), "a"))
+	must.Do(errors.Join(reconciler.Close(), os.Remove(state+"/intents.log")))
+	ctx, stop := context.WithCancel(t.Context())
+	served := make(chan error)
+	go func() { served <- l.Serve(ctx, client, g) }()
+	defer func() { stop(); must.Do(<-served) }()
+	must.Equal(t, stale.status(), http.StatusServiceUnavailable)
+	must.Equal(t, again.put("a", id).status(), http.StatusServiceUnavailable) // This finds the first one's intent.
+	must.Equal(t, must.Get(client.Head(t.Context(), "a")).Version, 0)
+	must.Equal(t, dialRaw(t, l).put("a", id).status(), http.StatusOK)
 }
 
 func TestAConnectionFollowsAnOpenThoughOthersHaveAlwaysBeenWaiting(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 )
 
 var errTooLarge = refusal{http.StatusRequestEntityTooLarge, "too_large", fmt.Sprintf("contents have at most %d bytes", ledgerlock.MaxContents)}
@@ -37,12 +38,17 @@ func (g *gateway) write(r *request, call func(id ledgerlock.WriteOption, expecte
 	if err == nil { // The write begins here, before it waits for room or for its body.
 		begun := g.state.Heads(r.object).BeginWrite(r.ctx)
 		defer begun.End()
+		begun.SentAfter(g.opensBefore(r, id))
 		if r.ctx, err = begun.Within(r.ctx), errMayPrecedeOpen; begun.LastOpen() <= g.opensBefore(r, id) {
 			v, err = call(ledgerlock.WithID(id), expected)
 		} else {
 			_, _ = io.CopyN(io.Discard, r.Body, ledgerlock.MaxContents) // Otherwise the caller might get a reset in place of the answer.
 			r.w.Header().Set("Connection", "close")
 		}
+	}
+	if errors.Is(v.Cause, intent.ErrMayBeOvertaken) {
+		v.Cause = intent.ErrMayBeOvertaken
+		r.w.Header().Set("Connection", "close")
 	}
 	v.Object, v.ID = r.object, id
 	writeVerdict(r.w, v, expected, err)

@@ -11,6 +11,8 @@ type change struct {
 	// opened and mark stand in for them if it is the mark of an Open.
 	opened *Heads
 	mark   uint64
+	// stamp stands in for them if it is the stamp that follows a mark.
+	stamp *loggedStamp
 }
 
 // senderSize is that of a sender's field: two bytes that are not read, and the number.
@@ -22,7 +24,7 @@ func (c change) withdrawn() bool { return c.by != nil && c.by.withdrawn }
 // owed reports whether the change must be written though nobody waits for it: it is a drop, or an acknowledgement.
 func (c change) owed() bool { return c.request == nil && c.needsSync() }
 
-func (c change) needsSync() bool { return c.opened == nil }
+func (c change) needsSync() bool { return c.opened == nil && c.stamp == nil }
 
 // appendTo appends the change's records. The sender comes first, so that no reader finds the intent without it.
 func (c change) appendTo(b []byte) []byte {
@@ -31,6 +33,8 @@ func (c change) appendTo(b []byte) []byte {
 		return append(b, c.record...)
 	case c.opened != nil:
 		return appendMark(b, c.opened.object, c.mark)
+	case c.stamp != nil:
+		return c.stamp.appendTo(b)
 	case c.request == nil:
 		return appendRecord(b, kindSettled, c.object, c.id[:])
 	case c.sender != 0:

@@ -48,6 +48,9 @@ const (
 // kindDecision is a pb.Proof of the latest closure or fence of a shard; no object.
 const kindDecision kind = 32
 
+// kindStamp is the stamp that an Open has left, the one before, and the first of their lineage (8 bytes each); no object.
+const kindStamp kind = 33
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func appendHeader(b []byte, format uint32, cluster pki.ClusterID, edition uint64) []byte {

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A fence stops the requests that were made before it, but a write that is still running can fetch the new fence, and make another.
@@ -18,6 +20,10 @@ import (
 
 // ErrOvertaken means that an Open has come since a write began, so its request must not be sent.
 var ErrOvertaken = errors.New("this client has opened the object since the write began")
+
+// ErrMayBeOvertaken means that a restore may have erased the mark of such an Open. It is for a write that has been given [Write.SentAfter].
+// Any other gets ErrOvertaken then.
+var ErrMayBeOvertaken = errors.New("the state directory has been restored or lost, so the request may be older than a reconcile. If it is still wanted, send it again")
 
 // A process that has a write under way locks one of these numbers. An Open that can't store its mark waits until none is locked.
 const firstWriting, lastWriting = 1 << 32, 1<<33 - 1
@@ -33,7 +39,31 @@ type Write struct {
 	heads *Heads
 	mark  uint64
 	last  OpenCount
-	err   error // This says why other processes can't see the write. It may then save nothing.
+	since OpenCount // So many Opens are known to have come before the write.
+	doubt error     // This is its error if a later one may have been erased.
+	err   error     // This says why other processes can't see the write. It may then save nothing.
+
+	replaces, takes proof.Writer // These are the fences in its request.
+}
+
+// ownFence is the fence that this process's last request on an object takes. Any Open that was erased after the count
+// had reached a value comes later than that request, so it stops the next one that replaces this fence.
+type ownFence struct {
+	nonce uint64
+	after OpenCount
+}
+
+// SentAfter is for a write whose caller may have sent it long before it began, at any time since a count.
+func (w *Write) SentAfter(count OpenCount) {
+	w.since, w.doubt = count, errSavedInDoubt
+}
+
+var errSavedInDoubt = fmt.Errorf("%w (%w)", ErrMayBeOvertaken, ErrMayBeSaved)
+
+// WithFences returns the write for a request that replaces one fence with another.
+func (w Write) WithFences(replaces, takes proof.Writer) Write {
+	w.replaces, w.takes = replaces, takes
+	return w
 }
 
 type writeKey struct{}
@@ -48,12 +78,16 @@ func (h *Heads) BeginWrite(ctx context.Context) Write {
 	d := h.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	w := Write{heads: h, mark: h.opened, last: h.openedAt}
-	if outer, ok := ctx.Value(writeKey{}).(Write); ok && outer.heads == h {
-		w.mark = outer.mark
-	}
-	if d.writes.count++; d.writes.lock == nil && d.open != nil {
+	w := Write{heads: h, mark: h.opened, last: h.openedAt, doubt: ErrOvertaken}
+	if d.writes.count++; (d.writes.lock == nil || d.state.lineages.current.first == 0) && d.open != nil {
 		w.err = d.lockWrites()
+	}
+	if d.current || d.state.lineages.current.first == 0 { // Otherwise the Refresh has read the stamp.
+		d.readStamp()
+	}
+	w.since, d.state.lineages.reliedOn = d.state.opens, true
+	if outer, ok := ctx.Value(writeKey{}).(Write); ok && outer.heads == h {
+		w.mark, w.since, w.doubt = outer.mark, outer.since, outer.doubt
 	}
 	return w
 }
@@ -61,8 +95,13 @@ func (h *Heads) BeginWrite(ctx context.Context) Write {
 // lockWrites fails only where an Open could not store its mark either. The save meets any other error.
 func (d *Directory) lockWrites() error {
 	err := d.log.unmade
-	if d.log.dir != nil {
-		d.writes.lock, err = d.log.dir.LockNumber(fileName, firstWriting|host.Random()&lastWriting)
+	if d.writes.unlock(); d.log.dir != nil {
+		number := firstWriting | host.Random()&lastWriting
+		if d.writes.lock, err = d.log.dir.LockNumber(fileName, number); errors.Is(err, fs.ErrNotExist) {
+			d.state.sender.closeLock() // It has gone with the directory, which must be there again before the write begins.
+			_, _ = d.open()
+			d.writes.lock, err = d.log.dir.LockNumber(fileName, number)
+		}
 	}
 	if isUnwritable(err) {
 		return d.describe(err)
@@ -81,13 +120,19 @@ func (w *Write) End() {
 	*w = Write{}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.writes.count--; d.writes.count == 0 && d.writes.lock != nil {
-		_ = d.writes.lock.Close() // Its file is empty.
-		d.writes.lock = nil
+	if d.writes.count--; d.writes.count == 0 {
+		d.writes.unlock()
 	}
 }
 
-// OpenCount counts the marks, of any object, that this process has met.
+func (w *writes) unlock() {
+	if w.lock != nil {
+		_ = w.lock.Close() // Its file is empty.
+		w.lock = nil
+	}
+}
+
+// OpenCount counts the marks, of any object, and the lineages that this process has met.
 type OpenCount uint64
 
 // Opens returns that count, after taking in what other processes have written.
@@ -112,6 +157,11 @@ func (w Write) Check(ctx context.Context) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if w.since < d.state.lineages.current.at && !d.closed { // Under the lock, no Open is between its stamp and the record of that.
+		if err := d.await(ctx, &d.savers); err != nil {
+			return err
+		}
+	}
 	return w.overtaken()
 }
 
@@ -119,6 +169,16 @@ func (w Write) Check(ctx context.Context) error {
 func (w Write) overtaken() error {
 	if w.heads != nil && w.heads.opened != w.mark {
 		return ErrOvertaken
+	} else if w.heads == nil {
+		return nil
+	}
+	switch own, met := &w.heads.ownFence, w.heads.directory.state.lineages.current.at; {
+	case met <= w.since:
+		*own = ownFence{w.takes.Nonce, met}
+	case w.replaces == proof.Writer{}, own.nonce != 0 && w.replaces.Nonce == own.nonce && own.after <= w.since: // Any Open has moved that fence.
+		*own = ownFence{w.takes.Nonce, w.since}
+	default:
+		return w.doubt
 	}
 	return nil
 }

@@ -18,6 +18,8 @@ const (
 	watchersOfMark              = 1 << 20
 	// maxWatcherWait is how long a watcher that is paused holds an Open up.
 	maxWatcherWait = 2 * time.Second
+	// WatcherPoll is how often an idle watcher should look for Opens.
+	WatcherPoll = 100 * time.Millisecond
 )
 
 func firstWatcherOf(mark uint64) uint64 { return firstWatching | mark*watchersOfMark&lastWatching }
@@ -29,6 +31,7 @@ type OpensWatcher struct {
 	// The directory's lock guards these.
 	seen, confirmed uint64
 	lock            io.Closer
+	lockedIn        uint64 // The directory had this lineage then. A restore may have replaced the lock's file.
 	closed          bool
 }
 
@@ -50,12 +53,15 @@ func (w *OpensWatcher) Confirm() {
 	d := w.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if w.closed || d.log.dir == nil || w.lock != nil && w.confirmed == w.seen {
+	lineage := d.state.lineages.current.first
+	if w.closed || d.log.dir == nil || w.lock != nil && w.confirmed == w.seen && (lineage == w.lockedIn || lineage == 0) {
 		return
 	}
 	next, _ := d.log.dir.LockNumber(fileName, firstWatcherOf(w.seen)+host.Random()%watchersOfMark) // Without it, nobody waits for this watcher.
 	w.unlock()
-	w.lock, w.confirmed = next, w.seen
+	w.lock, w.confirmed, w.lockedIn = next, w.seen, lineage
+	d.readStamp() // The first lock gives a new directory its stamp.
+	d.state.lineages.reliedOn = true
 }
 
 // Close lets Opens go on without this watcher.
@@ -75,6 +81,12 @@ func (w *OpensWatcher) unlock() {
 
 // AwaitWatchers waits a short while for every watcher to confirm the latest Open.
 func (d *Directory) AwaitWatchers(ctx context.Context) {
+	d.mu.Lock()
+	isNew := d.state.lineages.begun
+	d.mu.Unlock()
+	if isNew { // A watcher has no lock in a directory that has just been replaced.
+		host.Sleep(ctx, d.rt, 2*WatcherPoll)
+	}
 	for end := d.rt.Elapsed() + maxWatcherWait; d.hasLaggingWatcher() && d.rt.Elapsed() < end && host.Sleep(ctx, d.rt, 10*time.Millisecond); {
 		d.Opens(ctx) // A watcher may have gone on to a later Open.
 	}

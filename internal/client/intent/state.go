@@ -28,6 +28,7 @@ type state struct {
 	decisions   decisions
 	opens       OpenCount
 	lastMark    uint64 // This mark was the last to raise that count.
+	lineages    lineages
 
 	acknowledgements acknowledgements
 }
@@ -134,6 +135,8 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		d.Heads(object).applyDisplaced(fields)
 	case k == kindOpened && len(fields) == 8:
 		s.mark(d.Heads(object), binary.BigEndian.Uint64(fields))
+	case k == kindStamp && len(fields) == 24:
+		s.lineages.apply(loggedStamp{binary.BigEndian.Uint64(fields), binary.BigEndian.Uint64(fields[8:]), binary.BigEndian.Uint64(fields[16:])})
 	case k == kindVouched && len(fields) == headSize+4:
 		d.Heads(object).applyVouched(fields)
 	case k == kindCertificate:

@@ -193,6 +193,7 @@ func (d *Directory) flush(withHeads bool) error {
 	if err = d.describe(err); d.closed && len(savers) > 0 && errors.Is(err, host.ErrLocked) {
 		err = fmt.Errorf("%w: %w", d.refusal, err)
 	}
+	d.readStamp()
 	for _, w := range savers {
 		w.refusal = w.write.overtaken()
 	}
@@ -212,6 +213,9 @@ func (d *Directory) writeQueue(withHeads bool) (savers []*waiter, batch []change
 	d.queue = d.log.spare[:0]
 	if d.log.spare = batch; err == nil {
 		err = d.write(batch, withHeads)
+	}
+	if err == nil && slices.ContainsFunc(batch, func(c change) bool { return c.opened != nil }) {
+		err = d.restamp()
 	}
 	return savers, batch, err
 }
