@@ -16,7 +16,7 @@ A heartbeat was taken to mean that the report was up to date.
 
 ## Fix
 
-An agent that has failed to commit its news says so in its watches, which need no room. A wave then counts it as silent, and `fleet status` says `unknown`. That needs an agent and a node of release 0.5.
+An agent that has failed to commit its news says so in its watches, which need no room. A wave then counts it as silent, and `fleet status` says `unknown`. That needs an agent and a node of release 0.5. This missed [a commit that hangs](full-shard-hides-failed-canary.md).
 
 ## Test
 

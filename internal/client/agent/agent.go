@@ -185,9 +185,10 @@ func Run(ctx context.Context, c Config) (err error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	a.source, a.newest = f, f.newest
-	a.reporter = &reporter{Config: a.Config, follower: f, wake: make(chan struct{}, 1)}
+	a.reporter = &reporter{Config: a.Config, follower: f, wake: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
 	following.Go(func() { end(f.run(ctx)) })
 	following.Go(func() { a.reporter.run(ctx) })
+	following.Go(func() { a.reporter.showArrears(ctx) })
 
 	childEnded := make(chan os.Signal, 1)
 	notifyOfChildren(childEnded)

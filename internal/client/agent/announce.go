@@ -73,6 +73,10 @@ func (a *agent) announceSetback() {
 	switch {
 	case a.held && r.awaitsLastTest() && r.Hash == r.Suspect:
 		a.tell(failure(r.Version, "confirm", "it has failed a last test of the link, and has passed none since"))
+	case a.held && r.onTrial() && r.Runs > 0 && a.hookFailure == nil:
+		a.tell(failure(r.Version, "hook", "a run of the hook had not succeeded when the agent or its machine stopped"))
+	case a.held && r.Waits > 0 && !r.wentBack():
+		a.tell(failure(r.Version, "confirm", "its latest test of the link had not succeeded when the file was held"))
 	case a.held && r.State != rejected:
 	case r.State == returning, r.State == postponed && !r.Suspect.IsZero(): // The report may still say that it was applied.
 		a.tell(outcome(r.Left.Version, fleet.Confirming))

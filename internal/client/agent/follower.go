@@ -33,7 +33,7 @@ type follower struct {
 	state         atomic.Pointer[intent.Directory]     // This is that client's state.
 	lostAt        time.Time                            // The follower has been unable to follow the object since then, unless this is zero.
 	trouble       error                                // This is the trouble that was last reported.
-	owesReport    atomic.Bool                          // The reporter has news that it has failed to commit. Each watch says so.
+	owesReport    atomic.Bool                          // The reporter is late with its news. Each watch says so.
 	losses
 }
 

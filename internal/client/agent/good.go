@@ -71,6 +71,11 @@ func (a *agent) lastGood(ctx context.Context, next entry) (*entry, []byte, error
 	case a.contents != nil && (r.Version.Version > 0 || !a.placed):
 		return &r.entry, a.contents, nil
 	}
+	if held, err := a.findHeld(ctx, next.Version); err != nil {
+		return nil, nil, err
+	} else if held != nil {
+		return &entry{held.Version, sha256.Sum256(held.contents)}, held.contents, nil
+	}
 	found, sum, err := a.target.contents()
 	if err != nil {
 		return nil, nil, a.failed(next.Version, "write", err)
@@ -123,11 +128,20 @@ func (a *agent) recallKept(ctx context.Context) error {
 
 // recallHeld keeps the version that the file had at its hold, if the record has been lost since, or restored to an earlier one.
 func (a *agent) recallHeld(ctx context.Context, head Version) error {
+	held, err := a.findHeld(ctx, head)
+	if held != nil {
+		r := a.record.try(entry{held.Version, sha256.Sum256(held.contents)}, nil, 0)
+		a.keep(kept{record: r, contents: held.contents, inChain: a.source.withdrawn()})
+	}
+	return err
+}
+
+// findHeld returns the version between the record's and the head that a hold has left a copy of, or nil.
+func (a *agent) findHeld(ctx context.Context, head Version) (held *offer, _ error) {
 	if a.mirrored || a.record.rejects(head) || !exists(a.target.heldCopy()) {
-		return nil
+		return nil, nil
 	}
 	own, t := a.record.Version.Version, a.target
-	var held *offer
 	if err := a.await(ctx, fetchTimeout, func(ctx context.Context) error {
 		for v := head.Version - 1; v > own && v+maxLater >= head.Version && held == nil; v-- {
 			if o, err := a.source.fetch(ctx, v); err == nil && !o.deleted && t.readCopy(t.heldCopy(), sha256.Sum256(o.contents)) != nil {
@@ -136,13 +150,12 @@ func (a *agent) recallHeld(ctx context.Context, head Version) error {
 		}
 		return ctx.Err()
 	}); err != nil {
-		return fmt.Errorf("cannot fetch the versions before %s: %w", head.name(), err)
+		return nil, fmt.Errorf("cannot fetch the versions before %s: %w", head.name(), err)
 	}
-	if held != nil && !a.record.rejects(held.Version) {
-		r := a.record.try(entry{held.Version, sha256.Sum256(held.contents)}, nil, 0)
-		a.keep(kept{record: r, contents: held.contents, inChain: a.source.withdrawn()})
+	if held == nil || a.record.rejects(held.Version) {
+		return nil, nil
 	}
-	return nil
+	return held, nil
 }
 
 // recall gets the contents of the record's version. It says why not if they are gone, or if the file may hold a later version.

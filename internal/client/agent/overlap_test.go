@@ -289,3 +289,21 @@ func TestAReleasePutsBackWhatWasHeldWhateverBecameOfTheState(t *testing.T) {
 		})
 	}
 }
+
+func TestAFailedHookGoesBackToWhatWasHeldWhateverBecameOfTheState(t *testing.T) {
+	for _, known := range [][]string{nil, {"one"}} {
+		for _, confirmWithin := range []time.Duration{0, within} {
+			atSite(t, confirmWithin, func(s *site) {
+				s.apply(known...)
+				restore := s.snapshot("state")
+				s.apply("two", "three")
+				s.holdAndEdit("edited")
+				restore()
+				s.commit("fails")
+				s.after(5*time.Second, s.release)
+				s.run(time.Minute)
+				s.expect("the file and its version", fmt.Sprint(s.file(), s.applied()), fmt.Sprint("three", len(known)+2))
+			})
+		}
+	}
+}

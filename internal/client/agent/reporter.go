@@ -25,6 +25,7 @@ type reporter struct {
 	Config
 	follower *follower // Its client is shared, so that an appliance has one connection.
 	wake     chan struct{}
+	changed  chan struct{} // This wakes showArrears.
 	last     ledgerlock.Value // This is the report as its goroutine last read or committed it, or zero.
 
 	mu   sync.Mutex
@@ -97,8 +98,13 @@ func (r *reporter) owe(o fleet.Outcome) {
 }
 
 func (r *reporter) notify() {
+	nudge(r.wake)
+	nudge(r.changed)
+}
+
+func nudge(c chan<- struct{}) {
 	select {
-	case r.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -125,35 +131,11 @@ func (r *reporter) run(ctx context.Context) {
 		if pause == lookEvery {
 			r.Note("cannot commit the report %q, and will keep trying: %v", r.Report, err)
 		}
-		stop := r.showFailure(ctx)
-		renewed := r.rest(ctx, host.Jitter(pause), tried)
-		if stop(); renewed {
+		if r.rest(ctx, host.Jitter(pause), tried) {
 			pause = lookEvery
 		}
 		pause = min(2*pause, max(r.longestPause(err), 2*time.Second))
 	}
-}
-
-// showFailure tells the nodes if the report lacks news, as it may over a quota. Otherwise the agent's heartbeats would vouch for it.
-// It does so with a watch, which needs no room.
-func (r *reporter) showFailure(ctx context.Context) (stop func()) {
-	r.mu.Lock()
-	r.follower.owesReport.Store(r.owes())
-	r.mu.Unlock()
-	if !r.follower.owesReport.Load() {
-		return func() {}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		marker := fleet.ReportMarker(r.Report, r.Object)
-		for _, err := range r.follower.client.Load().Watch(ctx, marker, ledgerlock.Head{}, ledgerlock.OnlyNewest(), ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(r.Heartbeat)) {
-			if err != nil { // The next try to report watches again.
-				return
-			}
-		}
-	})
-	return func() { cancel(); watching.Wait() }
 }
 
 // keep brings the marker and the report up to date, and keeps them so until something fails.
@@ -167,6 +149,7 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 	r.mu.Lock()
 	r.owed, r.owesStanding = slices.Clone(r.told), r.standing != nil
 	r.mu.Unlock()
+	nudge(r.changed)
 
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -191,7 +174,6 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 		if err := r.commit(ctx, client); err != nil {
 			return err
 		}
-		r.follower.owesReport.Store(false)
 		// This watch tells the nodes that no loss has taken news from the report, so it begins only once the report has been mended.
 		if !watchesReport && r.last.Head().Version > 0 {
 			watchesReport = true
@@ -252,6 +234,7 @@ func (r *reporter) commit(ctx context.Context, client *ledgerlock.Client) error 
 	defer r.mu.Unlock()
 	r.owed = slices.DeleteFunc(r.owed, func(o fleet.Outcome) bool { return slices.Contains(owed.outcomes, o) })
 	r.owesStanding = r.standing != owed.standing
+	nudge(r.changed)
 	return nil
 }
 

@@ -44,6 +44,9 @@ func (a *agent) runCountedHook() error {
 			a.hookFailure = fmt.Errorf("cannot record the hook's run for %s: %w", r.name(), err)
 			return a.hookFailure
 		}
+	} else if r.onTrial() && a.Hook != "" { // There is nothing to go back to, but a hold must not hide a run that ends the agent.
+		r.Runs = 1
+		a.saveOrNote()
 	}
 	err := a.runHook()
 	if errors.Is(err, errInterrupted) {
@@ -112,6 +115,7 @@ func (a *agent) confirm(ctx context.Context, delay, limit time.Duration) {
 	}
 	if a.lookAfterFile(); a.held { // The file must still be the one on trial.
 		r.Waits--
+		a.saveOrNote()
 		return
 	}
 	switch {
