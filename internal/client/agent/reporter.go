@@ -25,7 +25,7 @@ type reporter struct {
 	Config
 	follower *follower // Its client is shared, so that an appliance has one connection.
 	wake     chan struct{}
-	changed  chan struct{} // This wakes showArrears.
+	changed  chan struct{}    // This wakes showArrears.
 	last     ledgerlock.Value // This is the report as its goroutine last read or committed it, or zero.
 
 	mu   sync.Mutex

@@ -217,7 +217,7 @@ func (r *record) goBack(step, why string) {
 	if r.State == keeping {
 		r.Suspect = r.Hash
 	}
-	if (r.State == keeping || slices.Contains(r.Succeeded, r.Head)) && !slices.ContainsFunc(r.Undone, r.Version.is) {
+	if (r.State == keeping || slices.Contains(r.Succeeded, r.Head)) && !slices.ContainsFunc(r.Undone, r.is) {
 		r.Undone = slices.Concat(r.Undone[max(len(r.Undone)+1-maxSucceeded, 0):], []Version{r.Version})
 	}
 	left := &setback{entry: r.entry, Step: step, Error: why, Times: 1}

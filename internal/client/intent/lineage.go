@@ -23,7 +23,7 @@ type lineages struct {
 	current  lineage
 	earlier  []lineage // These came just before it, oldest first.
 	logged   loggedStamp
-	reliedOn bool // A write has begun, or a watcher has confirmed a look. Until then a new lineage puts nothing in doubt.
+	reliedOn bool // A write has begun, or a watcher has. Until then a new lineage puts nothing in doubt.
 	begun    bool // An Open of this process has been the first in its lineage.
 }
 

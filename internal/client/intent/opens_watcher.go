@@ -45,6 +45,9 @@ func (w *OpensWatcher) Look(ctx context.Context) OpenCount {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	w.seen = d.state.lastMark
+	if l := &d.state.lineages; l.current.first != 0 {
+		l.reliedOn = true
+	}
 	return d.state.opens
 }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -24,7 +25,7 @@ func (d osDir) Restamp(beside string) error {
 		if err := errors.Join(f.Truncate(1), f.Truncate(0)); err != nil || d.Stamp(beside) != before {
 			return err
 		}
-		time.Sleep(time.Millisecond)
+		Sleep(context.Background(), Real, time.Millisecond)
 	}
 	return fmt.Errorf("the file system does not record when %s changes", f.Name())
 }
