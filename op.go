@@ -81,6 +81,7 @@ type op struct {
 	cause   error         // This is why the application has given the change up.
 
 	underWay    intent.Write
+	begunEarly  *intent.Write // This is nil unless the write has waited for its rights.
 	provisional provisional
 	reuse       reuse
 
@@ -141,6 +142,9 @@ type result struct {
 // enter makes a write known to later Opens, before its first wait. One of a session needs none of that, since it never takes another fence.
 func (w *op) enter(ctx context.Context) {
 	if w.err == nil && w.session == nil && w.kind != kindRead && w.kind != kindSubmit {
+		if w.begunEarly != nil {
+			ctx = w.begunEarly.Within(ctx)
+		}
 		w.underWay = w.known.heads.BeginWrite(ctx)
 	}
 }

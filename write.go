@@ -43,6 +43,11 @@ func (c *Client) newWrite(ctx context.Context, object string, contents []byte, o
 
 func (w *op) begin(ctx context.Context, c *Client, object string, contents []byte, opts []WriteOption) {
 	if w.err = w.configure(contents, opts); w.err == nil {
+		if c.renewer != nil && !c.rights.Load().CanWrite(object) && c.state.Refresh(ctx) == nil { // It is about to wait for new rights.
+			begun := c.state.Heads(object).BeginWrite(ctx)
+			defer begun.End()
+			w.begunEarly = new(begun)
+		}
 		w.call, w.err = c.beginWrite(ctx, object)
 	}
 	w.Client, w.object = c, object

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -35,6 +36,25 @@ func TestReconcileStopsAGatewayWriteWhoseBodyIsStillOnItsWay(t *testing.T) {
 		t.Fatalf("the earlier write got the status %d, want 409", got)
 	}
 	g.put("a", g.newID(), "later").is(http.StatusOK)
+	sh.isAt("a", 1)
+}
+
+func TestReconcileStopsACommitWhoseInputIsStillOnItsWay(t *testing.T) {
+	t.Parallel()
+	sh := start(t, local.Options{Nodes: 1}).admin()
+	input, render, err := os.Pipe()
+	check(t, err)
+	defer input.Close()
+	piped := sh
+	piped.stdin = input
+	stale := piped.spawn("commit", "a", "-")
+	must(render.Write(make([]byte, 512<<10))) // This is more than a pipe holds, so the command has begun to read.
+	sh.run(ok, "reconcile", "a").says("at version 0")
+	sh.with("later").run(ok, "commit", "a", "-")
+	check(t, render.Close())
+	if code := stale.code(); code != closed {
+		t.Fatalf("the earlier commit has exited %d", code)
+	}
 	sh.isAt("a", 1)
 }
 

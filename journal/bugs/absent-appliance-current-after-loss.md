@@ -22,7 +22,7 @@ So is one whose report has a lost version that may be in its file, as after a fa
 That left an agent that had returned, and had yet to mend its report. An agent now watches its report only once it has done so, and its node notes the hash that the watch names.
 An online appliance is spared the doubt only if that is the report's head, or if the head is from after its own shard's last loss.
 
-`rollouts show` and the waves ask only what became of one version. A report from before a loss still answers that truly.
+We thought that `rollouts show` and the waves needed no such doubt. [They do](lost-report-brings-back-applied.md).
 
 We could have doubted every report from before the loss. But an agent commits only news, so a healthy fleet would be `unknown` until its next rollout.
 

@@ -40,10 +40,19 @@ object in the state directory, this one sends nothing, exits 4, and says how to 
 		if err != nil {
 			return err
 		}
-		if ch.contents, err = input.Read(cmd, args[1]); err != nil {
-			return err
-		}
-		return f.WithClient(cmd, func(c *cli.Invocation) error { return makeChange(c, ch) })
+		return f.WithClient(cmd, func(c *cli.Invocation) error {
+			if c.Directory.Refresh(c.Ctx) == nil { // The change begins before its input has come. makeChange meets any error again.
+				begun := c.Directory.Heads(ch.object).BeginWrite(c.Ctx)
+				defer begun.End()
+				c.Ctx = begun.Within(c.Ctx)
+			}
+			c.Timer.Stop()
+			if ch.contents, err = input.Read(cmd, args[1]); err != nil {
+				return err
+			}
+			c.Timer.Reset(c.Timeout)
+			return makeChange(c, ch)
+		})
 	}
 	return cmd
 }

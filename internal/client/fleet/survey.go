@@ -137,30 +137,34 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 // mayRunLost is the error of an appliance that has applied the head, and perhaps a later version too.
 const mayRunLost = "it may run a later version, which a loss has taken: commit a new one"
 
-// doubtAfterLoss makes a Current appliance Unknown if a loss may have taken both a later version and the report on it.
+// doubtAfterLoss makes a Current appliance Unknown if a loss may have taken a later version, or a later report.
 // It is Current again once its agent is online, and either watches the report's head, or has committed that since any loss of its shard.
 func (f Fleet) doubtAfterLoss(ctx context.Context, agents []sighted, rows []Appliance, contacts []Contact) error {
 	var doubted []int
 	for i := range rows {
-		vouched := contacts[i].Presence == Online && contacts[i].watchedReport == agents[i].report.hash
-		if rows[i].State == Current && !vouched {
+		if rows[i].State == Current && !contacts[i].vouchesFor(agents[i].report.reportHeads) {
 			doubted = append(doubted, i)
 		}
 	}
 	return f.sweep(maxCalls, nil).run(ctx, len(doubted), func(ctx context.Context, n int) error {
 		i := doubted[n]
 		row := &rows[i]
-		receipt, err := f.Client.Receipt(ctx, row.Object, row.Wanted)
-		if err == nil && receipt.BeforeLoss && contacts[i].Presence == Online {
-			receipt, err = f.Client.Receipt(ctx, row.ReportObject, agents[i].report.version)
+		receipt, err := f.Client.Receipt(ctx, row.ReportObject, agents[i].report.version)
+		if err == nil && !receipt.BeforeLoss && contacts[i].Presence != Online {
+			receipt, err = f.Client.Receipt(ctx, row.Object, row.Wanted)
 		}
 		if err != nil {
 			row.State, row.Error = Unknown, err.Error()
 		} else if receipt.BeforeLoss {
-			row.State, row.Error = Unknown, mayRunLost
+			row.State, row.Error = Unknown, mayRunLost+". The loss may also have taken its latest report"
 		}
 		return fatal(err)
 	})
+}
+
+// vouchesFor reports whether the agent is online, and has found that a report has all its news.
+func (c Contact) vouchesFor(report reportHeads) bool {
+	return c.Presence == Online && c.watchedReport == report.hash
 }
 
 // mayBeInstalled reports whether the outcome's version may have reached the file, and stayed there.

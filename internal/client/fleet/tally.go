@@ -23,7 +23,7 @@ const (
 	AfterHold Silence = "after_hold"
 	// SharedReport means that clones keep its report, so that one's success may hide another's failure.
 	SharedReport Silence = "cloned"
-	// Unreadable means that its report can't be read, or that its agent can't write its news there.
+	// Unreadable means that its report can't be read, that its agent can't write its news there, or that a loss may have taken some.
 	Unreadable Silence = "unreadable"
 )
 
@@ -36,7 +36,7 @@ const (
 	contactOnline
 	// contactShared means that the agent is online in two places, which keep one report.
 	contactShared
-	// contactOwing means that the agent is online, and has failed to bring its report up to date.
+	// contactOwing means that the agent has failed to bring its report up to date, or has not checked it since a loss.
 	contactOwing
 	// An agent that was recorded as absent has been back and left again, or is known not to have been.
 	contactReturned

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -138,6 +139,8 @@ func (w *waves) noteReturns(ctx context.Context, everyAgent bool) error {
 // With everyAgent it also asks about all that have applied the version, to find clones among them.
 func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits []commit, everyAgent bool) (back map[nameKey]absentee, _ error) {
 	back, contacts := map[nameKey]absentee{}, map[nameKey]contactState{}
+	afterLoss := t.Client.MayHaveLost()
+	var unvouched []source
 	agents := t.agentsWith(listed, commits, func(s source) bool {
 		status := s.said().status
 		return s.absence != inTouch || status == Held || status == Applied && (everyAgent || s.contact == contactShared || s.contact == contactOwing)
@@ -148,6 +151,11 @@ func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits [
 		returned := absent.Absence != inTouch && c.showsReturn(absent)
 		if returned {
 			back[key] = absentee{}
+		}
+		for _, r := range listed.on(agent.object) {
+			if afterLoss && r.name == agent.report && r.version > 0 && !c.sharesReport && !c.vouchesFor(r.reportHeads) {
+				unvouched = append(unvouched, source{reportOn: agent, reportHeads: r.reportHeads, listed: &r})
+			}
 		}
 		switch {
 		case c.sharesReport:
@@ -163,9 +171,34 @@ func (t *tally) checkContacts(ctx context.Context, listed reportIndex, commits [
 		}
 	})
 	if err == nil {
+		err = t.doubtAfterLoss(ctx, unvouched, contacts)
+	}
+	if err == nil {
 		t.contacts = contacts
 	}
 	return back, err
+}
+
+// doubtAfterLoss counts an agent as owing news if its report of success is from before a loss, which may have taken a later failure.
+func (t *tally) doubtAfterLoss(ctx context.Context, unvouched []source, contacts map[nameKey]contactState) error {
+	unvouched = slices.DeleteFunc(unvouched, func(s source) bool { return s.said().status != Applied })
+	if len(unvouched) == 0 {
+		return nil
+	}
+	doubted := make([]bool, len(unvouched))
+	err := t.sweep(maxCalls, nil).run(ctx, len(unvouched), func(ctx context.Context, i int) error {
+		receipt, err := t.Client.Receipt(ctx, unvouched[i].report, unvouched[i].version)
+		if doubted[i] = err != nil || receipt.BeforeLoss; errors.Is(err, ErrNotFound) || errors.Is(err, ErrDropped) {
+			return nil
+		}
+		return fatal(err)
+	})
+	for i, s := range unvouched {
+		if doubted[i] {
+			contacts[s.key()] = contactOwing
+		}
+	}
+	return err
 }
 
 func (t *tally) agentsWith(listed reportIndex, commits []commit, condition func(source) bool) iter.Seq[reportOn] {

@@ -87,7 +87,8 @@ func (h *Heads) BeginWrite(ctx context.Context) Write {
 	}
 	w.since, d.state.lineages.reliedOn = d.state.opens, true
 	if outer, ok := ctx.Value(writeKey{}).(Write); ok && outer.heads == h {
-		w.mark, w.since, w.doubt = outer.mark, outer.since, outer.doubt
+		w.mark = outer.mark
+		w.since, w.doubt = outer.since, outer.doubt
 	}
 	return w
 }

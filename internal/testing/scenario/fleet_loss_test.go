@@ -40,6 +40,17 @@ func TestAnApplianceThatIsOutOfTouchAfterALossIsNotCurrent(t *testing.T) {
 	must.Equal(t, r.admin.applianceStates(), "behind unknown")
 }
 
+func TestAReportThatALossMayHaveCutShortDoesNotCountAsApplied(t *testing.T) {
+	f := newFleetRig(t, rollouts.Applies)
+	f.admin.putTo("depot/1", "old")
+	must.Get(f.admin.rollout(f.plan).wait())
+	f.RunFor(time.Second)
+	r := &regions{cluster: f.cluster, admin: f.admin, id: f.plan.ID}
+	must.Equal(t, r.show(r.admin).Objects[0].Report, ledgerlock.RolloutApplied)
+	r.restoreWithout(f.agents[0].Kill)
+	must.Equal(t, r.show(r.admin).Objects[0].Report, ledgerlock.RolloutSilent)
+}
+
 func TestAnApplianceThatMayHaveInstalledALostVersionIsNotCurrent(t *testing.T) {
 	f := newFleetRig(t, rollouts.Applies)
 	const report = "fleet/a0/status"
