@@ -133,6 +133,10 @@ func (a *agent) isHeld() bool {
 
 // beginHold keeps what the release will need. A trial starts over from its hook, since whatever works during a hold may be the technician's doing.
 func (a *agent) beginHold() {
+	if a.record.State == returning { // The wait for the link counts as cut short, even if it has yet to begin.
+		a.record.Waits = 1
+		a.saveOrNote()
+	}
 	if a.contents == nil || !a.written && !a.placed {
 		return
 	}

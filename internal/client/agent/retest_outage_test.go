@@ -47,3 +47,21 @@ func TestAnAppliedVersionThatWasRejectedDoesNotReturn(t *testing.T) {
 		s.ends("good", "good, late, good, late too, good", "3 failed confirm, back to 1")
 	})
 }
+
+func TestALinkThatReturnsWhileTheAgentIsNotLookingRejectsNothing(t *testing.T) {
+	for _, held := range []bool{true, false} {
+		settledSite(t, func(s *site) {
+			s.duringHook(func() { s.outage(2 * time.Minute) })
+			s.commit("new")
+			if held {
+				s.after(65*time.Second, func() { s.byHand(Hold(s.path())) })
+				s.after(3*time.Minute, s.release)
+			} else {
+				s.run(65 * time.Second)
+				time.Sleep(2 * time.Minute)
+			}
+			s.run(10 * time.Minute)
+			s.ends("new", "good, new, good, new", "2 applied")
+		})
+	}
+}

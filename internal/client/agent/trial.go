@@ -148,12 +148,15 @@ func (a *agent) judgeReturn(ctx context.Context, limit time.Duration) {
 	if !r.Done && a.hooked && a.steps.pause <= (maxTries-1)*lookEvery { // The good version's hook gets its three runs first.
 		return
 	}
-	began := time.Now()
+	began, isFirst := time.Now(), r.Waits == 0 // After a hold or a restart, nothing shows when the link returned.
+	r.Waits = 1
+	a.saveOrNote()
 	err := a.reach(ctx, 0, limit)
 	switch a.hadLink = err == nil; {
 	case errors.Is(err, errInterrupted):
 	case err != nil && a.goBack("confirm", fmt.Errorf("no new connection reached the cluster within %s after going back to %s: %w", limit, r.name(), err)):
-	case err == nil && (time.Since(began) <= promptReturn || r.Left.Late):
+	case err == nil && (time.Since(began) <= promptReturn && isFirst || r.Left.Late):
+		r.Waits = 0
 		r.reject()
 		a.saveOrNote()
 		a.Note("the link works again, so %s is rejected", r.Left.name())
@@ -165,7 +168,7 @@ func (a *agent) judgeReturn(ctx context.Context, limit time.Duration) {
 		pause = min(pause, maxPostponement)
 		left := *r.Left // The saved record shares the old one.
 		left.Late = left.Late || err == nil
-		r.State, r.Left, a.nextTry = postponed, &left, time.Now().Add(pause)
+		r.State, r.Left, r.Waits, a.nextTry = postponed, &left, 0, time.Now().Add(pause)
 		if a.saveOrNote(); err == nil {
 			a.Note("the link was slow to return, so %s may not have been at fault: it is tried again in %s", left.name(), pause)
 		} else {

@@ -142,7 +142,8 @@ const mayRunLost = "it may run a later version, which a loss has taken: commit a
 func (f Fleet) doubtAfterLoss(ctx context.Context, agents []sighted, rows []Appliance, contacts []Contact) error {
 	var doubted []int
 	for i := range rows {
-		if rows[i].State == Current && !contacts[i].vouchesFor(agents[i].report.reportHeads) {
+		vouched := contacts[i].vouchesFor(agents[i].report.reportHeads)
+		if rows[i].State == Current && !vouched {
 			doubted = append(doubted, i)
 		}
 	}
@@ -150,7 +151,7 @@ func (f Fleet) doubtAfterLoss(ctx context.Context, agents []sighted, rows []Appl
 		i := doubted[n]
 		row := &rows[i]
 		receipt, err := f.Client.Receipt(ctx, row.ReportObject, agents[i].report.version)
-		if err == nil && !receipt.BeforeLoss && contacts[i].Presence != Online {
+		if mayBeCutShort := receipt.BeforeLoss; err == nil && !mayBeCutShort && contacts[i].Presence != Online {
 			receipt, err = f.Client.Receipt(ctx, row.Object, row.Wanted)
 		}
 		if err != nil {
