@@ -62,13 +62,9 @@ func retentionOf(s *pb.ClusterStatus, revision uint64) *RetentionStatus {
 		if info.Id == 0 {
 			continue
 		}
-		var best *pb.ReplicaStatus
-		for _, node := range s.Nodes {
-			for _, r := range node.Replicas {
-				if r.Shard == info.Id && r.Joined && r.Applied >= best.GetApplied() {
-					best = r
-				}
-			}
+		best := furthestReplica(s, info.Id)
+		if parent := info.Parent; info.Unborn && furthestReplica(s, parent).GetStore().GetLastOwned() >= info.Last {
+			continue // Its parent still has its range, and will pass the retention on.
 		}
 		store := best.GetStore()
 		has := store.GetRetention()
@@ -122,4 +118,16 @@ func (c *Client) SetRetention(ctx context.Context, change func(*Retention)) (sta
 		return nil
 	})
 	return status, err
+}
+
+// furthestReplica returns the status of the replica in a shard's group that has applied most, or nil.
+func furthestReplica(s *pb.ClusterStatus, shard uint32) (best *pb.ReplicaStatus) {
+	for _, node := range s.Nodes {
+		for _, r := range node.Replicas {
+			if r.Shard == shard && r.Joined && r.Applied >= best.GetApplied() {
+				best = r
+			}
+		}
+	}
+	return best
 }

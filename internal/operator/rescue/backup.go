@@ -152,7 +152,7 @@ func (a *Admin) salvageParts(ctx context.Context, dir backup.Place, v view, shar
 		if err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard.Id, err)
 		}
-		if child := v.Map.UninitializedChild(shard.Id); child != nil && child.First <= shard.Last {
+		if child := v.Map.UninitializedChild(shard.Id); child != nil && child.First <= shard.Last && !part.Current {
 			part.Unread = append(part.Unread, fmt.Sprintf("shard %d, which is being split from it, and may have served", child.Id))
 		}
 		if !part.Current {
@@ -189,7 +189,7 @@ func (v view) doubt(shard uint32) string {
 	switch child := v.Map.UninitializedChild(shard); {
 	case !v.shard(shard).GetServing():
 		return fmt.Sprintf("shard %d, which does not serve (%q)", shard, v.shard(shard).GetProblem())
-	case child != nil:
+	case child != nil && v.replica(v.shard(shard).GetLeader(), shard).GetStore().GetLastOwned() < child.Last:
 		return fmt.Sprintf("the split of shard %d", shard)
 	case !v.shard(0).GetServing():
 		return "the control group, without which the shards are not known for sure"
@@ -348,6 +348,10 @@ func (c *copier) copyLed(ctx context.Context, now view, offers []offer, pastDama
 		if done(); !errors.As(failure, new(sourceError)) {
 			break
 		}
+	}
+	// The leader's status is only a hint that the child has yet to get its range. The copy is the proof.
+	if _, made := c.splits[c.start.Map.UninitializedChild(shard).GetId()]; failure == nil && made && c.part.Current {
+		return nil, errReshaped
 	}
 	return saved, failure
 }

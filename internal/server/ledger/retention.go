@@ -104,5 +104,6 @@ func (l *Ledger) Describe(status *pb.StoreStatus) {
 	s := l.state.Load()
 	r := s.Retention
 	status.Retention = &pb.Retention{Revision: r.GetRevision(), ContentsMs: r.GetContentsMs(), HistoryMs: r.GetHistoryMs(), ClockMs: r.GetClockMs()}
+	status.LastOwned = s.Last
 	status.FloorMs, status.Epoch, status.Horizon = s.floorMillis(), s.Epoch, l.store.Retention().Horizon
 }

@@ -124,16 +124,17 @@ type StoreStatus struct {
 	Retention     *Retention             `protobuf:"bytes,1,opt,name=retention,proto3" json:"retention,omitempty"`             // without marks
 	FloorMs       int64                  `protobuf:"varint,2,opt,name=floor_ms,json=floorMs,proto3" json:"floor_ms,omitempty"` // 0 if there is none
 	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Horizon       uint64                 `protobuf:"varint,144,opt,name=horizon,proto3" json:"horizon,omitempty"`       // the history retention keeps nothing that was replaced before this entry
-	Scrubs        uint64                 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`           // that reached the end
-	Mended        uint64                 `protobuf:"varint,6,opt,name=mended,proto3" json:"mended,omitempty"`           // versions whose contents were damaged, and came from a peer
-	Unmended      uint64                 `protobuf:"varint,7,opt,name=unmended,proto3" json:"unmended,omitempty"`       // versions whose contents are damaged now, and that no peer could supply
-	Damage        string                 `protobuf:"bytes,140,opt,name=damage,proto3" json:"damage,omitempty"`          // what has been found that only a new store can repair
-	Mending       bool                   `protobuf:"varint,141,opt,name=mending,proto3" json:"mending,omitempty"`       // some contents are damaged, though the replica may not have counted them yet
-	Seeking       bool                   `protobuf:"varint,142,opt,name=seeking,proto3" json:"seeking,omitempty"`       // and some node that may have a copy of them has yet to answer
-	Checks        []uint64               `protobuf:"fixed64,143,rep,packed,name=checks,proto3" json:"checks,omitempty"` // the latest for which it has read all of its store
-	Alarm         string                 `protobuf:"bytes,160,opt,name=alarm,proto3" json:"alarm,omitempty"`            // why the shard has halted; it names an object, so it is for admins only
-	Halt          *Halt                  `protobuf:"bytes,161,opt,name=halt,proto3" json:"halt,omitempty"`              // for admins only too
+	Horizon       uint64                 `protobuf:"varint,144,opt,name=horizon,proto3" json:"horizon,omitempty"`                      // the history retention keeps nothing that was replaced before this entry
+	LastOwned     uint64                 `protobuf:"varint,145,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // the last hash that the shard's log has not given to a split's child
+	Scrubs        uint64                 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`                          // that reached the end
+	Mended        uint64                 `protobuf:"varint,6,opt,name=mended,proto3" json:"mended,omitempty"`                          // versions whose contents were damaged, and came from a peer
+	Unmended      uint64                 `protobuf:"varint,7,opt,name=unmended,proto3" json:"unmended,omitempty"`                      // versions whose contents are damaged now, and that no peer could supply
+	Damage        string                 `protobuf:"bytes,140,opt,name=damage,proto3" json:"damage,omitempty"`                         // what has been found that only a new store can repair
+	Mending       bool                   `protobuf:"varint,141,opt,name=mending,proto3" json:"mending,omitempty"`                      // some contents are damaged, though the replica may not have counted them yet
+	Seeking       bool                   `protobuf:"varint,142,opt,name=seeking,proto3" json:"seeking,omitempty"`                      // and some node that may have a copy of them has yet to answer
+	Checks        []uint64               `protobuf:"fixed64,143,rep,packed,name=checks,proto3" json:"checks,omitempty"`                // the latest for which it has read all of its store
+	Alarm         string                 `protobuf:"bytes,160,opt,name=alarm,proto3" json:"alarm,omitempty"`                           // why the shard has halted; it names an object, so it is for admins only
+	Halt          *Halt                  `protobuf:"bytes,161,opt,name=halt,proto3" json:"halt,omitempty"`                             // for admins only too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +193,13 @@ func (x *StoreStatus) GetEpoch() uint32 {
 func (x *StoreStatus) GetHorizon() uint64 {
 	if x != nil {
 		return x.Horizon
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetLastOwned() uint64 {
+	if x != nil {
+		return x.LastOwned
 	}
 	return 0
 }
@@ -989,12 +997,14 @@ const file_storage_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\x80\x03\n" +
+	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\"\xa0\x03\n" +
 	"\vStoreStatus\x123\n" +
 	"\tretention\x18\x01 \x01(\v2\x15.ledgerlock.RetentionR\tretention\x12\x19\n" +
 	"\bfloor_ms\x18\x02 \x01(\x03R\afloorMs\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x19\n" +
-	"\ahorizon\x18\x90\x01 \x01(\x04R\ahorizon\x12\x16\n" +
+	"\ahorizon\x18\x90\x01 \x01(\x04R\ahorizon\x12\x1e\n" +
+	"\n" +
+	"last_owned\x18\x91\x01 \x01(\x04R\tlastOwned\x12\x16\n" +
 	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\x12\x16\n" +
 	"\x06mended\x18\x06 \x01(\x04R\x06mended\x12\x1a\n" +
 	"\bunmended\x18\a \x01(\x04R\bunmended\x12\x17\n" +

@@ -78,6 +78,7 @@ func (m *StoreStatus) CloneVT() *StoreStatus {
 	r.FloorMs = m.FloorMs
 	r.Epoch = m.Epoch
 	r.Horizon = m.Horizon
+	r.LastOwned = m.LastOwned
 	r.Scrubs = m.Scrubs
 	r.Mended = m.Mended
 	r.Unmended = m.Unmended
@@ -432,6 +433,9 @@ func (this *StoreStatus) EqualVT(that *StoreStatus) bool {
 		}
 	}
 	if this.Horizon != that.Horizon {
+		return false
+	}
+	if this.LastOwned != that.LastOwned {
 		return false
 	}
 	if this.Alarm != that.Alarm {
@@ -896,6 +900,13 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.LastOwned != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOwned))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Horizon != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Horizon))
@@ -1644,6 +1655,9 @@ func (m *StoreStatus) SizeVT() (n int) {
 	}
 	if m.Horizon != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Horizon))
+	}
+	if m.LastOwned != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastOwned))
 	}
 	l = len(m.Alarm)
 	if l > 0 {
@@ -2487,6 +2501,25 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Horizon |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOwned", wireType)
+			}
+			m.LastOwned = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastOwned |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4595,6 +4628,25 @@ func (m *StoreStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Horizon |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOwned", wireType)
+			}
+			m.LastOwned = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastOwned |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
