@@ -37,9 +37,10 @@ func (l *Ledger) BeginEntry(at Position) error {
 
 // tenureBefore returns that of the last entry before a position.
 // Two histories may have empty entries at the same index, so those take the time of the tenure before them.
+// If that may have been trimmed, theirs is not known either.
 func (s *state) tenureBefore(position uint64) tenure {
 	later := sort.Search(len(s.Tenures), func(i int) bool { return startOf(s.Tenures[i].Index) >= position })
-	if later == 0 {
+	if later == 0 || later == 1 && len(s.Tenures) == maxTenures && s.Tenures[0].TimeMs == 0 {
 		return tenure{}
 	}
 	last, before := s.Tenures[later-1], s.Tenures[max(later-2, 0)]
