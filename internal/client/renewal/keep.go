@@ -71,7 +71,12 @@ func Recall(p *profile.Renewal, state StateDir) {
 		return
 	}
 	saved, err := pki.NewCredentials(ca, both[1].Raw, stored.Key)
-	if err != nil || !stored.SameHolder(saved) || saved.Identity.Expires.Before(p.Credentials.Current().Identity.Expires) {
+	if err != nil || !stored.SameHolder(saved) {
+		return
+	}
+	// The file is a renewal of the stored certificate, whatever the clocks that have dated the two.
+	current := p.Credentials.Current()
+	if gains := current.Certificate.Equal(stored.Certificate) && !stored.Identity.Covers(saved.Identity); !gains && saved.Identity.Expires.Before(current.Identity.Expires) {
 		return
 	}
 	if saved.Enrolled = stored.Enrolled; stored.Identity.Online == nil {
