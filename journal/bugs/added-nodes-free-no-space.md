@@ -16,7 +16,8 @@ Under load, contents stay in segments that all of a node's shards share. A segme
 
 ## Fix
 
-Not built. The remaining stores could copy their contents out of such segments, as a sweep does. The log would have to record which segments have dead parts, also across a restart. Removing the full node frees all of it.
+A prototype passed the test below. A file beside the log named the shards that had left each segment. Once those were a quarter, the other stores copied their contents out in steps of collection, oldest segment first, and each dropped its pin in the batch with its last pointers.
+It was left out, since it moves stored contents and had not been tested with crashes, damage or a full disk. Removing the full node frees all of its space.
 
 ## Test
 

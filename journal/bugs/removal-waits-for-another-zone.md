@@ -16,11 +16,12 @@ The planner keeps a replica where it is, if moving it now would put two of a sha
 
 ## Fix
 
-The behaviour stays, and the manual gives the rule and its cures.
+The bug was in the manual, which now gives the rule and its cures. The wait is intended: it is the fix for [a removal that put two replicas in one site](restart-during-removal-doubles-up-a-site.md).
+The planner can't know that a silent node is gone for good. An admin says so by removing that node too, and meanwhile the shard keeps its replica and serves.
 
 ## Test
 
-None is new.
+`control.TestARemovalWaitsForASilentNodeThatKeepsTheZonesApart` shows the rule.
 
 ## Cost
 
