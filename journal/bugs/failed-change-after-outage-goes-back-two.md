@@ -17,7 +17,7 @@ Version 3's trial has version 1 as its good one. Going back from it forgets vers
 ## Fix
 
 The record lists the applied versions that the agent has left and not rejected, as `undone`. Later trials keep that list, until a version passes its last test.
-While the head is rejected or fails its check, the newest of them gets another trial. This replaces the guess from the last setback.
+While the head is rejected or fails its check, the newest of them gets another trial, unless the head asks for the contents that the file has. This replaces the guess from the last setback.
 
 Version 2 is not made the good version of version 3's trial, since nothing has shown yet that the link works with it.
 

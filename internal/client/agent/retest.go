@@ -70,7 +70,7 @@ func (a *agent) retryApplied(ctx context.Context) error {
 			newest = v
 		}
 	}
-	if newest.is(r.Version) || a.inChain != head.withdrawals {
+	if newest.is(r.Version) || a.inChain != head.withdrawals || sha256.Sum256(head.contents) == r.Contents { // Such a head has reverted it.
 		return nil
 	}
 	var o offer

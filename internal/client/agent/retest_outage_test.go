@@ -65,3 +65,16 @@ func TestALinkThatReturnsWhileTheAgentIsNotLookingRejectsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAppliedVersionThatWasRevertedDoesNotReturn(t *testing.T) {
+	atSite(t, time.Minute, func(s *site) {
+		s.commit("invalid") // There is no check yet.
+		s.run(2 * time.Minute)
+		s.checkTakes = time.Second
+		s.commit("new")
+		s.after(30*time.Second, func() { s.outage(5 * time.Minute) })
+		s.after(5*time.Minute, func() { s.commit("invalid") })
+		s.run(15 * time.Minute)
+		s.expect("the file", s.file(), "invalid")
+	})
+}
