@@ -204,38 +204,39 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [access-log-only-grows](bugs/access-log-only-grows.md): The access log only grows.
 - [added-nodes-free-no-space](bugs/added-nodes-free-no-space.md): A node that gives up some of its replicas frees little space.
 - [any-writer-reaches-a-plans-root](bugs/any-writer-reaches-a-plans-root.md): Any writer that knows a rollout's ID can take it before it has a plan, and learn its prefix afterwards.
-- [archive-lag-takes-silence-for-no-news](bugs/archive-lag-takes-silence-for-no-news.md): The archive's lag takes a leader's silence for no news.
 - [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
 - [commits-total-misses-restart](bugs/commits-total-misses-restart.md): `commits_total` misses the commits of a leader that restarts before it applies them.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
+- [confirmed-restore-lacks-a-change](bugs/confirmed-restore-lacks-a-change.md): A restore can lack a revocation or a loss of which no record is left.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md): An agent that is cut off can go back to a version that the cluster has lost meanwhile.
-- [failed-change-after-outage-goes-back-two](bugs/failed-change-after-outage-goes-back-two.md): A change that fails just after an outage takes the agent back two versions.
-- [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exits if a full disk shows only at the sync.
+- [cut-off-node-answers-revoked-archiver](bugs/cut-off-node-answers-revoked-archiver.md): A node that is cut off answers a revoked archiver's poll that has no news.
+- [early-rotation-has-no-list](bugs/early-rotation-has-no-list.md): A replacement of the CA that release 0.3 began serves every client of the old CA.
 - [grown-cluster-never-balances](bugs/grown-cluster-never-balances.md): `shard list --wait` waits for a split or a move that has no room.
 - [late-cut-strands-appliance](bugs/late-cut-strands-appliance.md): A change that cuts the link late strands its appliance, despite `--confirm-within`.
+- [live-disk-keeps-old-wraps](bugs/live-disk-keeps-old-wraps.md): A live disk keeps keys under a root key that has been given up.
 - [manifests-damaged-on-every-replica](bugs/manifests-damaged-on-every-replica.md): A hole in every replica's manifest stops the shard.
 - [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md): An appliance whose profile is from a replaced CA can be shut out.
-- [one-client-fills-a-disk](bugs/one-client-fills-a-disk.md): One client can fill a disk, and a restart forgets its growth.
+- [old-profile-trusts-the-stolen-ca](bugs/old-profile-trusts-the-stolen-ca.md): A replaced CA's thief can pose as a node to an appliance with an old profile.
 - [outage-rejects-good-version](bugs/outage-rejects-good-version.md): An outage that ends just after the agent has gone back gets a good version rejected.
+- [overload-misses-callers-without-deadline](bugs/overload-misses-callers-without-deadline.md): An overload does not hold back callers that give up without stating a deadline.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
-- [planner-cannot-abort-lost-plan](bugs/planner-cannot-abort-lost-plan.md): The state directory that made a lost plan can't abort it.
+- [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
 - [reconcile-takes-old-programs-cursor](bugs/reconcile-takes-old-programs-cursor.md): `reconcile` skips the versions that a gateway of release 0.3 has committed.
+- [removed-node-keeps-its-keys](bugs/removed-node-keeps-its-keys.md): A removed node's folder keeps the root keys, and its signatures verify.
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-cluster-resumes-out-of-reach](bugs/replaced-cluster-resumes-out-of-reach.md): A replaced cluster with auto_resume resumes where its successor can't reach it.
-- [restore-erases-reconciles-mark](bugs/restore-erases-reconciles-mark.md): A restore of the state directory right after `reconcile` frees a paused gateway's write.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md): A returning fleet that fills the network costs shards their leaders.
-- [returning-replica-renews-overdue-keys](bugs/returning-replica-renews-overdue-keys.md): A replica that had been down committed again under overdue keys.
 - [revoke-waits-for-a-shard-that-is-down](bugs/revoke-waits-for-a-shard-that-is-down.md): `revoke` does not finish while any shard is down.
 - [root-change-forgets-lost-issuer](bugs/root-change-forgets-lost-issuer.md): After a restore, a change of the root key shuts out renewed appliances that are still off.
 - [salvage-cannot-see-a-version-without-a-trace](bugs/salvage-cannot-see-a-version-without-a-trace.md): A salvage can't keep a head whose row, record and request are all gone.
 - [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md): Without the anchors, a salvage can apply an entry that never committed.
-- [second-admins-loss-is-undone-by-restore](bugs/second-admins-loss-is-undone-by-restore.md): A restore can bring back verdicts that another admin's loss gave up.
 - [shell-loop-starves](bugs/shell-loop-starves.md): A distant shell loop of `get` and `commit --expect` never won.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [starved-nodes-get-new-handshakes](bugs/starved-nodes-get-new-handshakes.md): Clients of starved nodes add handshakes to an overload.
 - [starved-nodes-leave-callers-in-doubt](bugs/starved-nodes-leave-callers-in-doubt.md): On starved nodes, an overload leaves some callers in doubt for over 30 s.
+- [stolen-ca-gets-a-made-up-loss](bugs/stolen-ca-gets-a-made-up-loss.md): A replaced CA's thief can have a made-up version called lost.
 - [token-takes-unregistered-name](bugs/token-takes-unregistered-name.md): A token's holder can take a name that the cluster has never heard of.
 - [write-of-another-directory-passes-reconcile](bugs/write-of-another-directory-passes-reconcile.md): `reconcile` does not stop a running write that uses another state directory.
 
@@ -284,6 +285,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [applied-row-bit-makes-store-useless](bugs/applied-row-bit-makes-store-useless.md): One flipped bit in the row that names a store's last entry made all of that store useless.
 - [archive-drops-last-intact-copy](bugs/archive-drops-last-intact-copy.md): An archive could drop the last intact copy of a version.
 - [archive-lag-starts-again-at-zero](bugs/archive-lag-starts-again-at-zero.md): An archiver that restarted during an outage reported a lag near zero.
+- [archive-lag-takes-silence-for-no-news](bugs/archive-lag-takes-silence-for-no-news.md): The archive's lag took a leader's silence for no news.
 - [archive-scenario-hides-its-failure](bugs/archive-scenario-hides-its-failure.md): The archive's fault scenario panicked, and hid an earlier failure.
 - [archive-unreadable-after-ca-rotation](bugs/archive-unreadable-after-ca-rotation.md): Replacing the CA could make the whole archive unreadable.
 - [archiver-feeds-a-base-that-no-restore-takes](bugs/archiver-feeds-a-base-that-no-restore-takes.md): An archiver could keep a base current that no restore would take.
@@ -310,6 +312,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [ca-status-goes-by-old-map](bugs/ca-status-goes-by-old-map.md): `keys ca status` left out a node.
 - [ca-test-left-a-client-open](bugs/ca-test-left-a-client-open.md): The test of a leaked CA left a client open.
 - [cancelled-open-keeps-its-turn](bugs/cancelled-open-keeps-its-turn.md): A cancelled Open holds its object for a turn.
+- [cancelled-split-keeps-its-store](bugs/cancelled-split-keeps-its-store.md): The store of a cancelled split stayed for ever if its node stopped before deleting it.
 - [cannot-go-back-after-accepted-loss](bugs/cannot-go-back-after-accepted-loss.md): A node that was added after an accepted loss could not go back to release 0.4.
 - [capped-anchor-named-on-and-off](bugs/capped-anchor-named-on-and-off.md): The status was late to name an anchor with few fsyncs a second.
 - [changed-object-counts-as-unchanged](bugs/changed-object-counts-as-unchanged.md): An object that had changed since the plan counted as unchanged.
@@ -322,6 +325,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [clients-shows-live-name-as-revoked](bugs/clients-shows-live-name-as-revoked.md): `clients` showed a name as revoked while it committed.
 - [clone-erases-a-failure](bugs/clone-erases-a-failure.md): A clone's success replaced a canary's failure.
 - [close-hangs-on-shared-state](bugs/close-hangs-on-shared-state.md): Close hung while another process had the state directory.
+- [closed-base-hides-healthy-shards](bugs/closed-base-hides-healthy-shards.md): A closed base hid the healthy shards' later commits.
 - [closed-client-error-does-not-match](bugs/closed-client-error-does-not-match.md): A closed client's error was not always ErrClientClosed.
 - [closed-commits-hold-the-object](bugs/closed-commits-hold-the-object.md): Commits that are closed again and again hold up an object's other writers.
 - [cold-anchors-hide-another-set](bugs/cold-anchors-hide-another-set.md): Anchors that were put back hid a later set from a restore.
@@ -369,15 +373,19 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [downgraded-node-applies-differently](bugs/downgraded-node-applies-differently.md): Replicas differed after a node was put back to the first release.
 - [dropped-contents-called-damaged](bugs/dropped-contents-called-damaged.md): Contents that a retention dropped can be reported as damaged.
 - [dry-run-counts-too-old-as-to-commit](bugs/dry-run-counts-too-old-as-to-commit.md): A dry run said "6 to commit" for an ID that could never commit.
+- [earlier-expiry-drops-gained-rights](bugs/earlier-expiry-drops-gained-rights.md): A renewal with more rights was dropped if it expired earlier.
 - [earlier-false-when-intent-resent](bugs/earlier-false-when-intent-resent.md): Earlier was false for the verdict of a resent intent.
 - [edit-becomes-good-after-full-disk](bugs/edit-becomes-good-after-full-disk.md): After going back on a full disk, the agent could take an edit for the good contents.
 - [edits-stay-after-first-version-fails](bugs/edits-stay-after-first-version-fails.md): After a first version had failed, edits stayed, even after `local release`.
+- [empty-loss-hides-what-it-gave-up](bugs/empty-loss-hides-what-it-gave-up.md): A loss that went on from an empty shard hid what it had given up.
 - [empty-loss-strands-cursors](bugs/empty-loss-strands-cursors.md): A loss that left nothing of a restored shard looked like a rollback to every cursor.
 - [enrolled-name-logged-as-unregistered](bugs/enrolled-name-logged-as-unregistered.md): A wiped node logged enrolled clients as unregistered.
 - [exit-4-after-visible-drop-commits-twice](bugs/exit-4-after-visible-drop-commits-twice.md): A line whose drop could not be synced asked to be repeated, and then committed twice.
 - [expired-certificate-stays-served](bugs/expired-certificate-stays-served.md): An expired certificate went on committing.
 - [failed-backup-deletes-finished-one](bugs/failed-backup-deletes-finished-one.md): A backup that gave up deleted another's finished backup.
+- [failed-change-after-outage-goes-back-two](bugs/failed-change-after-outage-goes-back-two.md): A change that fails just after an outage takes the agent back two versions.
 - [failed-drop-beside-waiting-line-both-win](bugs/failed-drop-beside-waiting-line-both-win.md): Two lines with one --expect both succeeded if the first could not drop its intent.
+- [failed-hook-after-hold-goes-back-to-snapshot](bugs/failed-hook-after-hold-goes-back-to-snapshot.md): A failed hook after a release went back to a snapshot's version.
 - [failed-replica-retried-late](bugs/failed-replica-retried-late.md): A shard stayed down long after its stores were mended.
 - [failed-rotate-ends-tokens](bugs/failed-rotate-ends-tokens.md): A replacement of the CA that could not write its key ended every token.
 - [failed-save-fills-disk-for-good](bugs/failed-save-fills-disk-for-good.md): A client filled a small disk with its own garbage.
@@ -398,6 +406,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [found-anchor-races-with-a-start](bugs/found-anchor-races-with-a-start.md): A node could record an anchor's new address before it was ready to make calls.
 - [full-archive-is-never-pruned](bugs/full-archive-is-never-pruned.md): On a full disk an old base outstayed its retention, so the archive stayed stopped.
 - [full-archive-unpruned-after-restore](bugs/full-archive-unpruned-after-restore.md): After a restore, a full archive was never pruned.
+- [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exited if a full disk showed only at the sync.
 - [full-disk-cuts-mark-and-proofs](bugs/full-disk-cuts-mark-and-proofs.md): On a full disk, a client cut its marks and newest proofs off its log.
 - [full-disk-ends-node](bugs/full-disk-ends-node.md): A store's write that found no space ended the node.
 - [full-disk-first-read-fails](bugs/full-disk-first-read-fails.md): On a full disk, reads failed if the state directory did not exist.
@@ -405,8 +414,10 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [full-disk-reconcile-misses-queued-write](bugs/full-disk-reconcile-misses-queued-write.md): On a full disk, `reconcile` missed a write in the gateway's socket.
 - [full-disk-strands-appliance](bugs/full-disk-strands-appliance.md): A version that filled the disk was never taken back.
 - [full-followers-refuse-new-leader](bugs/full-followers-refuse-new-leader.md): With two nearly full disks, a new leader left its shard with no service.
+- [full-node-waits-for-check-of-04](bugs/full-node-waits-for-check-of-04.md): A full replica waited without end for a check by a peer of release 0.4.
 - [full-revocations-block-anchor-replace](bugs/full-revocations-block-anchor-replace.md): Once the revocations were full, a dead anchor could not be replaced.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
+- [full-shard-hides-failed-canary](bugs/full-shard-hides-failed-canary.md): An agent whose report hung still vouched for the old one.
 - [full-state-disk-swallows-later-change](bugs/full-state-disk-swallows-later-change.md): A state disk that filled during a commit made it answer a later change.
 - [gate-misses-other-runs-and-losses](bugs/gate-misses-other-runs-and-losses.md): A run in waves went on past another run's failures, and past a loss.
 - [gateway-cannot-acknowledge-listing](bugs/gateway-cannot-acknowledge-listing.md): The gateway could not acknowledge the loss that its listing had reported.
@@ -429,6 +440,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [heads-reopened-on-every-replica](bugs/heads-reopened-on-every-replica.md): Heads that are damaged on every replica can't always be rebuilt.
 - [history-retention-never-frees-full-node](bugs/history-retention-never-frees-full-node.md): A history retention never freed a full node.
 - [hold-erases-a-failure](bugs/hold-erases-a-failure.md): A hold erased a canary's failure, and its rollout went on.
+- [hold-hides-canary-that-crashed](bugs/hold-hides-canary-that-crashed.md): A hold hid a change that had crashed its canary.
 - [hold-hides-canary-that-went-back](bugs/hold-hides-canary-that-went-back.md): A hold hid a canary that had gone back.
 - [hold-loses-an-edit](bugs/hold-loses-an-edit.md): The agent overwrote a file that had just been held.
 - [hold-loses-an-edit-outside-linux](bugs/hold-loses-an-edit-outside-linux.md): Outside Linux, the agent could overwrite an edit that followed `local hold`.
@@ -477,6 +489,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [lost-contents-stop-all-scrub-repairs](bugs/lost-contents-stop-all-scrub-repairs.md): One unreadable version kept the scrub from ever repairing a store.
 - [lost-marker-makes-a-report-a-target](bugs/lost-marker-makes-a-report-a-target.md): After a loss, a rollout wrote its contents over the reports of appliances that were off.
 - [lost-name-counts-as-new](bugs/lost-name-counts-as-new.md): A name that a restore had lost was enrolled as a new one, and never told.
+- [lost-report-brings-back-applied](bugs/lost-report-brings-back-applied.md): A loss of a report's shard made a failed appliance look current.
 - [lost-split-child-cannot-be-accepted](bugs/lost-split-child-cannot-be-accepted.md): The loss of a split's child could not be accepted while the map called it unborn.
 - [lost-version-shown-as-current](bugs/lost-version-shown-as-current.md): An appliance with a lost version was shown as current.
 - [lost-wave-record-excuses-appliance](bugs/lost-wave-record-excuses-appliance.md): A lost record of a wave excused an appliance that had returned.
@@ -521,6 +534,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [old-token-gives-up-returned-disk](bugs/old-token-gives-up-returned-disk.md): A token gave up a disk that had returned since its plan.
 - [old-token-overlooks-finished-restore](bugs/old-token-overlooks-finished-restore.md): Two admins' restores both made a cluster, though the old anchors told the second of the first.
 - [older-logs-lose-contents](bugs/older-logs-lose-contents.md): A shard served on after older logs had taken confirmed contents.
+- [one-client-fills-a-disk](bugs/one-client-fills-a-disk.md): A restart or a new leader forgot a client's growth.
 - [one-request-cuts-the-link-to-the-leader](bugs/one-request-cuts-the-link-to-the-leader.md): One client's request cut a node's link to the leader.
 - [one-slow-sync-ends-turns](bugs/one-slow-sync-ends-turns.md): One stall of the disks left a busy object without turns.
 - [open-files-many-shards](bugs/open-files-many-shards.md): A node with many replicas admitted more clients than it had files for, and exited.
@@ -540,11 +554,12 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [passing-read-errors-mark-anchors](bugs/passing-read-errors-mark-anchors.md): Read errors that pass leave two anchors marked as copies.
 - [paused-leader-gives-way](bugs/paused-leader-gives-way.md): A leader took a short pause of its process for a hung disk.
 - [paused-node-add-gives-the-word](bugs/paused-node-add-gives-the-word.md): A paused node add could give the word to a set that had come into use.
+- [piped-commit-passes-reconcile](bugs/piped-commit-passes-reconcile.md): A `commit` that still read its input passed `reconcile`.
 - [piped-profile-is-read-twice](bugs/piped-profile-is-read-twice.md): Commands read a piped profile twice.
 - [pipeline-cancel-is-quadratic](bugs/pipeline-cancel-is-quadratic.md): A large pipeline took seconds to notice that its context had ended.
 - [plain-backup-waits-on-unreadable-version](bugs/plain-backup-waits-on-unreadable-version.md): A plain backup never ended if one version was unreadable everywhere.
+- [planner-cannot-abort-lost-plan](bugs/planner-cannot-abort-lost-plan.md): The state directory that made a lost plan can't abort it.
 - [prefix-covers-its-neighbours](bugs/prefix-covers-its-neighbours.md): A prefix without a separator still covered its neighbours.
-- [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
 - [prefix-displaces-readable-copy](bugs/prefix-displaces-readable-copy.md): A salvage that ended before a damaged record displaced a readable copy.
 - [program-not-told-of-lost-version](bugs/program-not-told-of-lost-version.md): A running program was not told of its lost version if another process acknowledged the loss.
 - [program-open-makes-repeat-commit-twice](bugs/program-open-makes-repeat-commit-twice.md): A repeated line committed twice after a program had opened the object.
@@ -583,6 +598,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [rejoined-name-is-not-told](bugs/rejoined-name-is-not-told.md): A name that joined again after a restore was not told of the loss.
 - [release-after-restart-keeps-the-edit](bugs/release-after-restart-keeps-the-edit.md): After a restart under a hold, `local release` left the edit in place.
 - [release-reinstalls-superseded-version](bugs/release-reinstalls-superseded-version.md): A release installed the version that had cut the link again, though its fix was the head.
+- [release-rejects-good-version](bugs/release-rejects-good-version.md): A link that was mended during a hold got a good version rejected.
 - [release-restores-combined-backup](bugs/release-restores-combined-backup.md): The second release restored a combined backup into a shard that never served.
 - [released-appliance-stays-held](bugs/released-appliance-stays-held.md): A released appliance that the change took down still counted as held.
 - [released-rollout-hotfix-overwritten](bugs/released-rollout-hotfix-overwritten.md): A rollout that the second release began elsewhere can overwrite a hotfix.
@@ -622,6 +638,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restore-brings-back-given-up-ids](bugs/restore-brings-back-given-up-ids.md): A restore brought back a verdict that an accepted loss had given up.
 - [restore-during-ca-replacement](bugs/restore-during-ca-replacement.md): A restore during a replacement of the CA shut out the joined appliances.
 - [restore-during-rotates-wait](bugs/restore-during-rotates-wait.md): A restore shut out every joined appliance if keys ca rotate had still been waiting.
+- [restore-erases-reconciles-mark](bugs/restore-erases-reconciles-mark.md): A restore of the state directory right after `reconcile` frees a paused gateway's write.
 - [restore-forgets-issued-certificates](bugs/restore-forgets-issued-certificates.md): After a restore, `keys ca rotate` refused over clients that the same admin had enrolled.
 - [restore-forgets-new-ca-of-joined-appliances](bugs/restore-forgets-new-ca-of-joined-appliances.md): A restore from before a replacement of the CA shut out every joined appliance.
 - [restore-ignores-topology-retention](bugs/restore-ignores-topology-retention.md): `restore` ignored the settings in its topology file.
@@ -632,8 +649,11 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
 - [restore-replaces-the-first-key](bugs/restore-replaces-the-first-key.md): A restore could replace the key of generation 1, and leave all contents unreadable.
 - [restore-revives-retired-ca](bugs/restore-revives-retired-ca.md): A restore brought back a CA that had been retired.
+- [restore-scenarios-depend-on-speed](bugs/restore-scenarios-depend-on-speed.md): The fault scenarios of restores depended on the machine's speed.
 - [restore-shuts-out-renewed-fleet](bugs/restore-shuts-out-renewed-fleet.md): A restore shut out appliances that had renewed since the backup.
+- [restore-takes-served-cluster-for-unstarted](bugs/restore-takes-served-cluster-for-unstarted.md): A restore took a cluster that had served for one that had never started.
 - [restore-undoes-restore-of-04](bugs/restore-undoes-restore-of-04.md): A restore brought back an ID that a restore by release 0.4 had given up.
+- [restore-undoes-restored-clusters-loss](bugs/restore-undoes-restored-clusters-loss.md): A second restore undid a loss that the first one's cluster had accepted.
 - [restored-appliance-shows-wrong-version](bugs/restored-appliance-shows-wrong-version.md): `fleet status` named a version that a restored appliance no longer had.
 - [restored-cluster-cannot-finish-removal](bugs/restored-cluster-cannot-finish-removal.md): A restored cluster refused the command that its status gave for an unfinished removal.
 - [restored-cluster-refuses-some-reads](bugs/restored-cluster-refuses-some-reads.md): A restored cluster on very slow disks refuses reads for over a minute after its start.
@@ -644,6 +664,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [restored-state-puts-old-version-over-held-file](bugs/restored-state-puts-old-version-over-held-file.md): A release wrote an old version after the state directory had been restored.
 - [restored-state-revives-told-intent](bugs/restored-state-revives-told-intent.md): A restored state directory revives an intent that has been told.
 - [restored-trial-undoes-later-versions](bugs/restored-trial-undoes-later-versions.md): A record from a snapshot made an agent go back too far.
+- [resume-gives-up-on-a-slow-anchor](bugs/resume-gives-up-on-a-slow-anchor.md): `resume` failed while an anchor was still filling itself.
 - [retention-and-quota-show-old-settings](bugs/retention-and-quota-show-old-settings.md): `retention`, `quota` and an operator's `shard list` showed one node's old map.
 - [retention-hides-lost-version](bugs/retention-hides-lost-version.md): A retention hid a lost version.
 - [retention-hides-rollback-from-follower](bugs/retention-hides-rollback-from-follower.md): A follower misses a rollback once a history retention has passed its cursor.
@@ -653,6 +674,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [returned-appliance-stays-off](bugs/returned-appliance-stays-off.md): An appliance that returned and was cut off still counted as off.
 - [returned-log-loses-last-copy](bugs/returned-log-loses-last-copy.md): A node deleted the last copy of contents from a log that was put back.
 - [returning-anchor-unseats-its-successor](bugs/returning-anchor-unseats-its-successor.md): An anchor that was replaced under the same DNS name kept unseating its successor.
+- [returning-replica-renews-overdue-keys](bugs/returning-replica-renews-overdue-keys.md): A replica that had been down or paused committed again under overdue keys.
 - [revert-deletes-a-recreated-object](bugs/revert-deletes-a-recreated-object.md): A revert deleted an object that its rollout had made again.
 - [revert-leaves-a-canary-of-its-rollout](bugs/revert-leaves-a-canary-of-its-rollout.md): A revert left a version that its rollout had counted as its own.
 - [revert-never-ends-over-damage](bugs/revert-never-ends-over-damage.md): A revert over damaged contents asked to be run again, for ever.
@@ -717,6 +739,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [salvage-test-assumes-a-checkpoint](bugs/salvage-test-assumes-a-checkpoint.md): A test of a salvage failed when the disk was slow.
 - [salvage-trusts-folder-map](bugs/salvage-trusts-folder-map.md): One flipped bit in the last disk's saved map cost a salvage a shard, or everything.
 - [scavenged-contents-read-as-dropped](bugs/scavenged-contents-read-as-dropped.md): Contents that a salvage passed over could read as dropped.
+- [second-admins-loss-is-undone-by-restore](bugs/second-admins-loss-is-undone-by-restore.md): A restore brought back verdicts that another admin's loss had given up.
 - [second-ca-rotate-makes-no-ca](bugs/second-ca-rotate-makes-no-ca.md): A second `keys ca rotate` exited 0 with no new CA.
 - [second-loss-prefers-dead-epoch](bugs/second-loss-prefers-dead-epoch.md): At a second loss, a backup of the dead epoch looked best.
 - [second-move-after-wipe](bugs/second-move-after-wipe.md): A second `move` of a node with an empty disk was never recorded.
@@ -749,6 +772,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [slow-clock-overwrites-hotfix](bugs/slow-clock-overwrites-hotfix.md): A node's slightly wrong clock let a rollout overwrite a hotfix.
 - [slow-clock-refuses-next-region](bugs/slow-clock-refuses-next-region.md): A node's slightly slow clock made a rollout's next region refuse.
 - [slow-dial-leaves-retention-unnoted](bugs/slow-dial-leaves-retention-unnoted.md): After a slow dial, `retention` did not note its change.
+- [slow-disks-block-revocations](bugs/slow-disks-block-revocations.md): On slow disks, `enroll` and `revoke` never finished.
 - [slow-download-taken-for-silence](bugs/slow-download-taken-for-silence.md): A download on a thin link was taken for silence.
 - [slow-follower-test-compares-noise](bugs/slow-follower-test-compares-noise.md): The test of a slow follower compared two noisy runs.
 - [slow-get-is-sent-many-times](bugs/slow-get-is-sent-many-times.md): A large Get on a slow link was downloaded three times.
@@ -778,12 +802,16 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [strict-status-passes-before-last-copy-is-fetched](bugs/strict-status-passes-before-last-copy-is-fetched.md): `status --strict` passed while a node had the last copy of some contents.
 - [suspended-rollout-blocks-its-revert](bugs/suspended-rollout-blocks-its-revert.md): A suspended rollout blocked its own revert.
 - [taken-back-version-passes-wave](bugs/taken-back-version-passes-wave.md): A version that the agent had taken back still counted as applied.
+- [test-kills-before-the-flush](bugs/test-kills-before-the-flush.md): Tests killed a node before its checkpoint had reached the disk.
 - [tests-made-looser](bugs/tests-made-looser.md): Several tests had been made looser.
+- [tests-swamp-one-disk](bugs/tests-swamp-one-disk.md): The tests of real processes failed at random, since they swamped one disk.
 - [tests-trusted-a-single-status](bugs/tests-trusted-a-single-status.md): Tests relied on a single status.
 - [thin-leader-holds-its-shards](bugs/thin-leader-holds-its-shards.md): A leader with a thin uplink stopped its shard for a minute.
+- [time-out-forgets-the-refusal](bugs/time-out-forgets-the-refusal.md): A call that timed out in the middle of a try forgot why it had been refused.
 - [token-ends-expiry-of-enrolled-clients](bugs/token-ends-expiry-of-enrolled-clients.md): Making a token let every enrolled client renew for ever.
 - [told-intent-swallows-later-change](bugs/told-intent-swallows-later-change.md): A verdict that `lookup` or an exit code had told answered a later change.
 - [too-old-id-is-error-above-64k](bugs/too-old-id-is-error-above-64k.md): A too-old ID was an error for large contents.
+- [trimmed-tenure-refuses-old-cursor](bugs/trimmed-tenure-refuses-old-cursor.md): An old cursor could be taken for one of another history.
 - [turn-lapses-in-the-log](bugs/turn-lapses-in-the-log.md): On slow disks, a distant writer of a busy object lost every attempt.
 - [two-agents-share-a-file](bugs/two-agents-share-a-file.md): Two agents with different state directories could keep one file.
 - [two-losses-overwrite-hotfix](bugs/two-losses-overwrite-hotfix.md): After two losses in a row, a rollout overwrote a hotfix.
@@ -831,10 +859,12 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [unwritten-register-goes-unsaid](bugs/unwritten-register-goes-unsaid.md): Commands said nothing when they could not write `ca.register/`.
 - [updates-of-a-large-object-stall-their-client](bugs/updates-of-a-large-object-stall-their-client.md): Concurrent Updates of a large object stalled their whole client.
 - [upgraded-cluster-falls-back-to-level-1](bugs/upgraded-cluster-falls-back-to-level-1.md): Snapshots from before the finish take an upgraded cluster back to level 1.
+- [usual-seeds-fail-two-checks](bugs/usual-seeds-fail-two-checks.md): Two of the simulator's own checks failed only in its full run of seeds.
 - [verify-accepts-edited-outcome](bugs/verify-accepts-edited-outcome.md): `verify --contents` accepted a commit that was edited to `reused`, and refused a sound closure.
 - [verify-accepts-removed-fields](bugs/verify-accepts-removed-fields.md): verify accepted a receipt whose fields had been moved out of it.
 - [waiting-call-hides-its-cause](bugs/waiting-call-hides-its-cause.md): A read of damaged contents could end with only "no leader" as its cause.
 - [waiting-indoubt-starves-state-writer](bugs/waiting-indoubt-starves-state-writer.md): A waiting `InDoubt` kept its process's drops from the disk.
+- [waiting-split-blocks-backups](bugs/waiting-split-blocks-backups.md): A split that waited for room held up backups and `retention`.
 - [watch-forgets-earlier-waves](bugs/watch-forgets-earlier-waves.md): A watch passed, though all of an earlier wave had died.
 - [watch-ignores-timeout-while-behind](bugs/watch-ignores-timeout-while-behind.md): A watch that was behind ignored its time-out in an outage.
 - [watcher-stops-saving-proofs](bugs/watcher-stops-saving-proofs.md): After one write met another's lock, a watcher never saved its proofs again.
