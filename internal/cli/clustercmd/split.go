@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -40,6 +41,9 @@ func (r *resizing) splitOnce(id uint32) error {
 		}
 		return r.splitNext(m, s)
 	})
+	if errors.Is(err, link.ErrInvalid) { // The split was refused, so a later command is no repeat of this one.
+		return errors.Join(err, os.RemoveAll(path))
+	}
 	if err == nil {
 		err = r.printShards(m)
 	}
