@@ -37,5 +37,5 @@ At first a reader took a stamp for a restore's if it met that in the middle of a
 
 ## Cost
 
-A write that is under way while its state directory is restored, removed or given another owner may be closed, though no `Open` came. A gateway's older connections may each get one 503.
+A write that is under way while its state directory is restored, removed or given another owner may be closed, though no `Open` came. A gateway's older connections may each get one 503. [A `chmod` or a hard link](chmod-or-snapshot-closes-writes.md) does the same.
 Each read or write of the log takes a `stat` or two more. An `Open` appends two more records, and waits for the file system's next tick if the stamp has changed in this one. The first `reconcile` in a new or restored directory takes 200 ms longer. The code for Windows and macOS has been compiled, but not run.

@@ -7,7 +7,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	knownissue "github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -68,6 +70,15 @@ func TestAWriteThatBeginsAfterTheDirectoryIsRemovedGoesOn(t *testing.T) {
 		check(t, beginWrite(t, d).WithFences(fence(2*n+1), fence(2*n+2)).Check(ctx))
 		check(t, os.RemoveAll(path))
 	}
+}
+
+func TestAChangeOfModeStopsNoWrite(t *testing.T) {
+	path := t.TempDir()
+	write, dir := beginWrite(t, openAt(t, path, asItIs)), host.DirAt(path)
+	for before := dir.Stamp(fileName); dir.Stamp(fileName) == before; { // The file system's time may move in steps.
+		check(t, os.Chmod(filepath.Join(path, fileName+".lock"), 0o640))
+	}
+	knownissue.Issue(t, "chmod-or-snapshot-closes-writes", write.WithFences(fence(1), fence(2)).Check(ctx))
 }
 
 func TestOpensOfOtherObjectsNeverStopAWrite(t *testing.T) {
