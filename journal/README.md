@@ -218,6 +218,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md): An appliance whose profile is from a replaced CA can be shut out.
 - [old-profile-trusts-the-stolen-ca](bugs/old-profile-trusts-the-stolen-ca.md): A replaced CA's thief can pose as a node to an appliance with an old profile.
 - [outage-rejects-good-version](bugs/outage-rejects-good-version.md): An outage that ends just after the agent has gone back gets a good version rejected.
+- [chmod-or-snapshot-closes-writes](bugs/chmod-or-snapshot-closes-writes.md): A `chmod -R` or a hard-link copy of the state directory closes a running write.
 - [overload-misses-callers-without-deadline](bugs/overload-misses-callers-without-deadline.md): An overload does not hold back callers that give up without stating a deadline.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
