@@ -17,6 +17,7 @@ A range counted as current while its call for news was unanswered. That call may
 ## Fix
 
 The lag goes only by reads that a shard's quorum has confirmed. Each second the archiver asks every quiet shard where its records end (`archive/quiet.go`).
+At first it asked all at once. Independent testing with 256 shards showed that this took every slot that the nodes have for listings, so it now asks eight at a time.
 
 Counting the leader's answers to the call for news would not have been enough, since a leader that has been replaced unawares gives them too. Counting only the stored pages would let an idle archive's lag rise to a minute.
 
@@ -26,4 +27,4 @@ Counting the leader's answers to the call for news would not have been enough, s
 
 ## Cost
 
-An archived shard that is idle wakes once a second for a read, which writes nothing. It used to stay dormant for a minute.
+An archived shard that is idle wakes once a second for a read, which writes nothing. It used to stay dormant for a minute. With hundreds of idle shards far from the archiver, asking them all takes seconds, and the lag shows that.

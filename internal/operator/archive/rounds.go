@@ -210,7 +210,7 @@ func (s *stint) readRanges(began time.Duration, hurried bool) error {
 		return err
 	}
 	s.chooseRanges(began)
-	s.checkQuietRanges()
+	unchecked := slices.DeleteFunc(s.stalestFirst(), func(t *track) bool { return t.reading })
 	end, since := s.Runtime.Elapsed()+interval, began
 	if hurried { // The last round has run out of time, so its last calls are not slow ones.
 		since -= interval
@@ -220,6 +220,7 @@ func (s *stint) readRanges(began time.Duration, hurried bool) error {
 			s.read(s.due[0])
 			s.due = s.due[1:]
 		}
+		unchecked = s.checkQuiet(unchecked)
 		left := end - s.Runtime.Elapsed()
 		if own == 0 && !s.checksSince(began) || left <= 0 || !s.results.Wait(s.ctx, left) {
 			break
