@@ -50,12 +50,12 @@ finish() {
 	fi
 }
 
-# use_own_disk keeps temporary files on an ext4 in memory, which takes root. The tests run about a hundred clusters at once,
+# use_own_disk keeps temporary files on an ext4 in memory, which takes root and 16 GB. The tests run dozens of clusters at once,
 # and on one real disk each of their syncs can wait for seconds.
 use_own_disk() {
-	local image
-	image=$(mktemp -p /dev/shm)
-	if mkfs.ext4 -q -O ^has_journal "$image" "$(df --output=avail /dev/shm | tail -n 1 | tr -d ' ')k" && mount -o loop,discard "$image" "$disk"; then
+	local image gigabytes
+	image=$(mktemp -p /dev/shm) gigabytes=$(df -BG --output=avail /dev/shm | tr -d -c 0-9)
+	if ((gigabytes >= 16)) && mkfs.ext4 -q -O ^has_journal "$image" "${gigabytes}G" && mount -o loop,discard,nobarrier "$image" "$disk"; then
 		chmod 1777 "$disk"
 		export TMPDIR=$disk
 	else

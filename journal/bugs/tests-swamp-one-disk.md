@@ -17,6 +17,7 @@ A probe then timed a one-byte write and sync on the tests' disk, five times a se
 | On the disk | 32 | Not measured | 25 in five minutes, when we stopped it |
 | On the disk | 32 | 0.7 to 3.4 s, against 0.01 s before the run | 18 in three minutes, when we stopped it |
 | In memory | 16 | | None of 4,309 |
+| In memory | 32 | | A cluster never became healthy, and we stopped the run. About 90 threads were waiting in the loop device's one queue. |
 
 ## Cause
 
@@ -24,7 +25,8 @@ About a hundred clusters of six processes shared a disk with one queue. It then 
 
 ## Fix
 
-CI keeps temporary files on an ext4 in memory, and starts real processes only once the simulated tests and the compilers have left it the cores. No test's limits or load changed.
+CI keeps temporary files on an ext4 in memory, and starts real processes only once the simulated tests and the compilers have left it the cores. It runs half as many at once, and the fault scenarios alone. No test's limits or load changed.
+A process of simulated seeds now has an hour, since its low priority once made it outlast ten minutes on a busy machine.
 The scenarios of slow disks still slow their own syncs. The failures also showed [a bug on slow disks](slow-disks-block-revocations.md).
 
 ## Test

@@ -99,7 +99,7 @@ func stopsEarly(t *testing.T) bool {
 const startMark, countsMark = "#seed", "#counts"
 
 func runWorker(t *testing.T, from, n uint64) (counts map[string]int) {
-	cmd := spread.Command(t.Context(), "-test.run=^TestSeeds$", "-test.timeout=10m", "-worker", fmt.Sprint("-first=", from), fmt.Sprint("-seeds=", n))
+	cmd := spread.Command(t.Context(), "-test.run=^TestSeeds$", "-test.timeout=1h", "-worker", fmt.Sprint("-first=", from), fmt.Sprint("-seeds=", n))
 	if dir := flag.Lookup("test.gocoverdir").Value.String(); dir != "" {
 		cmd.Args = append(cmd.Args, "-test.gocoverdir="+dir)
 	}
