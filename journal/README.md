@@ -205,6 +205,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [added-nodes-free-no-space](bugs/added-nodes-free-no-space.md): A node that gives up some of its replicas frees little space.
 - [any-writer-reaches-a-plans-root](bugs/any-writer-reaches-a-plans-root.md): Any writer that knows a rollout's ID can take it before it has a plan, and learn its prefix afterwards.
 - [broken-link-beside-lossy-node](bugs/broken-link-beside-lossy-node.md): A broken link beside a node that loses packets stalls a shard.
+- [chmod-or-snapshot-closes-writes](bugs/chmod-or-snapshot-closes-writes.md): A `chmod -R` or a hard-link copy of the state directory closes a running write.
 - [commits-total-misses-restart](bugs/commits-total-misses-restart.md): `commits_total` misses the commits of a leader that restarts before it applies them.
 - [compaction-sets-needed-store-aside](bugs/compaction-sets-needed-store-aside.md): A compaction that meets damage sets the store aside, though the quorum needs it.
 - [confirmed-restore-lacks-a-change](bugs/confirmed-restore-lacks-a-change.md): A restore can lack a revocation or a loss of which no record is left.
@@ -218,7 +219,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md): An appliance whose profile is from a replaced CA can be shut out.
 - [old-profile-trusts-the-stolen-ca](bugs/old-profile-trusts-the-stolen-ca.md): A replaced CA's thief can pose as a node to an appliance with an old profile.
 - [outage-rejects-good-version](bugs/outage-rejects-good-version.md): An outage that ends just after the agent has gone back gets a good version rejected.
-- [chmod-or-snapshot-closes-writes](bugs/chmod-or-snapshot-closes-writes.md): A `chmod -R` or a hard-link copy of the state directory closes a running write.
 - [overload-misses-callers-without-deadline](bugs/overload-misses-callers-without-deadline.md): An overload does not hold back callers that give up without stating a deadline.
 - [pause-under-load-stalls-calls](bugs/pause-under-load-stalls-calls.md): A node's fault under heavy load stalls calls for many seconds.
 - [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
@@ -237,6 +237,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [starved-nodes-get-new-handshakes](bugs/starved-nodes-get-new-handshakes.md): Clients of starved nodes add handshakes to an overload.
 - [starved-nodes-leave-callers-in-doubt](bugs/starved-nodes-leave-callers-in-doubt.md): On starved nodes, an overload leaves some callers in doubt for over 30 s.
+- [status-takes-slowness-for-failure](bugs/status-takes-slowness-for-failure.md): If every disk is very slow, `status` calls working shards and links broken.
 - [stolen-ca-gets-a-made-up-loss](bugs/stolen-ca-gets-a-made-up-loss.md): A replaced CA's thief can have a made-up version called lost.
 - [token-takes-unregistered-name](bugs/token-takes-unregistered-name.md): A token's holder can take a name that the cluster has never heard of.
 - [write-of-another-directory-passes-reconcile](bugs/write-of-another-directory-passes-reconcile.md): `reconcile` does not stop a running write that uses another state directory.
@@ -584,6 +585,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [reconcile-drops-running-lines-intent](bugs/reconcile-drops-running-lines-intent.md): `reconcile` dropped the intent of a line that was still running.
 - [reconcile-stuck-on-lost-cursor](bugs/reconcile-stuck-on-lost-cursor.md): `reconcile` kept failing if only its cursor remembered a lost version.
 - [refused-dial-lengthens-first-wait](bugs/refused-dial-lengthens-first-wait.md): A refused dial made a new client wait over a second for a node that hangs.
+- [refused-split-swallows-a-later-one](bugs/refused-split-swallows-a-later-one.md): After a refused `shard split`, a later one exited 0 without splitting.
 - [regional-abort-misses-new-objects](bugs/regional-abort-misses-new-objects.md): A regional abort does not stop a wider run that is creating objects there.
 - [regional-from-passes-failed-canary](bugs/regional-from-passes-failed-canary.md): A regional run with `--from` went past a failed canary.
 - [regional-from-says-reused](bugs/regional-from-says-reused.md): A regional run with `--from` called the same contents reused.
