@@ -23,6 +23,9 @@ import (
 // patience bounds every wait for something that must happen. It is no claim about speed.
 const patience = 90 * time.Second
 
+// bulkPatience is the same for work that takes minutes under the race detector on a busy machine.
+const bulkPatience = 10 * patience
+
 // The exit codes.
 const (
 	ok = iota
@@ -152,7 +155,8 @@ type shell struct {
 	profile, state string
 	stdin          io.Reader
 	wrapper, env   []string
-	binary         string // empty for this build's
+	binary         string        // empty for this build's
+	limit          time.Duration // for each command, if it is not the usual one
 }
 
 func newShell(t *testing.T, profile string) shell {
@@ -187,7 +191,7 @@ func (s shell) spawn(args ...string) *command {
 	cmd.Env = append(os.Environ(), "LEDGERLOCK_PROFILE="+s.profile, "LEDGERLOCK_STATE="+s.state,
 		"GORACE=atexit_sleep_ms=0 halt_on_error=1")
 	cmd.Env = append(cmd.Env, s.env...)
-	c := &command{t: s.t, cmd: cmd}
+	c := &command{t: s.t, cmd: cmd, limit: s.limit}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = s.stdin, &c.stdout, &c.stderr
 	c.Process = must(local.Spawn(cmd))
 	s.t.Cleanup(func() { _ = c.Kill() })
@@ -199,6 +203,7 @@ type command struct {
 	t              *testing.T
 	cmd            *exec.Cmd
 	stdout, stderr output
+	limit          time.Duration
 }
 
 func (c *command) String() string {
@@ -206,7 +211,7 @@ func (c *command) String() string {
 }
 
 func (c *command) code() int {
-	defer time.AfterFunc(2*patience, func() { _ = c.Kill() }).Stop()
+	defer time.AfterFunc(cmp.Or(c.limit, 2*patience), func() { _ = c.Kill() }).Stop()
 	_ = c.Wait() // the code says it all
 	return c.cmd.ProcessState.ExitCode()
 }

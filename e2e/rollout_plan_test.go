@@ -165,6 +165,7 @@ func TestALargePlanIsRunShownAndRevertedWhole(t *testing.T) {
 	c := start(t, local.Options{Nodes: 1})
 	c.populate(sites)
 	sh := c.admin()
+	sh.limit = bulkPatience
 	id, last := sh.newID(), site(9999) // That name is the last in order.
 	rollout := []string{"rollout", file(t, []byte("two")), "--prefix", "site/", "--id", id, "--json"}
 	sh.run(ok, append(rollout, "--objects", names(t, site(9998), site(0)))...)

@@ -84,7 +84,9 @@ const noRoom = "is short of disk space"
 // commitUntilRefused has several writers replace large contents, until each has been refused for lack of space.
 func (c cluster) commitUntilRefused() {
 	var writers sync.WaitGroup
-	client, contents, within := c.client(), incompressible(256<<10), patient(c.t)
+	client, contents := c.client(), incompressible(256<<10)
+	within, stop := context.WithTimeout(c.t.Context(), bulkPatience)
+	defer stop()
 	for i := range 8 {
 		writers.Go(func() {
 			for within.Err() == nil {

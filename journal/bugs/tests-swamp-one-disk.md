@@ -36,3 +36,5 @@ The scenarios of slow disks still slow their own syncs. The failures also showed
 ## Cost
 
 CI takes longer, and no longer meets a slow disk by chance.
+
+Under the race detector, at a load average of 300, two tests ran out of time. One was still reverting 40,000 objects, as its output showed. The other had yet to fill its disks. Both now have 15 minutes for that.
