@@ -34,17 +34,29 @@ type realWorld struct {
 	cluster
 	watcher *ledgerlock.Client
 	shells  []shell
+	usual   *time.Duration // This is how long a command takes.
 }
 
-type realProcess struct{ *command }
+type realProcess struct {
+	*command
+	usual *time.Duration
+}
+
+const quickCommand = 150 * time.Millisecond
 
 func (p realProcess) Kill() { _ = p.command.Kill() }
 
+// Wait adjusts the usual time, so that about a third of the commands end within their wait even on a slow machine.
 func (p realProcess) Wait(share float64) bool {
-	for end := time.Now().Add(time.Duration(share * float64(150*time.Millisecond))); p.Running() && time.Now().Before(end); {
+	for end := time.Now().Add(time.Duration(share * float64(*p.usual))); p.Running() && time.Now().Before(end); {
 		time.Sleep(time.Millisecond)
 	}
-	return !p.Running() && p.code() == ok
+	if p.Running() {
+		*p.usual += *p.usual / 20
+		return false
+	}
+	*p.usual = max(*p.usual-*p.usual/10, quickCommand)
+	return p.code() == ok
 }
 
 func (w realWorld) Start(c rollouts.Command) rollouts.Process {
@@ -57,7 +69,7 @@ func (w realWorld) Start(c rollouts.Command) rollouts.Process {
 	if len(c.Objects) > 0 {
 		args = append(args, "--create", "--objects", names(w.t, c.Objects...))
 	}
-	return realProcess{w.shells[c.Profile].with(c.Contents).spawn(args...)}
+	return realProcess{w.shells[c.Profile].with(c.Contents).spawn(args...), w.usual}
 }
 
 // NewID asks whichever node a new client meets.
@@ -102,7 +114,7 @@ func TestNoPlanReplacesALaterVersionWhateverTheClocksSay(t *testing.T) {
 	binary := buildWithWrongClocks(t)
 	installed := filepath.Join(t.TempDir(), "ledgerlock")
 	install(t, must(local.Binary()), installed)
-	w := realWorld{cluster: start(t, local.Options{Shards: 4, Binary: installed})}
+	w := realWorld{cluster: start(t, local.Options{Shards: 4, Binary: installed}), usual: new(quickCommand)}
 	w.watcher, w.shells = w.client(), []shell{w.admin().using(binary)}
 	for i, prefix := range rollouts.Profiles[1:] {
 		profile := filepath.Join(t.TempDir(), "profile.toml")
