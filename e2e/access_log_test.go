@@ -62,7 +62,7 @@ func TestARestoreServesNoClientUnderAccessThatMayBeOld(t *testing.T) {
 	restored := admin.restoredAsItIs("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
 	admin, stolen, honest = restored.admin(), stolen.at(restored), honest.at(restored)
 	for name, waiting := range map[string]shell{"a1/x": stolen, "a2/x": honest, "x": alice.at(restored)} {
-		waiting.run(failed, "get", name, "--timeout", "2s").says("clients --confirm")
+		waiting.run(failed, "get", name, "--timeout", "6s").says("clients --confirm")
 	}
 	admin.run(failed, "status", "--strict").says("serves only admin.toml")
 	number := func() string {
@@ -105,7 +105,7 @@ func TestTheOldAnchorsProveWhetherARestoreLacksAChange(t *testing.T) {
 				honest.at(restored).commits("a2/x")
 			} else {
 				written.says("MISSING: 1 change of access, after change 3")
-				stolen.at(restored).run(failed, "get", "a1/x", "--timeout", "2s").says("clients --confirm")
+				stolen.at(restored).run(failed, "get", "a1/x", "--timeout", "6s").says("clients --confirm")
 			}
 		})
 	}

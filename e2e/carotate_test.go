@@ -74,7 +74,7 @@ func replaceLeakedCA(t *testing.T, release string) {
 		return admin.with(verdict).run(code, "verify", "-", "--ca", ca)
 	}
 	verify(ok, unlisted, oldCA)
-	leakedWatch := leaked.spawn("watch", "away/config", "--timeout", "2s").willSay("version 1")
+	leakedWatch := leaked.spawn("watch", "away/config", "--timeout", "10s").willSay("version 1")
 	oldWatch := old.spawn("watch", "old/config")
 
 	appliance, stop, stopped := newClient(t, must(ledgerlock.LoadProfile(busy.profile))), make(chan struct{}), make(chan struct{})

@@ -60,7 +60,7 @@ func TestAMisspeltPlaceForTheNameIsRefused(t *testing.T) {
 func TestARepeatedJoinLeavesNoExpiredProfileInSilence(t *testing.T) {
 	t.Parallel()
 	admin := start(t, local.Options{Nodes: 1}).admin()
-	token := admin.makesToken("--valid-for", "2s")
+	token := admin.makesToken("--valid-for", "8s")
 	a1 := token.joins("a1")
 	expiry := a1.ownCredentials().Identity.Expires
 	outlive(expiry)
@@ -74,7 +74,7 @@ func TestARepeatedJoinLeavesNoExpiredProfileInSilence(t *testing.T) {
 
 func TestAnExpiredJoinedClientIsToldOnlyOfTheGrace(t *testing.T) {
 	t.Parallel()
-	a1 := start(t, local.Options{Nodes: 1}).admin().makesToken("--valid-for", "2s").joins("a1")
+	a1 := start(t, local.Options{Nodes: 1}).admin().makesToken("--valid-for", "8s").joins("a1")
 	outlive(a1.ownCredentials().Identity.Expires)
 	if get := a1.run(failed, "get", "fleet/a1/x").says("issuer grace"); get.said("ledgerlock renew") {
 		t.Fatal(get)

@@ -65,7 +65,7 @@ func TestARehearsalRunsBesideTheRealClusterAndCannotPassForIt(t *testing.T) {
 	for own, other := range map[*cluster]cluster{&c: rehearsal, &rehearsal: c} {
 		misled := *own.AdminProfile()
 		misled.Addresses = other.AdminProfile().Addresses
-		newShell(t, file(t, misled.Marshal())).run(failed, "get", "config", "--timeout", "2s").says("wrong certificate", "rehearsal")
+		newShell(t, file(t, misled.Marshal())).run(failed, "get", "config", "--timeout", "10s").says("wrong certificate", "rehearsal")
 	}
 
 	// Nothing of the rehearsal becomes a real cluster.

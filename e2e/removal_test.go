@@ -17,7 +17,7 @@ func TestAPendingRemovalShowsInTheStatusAndCanBeCancelled(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	c.resize(ok, "node", "add", "--dir", c.Path(""))
-	c.admin().run(failed, "node", "remove", "node-1", "--timeout", "3s").says("not removed yet", "node remove node-1 --cancel")
+	c.admin().run(failed, "node", "remove", "node-1", "--timeout", "10s").says("not removed yet", "node remove node-1 --cancel")
 	c.admin().run(failed, "status", "--strict").says("leaving", "node-1: it is being removed")
 
 	c.resize(usage, "node", "remove", "node-1", "--cancel", "--folder-destroyed")

@@ -62,7 +62,7 @@ func TestMachinesRenewUnderLoad(t *testing.T) {
 		})
 		return verdict
 	}
-	expired := renewAll("5s")
+	expired := renewAll("15s")
 	old := commit()
 	load.progress()
 	renewAll("30d")

@@ -93,7 +93,7 @@ func TestAfterSnapshotsOfEveryDiskAClientsProofVetoesResume(t *testing.T) {
 			// Nothing has exposed the rollback yet, so only the admin's knowledge stands in the way.
 			c.allAnswer()
 			token := c.admin().word()
-			witness.run(failed, "get", "another", "--timeout", "2s")
+			witness.run(failed, "get", "another", "--timeout", "10s")
 			c.admin().run(failed, "resume").says("shard 1 has gone back", "has proof of entry", "Put back the newer disks")
 			c.admin().run(failed, "resume", "--confirm", token).says("shard 1 has gone back")
 			c.answersNothing("object", id)

@@ -30,7 +30,7 @@ func TestRootKeyChangesUnderLoad(t *testing.T) {
 		t.Errorf("the key was shown: %s", cmd)
 	}
 	give(old+made, "node-1", "node-2")
-	admin.run(failed, "keys", "root", "use", id, "--timeout", "5s").says("waiting for node-3")
+	admin.run(failed, "keys", "root", "use", id, "--timeout", "15s").says("waiting for node-3")
 	give(old+made, "node-3")
 	admin.run(ok, "keys", "root", "use", id).says("no node needs any other")
 

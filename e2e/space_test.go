@@ -111,7 +111,7 @@ func (c cluster) servesAllButCommits(id string) {
 	sh.with("one").run(ok, "commit", "a", "-", "--id", id)
 	sh.with("other").run(reused, "commit", "a", "-", "--id", id)
 	refused := sh.newID()
-	sh.with("two").run(unknown, "commit", "a", "-", "--id", refused, "--timeout", "2s").says(noRoom)
+	sh.with("two").run(unknown, "commit", "a", "-", "--id", refused, "--timeout", "10s").says(noRoom)
 	sh.run(closed, "resolve", "a", refused)
 	sh.run(failed, "status", "--strict").says("short of disk space", "takes no new commits")
 	check(c.t, c.Crashed())

@@ -25,7 +25,7 @@ About a hundred clusters of six processes shared a disk with one queue. It then 
 
 ## Fix
 
-CI keeps temporary files on an ext4 in memory, and starts real processes only once the simulated tests and the compilers have left it the cores. It runs half as many at once, and the fault scenarios alone. No test's limits or load changed.
+CI keeps temporary files on an ext4 in memory, and starts real processes only once the simulated tests and the compilers have left it the cores. It runs half as many at once, and the fault scenarios alone. No fault scenario's limits or load changed.
 A process of simulated seeds now has an hour, since its low priority once made it outlast ten minutes on a busy machine.
 The scenarios of slow disks still slow their own syncs. The failures also showed [a bug on slow disks](slow-disks-block-revocations.md).
 
@@ -38,3 +38,4 @@ The scenarios of slow disks still slow their own syncs. The failures also showed
 CI takes longer, and no longer meets a slow disk by chance.
 
 Under the race detector, at a load average of 300, two tests ran out of time. One was still reverting 40,000 objects, as its output showed. The other had yet to fill its disks. Both now have 15 minutes for that.
+A second reader named other places where a command or a certificate had only 1 to 5 s to set a test's scene. None had failed. Twelve now have 6 to 15 s, with the same assertions.
