@@ -211,7 +211,9 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [confirmed-restore-lacks-a-change](bugs/confirmed-restore-lacks-a-change.md): A restore can lack a revocation or a loss of which no record is left.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md): An agent that is cut off can go back to a version that the cluster has lost meanwhile.
 - [cut-off-node-answers-revoked-archiver](bugs/cut-off-node-answers-revoked-archiver.md): A node that is cut off answers a revoked archiver's poll that has no news.
+- [default-quota-lets-a-disk-fill](bugs/default-quota-lets-a-disk-fill.md): Under the defaults, one client can fill a disk in about eight days.
 - [early-rotation-has-no-list](bugs/early-rotation-has-no-list.md): A replacement of the CA that release 0.3 began serves every client of the old CA.
+- [full-node-needs-upgraded-peers](bugs/full-node-needs-upgraded-peers.md): Deleting objects does not free a full node while its peers run release 0.4.
 - [grown-cluster-never-balances](bugs/grown-cluster-never-balances.md): `shard list --wait` waits for a split or a move that has no room.
 - [late-cut-strands-appliance](bugs/late-cut-strands-appliance.md): A change that cuts the link late strands its appliance, despite `--confirm-within`.
 - [live-disk-keeps-old-wraps](bugs/live-disk-keeps-old-wraps.md): A live disk keeps keys under a root key that has been given up.

@@ -23,7 +23,7 @@ Counting the leader's answers to the call for news would not have been enough, s
 
 ## Test
 
-`scenario.TestTheLagCoversAllTheTimeSinceTheFollowerHeardAQuorum`.
+`scenario.TestTheLagCoversAllTheTimeSinceTheFollowerHeardAQuorum` and `archive.TestQuietRangesAreCheckedEightAtATimeAndTheStalestFirst`.
 
 ## Cost
 

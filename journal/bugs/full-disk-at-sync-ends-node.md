@@ -23,7 +23,7 @@ The log now makes its new segment again. A store repeats the sync, as a new proc
 
 ## Test
 
-`scenario.TestANodeOutlastsAFullDiskThatShowsOnlyAtTheSync` and `store.TestAStoreOutlastsAFullDiskThatShowsOnlyAtTheSync`. Directories are in `store.TestAStoreOutlastsAFullDiskAtTheSyncOfADirectory` and `wal.TestAWriteThatFindsNoRoomCanBeMadeAgain`. No real NFS was tried.
+`scenario.TestANodeOutlastsAFullDiskThatShowsOnlyAtTheSync` and `store.TestAStoreOutlastsAFullDiskThatShowsOnlyAtTheSync`. Directories are in `store.TestAStoreOutlastsAFullDiskAtTheSyncOfADirectory` and `wal.TestAWriteThatFindsNoRoomCanBeMadeAgain`. A start is in `scenario.TestANodeStartsThoughItsFirstSyncFindsTheDiskFull`. No real NFS was tried.
 
 ## Cost
 

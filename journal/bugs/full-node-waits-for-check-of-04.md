@@ -16,7 +16,7 @@ A full replica deletes its store only after most of its peers have passed a chec
 
 ## Fix
 
-A peer of 0.4 fails the check at once. The replica still keeps its store until its peers are upgraded, as 0.4 does, since it might otherwise delete the last copy of something.
+A peer of 0.4 fails the check at once. That the replica stays full until its peers are upgraded is [an open bug of its own](full-node-needs-upgraded-peers.md).
 
 ## Test
 

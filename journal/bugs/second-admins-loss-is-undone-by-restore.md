@@ -25,7 +25,7 @@ If the anchors are lost too, [nothing is left that records the loss](confirmed-r
 
 ## Test
 
-`e2e.TestARestoreRefusesWhatAnotherAdminsLossHasGivenUp` and `rescue.TestTheAnchorsShowTheLossesThatTheLogLacks`.
+`e2e.TestARestoreRefusesWhatAnotherAdminsLossHasGivenUp` and `rescue.TestTheAnchorsShowTheLossesThatTheLogLacks`. The wait for the anchors is in `shard.TestANewEpochIsReleasedOnlyOnceItsLeaderHasAnchoredThatMap`.
 
 ## Cost
 

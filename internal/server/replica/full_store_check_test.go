@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -32,4 +34,20 @@ func TestAFullReplicaDoesNotWaitForACheckByARelease04Peer(t *testing.T) {
 		must.Equal(t, asked, want)
 		cancel()
 	}
+}
+
+// Both peers are whole, and run release 0.4. FindReplacement lets the full store go only if each passes.
+func TestWholePeersOfRelease04LetAFullReplicaReplaceItsStore(t *testing.T) {
+	r := newReplica(Config{
+		Runtime: host.Real, Logger: slog.New(slog.DiscardHandler), Log: new(anchoredlog.Log),
+		StatusOf: func(uint32) *pb.NodeStatus {
+			return &pb.NodeStatus{Level: 2, Replicas: []*pb.ReplicaStatus{{Shard: 1, Joined: true}}}
+		},
+	}, &pb.Promise{Shard: 1})
+	r.repairer.awaitsRoom.Store(true)
+	var broken error
+	if !r.passesCheck(t.Context(), 2) || !r.passesCheck(t.Context(), 3) {
+		broken = errors.New("the replica stays full until its peers are upgraded")
+	}
+	known.Issue(t, "full-node-needs-upgraded-peers", broken)
 }
