@@ -94,6 +94,8 @@ type ShardStatus struct {
 	Leader        string          `json:"leader,omitempty"`
 	KeyGeneration KeyGeneration   `json:"key_generation"`
 	Replicas      []ReplicaStatus `json:"replicas"`
+	// Unknown is set if it has not answered in time. Serving is then false, although the shard may only be slow.
+	Unknown bool `json:"unknown,omitempty"`
 	// SplitFrom is the shard that serves its objects until a split has finished making it, and then 0.
 	SplitFrom uint32 `json:"split_from,omitempty"`
 }
@@ -266,7 +268,7 @@ func anchorProblem(review pb.AnchorReview, risk string) string {
 func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
 	shard := pb.ByID(m.Shards, info.Id)
 	s := ShardStatus{
-		ID: info.Id, Serving: shard.GetServing(), Problem: link.Printable(shard.GetProblem()),
+		ID: info.Id, Serving: shard.GetServing(), Unknown: shard.GetUnknown(), Problem: link.Printable(shard.GetProblem()),
 		Leader: pb.ByID(m.Map.Nodes, shard.GetLeader()).GetName(), KeyGeneration: KeyGeneration(shard.GetKeyGeneration()),
 	}
 	for _, member := range info.Members {

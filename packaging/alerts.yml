@@ -82,7 +82,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.machine }} can't reach {{ $value }} of its peers, and may not be able to fill itself after a reboot."
+          summary: "{{ $labels.machine }} gets no answer in time from {{ $value }} of its peers, and may not be able to fill itself after a reboot."
       - alert: LedgerlockAnchorDuplicated
         expr: increase(ledgerlock_anchor_outranked_total[15m]) > 2
         labels: {severity: warning}

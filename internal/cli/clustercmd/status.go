@@ -129,7 +129,11 @@ func describeStatus(s *admin.Status) string {
 		if shard.KeyGeneration > 0 {
 			generation = fmt.Sprint(shard.KeyGeneration)
 		}
-		shards.Row(shard.Name(), cmp.Or(shard.Leader, "-"), fmt.Sprintf("%d of %d", joined, len(shard.Replicas)), generation, state(shard.Serving && shard.Problem == ""))
+		shown := state(shard.Serving && shard.Problem == "")
+		if shard.Unknown {
+			shown = "UNKNOWN"
+		}
+		shards.Row(shard.Name(), cmp.Or(shard.Leader, "-"), fmt.Sprintf("%d of %d", joined, len(shard.Replicas)), generation, shown)
 	}
 	text := fmt.Sprintf("Cluster %s\n\n%s%s\n%s\n%s", s.Cluster, &machines, cli.DescribeZoneLosses(s.Zones), &shards, cli.DescribeKeys(s.Keys))
 	if s.LeaderZone != "" {

@@ -119,6 +119,17 @@ func TestGrowingIsNoProblem(t *testing.T) {
 	must.Equal(t, v.ShardRows.Shown[1].State, "being split from shard 1. b: copying, 7 MiB so far")
 }
 
+func TestHeadlineTellsSilenceFromRefusal(t *testing.T) {
+	for want, shards := range map[string][]admin.ShardStatus{
+		"1 of 2 shards not answering in time": {{Serving: true}, {ID: 1, Unknown: true}, {ID: 2, Serving: true}},
+		"1 of 2 shards not serving":           {{Serving: true}, {ID: 1, Unknown: true}, {ID: 2}},
+		"Control group not answering in time": {{Unknown: true}, {ID: 1, Serving: true}},
+		"Control group not serving":           {{}, {ID: 1, Unknown: true}},
+	} {
+		must.Equal(t, newView(snapshot{status: &admin.Status{Shards: shards}}, "").Headline, want)
+	}
+}
+
 func TestFormats(t *testing.T) {
 	for got, want := range map[string]string{
 		count(0): "0", count(0.5): "0.5", count(999.6): "1,000", count(1234567): "1,234,567",

@@ -33,6 +33,7 @@ type view struct {
 	RateChart, Latency chart
 	Born               int // This counts the shards, without the control group and those that a split is making.
 	Switched, Serving  int // These count among the same shards.
+	Unknown            int // This counts those of them that have not answered in time.
 	Moving             int // This counts the groups that a move or a split is changing.
 	Tiles              []shardRow
 	Control            shardRow
@@ -109,12 +110,16 @@ func newView(s snapshot, filter string) *view {
 	v.listShards(s.byShard)
 	v.listNodes(s.byNode)
 
-	switch refusing := v.Born - v.Serving; {
+	switch refusing := v.Born - v.Serving - v.Unknown; {
 	case s.err != nil:
 	case refusing > 0:
 		v.Headline = fmt.Sprintf("%d of %d shards not serving", refusing, v.Born)
-	case !v.Control.Serving:
+	case !v.Control.Serving && !v.Control.Unknown:
 		v.Headline = "Control group not serving"
+	case v.Unknown > 0:
+		v.Headline = fmt.Sprintf("%d of %d shards not answering in time", v.Unknown, v.Born)
+	case v.Control.Unknown:
+		v.Headline = "Control group not answering in time"
 	case v.Problems.Total > 0:
 		v.Class, v.Headline = "warn", "Serving, with problems"
 	case v.Moving > 0:
@@ -186,6 +191,8 @@ func (v *view) listShards(rates map[uint32]float64) {
 		}
 		if v.Born++; row.Class != "bad" {
 			v.Serving++
+		} else if shard.Unknown {
+			v.Unknown++
 		}
 		if shard.KeyGeneration >= v.Keys.Active {
 			v.Switched++

@@ -88,7 +88,10 @@ func TestANodeHearsWhatWouldKeepAnAnchorFromReturning(t *testing.T) {
 	r.anchors[2].Memory().Full = true
 	must.Equal(t, n.stores(1<<60), true) // This record is longer.
 	const forgets = "it can't use its memory directory, so a restart counts as a reboot: see its log"
-	must.Equal(t, risks(), [3]string{"it can't reach anchor-1, which it needs after a reboot", "it can't reach anchor-0, which it needs after a reboot", forgets})
+	misses := func(peer string) string {
+		return "its last try to reach " + peer + ", which it needs after a reboot, failed or timed out"
+	}
+	must.Equal(t, risks(), [3]string{misses("anchor-1"), misses("anchor-0"), forgets})
 	heal()
 	r.switchOff(r.anchors[2]) // One that is down has a problem of its own.
 	must.Equal(t, risks(), [3]string{})

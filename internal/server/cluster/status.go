@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,11 +25,13 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	nodes, groups := make([]*pb.Reply, len(roster.members)), make([]*pb.Reply, len(roster.Shards))
 	var mu sync.Mutex
 	missing, arrived := len(groups), c.Runtime.NewSignal()
-	into := func(slot **pb.Reply) func(*pb.Reply) {
+	late := make([]bool, len(groups)) // These replies came after their probes' time-out.
+	into := func(i int) func(*pb.Reply) {
+		due := c.Runtime.Elapsed() + timeout + writes
 		return func(reply *pb.Reply) {
 			mu.Lock()
 			defer mu.Unlock()
-			*slot = reply
+			groups[i], late[i] = reply, c.Runtime.Elapsed() > due
 			if missing--; missing == 0 {
 				arrived.Notify()
 			}
@@ -43,7 +46,7 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	}
 	for i, g := range roster.Shards {
 		pace(i)
-		c.router.AskWithin(timeout+writes, &pb.Request{Shard: g.Id, ForAdmin: true, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(&groups[i]))
+		c.router.AskWithin(timeout+writes, &pb.Request{Shard: g.Id, ForAdmin: true, Call: &pb.Request_Probe{Probe: new(pb.Probe)}}, into(i))
 	}
 	const maxAllowance = 5 * time.Second // After a slower dial, the connection is there for the next status.
 	limit, asking := timeout+writes+c.Election+min(c.Dialer.Allowance(), maxAllowance), host.NewGroup(c.Runtime)
@@ -63,18 +66,32 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	}
 	status.Keyring, status.Moved = describeKeyring(state), c.Addresses.Lacking(roster.ClusterMap)
 	for i, reply := range nodes {
-		unknown := &pb.NodeStatus{Id: roster.members[i].Id, Problem: "unreachable: " + cmp.Or(reply.GetDetail(), "it does not answer")}
+		unknown := &pb.NodeStatus{Id: roster.members[i].Id, Problem: "unreachable: " + cmp.Or(reply.GetDetail(), "it does not answer in time")}
 		flagDowngrade(reply.GetNodeStatus(), roster.ClusterMap)
 		status.Nodes = append(status.Nodes, cmp.Or(reply.GetNodeStatus(), unknown))
 	}
 	for i, reply := range groups {
-		shard := &pb.ShardStatus{Id: roster.Shards[i].Id, Problem: cmp.Or(reply.GetDetail(), "it commits nothing"), KeyGeneration: reply.GetKeyGeneration()}
-		if reply != nil && reply.Status == pb.Reply_OK {
-			shard.Serving, shard.Problem, shard.Leader = true, "", cmp.Or(reply.Route.GetNode(), c.ID)
-		}
-		status.Shards = append(status.Shards, shard)
+		status.Shards = append(status.Shards, c.describeShard(roster.Shards[i].Id, reply, late[i], status.Nodes))
 	}
 	return status
+}
+
+// describeShard says what the reply to a shard's probe shows. Silence shows nothing, since the shard may only be slow.
+// Nor does the router's giving up at the time-out, if a replica says that it leads.
+func (c *Cluster) describeShard(id uint32, reply *pb.Reply, late bool, nodes []*pb.NodeStatus) *pb.ShardStatus {
+	shard := &pb.ShardStatus{Id: id, KeyGeneration: reply.GetKeyGeneration()}
+	leads := func(n *pb.NodeStatus) bool {
+		return slices.ContainsFunc(n.Replicas, func(r *pb.ReplicaStatus) bool { return r.Shard == id && r.Leader })
+	}
+	switch {
+	case reply == nil, late && reply.Status == pb.Reply_UNAVAILABLE && slices.ContainsFunc(nodes, leads):
+		shard.Unknown, shard.Problem = true, "it has not answered in time, so whether it commits is unknown"
+	case reply.Status == pb.Reply_OK:
+		shard.Serving, shard.Leader = true, cmp.Or(reply.Route.GetNode(), c.ID)
+	default:
+		shard.Problem = cmp.Or(reply.Detail, "it has answered "+reply.Status.String())
+	}
+	return shard
 }
 
 // describe gets a node's status by a deadline. It may then have the node test its links, which may take until the end.

@@ -41,7 +41,7 @@ func (s *ClusterStatus) AnchorRisk(m *ClusterMap, name string) string {
 		}
 		for _, peer := range report.GetUnreached() {
 			if s.ReviewAnchor(m, peer).OK() {
-				return "it can't reach " + peer + ", which it needs after a reboot"
+				return "its last try to reach " + peer + ", which it needs after a reboot, failed or timed out"
 			}
 		}
 	}

@@ -1960,6 +1960,7 @@ type ShardStatus struct {
 	Problem       string                 `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
 	Leader        uint32                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"` // a node ID
 	KeyGeneration uint64                 `protobuf:"varint,5,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	Unknown       bool                   `protobuf:"varint,6,opt,name=unknown,proto3" json:"unknown,omitempty"` // it has neither committed the entry nor refused it in time, so it may only be slow
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2027,6 +2028,13 @@ func (x *ShardStatus) GetKeyGeneration() uint64 {
 		return x.KeyGeneration
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -2865,13 +2873,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"rotated_ms\x18\x06 \x01(\x03R\trotatedMs\x123\n" +
 	"\akeyring\x18F \x01(\v2\x19.ledgerlock.KeyringStatusR\akeyring\x12-\n" +
-	"\x05moved\x18\xe6\x01 \x03(\v2\x16.ledgerlock.NewAddressR\x05moved\"\x90\x01\n" +
+	"\x05moved\x18\xe6\x01 \x03(\v2\x16.ledgerlock.NewAddressR\x05moved\"\xaa\x01\n" +
 	"\vShardStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
-	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\"\x96\x06\n" +
+	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\x12\x18\n" +
+	"\aunknown\x18\x06 \x01(\bR\aunknown\"\x96\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x124\n" +

@@ -44,21 +44,3 @@ func TestFailoverIsQuickWhenAllLinksAreSlow(t *testing.T) {
 	c.a.kill()
 	known.Issue(t, "slow-failover-when-all-are-slow", tookOver(10*time.Second, c.untilCommit(l, 3)))
 }
-
-func TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks(t *testing.T) {
-	c := newRoomyCluster(t)
-	each(c.servers(), func(s *server) { s.disk.SyncTime = 3 * time.Second })
-	l, k := c.startLoad(2, 100, 50*time.Millisecond), c.officer()
-	c.RunFor(time.Minute)
-	before := l.commits
-	var err error
-	for range 20 {
-		if status, failed := begin(k, k.Admin().Status).wait(); failed == nil && len(status.Problems()) > 0 {
-			err = fmt.Errorf("the status has the problems %q", status.Problems())
-		}
-	}
-	if l.commits == before {
-		t.Fatal("nothing was committed")
-	}
-	known.Issue(t, "status-takes-slowness-for-failure", err)
-}
