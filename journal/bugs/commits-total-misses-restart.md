@@ -17,7 +17,14 @@ A commit counts in the process that proposed it, when that applies it. One that 
 ## Fix
 
 None is possible for a counter in each process. The next leader can't know whether its predecessor had applied and counted an entry, so it would either miss commits or count them twice. A process that is killed also loses all that it has counted since the last scrape.
-An exact figure needs a count in the shard's replicated state. That changes the store's format, and the queries that sum this metric over nodes.
+
+A count in the shard's replicated state was tried: from feature level 3, each commit raised a value in the store, which a replica read when it opened. In the test below all three replicas then had the exact count of 2, the restarted one included. But their sum was 6, so the documented `sum(rate(ledgerlock_commits_total[1m]))` would triple. The attempt was dropped.
+
+These ways round that were rejected by reasoning, and not built:
+
+- If only the leader reports the count and the others 0, the sum is right, but `rate` takes the shard's whole history for new commits at each election. If the others report nothing, `rate` misses the commits around the election.
+- A count for each proposer leaves the sum when its replica moves away. It also falls back to the last checkpoint at a restart, which `rate` takes for a reset.
+- A new metric, read with `max by (shard)`, can be exact, but leaves this one as it is. Splits and archives would also have to handle a value that changes with every commit.
 
 ## Test
 
