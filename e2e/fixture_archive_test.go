@@ -2,9 +2,13 @@ package e2e
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -22,7 +27,8 @@ const fixtureArchive = "archive"
 
 // startArchiver runs the archiver of "backup follow", with pages so small that a small cluster fills annexes. Stop lets it catch up first.
 func (a *author) startArchiver() (stop func()) {
-	t, store := a.t, must(place.Open(a.Path(fixtureArchive)))
+	t, store := a.t, a.openArchive(a.Path(fixtureArchive))
+	a.ArchiveMarked = true
 	config := archive.Config{Runtime: host.Real, Store: store, Logger: slog.New(slog.DiscardHandler), Keep: time.Hour, PageBytes: 4 << 10}
 	newClient(t, must(ledgerlock.LoadProfile(a.member("archiver").profile)), func(s *setup.Client) {
 		s.OnPool = func(pool *link.Pool, verifier *proof.Verifier) { config.Pool, config.Verifier = pool, verifier }
@@ -51,6 +57,27 @@ func (a *author) startArchiver() (stop func()) {
 			t.Fatal("the archive has no annex")
 		}
 	}
+}
+
+// openArchive opens a directory with the state directory of the fixture's archiver.
+func (c cluster) openArchive(dest string) backup.Store {
+	state := c.member("archiver").state
+	return must(place.OpenArchive(dest, func() (string, error) { return state, nil }, false))
+}
+
+// checkArchiveMark requires that the archiver's record refuses a directory without its mark. The record is named after
+// the archive's path, so this renames it, and extendArchive then has to find the mark.
+func (c cluster) checkArchiveMark() {
+	t, empty := c.t, c.t.TempDir()
+	nameRecordAfter := func(dest string) {
+		record := must(filepath.Glob(c.fleetPath("archiver", "state", "archive-*")))[0]
+		check(t, os.Rename(record, filepath.Join(filepath.Dir(record), fmt.Sprintf("archive-%x", sha256.Sum256([]byte(must(host.Abs(dest))))))))
+	}
+	nameRecordAfter(empty)
+	if _, err := c.openArchive(empty).Open(t.Context(), "any"); !strings.Contains(fmt.Sprint(err), "--new-base") {
+		t.Errorf("a directory without the archive's mark gives %v", err)
+	}
+	nameRecordAfter(c.Path(fixtureArchive))
 }
 
 // extendArchive has this build's archiver go on with the fixture's base, however old that is.

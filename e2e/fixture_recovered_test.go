@@ -23,6 +23,9 @@ const recoveredFixtures = fixtures + "/recovered"
 type recoveredFacts struct {
 	Answers []savedAnswer
 	Lost    verdict // The client "witness" has proof of this version, and has yet to hear that it is lost.
+	// HasMachine is set from release 0.5 on, whose fixture also has
+	// the clients "machine", which has acknowledged the loss for its state directory alone, and "joined", which has renewed under the new CA.
+	HasMachine bool
 }
 
 func TestRecoveredFixtures(t *testing.T) {
@@ -82,20 +85,31 @@ func makeRecoveredFixture(t *testing.T, archive string) {
 
 	var known recoveredFacts
 	admin, witness := c.admin(), c.member("witness")
-	for _, name := range []string{"witness", "told", "untold"} {
+	for _, name := range []string{"witness", "told", "untold", "machine"} {
 		admin.run(ok, "enroll", name, "--write", "loss/", "--valid-for", fixtureTerm, "--out", c.member(name).profile)
 		admin.run(ok, "acknowledge", name) // The restore may have lost the name, so it is told of that loss.
 	}
 	saved := witness.with("kept").run(ok, "commit", "loss/config", "-", "--json").stdout.String()
 	check(t, os.WriteFile(c.fleetPath("verdict.json"), []byte(saved), 0o600))
+	machine, joined := c.member("machine"), c.member("joined")
+	machine.put("loss/machine", "kept")
+	known.HasMachine = true
 	witness.loseShardOf("loss/halting", func() { known.Lost = witness.put("loss/config", "lost") })
 	c.each(must(filepath.Glob(c.Path("saved-*"))), os.RemoveAll)
 	c.member("told").run(ok, "acknowledge")
+	machine.run(ok, "reconcile", "loss/machine", "--acknowledge-loss")
+	token := admin.makesToken("--write", "store/{name}/", "--valid-for", fixtureTerm)
+	check(t, os.WriteFile(c.fleetPath("factory.token"), []byte(token.Secret+"\n"), 0o600))
+	joined.joinsFleet("factory.token").exits(ok)
+	joined.run(ok, "acknowledge")
 
 	admin.run(ok, "keys", "root", "use", c.giveRootKey(c.Nodes()...), "--timeout", patience.String())
 	admin.run(ok, "keys", "ca", "rotate")
-	admin.run(ok, "renew", witness.profile, c.member("told").profile, c.member("untold").profile)
-	admin.run(ok, "keys", "ca", "retire")
+	admin.run(ok, "renew", witness.profile, c.member("told").profile, c.member("untold").profile, machine.profile)
+	machine.holds("loss/machine", "kept")
+	joined.run(ok, "renew", "--self")
+	joined.put("store/joined/note", "renewed")
+	eventually(t, "the old CA is retired", func() bool { return admin.spawn("keys", "ca", "retire").code() == ok })
 	*c.AdminProfile() = *must(ledgerlock.LoadProfile(admin.profile))
 
 	lookup := func(v ledgerlock.Verdict) string { return fmt.Sprint("lookup ", v.Object, " ", v.ID) }
@@ -138,6 +152,12 @@ func openRecoveredFixture(t *testing.T, archive string) {
 	}
 	c.member("untold").run(failed, "get", "loss/config").says("acknowledge")
 	c.member("told").holds("loss/config", "kept")
+	if known.HasMachine {
+		machine := c.member("machine")
+		machine.holds("loss/machine", "kept")
+		newShell(t, machine.profile).run(failed, "get", "loss/machine").says("acknowledge")
+		c.member("joined").holds("store/joined/note", "renewed")
+	}
 	witness := c.member("witness")
 	witness.run(failed, "get", "loss/config").says("accepted the loss of what followed version 1", "proof of version 2")
 	witness.run(ok, "reconcile", "loss/config", "--acknowledge-loss")

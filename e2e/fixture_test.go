@@ -60,6 +60,10 @@ type facts struct {
 	Outbox                  []byte // a prepared request that was never submitted
 	Unfinished              *unfinished
 	Fleet                   *fleetFacts
+	// From release 0.5 on, a store has a client's growth, and the archiver has marked its directory.
+	HasGrowth, ArchiveMarked bool
+	// From then on too, every shard has banned this ID under the prefix "banned/".
+	Banned string
 }
 
 type change struct {
@@ -176,6 +180,9 @@ func startFixture(t *testing.T, archive string) (c cluster, known facts, launche
 	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "renew", dir, "--valid-for", "1d")
 	newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, "backup", "verify", filepath.Join(dir, fixtureBackup))
 	check(t, readStores(dir))
+	if known.HasGrowth {
+		checkStoredGrowth(t, dir)
+	}
 	if known.Fleet != nil { // Only ca.register can know this now. A running cluster would replace a copy that can't be read.
 		enroll := []string{"enroll", "revoked", "--offline", "--read", "", "--out", filepath.Join(t.TempDir(), "unused")}
 		newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, enroll...).says("has been revoked")
@@ -226,8 +233,15 @@ func openFixture(t *testing.T, archive string) {
 		check(t, c.WaitHealthy(patient(t)))
 	}
 	known.checkAppliance(c)
+	if known.Banned != "" {
+		c.admin().with("new").run(closed, "commit", "banned/config", "-", "--id", known.Banned, "--json").says("resolved")
+		c.admin().with("new").run(ok, "commit", "allowed/config", "-", "--id", known.Banned)
+	}
 	if known.Fleet != nil {
 		known.Fleet.check(c)
+		if known.ArchiveMarked {
+			c.checkArchiveMark()
+		}
 		c.extendArchive()
 	}
 	if known.Unfinished != nil {
@@ -276,12 +290,16 @@ func readStores(dir string) error {
 	return nil
 }
 
-func readStore(path string) error {
+func openStore(path string) (*store.Store, error) {
 	log, _, err := wal.Open(host.DirAt(filepath.Join(path, "..", "..", "log")), replica.DefaultSizes.Segment)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	s, err := store.OpenReadOnly(store.Config{FS: vfs.Default, Dir: path, Logger: slog.New(slog.DiscardHandler), Log: log.Pins(0)})
+	return store.OpenReadOnly(store.Config{FS: vfs.Default, Dir: path, Logger: slog.New(slog.DiscardHandler), Log: log.Pins(0)})
+}
+
+func readStore(path string) error {
+	s, err := openStore(path)
 	if err != nil {
 		return err
 	}

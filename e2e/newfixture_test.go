@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -19,8 +20,14 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/listing"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 var newFixture = flag.String("fixture", "", "keep TestNewFixture's result in "+fixtures+", under this `release`")
@@ -61,6 +68,8 @@ func makeFixture(t *testing.T, archive string) {
 	// Contents lie in three places: in the stores, in segments that the stores point to, and in the log alone.
 	a.round("stored")
 	a.reshape()
+	a.useGrowth()
+	a.ban()
 	awaitCheckpoint()
 	a.admin().run(ok, "keys", "rotate")
 	if *newFixture != "" {
@@ -118,6 +127,17 @@ func (a *author) reshape() {
 	admin.run(ok, "shard", "list", "--wait")
 	check(a.t, errors.Join(added.Stop(), a.Close(), os.RemoveAll(a.Path("node-3")), os.Remove(a.LogPath("node-3"))))
 	a.cluster = launch(a.t, a.Path(""))
+}
+
+// ban makes the call with which the abort of a lost plan bans its ID.
+func (a *author) ban() {
+	shards := listing.Source{Runtime: host.Real, Refusal: func(reply *pb.Reply) error { return brokenIf(reply.Status != pb.Reply_OK, "a shard refuses the ban") }}
+	client := newClient(a.t, a.AdminProfile(), func(s *setup.Client) {
+		s.OnPool = func(pool *link.Pool, _ *proof.Verifier) { shards.Pool = pool }
+	})
+	id := must(client.NewID(patient(a.t)))
+	must(shards.Each(patient(a.t), &pb.List{Prefix: []byte("banned/"), Ban: id[:]}, func(*pb.Listing_Entry) bool { return true }))
+	a.Banned = id.String()
 }
 
 func awaitCheckpoint() {
