@@ -63,6 +63,40 @@ func TestNoKindOfRestoreHidesAnOpenFromAPausedWrite(t *testing.T) {
 	}
 }
 
+// These restores leave the files with the inodes, contents and times of last write that they had, just as a chmod does.
+func TestARestoreThatLooksLikeAChangeOfModeHidesNoOpen(t *testing.T) {
+	for name, linked := range map[string]bool{"in place with times": false, "hard links, and then in place with times": true} {
+		t.Run(name, func(t *testing.T) {
+			path, links := filepath.Join(t.TempDir(), "state"), t.TempDir()
+			open := func(object string) {
+				d := openAt(t, path, asItIs)
+				check(t, errors.Join(d.Heads(object).MarkOpened(ctx), d.Close()))
+			}
+			open("another")
+			write := beginWrite(t, openAt(t, path, asItIs))
+			var restores []func() error
+			for _, entry := range must.Get(os.ReadDir(path)) {
+				file, written := filepath.Join(path, entry.Name()), must.Get(entry.Info()).ModTime()
+				contents := must.Get(os.ReadFile(file))
+				restores = append(restores, func() error {
+					return errors.Join(os.WriteFile(file, contents, 0o600), os.Chtimes(file, written, written))
+				})
+				if linked {
+					check(t, os.Link(file, filepath.Join(links, entry.Name())))
+				}
+			}
+			open(object)
+			if linked {
+				check(t, errors.Join(os.RemoveAll(path), os.Rename(links, path)))
+			}
+			for _, restore := range restores {
+				check(t, restore())
+			}
+			must.Equal(t, write.WithFences(fence(1), fence(2)).Check(ctx), ErrOvertaken)
+		})
+	}
+}
+
 func TestAWriteThatBeginsAfterTheDirectoryIsRemovedGoesOn(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "state")
 	d := openAt(t, path, asItIs)
