@@ -208,3 +208,18 @@ func TestAChangeThatCutsTheLinkAfterItsWaitIsTakenBack(t *testing.T) {
 	})
 	known.Issue(t, "late-cut-strands-appliance", unless(file == "good", file))
 }
+
+func TestARevertedVersionDoesNotReturnWhenALaterOneFails(t *testing.T) {
+	var file string
+	atSite(t, time.Minute, func(s *site) {
+		s.commit("old")
+		s.run(2 * time.Minute)
+		s.checkTakes = time.Second
+		s.commit("new")
+		s.after(30*time.Second, func() { s.outage(5 * time.Minute) })
+		s.after(5*time.Minute, func() { s.commit("old"); s.commit("invalid") })
+		s.run(15 * time.Minute)
+		file = s.file()
+	})
+	known.Issue(t, "reverted-version-returns", unless(file == "old", file))
+}
