@@ -18,13 +18,14 @@ A status waits at most 6 s for a shard's writes, and took silence for failure. A
 
 A shard whose probe gets no answer in time is unknown, in the text, in the JSON and on the page. So is one for which the router gives up although a replica leads. `status` still fails. A longer wait was rejected, since a status must answer within its time-out.
 
-An anchor sends its Hello without waiting for its disk. After a late answer its peer dials again at once, and reports it only if that fails, or if the wait has doubled five times. The report says that the try failed or timed out.
+An anchor now says only what it knows: that its last try to reach a peer failed or timed out.
+A first fix also kept quiet about a peer that took the connection and answered late. That was undone, since by reading `--strict` could then pass for a minute or two beside a link that lets no greeting through.
 
 ## Test
 
-`scenario.TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks`, with syncs of 1, 3 and 5 s. As an expected failure it asked for a status without any problem, which would let `--strict` pass on doubt. It now asks that no link is blamed, and that each shard serves or is unknown, unless the lead really was vacant.
+`scenario.TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks`, with syncs of 1, 3 and 5 s. As an expected failure it asked for a status without any problem, which would let `--strict` pass on doubt. It now asks that no link is stated to be cut, and that each shard serves or is unknown, unless the lead really was vacant.
 Also `scenario.TestStatusHasNoDoubtOfAShardWithoutAMajority` and `page.TestHeadlineTellsSilenceFromRefusal`.
 
 ## Cost
 
-By reading, a link between anchors that starts to drop packets shows one dial's time-out later, which is normally 2 s. One that passes handshakes and no greeting shows after a minute or two.
+None. On such disks `status` still fails, since doubt passes no gate.

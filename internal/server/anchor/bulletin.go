@@ -22,7 +22,7 @@ func (s *server) updateBulletin() {
 		}
 		if info := s.state.Set.Anchors[p.place]; p.problem == "" && info.Moves > 0 {
 			now.movedPeers = append(now.movedPeers, info)
-		} else if p.problem != "" && !p.busy && s.Runtime.Elapsed()-p.heard > 2*s.Timeout { // A peer's restart takes less.
+		} else if p.problem != "" && s.Runtime.Elapsed()-p.heard > 2*s.Timeout { // A peer's restart takes less.
 			now.unreached = append(now.unreached, info.Name)
 		}
 	}

@@ -15,13 +15,11 @@ import (
 // An anchor greets each of its peers, at once when it has news, and otherwise twice in each time-out. A greeting and its
 // answer carry the set, the ranks and any retirement. The answer to a life that is filling has the peer's state too.
 // A warm life needs no answers, but without them a firewall between the anchors would show only at the next reboot.
-// An answer waits for the peer's disk, and its Hello does not. So it is the Hello that tells a busy peer from one out of reach.
 
 var (
 	errMoved    = errors.New("it has moved")
 	errOtherSet = errors.New("it belongs to another set")
 	errReplaced = errors.New("it has been replaced")
-	errLate     = errors.New("it took the connection, but has not answered in time")
 )
 
 // peer is another anchor of the set. All but wake belongs to the loop.
@@ -29,7 +27,6 @@ type peer struct {
 	place   int
 	wake    host.Signal
 	problem string          // This is empty if it has answered the latest greeting.
-	busy    bool            // The problem is only a late answer, and the next connection will wait for one again.
 	heard   time.Duration   // This is when it last answered, or was first dialed.
 	greeted quorum.Standing // This is from its own latest greeting, less the ranks of others.
 }
@@ -63,16 +60,15 @@ func (s *server) keepGreeting(p *peer) {
 		} else if s.Runtime.Elapsed()-began >= s.Timeout<<timeouts {
 			timeouts = min(timeouts+1, maxDoublings) // Its disk may only be slow.
 		}
-		pause, late := s.Timeout/2, errors.Is(err, errLate)
+		pause := s.Timeout / 2
 		if !s.do(func() {
-			p.busy = late && timeouts < maxDoublings
 			if p.problem = err.Error(); s.life.Filling() {
 				pause = min(pause, 2*redialAfter)
 			}
 		}) {
 			return
 		}
-		if !errors.Is(err, errMoved) && !late { // After a late answer, the next dial shows whether the link is cut.
+		if !errors.Is(err, errMoved) {
 			p.wake.Wait(s.ctx, host.Jitter(pause))
 		}
 	}
@@ -109,9 +105,7 @@ func (s *server) greet(p *peer, timeout time.Duration) (answered bool, _ error) 
 		progress(timeout)
 		conn.Send(greeting)
 		answer := new(pb.AnchorGreeting)
-		if err := conn.Receive(answer, transport.MaxFrame); errors.Is(err, transport.ErrStuck) {
-			return answered, errLate
-		} else if err != nil {
+		if err := conn.Receive(answer, transport.MaxFrame); err != nil {
 			return answered, err
 		}
 		progress(s.Timeout << maxDoublings)

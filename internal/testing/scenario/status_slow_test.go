@@ -37,7 +37,7 @@ func TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks(t *testing.T) {
 				status, leaderless := c.watchStatus(k)
 				must.Equal(t, len(status.BrokenLinks), 0)
 				for _, a := range status.Anchors {
-					if strings.Contains(a.Problem, "reach") {
+					if strings.Contains(a.Problem, "reach") && !strings.Contains(a.Problem, "or timed out") {
 						t.Errorf("%s: %s", a.Name, a.Problem)
 					}
 				}
