@@ -187,7 +187,7 @@ func describeAnchor(name string, r *pb.AnchorReport, failure error) *pb.ResumePl
 	}
 	for _, peer := range r.Peers {
 		if peer.Problem != "" {
-			details = append(details, "it can't reach "+peer.Name)
+			details = append(details, "its last try to reach "+peer.Name+" failed or timed out")
 		}
 	}
 	for _, node := range r.Nodes {
