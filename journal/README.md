@@ -229,6 +229,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-cluster-resumes-out-of-reach](bugs/replaced-cluster-resumes-out-of-reach.md): A replaced cluster with auto_resume resumes where its successor can't reach it.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
+- [resume-gives-up-on-slow-syncs](bugs/resume-gives-up-on-slow-syncs.md): `resume --confirm` gives up if the anchors' syncs take over a second.
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md): A returning fleet that fills the network costs shards their leaders.
 - [reverted-version-returns](bugs/reverted-version-returns.md): The agent tries a reverted version again if a later one fails.
 - [revoke-waits-for-a-shard-that-is-down](bugs/revoke-waits-for-a-shard-that-is-down.md): `revoke` does not finish while any shard is down.
@@ -762,6 +763,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [short-log-keeps-preferred-leader-out](bugs/short-log-keeps-preferred-leader-out.md): With a very short log in memory, the preferred leader never got its group back.
 - [short-manifest-ignores-its-copy](bugs/short-manifest-ignores-its-copy.md): A manifest that was cut short was not filled from its copy.
 - [short-part-with-damaged-heads](bugs/short-part-with-damaged-heads.md): A salvage passes over an older version of an object whose head is damaged.
+- [short-tests-outlast-the-default-timeout](bugs/short-tests-outlast-the-default-timeout.md): The README's test command ran out of time on two cores.
 - [shown-clone-is-forgotten](bugs/shown-clone-is-forgotten.md): The fleet's status lost sight of a clone that it had shown.
 - [shown-intent-makes-two-expects-win](bugs/shown-intent-makes-two-expects-win.md): Two lines with one --expect both succeeded, if the first was told by lookup.
 - [shown-version-is-doubted](bugs/shown-version-is-doubted.md): A version that the new epoch had shown was later reported as possibly lost.
