@@ -229,7 +229,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [repair-needs-room-for-a-copy](bugs/repair-needs-room-for-a-copy.md): A replica that must replace its store waits until the disk has room for both.
 - [replaced-cluster-resumes-out-of-reach](bugs/replaced-cluster-resumes-out-of-reach.md): A replaced cluster with auto_resume resumes where its successor can't reach it.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
-- [resume-cannot-reach-slow-anchors](bugs/resume-cannot-reach-slow-anchors.md): `resume --confirm` gives up on anchors whose syncs take over a second.
 - [resume-gives-up-on-slow-syncs](bugs/resume-gives-up-on-slow-syncs.md): `resume --confirm` gives up if the anchors' syncs take over a second.
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md): A returning fleet that fills the network costs shards their leaders.
 - [reverted-version-returns](bugs/reverted-version-returns.md): The agent tries a reverted version again if a later one fails.

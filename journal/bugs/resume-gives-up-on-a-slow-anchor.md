@@ -20,7 +20,6 @@ The node that passes the word on waits three election time-outs, so that its ans
 `resume` asks for the anchors' states until each that has the word is warm, or its own time is up. `node add` waits for as long as the set needs an anchor that is filling itself.
 The other fixed waits of the commands were read. They limit one attempt of several, or come from `--timeout`, but for the 30 s in which `up` expects its own processes to start.
 That reading missed [the node's limit on passing the word on](resume-gives-up-on-slow-syncs.md), which is open.
-An anchor that is slow to store the word itself is [an open bug of its own](resume-cannot-reach-slow-anchors.md).
 
 ## Test
 
