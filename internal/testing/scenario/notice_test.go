@@ -206,6 +206,9 @@ func TestEachLossIsToldThoughAnEarlierOneHasBeenAcknowledged(t *testing.T) {
 	k, second := c.notice(applianceID)
 	k.acknowledge(first)
 	must.Equal(t, k.loss().Epoch, second.Epoch)
+	late := &pb.Request{Call: &pb.Request_Acknowledge{Acknowledge: &pb.Acknowledge{Epoch: first.Epoch}}} // This one is for the whole name.
+	must.Equal(t, c.send(applianceID, f.nodes[0], late).wait().Status, pb.Reply_OK)
+	c.isTold(applianceID)
 	k.acknowledge(second)
 	k.acknowledge(first)
 	c.staysServed(k)
