@@ -33,6 +33,8 @@ type shardLog struct {
 	firstSent map[uint64]int         // for each index, the count of all shards' entries when the latest new one was sent
 	highest   uint64                 // the highest index that is known to be committed
 	readRound time.Duration          // when the latest round of heartbeats for reads began that a follower has answered
+	// cancelled is set once a node has deleted its replica of a child that left the map without getting its range.
+	cancelled bool
 }
 
 // sawEntry checks that an index and a term name one entry, with one log before it.

@@ -12,7 +12,8 @@ import (
 )
 
 // These follow who votes in each group, and check that:
-//   - a replica is deleted only after its group has committed a log without it;
+//   - a replica is deleted only after its group has committed a log without it, or its split has been cancelled;
+//   - the child of a cancelled split never gets its range;
 //   - a replica whose deletion was anchored never returns;
 //   - every step of a change survives the loss of any site that the voters before and after it survive.
 
@@ -140,6 +141,10 @@ func (s *sim) checkRoster(node *member, before, now *pb.Record) {
 		s.deleted[replicaName{p.Shard, p.Replica}] = true
 		s.counts["replicas deleted"]++
 		l := s.logs[p.Shard]
+		if l.parent != nil && l.born == 0 && p.LastIndex == 0 && s.current.Shard(p.Shard) == nil && !s.givenUp[p.Shard] {
+			l.cancelled = true
+			continue
+		}
 		for _, v := range slices.Backward(l.voters) {
 			if l.committed[v.from.index] == v.from.term {
 				if slices.Contains(v.ids, p.Replica) && !s.givenUp[p.Shard] {
@@ -153,6 +158,9 @@ func (s *sim) checkRoster(node *member, before, now *pb.Record) {
 
 // sawBequest checks that a child's replicas all start from one entry.
 func (s *sim) sawBequest(at scene, child *shardLog, index uint64) {
+	if child.cancelled {
+		s.failf("shard %d is offered its range, though a replica was deleted as if the split had been cancelled", child.id)
+	}
 	if child.born != 0 && child.born != index {
 		s.failf("shard %d starts from entry %d, and from entry %d", child.id, child.born, index)
 	}
