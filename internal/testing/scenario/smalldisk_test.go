@@ -81,8 +81,13 @@ func TestACopyThatDoesNotFitStartsAgainOnceItsSourcesHaveShrunk(t *testing.T) {
 			c := newCluster(t)
 			c.outgrow()
 			meanwhile(c)
+			mark := "store/" + c.c.storesNamed("shard-1") + "/mark"
+			must.Do(c.c.store.MkdirAll(mark, 0o700))
 			c.retainContents(time.Second)
 			must.Equal(t, c.c.joins(), true)
+			if _, err := c.c.store.Stat(mark); err != nil {
+				t.Fatal("it gave up its whole store, and not just the copy:", err)
+			}
 			c.b.kill()
 			c.ends(c.newClient().put("last"), "v225")
 		})
