@@ -75,7 +75,7 @@ func (s *sim) recover(c *caller) bool {
 func (s *sim) caughtUp(before, now *admin.Status) bool {
 	byApplied := func(a, b admin.ReplicaStatus) int { return cmp.Compare(a.Applied, b.Applied) }
 	for _, shard := range before.Shards {
-		if s.givenUp[shard.ID] && s.current.Shard(shard.ID) == nil {
+		if l := s.logs[shard.ID]; (s.givenUp[shard.ID] || l != nil && l.cancelled) && s.current.Shard(shard.ID) == nil {
 			continue
 		}
 		if later := replicasOf(now, shard.ID); later == nil || slices.MinFunc(later, byApplied).Applied < slices.MaxFunc(shard.Replicas, byApplied).Applied {
