@@ -195,6 +195,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [thousand-machines](thousand-machines.md): The drill on 500 machines, and its rehearsals.
 - [peers-as-a-fleet](peers-as-a-fleet.md): Valkey, PostgreSQL, NATS and etcd with 60,000 mutual TLS clients.
 - [the-load](the-load.md): A real overload, text, and what the load itself costs.
+- [figures-of-0.5](figures-of-0.5.md): What the fixes of 0.5 cost.
 - [figures-of-earlier-releases](figures-of-earlier-releases.md): The figures of the second and third releases.
 - [return-of-a-million](return-of-a-million.md): 900,000 appliances return, with a site down.
 - [second-release-at-scale](second-release-at-scale.md): Earlier releases on up to 48 nodes, and with 50 million records.
@@ -241,6 +242,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
 - [starved-nodes-get-new-handshakes](bugs/starved-nodes-get-new-handshakes.md): Clients of starved nodes add handshakes to an overload.
 - [starved-nodes-leave-callers-in-doubt](bugs/starved-nodes-leave-callers-in-doubt.md): On starved nodes, an overload leaves some callers in doubt for over 30 s.
+- [status-takes-slowness-for-failure](bugs/status-takes-slowness-for-failure.md): If every disk is very slow, `status` doubts working shards and links.
 - [stolen-ca-gets-a-made-up-loss](bugs/stolen-ca-gets-a-made-up-loss.md): A replaced CA's thief can have a made-up version called lost.
 - [token-takes-unregistered-name](bugs/token-takes-unregistered-name.md): A token's holder can take a name that the cluster has never heard of.
 - [write-of-another-directory-passes-reconcile](bugs/write-of-another-directory-passes-reconcile.md): `reconcile` does not stop a running write that uses another state directory.
@@ -803,7 +805,6 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [status-forgets-the-moved-nodes](bugs/status-forgets-the-moved-nodes.md): An admin lost the cluster during a move of one node at a time.
 - [status-misses-expired-node-certificates](bugs/status-misses-expired-node-certificates.md): `status --strict` passed with every node's certificate expired.
 - [status-shows-wrong-applied-version](bugs/status-shows-wrong-applied-version.md): `fleet status` gave an earlier applied version, or none.
-- [status-takes-slowness-for-failure](bugs/status-takes-slowness-for-failure.md): If every disk was very slow, `status` called working shards and links broken.
 - [stopped-rollout-rerun-without-waves](bugs/stopped-rollout-rerun-without-waves.md): A stopped rollout went to the whole fleet when it was run again without waves.
 - [stored-junk-field-breaks-other-clients](bugs/stored-junk-field-breaks-other-clients.md): A commit with invalid protobuf was stored, and other clients could not read it.
 - [storeless-child-is-empty](bugs/storeless-child-is-empty.md): A salvage gave a child without stores an empty part.

@@ -1,6 +1,6 @@
-# If every disk was very slow, `status` called working shards and links broken
+# If every disk is very slow, `status` doubts working shards and links
 
-Status: fixed
+Status: open
 
 ## Who found it
 
@@ -16,6 +16,7 @@ A status waits at most 6 s for a shard's writes, and took silence for failure. A
 
 ## Fix
 
+It no longer states the failures as facts, but still reports a working cluster as unhealthy.
 A shard whose probe gets no answer in time is unknown, in the text, in the JSON and on the page. So is one for which the router gives up although a replica leads. `status` still fails. A longer wait was rejected, since a status must answer within its time-out.
 
 An anchor now says only what it knows: that its last try to reach a peer failed or timed out.
@@ -23,7 +24,8 @@ A first fix also kept quiet about a peer that took the connection and answered l
 
 ## Test
 
-`scenario.TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks`, with syncs of 1, 3 and 5 s. As an expected failure it asked for a status without any problem, which would let `--strict` pass on doubt. It now asks that no link is stated to be cut, and that each shard serves or is unknown, unless the lead really was vacant.
+`scenario.TestStatusFindsAWorkingClusterHealthyOnSlowDisks` is expected to fail. It was put back after a second reader found its replacement weaker.
+That one, `TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks`, shows what was fixed: no link is stated to be cut, and each shard serves or is unknown, unless a lead was vacant.
 Also `scenario.TestStatusHasNoDoubtOfAShardWithoutAMajority` and `page.TestHeadlineTellsSilenceFromRefusal`.
 
 ## Cost

@@ -37,7 +37,7 @@ func TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks(t *testing.T) {
 				status, leaderless := c.watchStatus(k)
 				must.Equal(t, len(status.BrokenLinks), 0)
 				for _, a := range status.Anchors {
-					if strings.Contains(a.Problem, "reach") && !strings.Contains(a.Problem, "or timed out") {
+					if a.Problem != "" && !strings.Contains(a.Problem, "or timed out") {
 						t.Errorf("%s: %s", a.Name, a.Problem)
 					}
 				}
@@ -68,4 +68,22 @@ func TestStatusHasNoDoubtOfAShardWithoutAMajority(t *testing.T) {
 			t.Errorf("%s: %+v", shard.Name(), shard)
 		}
 	}
+}
+
+func TestStatusFindsAWorkingClusterHealthyOnSlowDisks(t *testing.T) {
+	c := newRoomyCluster(t)
+	each(c.servers(), func(s *server) { s.disk.SyncTime = 3 * time.Second })
+	l, k := c.startLoad(2, 100, 50*time.Millisecond), c.officer()
+	c.RunFor(time.Minute)
+	before := l.commits
+	var err error
+	for range 20 {
+		if status, failed := begin(k, k.Admin().Status).wait(); failed == nil && len(status.Problems()) > 0 {
+			err = fmt.Errorf("the status has the problems %q", status.Problems())
+		}
+	}
+	if l.commits == before {
+		t.Fatal("nothing was committed")
+	}
+	known.Issue(t, "status-takes-slowness-for-failure", err)
 }
