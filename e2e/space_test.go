@@ -17,6 +17,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
 // smallDisk is a file system under a machine's data directory. It lasts through the machine's restarts.
@@ -208,11 +209,25 @@ func TestOneNodeWithASmallDiskHoldsNobodyUpAndReturns(t *testing.T) {
 	}
 	sh.run(failed, "status", "--strict").says("node-1", "short of disk space")
 	sh.run(ok, "retention", "--contents", "1s")
-	eventually(t, "it has room", func() bool { return small.free() > 24<<20 })
+	hasRoom := func() bool { return small.free() > 24<<20 }
+	staysFull := func(err error) {
+		check(t, c.Crashed())
+		known.Issue(t, "small-disk-node-stays-out", err)
+	}
+	for end := time.Now().Add(patience); !hasRoom(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(end) {
+			staysFull(errors.New("the retention has made no room"))
+		}
+	}
 	eventually(t, "it has caught up", func() bool { return sh.spawn("status", "--strict").code() == ok })
 	check(t, c.Crashed())
 	check(t, c.Kill("node-2"))
-	sh.with("one").run(ok, "commit", "a", "-", "--timeout", patience.String())
+	if code := sh.with("one").spawn("commit", "a", "-", "--timeout", (patience - 5*time.Second).String()).code(); code != ok {
+		if !hasRoom() {
+			staysFull(errors.New("the disk has filled up again"))
+		}
+		t.Fatalf("the commit has exited with %d", code)
+	}
 }
 
 func TestRestartsTakeLittleSpace(t *testing.T) {

@@ -240,6 +240,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [shell-loop-starves](bugs/shell-loop-starves.md): A distant shell loop of `get` and `commit --expect` never won.
 - [slow-failover-when-all-are-slow](bugs/slow-failover-when-all-are-slow.md): When all disks or links are slow, a failover takes tens of seconds.
 - [slow-node-keeps-its-shards](bugs/slow-node-keeps-its-shards.md): A node that loses packets was late to give up its shards.
+- [small-disk-node-stays-out](bugs/small-disk-node-stays-out.md): A node with a very small disk now and then fails to return after a retention.
 - [starved-nodes-get-new-handshakes](bugs/starved-nodes-get-new-handshakes.md): Clients of starved nodes add handshakes to an overload.
 - [starved-nodes-leave-callers-in-doubt](bugs/starved-nodes-leave-callers-in-doubt.md): On starved nodes, an overload leaves some callers in doubt for over 30 s.
 - [status-takes-slowness-for-failure](bugs/status-takes-slowness-for-failure.md): If every disk is very slow, `status` doubts working shards and links.

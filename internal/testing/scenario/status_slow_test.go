@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
