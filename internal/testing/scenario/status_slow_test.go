@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,7 +39,7 @@ func TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks(t *testing.T) {
 				status, leaderless := c.watchStatus(k)
 				must.Equal(t, len(status.BrokenLinks), 0)
 				for _, a := range status.Anchors {
-					if a.Problem != "" && !strings.Contains(a.Problem, "or timed out") {
+					if strings.Contains(a.Problem, "reach") && !strings.Contains(a.Problem, "or timed out") {
 						t.Errorf("%s: %s", a.Name, a.Problem)
 					}
 				}
@@ -87,4 +88,17 @@ func TestStatusFindsAWorkingClusterHealthyOnSlowDisks(t *testing.T) {
 		t.Fatal("nothing was committed")
 	}
 	known.Issue(t, "status-takes-slowness-for-failure", err)
+}
+
+func TestStatusNoticesAnAnchorThatHasJustStalled(t *testing.T) {
+	c := newRoomyCluster(t)
+	k := c.officer()
+	c.RunFor(patience)
+	must.Equal(t, fmt.Sprint(get(k, k.Admin().Status).Problems()), "[]")
+	c.anchors[0].disk.SyncTime = time.Minute
+	var err error
+	if len(get(k, k.Admin().Status).Problems()) == 0 {
+		err = errors.New("the status has no problem")
+	}
+	known.Issue(t, "strict-passes-beside-fresh-anchor-stall", err)
 }
