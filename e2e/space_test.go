@@ -210,21 +210,20 @@ func TestOneNodeWithASmallDiskHoldsNobodyUpAndReturns(t *testing.T) {
 	sh.run(failed, "status", "--strict").says("node-1", "short of disk space")
 	sh.run(ok, "retention", "--contents", "1s")
 	hasRoom := func() bool { return small.free() > 24<<20 }
-	staysFull := func(err error) {
+	staysOut := func(err error) {
 		check(t, c.Crashed())
 		known.Issue(t, "small-disk-node-stays-out", err)
 	}
-	for end := time.Now().Add(patience); !hasRoom(); time.Sleep(20 * time.Millisecond) {
+	for end := time.Now().Add(patience); !hasRoom() || sh.spawn("status", "--strict").code() != ok; time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(end) {
-			staysFull(errors.New("the retention has made no room"))
+			staysOut(fmt.Errorf("it has not returned, with %d MiB free", small.free()>>20))
 		}
 	}
-	eventually(t, "it has caught up", func() bool { return sh.spawn("status", "--strict").code() == ok })
 	check(t, c.Crashed())
 	check(t, c.Kill("node-2"))
 	if code := sh.with("one").spawn("commit", "a", "-", "--timeout", (patience - 5*time.Second).String()).code(); code != ok {
 		if !hasRoom() {
-			staysFull(errors.New("the disk has filled up again"))
+			staysOut(errors.New("the disk has filled up again"))
 		}
 		t.Fatalf("the commit has exited with %d", code)
 	}

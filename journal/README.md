@@ -413,6 +413,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [follower-reports-for-an-appliance](bugs/follower-reports-for-an-appliance.md): A client that might only follow the fleet could report for any appliance.
 - [forged-join-outlives-ca](bugs/forged-join-outlives-ca.md): A thief's client could outlive the replacement of a stolen CA.
 - [found-anchor-races-with-a-start](bugs/found-anchor-races-with-a-start.md): A node could record an anchor's new address before it was ready to make calls.
+- [four-broken-rules-were-masked](bugs/four-broken-rules-were-masked.md): Four broken rules survived their tests.
 - [full-archive-is-never-pruned](bugs/full-archive-is-never-pruned.md): On a full disk an old base outstayed its retention, so the archive stayed stopped.
 - [full-archive-unpruned-after-restore](bugs/full-archive-unpruned-after-restore.md): After a restore, a full archive was never pruned.
 - [full-disk-at-sync-ends-node](bugs/full-disk-at-sync-ends-node.md): A node exited if a full disk showed only at the sync.
@@ -775,6 +776,7 @@ An entry describes the code as it was then. [The manual](../README.md#documentat
 - [simulated-cluster-did-not-recover](bugs/simulated-cluster-did-not-recover.md): A shard whose majority needs a far node keeps no leader.
 - [simulated-faults-destroy-every-copy](bugs/simulated-faults-destroy-every-copy.md): The simulator's faults can destroy every copy of some contents.
 - [simulated-operator-waits-for-unknown-replica](bugs/simulated-operator-waits-for-unknown-replica.md): The simulated operator waited for a replica that no node knew of.
+- [simulator-rejects-a-cancelled-split](bugs/simulator-rejects-a-cancelled-split.md): The simulator took a cancelled split for a lost replica.
 - [simulator-reuses-a-task-twice](bugs/simulator-reuses-a-task-twice.md): The simulator gave one task to two goroutines after a kill.
 - [simulator-took-a-removed-nodes-root-key](bugs/simulator-took-a-removed-nodes-root-key.md): The simulator took a root key from a removed node.
 - [site-lost-during-move](bugs/site-lost-during-move.md): A site that was lost while a replica moved within it stopped that shard.
