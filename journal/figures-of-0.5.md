@@ -14,3 +14,9 @@ No call was closed, unknown or wrong. Nothing was tuned, and no fix was timed by
 | | 0.5 | 22.4; 20.1; 19.7 | 267; 47; 314 | 517; 110; 640 | 77.2; 76.0; 76.1 |
 
 At 20,000/s, the median p50 has risen by 0.8 ms, and p99 by 2.4 ms. At 120,000/s a commit takes 3% more CPU, and the two slow runs of 0.5 made only 118,000/s. Neither build held that rate under 50 ms on this VM.
+
+## The storms
+
+Each ran once on the final code, with `benchmarks/faults.sh`, on a busy machine. The servers had 6 cores and the load 7, in place of 12 and 20. No answer was wrong.
+`rotation-storm`, `intent-storm`, and `fleet-return` with 90,000 appliances at 2,000/s, kept every promise.
+**`partition-storm` failed:** 1,420 calls waited over 30 s after the heal, and the slowest 38 s. Other tests ran on the same cores, and p99 was 1.1 s before the fault.

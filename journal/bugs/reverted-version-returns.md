@@ -16,7 +16,7 @@ An outage took version 2 back. Version 3 reverted it, and version 4 failed its c
 
 ## Fix
 
-None has been tried.
+One was written, which also compares the versions in between. It came too late for the checks of 0.5, and was left out.
 
 ## Test
 
