@@ -20,3 +20,6 @@ At 20,000/s, the median p50 has risen by 0.8 ms, and p99 by 2.4 ms. At 120,000/s
 Each ran once on the final code, with `benchmarks/faults.sh`, on a busy machine. The servers had 6 cores and the load 7, in place of 12 and 20. No answer was wrong.
 `rotation-storm`, `intent-storm`, and `fleet-return` with 90,000 appliances at 2,000/s, kept every promise.
 **`partition-storm` failed:** 1,420 calls waited over 30 s after the heal, and the slowest 38 s. Other tests ran on the same cores, and p99 was 1.1 s before the fault.
+
+On an idle VM with the usual cores, it kept every promise in three runs of each build, in turns. After the heal, p99 was 3.4, 4.7 and 3.1 s, against 2.4, 4.3 and 3.3 s for 0.4.
+Before the fault it was 21, 161 and 29 ms, against 29, 18 and 30. The host held back over two cores in each build's second run.
