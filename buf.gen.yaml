@@ -8,4 +8,6 @@ plugins:
     opt: paths=source_relative
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: internal/shared/pb
-    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/ledgerlock/ledgerlock/internal/shared/pb.Transaction
+    opt: paths=source_relative,features=marshal+unmarshal_unsafe+size+clone+equal
+  - local: [go, run, -C, tools, ./protoc-gen-copy]
+    out: internal/shared/pb
