@@ -46,7 +46,7 @@ func (n *node) accept(stream transport.Stream) {
 		if err = c.Serve(n.frontend, stream, hello); err == nil {
 			return
 		}
-	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_RAFT_LEVEL_2) && from != nil:
+	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_RAFT_LEVEL_3) && from != nil:
 		err = from.ReceiveRaft(conn, n.shards.ReplicaOf)
 	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || n.admin.MayCopy(c)):
 		err = n.hosting.ServeTransfer(conn)

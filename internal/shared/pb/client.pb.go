@@ -35,23 +35,23 @@ const (
 	Hello_ANCHOR_ADMIN Hello_Purpose = 311 // AnchorCall and AnchorReport
 	Hello_MAP          Hello_Purpose = 50  // MapNews
 	Hello_APPLY        Hello_Purpose = 660 // one Application, and its Reply
-	Hello_RAFT_LEVEL_2 Hello_Purpose = 151
-	Hello_RAFT         Hello_Purpose = 152
+	Hello_RAFT_LEVEL_3 Hello_Purpose = 152
+	Hello_RAFT         Hello_Purpose = 1000
 )
 
 // Enum value maps for Hello_Purpose.
 var (
 	Hello_Purpose_name = map[int32]string{
-		0:   "REQUESTS",
-		2:   "TRANSFER",
-		3:   "ANCHOR",
-		60:  "SEED",
-		310: "ANCHOR_PEER",
-		311: "ANCHOR_ADMIN",
-		50:  "MAP",
-		660: "APPLY",
-		151: "RAFT_LEVEL_2",
-		152: "RAFT",
+		0:    "REQUESTS",
+		2:    "TRANSFER",
+		3:    "ANCHOR",
+		60:   "SEED",
+		310:  "ANCHOR_PEER",
+		311:  "ANCHOR_ADMIN",
+		50:   "MAP",
+		660:  "APPLY",
+		152:  "RAFT_LEVEL_3",
+		1000: "RAFT",
 	}
 	Hello_Purpose_value = map[string]int32{
 		"REQUESTS":     0,
@@ -62,8 +62,8 @@ var (
 		"ANCHOR_ADMIN": 311,
 		"MAP":          50,
 		"APPLY":        660,
-		"RAFT_LEVEL_2": 151,
-		"RAFT":         152,
+		"RAFT_LEVEL_3": 152,
+		"RAFT":         1000,
 	}
 )
 
@@ -2880,7 +2880,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x9a\x05\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\xa2\x05\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2898,7 +2898,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\x12\x17\n" +
 	"\x06renews\x18\x94\x05 \x01(\bR\x06renews\x12#\n" +
 	"\funregistered\x18\x95\x05 \x01(\bR\funregistered\x12\x15\n" +
-	"\x05renew\x18\x96\x05 \x01(\bR\x05renew\"\xa1\x01\n" +
+	"\x05renew\x18\x96\x05 \x01(\bR\x05renew\"\xa9\x01\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
@@ -2910,8 +2910,8 @@ const file_client_proto_rawDesc = "" +
 	"\x03MAP\x102\x12\n" +
 	"\n" +
 	"\x05APPLY\x10\x94\x05\x12\x11\n" +
-	"\fRAFT_LEVEL_2\x10\x97\x01\x12\t\n" +
-	"\x04RAFT\x10\x98\x01\"\x04\b\x01\x10\x01\"\x06\b\x96\x01\x10\x96\x01\"B\n" +
+	"\fRAFT_LEVEL_3\x10\x98\x01\x12\t\n" +
+	"\x04RAFT\x10\xe8\a\"\x04\b\x01\x10\x01\"\x06\b\x96\x01\x10\x96\x01\"\x06\b\x97\x01\x10\x97\x01\"B\n" +
 	"\bNodeList\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"4\n" +

@@ -9,10 +9,13 @@ import (
 
 // Level is this build's feature level. It rises with each release that adds something which older nodes
 // would ignore, or apply differently.
-const Level = 3
+const Level = Level4
+
+// Level4 is the feature level of release 0.6. What a node of 0.5 would ignore, or apply differently, waits until it is in use.
+const Level4 = 4
 
 // PreviousLevel is that of the release that a rolling upgrade starts from. This build works at that level until the upgrade is finished.
-const PreviousLevel = 2
+const PreviousLevel = 3
 
 // LowestLevel is that of a stored map or shard that records a lower one, or none. That needs no migration.
 const LowestLevel = 1
@@ -62,7 +65,7 @@ func FirstValues() []*Value { return LevelValues(Level) }
 // RaftPurpose is what a node with this map opens its Raft connections with.
 func (m *ClusterMap) RaftPurpose() Hello_Purpose {
 	if m.LevelInUse() <= PreviousLevel {
-		return Hello_RAFT_LEVEL_2
+		return Hello_RAFT_LEVEL_3
 	}
 	return Hello_RAFT
 }

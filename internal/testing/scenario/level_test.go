@@ -98,7 +98,7 @@ func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
 	must.Do(c.useLevel())
 	c.RunFor(time.Second)
 	dialed := c.c.downgrade()
-	must.Equal(t, dialed[pb.Hello_RAFT] && !dialed[pb.Hello_RAFT_LEVEL_2], true)
+	must.Equal(t, dialed[pb.Hello_RAFT] && !dialed[pb.Hello_RAFT_LEVEL_3], true)
 	must.Equal(t, c.currentMap().LevelInUse(), pb.Level)
 	officer := c.newClientOf([]string{"a"}, adminID, c.NewDisk("state")) // The stand-in for c answers every call alike.
 	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 2, and the cluster uses level 3")
