@@ -34,9 +34,7 @@ func TestARestoreRefusesWhatAnotherAdminsLossHasGivenUp(t *testing.T) {
 	c := start(t, local.Options{Shards: 1})
 	admin := c.admin()
 	restore := c.giveUpABackedUpVersion(admin.enroll("alice", "--role", "admin"))
-	admin.run(failed, restore...).says("was made by accepting a loss", "--undo-losses")
-	restore = append(restore, "--undo-losses")
-	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
+	admin.run(failed, restore...).says("was made by accepting a loss")
 }
 
 func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {
@@ -44,9 +42,8 @@ func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {
 	c := start(t, local.Options{Shards: 1})
 	admin := c.admin()
 	restore := c.giveUpABackedUpVersion(admin)
-	admin.run(failed, restore...).says("was given up", "--undo-losses")
-	restore = append(restore, "--undo-losses", oldClusterIsOff)
-	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
+	admin.run(failed, restore...).says("was given up")
+	admin.run(usage, append(restore, "--undo-losses")...).says("has been removed")
 }
 
 func TestARestoreRefusesWhatAnEarlierOneHasGivenUp(t *testing.T) {
@@ -57,7 +54,5 @@ func TestARestoreRefusesWhatAnEarlierOneHasGivenUp(t *testing.T) {
 	tuesday := append(c.restoreArgs(), oldClusterIsOff)
 	c.each(c.Nodes(), c.Kill)
 	admin.run(ok, append(monday, "--confirm", admin.token(monday...))...)
-	admin.run(failed, tuesday...).says("can never commit", "--undo-losses")
-	tuesday = append(tuesday, "--undo-losses")
-	admin.run(ok, append(tuesday, "--confirm", admin.token(tuesday...))...)
+	admin.run(failed, tuesday...).says("can never commit")
 }

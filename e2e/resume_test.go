@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -232,9 +231,9 @@ func TestSixAnchorsSurviveASiteAndThenARestart(t *testing.T) {
 }
 
 // The three that remain can't tell this from a partition, with a copy of anchor-1 on their side.
-func TestHalfOfSixAnchorsFillNoneEvenWithAutoResume(t *testing.T) {
+func TestHalfOfSixAnchorsFillNone(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Production: true, AutoResume: true, Anchors: 6})
+	c := start(t, local.Options{Production: true, Anchors: 6})
 	c.each([]string{"anchor-5", "anchor-6", "node-3"}, c.PowerOff)
 	v := c.admin().put("object", "v1")
 	c.reboot("anchor-1", "node-1")
@@ -380,26 +379,6 @@ func TestAnEmptiedDevelopmentClusterIsNeverNew(t *testing.T) {
 	c.each(c.Machines(), c.restart)
 	c.allAnswer()
 	c.admin().run(failed, "resume").says("is empty")
-	c.answersNothing("object", v.ID)
-}
-
-func TestAutoResumeGivesTheWordUnlessTheEvidenceRefuses(t *testing.T) {
-	long(t)
-	t.Parallel()
-	c := start(t, local.Options{Production: true, AutoResume: true, Shards: 1, ElectionTimeout: 150 * time.Millisecond})
-	witness := c.admin()
-	witness.put("object", "v1")
-	c.reboot(c.Machines()...)
-	c.flawless()
-
-	swap := c.snapshot(c.Machines()...)
-	v := witness.put("object", "v2")
-	c.each(c.Machines(), c.PowerOff)
-	swap()
-	calling := witness.spawn("get", "object", "--timeout", patience.String())
-	c.each(c.Machines(), c.restart)
-	eventually(t, "a node says why it does not resume", func() bool { return strings.Contains(c.Log("node-1"), "shard 1 has gone back") })
-	check(t, calling.Kill())
 	c.answersNothing("object", v.ID)
 }
 

@@ -94,3 +94,14 @@ func ParentCommand(name, short string, commands ...*cobra.Command) *cobra.Comman
 	cmd.AddCommand(commands...)
 	return cmd
 }
+
+// RemovedFlag hides a flag of an earlier release. Giving it fails with a reason that names its replacement.
+func RemovedFlag(cmd *cobra.Command, name string, reason error) {
+	cmd.Flags().BoolFunc(name, "", func(value string) error {
+		if value == "false" {
+			return nil
+		}
+		return reason
+	})
+	cobra.CheckErr(cmd.Flags().MarkHidden(name))
+}

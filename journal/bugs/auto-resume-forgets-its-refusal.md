@@ -21,7 +21,7 @@ A rollback of every disk that nothing ever contradicts still passes. No disk can
 
 ## Test
 
-`e2e.TestAutoResumeGoesOnRefusingOnceTheEvidenceHasGone`.
+Its test went with `auto_resume`, which [has been deleted](replaced-cluster-resumes-out-of-reach.md).
 
 ## Cost
 

@@ -20,7 +20,7 @@ New anchors get the setting if all the others that answer have it, and the comma
 
 ## Test
 
-`e2e.TestNewAnchorsHaveAutoResumeIfTheOthersDo` and `resume.TestWhichLivesGetTheWord`.
+`resume.TestWhichLivesGetTheWord`. `auto_resume` [has since been deleted](replaced-cluster-resumes-out-of-reach.md).
 
 ## Cost
 

@@ -22,7 +22,7 @@ An old cluster that the new one can't reach sees exactly what it would after a p
 
 ## Test
 
-`e2e.TestARestoredClusterKeepsTheOldOneFromResumingByItself`.
+Its test went with `auto_resume`, which [has been deleted](replaced-cluster-resumes-out-of-reach.md).
 
 ## Cost
 

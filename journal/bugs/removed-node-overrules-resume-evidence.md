@@ -22,7 +22,7 @@ Independent testing of this fix did the same with a removed node that still ran 
 
 ## Test
 
-`resume.TestASetIsInUseIfItsRecordsSaySo`, `TestANodeWithAnOldMapGivesNoWordInAdvance` and `TestNoWordIsGivenInAdvanceWithoutARunningNodesEvidence`.
+`resume.TestASetIsInUseIfItsRecordsSaySo` and `TestTheEvidenceOfARunningNodeIsMissed`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # `resume --confirm` gives up if the anchors' syncs take over a second
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,11 +16,11 @@ The node gives each anchor three time-outs to record the word, whatever the comm
 
 ## Fix
 
-None has been tried.
+The call carries the command's time-out, and the node gives the anchors that long to store the word.
 
 ## Test
 
-`scenario.TestTheWordReachesAnchorsWithSlowDisks` is expected to fail.
+`scenario.TestTheWordReachesAnchorsWithSlowDisks`.
 
 ## Cost
 

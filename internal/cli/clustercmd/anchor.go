@@ -27,39 +27,17 @@ If the nodes wait for the dead anchor, first run: ledgerlock resume --without NA
 	var machine topology.Machine
 	addPlaceFlags(cmd, &machine, "the old one")
 	cmd.Flags().StringVar(&machine.Zone, "zone", "", "its `zone` (default: the old one)")
-	addAutoResumeFlag(cmd)
+	cli.RemovedFlag(cmd, "auto-resume", topology.ErrAutoResume)
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
 		if r.dir == "" {
 			return errNoDir
 		}
 		machine.Name = args[0]
-		autoResume, err := r.autoResume(machine.Name)
-		if err != nil {
-			return err
-		}
-		if err := r.resizer.ReplaceAnchor(r.Ctx, r.dir, &machine, autoResume); err != nil {
+		if err := r.resizer.ReplaceAnchor(r.Ctx, r.dir, &machine); err != nil {
 			return err
 		}
 		return r.printFolders([]topology.Machine{machine}, "It then fills itself. Wait until status shows it as ok before you stop another anchor of its set.")
 	})
-}
-
-const autoResumeFlag = "auto-resume"
-
-func addAutoResumeFlag(cmd *cobra.Command) {
-	cmd.Flags().Bool(autoResumeFlag, false, "give the word of resume in advance: only for anchors whose disks are never snapshotted")
-}
-
-// autoResume returns the flag's value if it was given, and otherwise what new anchors inherit. Replaced is empty for a new set.
-func (r *resizing) autoResume(replaced string) (bool, error) {
-	if r.Cmd.Flags().Changed(autoResumeFlag) {
-		return r.Cmd.Flags().GetBool(autoResumeFlag)
-	}
-	inherited, err := r.resizer.InheritedAutoResume(r.Ctx, r.dir, replaced)
-	if inherited {
-		cli.Note(r.Cmd, "the anchors have auto_resume, so each new folder gets it too. If its disk may be snapshotted, take that out of its machine.toml")
-	}
-	return inherited, err
 }
 
 func anchorAddCommand() *cobra.Command {
@@ -72,7 +50,7 @@ In a cluster on loopback, no address means three on free ports.`,
 			return cli.Arguments("SET")(cmd, args[:min(len(args), 1)])
 		},
 	}
-	addAutoResumeFlag(cmd)
+	cli.RemovedFlag(cmd, "auto-resume", topology.ErrAutoResume)
 	zones := cmd.Flags().StringSlice("zones", nil, "the anchors' `zones`, dealt to the addresses in turn, such as a,b,c")
 	return resizeCommand(cmd, func(r *resizing, args []string) error {
 		if _, _, err := net.SplitHostPort(args[0]); err == nil {
@@ -85,11 +63,7 @@ In a cluster on loopback, no address means three on free ports.`,
 		if len(addresses) == 0 {
 			addresses = make([]string, 3)
 		}
-		autoResume, err := r.autoResume("")
-		if err != nil {
-			return err
-		}
-		anchors, err := r.resizer.AddAnchors(r.Ctx, r.dir, args[0], addresses, *zones, autoResume)
+		anchors, err := r.resizer.AddAnchors(r.Ctx, r.dir, args[0], addresses, *zones)
 		if err != nil {
 			return err
 		}

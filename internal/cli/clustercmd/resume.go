@@ -48,6 +48,7 @@ It refuses if anything shows a rollback, or a later restore.`,
 					return err
 				}
 			}
+			call.WithinMs = f.Timeout.Milliseconds()
 			r, err := deploy.Resume(c.Ctx, admin, c.Directory.LatestProofs, call)
 			if err != nil {
 				return err

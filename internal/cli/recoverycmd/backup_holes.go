@@ -45,7 +45,7 @@ func describeHoles(part *pb.Part, c rescue.Census) string {
 
 // butForHoles qualifies the claim that a part has every verdict up to some time.
 func butForHoles(part *pb.Part) string {
-	if part.NeedsLevel2() {
+	if part.LacksRecords() {
 		return " but those named below"
 	}
 	return ""

@@ -22,6 +22,8 @@ import (
 const rehearsalConsequences = `This is a rehearsal, and changes nothing in the real cluster. It has a CA of its own, so the real profiles don't work with it,
 and its proofs count nowhere else. Enroll test clients with its admin.toml. It holds the real root keys and data, so guard it as well.`
 
+var errUndoLosses = errors.New("--undo-losses has been removed, since it gave IDs a second verdict. Restore from a source that ends no later than the loss, or from one made after it")
+
 type restoreFlags struct {
 	*sourceFlags
 	layout        *cli.LayoutFlags
@@ -49,7 +51,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	cmd.Flags().StringVar(&f.options.RootKeysPath, "root-keys", "", "an old node's root-keys `file`")
 	cmd.Flags().StringVar(&f.options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the last one known to have been in use)")
 	cmd.Flags().BoolVar(&f.options.UseReplacedCA, "use-replaced-ca", false, "go on under the profile's CA, though another has replaced it")
-	cmd.Flags().BoolVar(&f.options.UndoLosses, "undo-losses", false, "bring back verdicts that accept-loss or a restore has given up, though clients were told that those IDs can never commit")
+	cli.RemovedFlag(cmd, "undo-losses", errUndoLosses)
 	cmd.Flags().Var(&f.layout.KeepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
 	cmd.Flags().Var(&f.layout.KeepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
 	cmd.Flags().BoolVar(&f.options.Rehearsal, "rehearsal", false, "make a cluster that can't be mistaken for the real one, or harm it")
@@ -202,7 +204,7 @@ func describeEnding(r *deploy.Restore) string {
 		text += " Only your word can end " + unknown + ", whose addresses are not known here."
 	}
 	if len(r.Unreached()) > 0 || r.Unknown() != "" {
-		text += " Never start those machines again: with auto_resume they would serve unasked, unless the new cluster can reach them."
+		text += " Never start those machines again: under release 0.5 or earlier, with auto_resume, they would serve unasked."
 	}
 	if r.Waits() {
 		text += fmt.Sprintf(" It will wait for %s, until their memory has expired.", deploy.MemoryWait)

@@ -27,12 +27,11 @@ const replacedDir = "replaced"
 
 // AddAnchors makes a new anchor set, for nodes that are added later, and writes its folders in dir.
 // An empty address is a free port on loopback. The anchors get the zones in turn, if there are any.
-func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses, zones []string, autoResume bool) (anchors []topology.Machine, _ error) {
+func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses, zones []string) (anchors []topology.Machine, _ error) {
 	c, err := r.newCluster(nil)
 	if err != nil {
 		return nil, err
 	}
-	c.autoResume = autoResume
 	c.clusterMap, err = r.update(ctx, func(m *pb.ClusterMap) (change *pb.MapChange, err error) {
 		change, anchors, err = planAnchorSet(m.CloneVT(), dir, set, addresses, zones)
 		return change, err
@@ -125,7 +124,7 @@ func (c newCluster) installAnchors(dir string, anchors []topology.Machine) error
 }
 
 // ReplaceAnchor writes in dir the folder of an empty anchor in place of an old one, and tells the nodes its address.
-func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Machine, autoResume bool) error {
+func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Machine) error {
 	status, err := r.pool.ClusterStatus(ctx) // If too few anchors work, the control group can't answer.
 	if err != nil {
 		return err
@@ -133,7 +132,7 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Mac
 	if _, err := (anchor.Replacement{Name: a.Name, Address: a.Address}).Plan(status, status.Map); err != nil {
 		return err
 	}
-	if err := r.replaceAnchor(ctx, status, dir, a, autoResume); err != nil {
+	if err := r.replaceAnchor(ctx, status, dir, a); err != nil {
 		return err
 	}
 	m, err := r.Change(ctx, nil)
@@ -144,12 +143,12 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Mac
 }
 
 // replaceAnchor writes the folder only once the map has the replacement, since that folder would take the place from a running anchor.
-func (r *Resizer) replaceAnchor(ctx context.Context, status *pb.ClusterStatus, dir string, a *topology.Machine, autoResume bool) error {
+func (r *Resizer) replaceAnchor(ctx context.Context, status *pb.ClusterStatus, dir string, a *topology.Machine) error {
 	c, err := r.newCluster(nil)
 	if err != nil {
 		return err
 	}
-	c.replacesAnchor, c.autoResume = true, autoResume
+	c.replacesAnchor = true
 	var old, successor *pb.AnchorInfo
 	c.clusterMap, err = r.update(ctx, func(m *pb.ClusterMap) (*pb.MapChange, error) {
 		if now := m.Anchor(a.Name); old != nil && (now == nil || now.Moves != old.Moves) {

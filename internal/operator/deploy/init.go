@@ -77,7 +77,6 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 	if err != nil {
 		return nil, err
 	}
-	c.autoResume = t.AutoResume
 	admin, err := c.write(scratch, t)
 	if err == nil && c.attempt != nil {
 		err = c.attempt.write(scratch)
@@ -175,8 +174,8 @@ type newCluster struct {
 	issuer     *pki.Issuer
 	clusterMap *pb.ClusterMap
 	rootKeys   seal.RootKeys
-	// These are for anchors' folders. One that replaces another has no records, and never the word of a development cluster.
-	replacesAnchor, autoResume bool
+	// replacesAnchor is for an anchor's folder. One that replaces another has no records, and never the word of a development cluster.
+	replacesAnchor bool
 	// attempt is set by a restore. It is noted once every file has been written, so one that is missing afterwards has been moved into place.
 	attempt *Attempt
 	// succeed is set by a restore. It adds the new cluster to the old one's lineage, just before its folders appear.
@@ -194,7 +193,7 @@ func (c newCluster) writeMachine(path string, role pki.Role, m *topology.Machine
 	}
 	switch role {
 	case pki.Anchor:
-		f.Set, f.AutoResume = c.clusterMap.AnchorSetOf(m.Name), c.autoResume
+		f.Set = c.clusterMap.AnchorSetOf(m.Name)
 	default:
 		f.Map, f.RootKeys = c.clusterMap, c.rootKeys
 		if f.Signer, err = c.issue(pki.Signer, m.Name); err != nil {

@@ -43,7 +43,7 @@ func TestTwoSetsThatAreAddedAtOnceGetTheirOwnNames(t *testing.T) {
 	g, r := newControlGroup(t)
 	dir := t.TempDir()
 	add := func(set string, addresses ...string) {
-		for i, a := range must.Get(r.AddAnchors(t.Context(), dir, set, addresses, nil, false)) {
+		for i, a := range must.Get(r.AddAnchors(t.Context(), dir, set, addresses, nil)) {
 			must.Equal(t, g.current.Anchor(a.Name).EqualVT(&pb.AnchorInfo{Name: a.Name, Address: addresses[i], Set: set}), true)
 			must.Equal(t, must.Get(folder.Read(filepath.Join(dir, a.Name))).Listen, addresses[i])
 		}
@@ -74,7 +74,7 @@ func TestAnAnchorOfAnotherSetIsNotTakenForAReplacement(t *testing.T) {
 // replaceFirst replaces anchor-1, which is down, and returns the count of moves in its new folder.
 func replaceFirst(t *testing.T, r *Resizer, dir, address string) (uint32, error) {
 	node := &pb.NodeStatus{Id: 1, Anchors: []*pb.AnchorStatus{{Name: "anchor-1", Problem: "down"}, {Name: "anchor-2"}, {Name: "anchor-3"}}}
-	err := r.replaceAnchor(t.Context(), &pb.ClusterStatus{Nodes: []*pb.NodeStatus{node}}, dir, &topology.Machine{Name: "anchor-1", Address: address}, false)
+	err := r.replaceAnchor(t.Context(), &pb.ClusterStatus{Nodes: []*pb.NodeStatus{node}}, dir, &topology.Machine{Name: "anchor-1", Address: address})
 	if err != nil {
 		return 0, err
 	}

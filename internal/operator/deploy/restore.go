@@ -114,15 +114,15 @@ type Restore struct {
 	// LaterRootKey is the ID of a key that the admin put in use after the backup, if the file lacks it.
 	LaterRootKey string
 	// RootKeyDoubt says why the admin has to name the root key. While it is set, nothing can be written.
-	RootKeyDoubt  error
-	notes         rootNotes
-	backedUpKey   string
-	mayUndoLosses bool
-	source        rescue.Source
-	dir, request  string
-	seedsLock     io.Closer
-	tag           string
-	registrar     *enrolment.Registrar
+	RootKeyDoubt error
+	notes        rootNotes
+	backedUpKey  string
+	rehearsal    bool
+	source       rescue.Source
+	dir, request string
+	seedsLock    io.Closer
+	tag          string
+	registrar    *enrolment.Registrar
 	newCluster
 	ending
 }
@@ -143,8 +143,6 @@ type RestoreOptions struct {
 	UseRootKey string
 	// UseReplacedCA goes on under the profile's CA, though another has replaced it.
 	UseReplacedCA bool
-	// UndoLosses goes on from a source with entries that an accepted loss has given up.
-	UndoLosses bool
 	// These replace the backup's retentions, unless they are nil. A retention that was lengthened without this admin's knowledge
 	// has to be given here, since the cluster starts to drop history before an admin could change it.
 	ContentsRetention, HistoryRetention *time.Duration
@@ -162,7 +160,7 @@ func PrepareRestore(ctx context.Context, admin *profile.Profile, from rescue.Sou
 			r.Close()
 		}
 	}()
-	r.record, r.OldClusterIsOff, r.mayUndoLosses = lineageOf(admin), o.OldClusterIsOff, o.UndoLosses || o.Rehearsal
+	r.record, r.OldClusterIsOff, r.rehearsal = lineageOf(admin), o.OldClusterIsOff, o.Rehearsal
 	if r.issuer, err = restoreIssuer(admin, r.tag, o.Rehearsal); err != nil {
 		return nil, err
 	}
@@ -329,7 +327,6 @@ func (r *Restore) Write(ctx context.Context, t *topology.Topology) error {
 			if err := r.endOld(ctx); err != nil {
 				return c, err
 			}
-			c.clusterMap.AddOldAnchors(r.unreached())
 			c.succeed = func(successor *lineage.Cluster) (*lineage.Lineage, error) {
 				all, err := r.recordSuccessor(ctx, successor)
 				if err != nil { // Some anchors may name it all the same.

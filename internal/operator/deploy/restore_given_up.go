@@ -13,7 +13,7 @@ import (
 
 // checkGivenUp refuses a source with entries that a loss or another restore may have given up, by the admin's files and some old anchors.
 func (r *Restore) checkGivenUp(old *rescue.OldMachines) error {
-	if r.mayUndoLosses {
+	if r.rehearsal {
 		return nil
 	}
 	known, err := r.record.Read()
@@ -39,8 +39,7 @@ func (r *Restore) checkGivenUp(old *rescue.OldMachines) error {
 		refusal = cmp.Or(refusal, unknown, rescue.CheckGivenUpSince(decided, later.Kept, acts))
 	}
 	if refusal != nil {
-		return fmt.Errorf("%w. Use a source from after that, or one that ends no later, as an archive may with --up-to. "+
-			"If there is none, add --undo-losses, and check for changes that were made twice", refusal)
+		return fmt.Errorf("%w. Use a source from after that, or one that ends no later, as an archive may with --up-to", refusal)
 	}
 	return nil
 }

@@ -31,8 +31,8 @@ type Options struct {
 	Dir string
 	// Binary is the ledgerlock command. The default is what the function Binary builds.
 	Binary string
-	// Production makes a cluster whose first start takes an admin's word, which Start gives. AutoResume is as in a topology.
-	Production, AutoResume bool
+	// Production makes a cluster whose first start takes an admin's word, which Start gives.
+	Production bool
 	// Advertise returns the address that others dial to reach a machine, such as that of a proxy in front of it.
 	Advertise func(name, listen string) (string, error)
 }
@@ -101,7 +101,7 @@ func (c *Cluster) create(o Options) (err error) {
 		return err
 	}
 	t := topology.Loopback(c.ports.Addresses, nodes)
-	t.Development, t.SharesHosts, t.AutoResume = !o.Production, true, o.AutoResume
+	t.Development, t.SharesHosts = !o.Production, true
 	t.Shards, t.Replicas, t.RotateEvery.Duration, t.ElectionTimeout.Duration = o.Shards, o.Replicas, o.RotateEvery, o.ElectionTimeout
 	t.DealZones(o.Zones)
 	t.LeaderZone, c.zones = o.LeaderZone, map[string]string{}

@@ -72,20 +72,13 @@ func (a *Admin) acknowledge(ctx context.Context, m *pb.ClusterMap, loss *pb.Loss
 // so it is made again if anything has changed that, as long as it loses the same.
 func (a *Admin) begin(ctx context.Context, p *Plan) (*Plan, error) {
 	for !p.Begun {
-		m, err := a.pool.ChangeMap(ctx, nil)
-		if err != nil {
-			return nil, err
-		}
-		if err := checkRoom(m); err != nil {
-			return nil, fmt.Errorf("the new epoch could never be released, since the revocations leave no room, so nothing has been changed: %w. "+
-				"Finish the upgrade, which takes them out of the map, or else restore the cluster", err)
-		}
 		if p.endSplit != nil { // The plan is then made again, for the newer map.
 			if m, err := a.changeLayout(ctx, p.planned, p.endSplit); err != nil && m.GetVersion() <= p.endSplit.GetIfVersion() {
 				return nil, err
 			}
 		}
-		if m, err = a.changeLayout(ctx, p.planned, p.change); err == nil || m.GetVersion() <= p.change.GetIfVersion() {
+		m, err := a.changeLayout(ctx, p.planned, p.change)
+		if err == nil || m.GetVersion() <= p.change.GetIfVersion() {
 			return p, err
 		}
 		if successor(m, p.Shard) != nil { // An earlier copy of the request may have done it.

@@ -120,11 +120,6 @@ func (a *Admin) assess(ctx context.Context, earlier *Plan) (*Plan, error) {
 		p.Unborn, p.endSplit = true, endOfSplit(v.Map, lost)
 	}
 	p.describeReplicas(v, lost, anchored, a.withPredecessors(ctx, v, lost, a.withAsides(ctx, v, lost, offers)))
-	if p.Part.NeedsLevel2() {
-		if err := v.Map.RequireLevel(2); err != nil {
-			return nil, fmt.Errorf("the backup lacks some records, and %w. Or restore the whole cluster", err)
-		}
-	}
 	p.change, err = replacement(v, lost, p, v.halted(lost))
 	return p, err
 }

@@ -170,7 +170,7 @@ func (o *OldMachines) Forgetful(m *pb.ClusterMap) (anchors []*pb.AnchorInfo) {
 }
 
 func isWarm(r *pb.AnchorReport) bool {
-	return r.GetLevel() >= pb.LivesLevel && r.Life.GetState() == pb.AnchorLifeState_LIFE_WARM
+	return r.GetLife().GetState() == pb.AnchorLifeState_LIFE_WARM
 }
 
 // KnowsOtherSets reports whether the anchor's newest record is of a map whose sets of anchors are in none of these maps of its cluster.

@@ -26,6 +26,9 @@ var (
 	hostName    = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]*$`)
 )
 
+// ErrAutoResume refuses a setting of release 0.5.
+var ErrAutoResume = errors.New("auto_resume has been removed, since only an admin can rule out a rollback. Take it out, and after a total power cut run: ledgerlock resume")
+
 // Complete fills in the defaults, and checks that the cluster can keep its promises.
 func (t *Topology) Complete() error {
 	switch {
@@ -204,6 +207,9 @@ func (t *Topology) checkHosts() error {
 }
 
 func (t *Topology) completeSettings() error {
+	if t.AutoResume {
+		return ErrAutoResume
+	}
 	var top entry
 	if t.Replicas == 0 && t.Development && len(t.Nodes) == 1 {
 		t.Replicas = 1

@@ -27,9 +27,7 @@ type Topology struct {
 	AnchorBudget      *int     `toml:"anchor_budget"`
 	// LeaderZone is where the groups prefer to have their leaders.
 	LeaderZone string `toml:"leader_zone"`
-	// AutoResume gives the admin's word in advance, so that the cluster returns from a total power cut by itself. It is off because
-	// anchors that are put back from snapshots can then give wrong answers. Turn it on only if their disks are never snapshotted.
-	// See journal/resume.md.
+	// AutoResume is read only to refuse it by name.
 	AutoResume bool `toml:"auto_resume"`
 	// SharesHosts lets a cluster that is not for development run on one host. It is for tests, and no file can set it.
 	SharesHosts bool `toml:"-"`

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor/quorum"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -17,9 +16,6 @@ var (
 	errOtherLife   = errors.New("it has restarted since it was inspected")
 	errUnannounced = errors.New("too few of the other anchors have answered it since it started: check that they run, and can dial each other")
 )
-
-// maxObjection is how many bytes of an objection an anchor keeps.
-const maxObjection = 1024
 
 // callerSilence is after how many time-outs a report leaves out a silent node, whose host may be gone.
 const callerSilence = 4
@@ -59,11 +55,6 @@ func (s *server) carryOut(caller pki.Identity, level uint32, call *pb.AnchorCall
 	switch action := call.Action.(type) {
 	case *pb.AnchorCall_Attest_:
 		return s.attest(action.Attest)
-	case *pb.AnchorCall_Objection:
-		if s.life.Filling() && s.state.Objection == "" {
-			s.state.Objection, s.unsaved = strings.ToValidUTF8(action.Objection[:min(len(action.Objection), maxObjection)], ""), true
-			s.Logger.Warn("only an admin can resume this anchor", "reason", s.state.Objection)
-		}
 	case *pb.AnchorCall_Start:
 		if !s.learnSet(action.Start, true) {
 			return errOtherSet
@@ -114,7 +105,7 @@ func (s *server) attest(word *pb.AnchorCall_Attest) error {
 func (s *server) report(refusal error) *pb.AnchorReport {
 	r := &pb.AnchorReport{
 		Level: pb.LivesLevel, Id: s.id(), Set: s.state.Set, Retirement: s.state.Retirement, Nodes: s.copyNodes(),
-		Remembers: s.memory.works(), AutoResume: s.AutoResume && s.state.Objection == "", Objection: s.state.Objection,
+		Remembers: s.memory.works(),
 	}
 	if refusal != nil {
 		r.Refusal = refusal.Error()

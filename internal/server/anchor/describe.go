@@ -18,7 +18,7 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 		}
 		status.Anchors = append(status.Anchors, &pb.AnchorStatus{
 			Name: l.Name, Problem: s.describe(l), Moves: new(l.Moves), Life: l.life.GetState(), Retired: l.refusal == pb.AnchorReply_RETIRED,
-			AutoResume: l.life.GetAutoResume(), Unreached: l.life.GetUnreached(), MemoryFailed: l.life.GetMemoryFailed(),
+			Unreached: l.life.GetUnreached(), MemoryFailed: l.life.GetMemoryFailed(),
 		})
 	}
 	status.Incarnation = s.incarnation

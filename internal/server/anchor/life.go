@@ -138,7 +138,6 @@ func (s *server) storeLife() {
 		return
 	case quorum.Warm:
 		s.evidence, s.state.FirstWord = pb.DiskEvidence_DISK_OWN, false
-		s.state.Objection = ""
 	case quorum.Outranked:
 		s.evidence = cmp.Or(s.evidence, pb.DiskEvidence_DISK_OUTRANKED)
 	case quorum.Cold, quorum.Attested:
@@ -166,7 +165,7 @@ func (s *server) storeLife() {
 func (s *server) describeLife() *pb.AnchorLife {
 	life := &pb.AnchorLife{
 		Rank: uint64(s.life.Rank), State: pb.AnchorLifeState(s.life.State), Budget: uint32(s.life.Budget), Moves: s.moves, Disk: s.evidence,
-		AutoResume: s.AutoResume, Unreached: s.unreached, MemoryFailed: s.memoryFailed, MovedPeers: s.movedPeers,
+		Unreached: s.unreached, MemoryFailed: s.memoryFailed, MovedPeers: s.movedPeers,
 	}
 	for _, rank := range s.life.Ranks[:s.life.Size] {
 		life.Ranks = append(life.Ranks, uint64(rank))

@@ -46,18 +46,17 @@ func TestSnapshotsOfEveryAnchorGiveNoAnswer(t *testing.T) {
 
 func TestAFillNeedsEnoughWarmPeers(t *testing.T) {
 	for _, c := range []struct {
-		size, peers              int
-		autoResume, empty, fills bool
+		size, peers  int
+		empty, fills bool
 	}{
-		{size: 3, peers: 1, autoResume: true}, {size: 3, peers: 2, empty: true, fills: true},
-		{size: 5, peers: 2, autoResume: true}, {size: 5, peers: 3, empty: true, fills: true},
+		{size: 3, peers: 1}, {size: 3, peers: 2, empty: true, fills: true},
+		{size: 5, peers: 2}, {size: 5, peers: 3, empty: true, fills: true},
 		{size: 6, peers: 3}, {size: 6, peers: 4, empty: true, fills: true},
-		{size: 6, peers: 2, autoResume: true}, {size: 6, peers: 3, autoResume: true, empty: true}, {size: 6, peers: 3, autoResume: true},
+		{size: 6, peers: 2}, {size: 6, peers: 3, empty: true},
 		{size: 9, peers: 4}, {size: 9, peers: 5, empty: true, fills: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			r := newWarmRig(t, c.size)
-			r.autoResume = c.autoResume
 			r.switchOff(r.anchors[1+c.peers:]...)
 			if c.empty {
 				r.anchors[0].disk = r.NewDisk("empty")

@@ -25,12 +25,11 @@ var nodeID = pki.Identity{Role: pki.Node, Name: "node-1"}
 // rig is a set of anchors with one registered node. Tests know its records by the term in their one promise.
 type rig struct {
 	*machine.World
-	t          *testing.T
-	cluster    *pb.ClusterMap
-	anchors    []*server
-	budget     int
-	autoResume bool
-	expiry     time.Duration // This is that of the anchors' memory.
+	t       *testing.T
+	cluster *pb.ClusterMap
+	anchors []*server
+	budget  int
+	expiry  time.Duration // This is that of the anchors' memory.
 	// witnessed is nil unless the anchors keep witnesses. It lists the disks that they have run on.
 	witnessed []*machine.Disk
 }
@@ -90,7 +89,7 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 	s.process = s.Start(pki.Identity{Role: pki.Anchor, Name: s.name}, func(p *machine.Process) {
 		s.err = anchor.Serve(p.Context(), anchor.Config{
 			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
-			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, AutoResume: r.autoResume, Metrics: s.metrics,
+			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, Metrics: s.metrics,
 			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Remake: s.remakeMemory, Uptime: r.Now, Expiry: r.expiry, UnnamedEnded: s.unnamedEnded},
 			EndMemory: func(location string) error {
 				if s.memoryDenied {

@@ -36,8 +36,6 @@ type Config struct {
 	Set *pb.AnchorSet
 	// MayHaveRun voids the word that init leaves in Dir. It is set unless the folder is known never to have run, even as a copy.
 	MayHaveRun bool
-	// AutoResume is the admin's word that Dir is never snapshotted. Nodes act on it.
-	AutoResume bool
 	Logger     *slog.Logger
 	Metrics    *Metrics // This may be nil.
 	Identify   Identify // This identifies Dir's files. If it is nil, the anchor keeps no witness.

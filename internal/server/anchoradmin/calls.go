@@ -46,11 +46,6 @@ func (c Caller) Retire(ctx context.Context, a *pb.AnchorInfo, reason string, suc
 	return c.call(ctx, a, &pb.AnchorCall{Action: &pb.AnchorCall_Retire{Retire: &pb.Retirement{Reason: reason, Successors: successors}}})
 }
 
-// Object records on an anchor that is not warm why only an admin may give it the word.
-func (c Caller) Object(ctx context.Context, a *pb.AnchorInfo, reason string) (*pb.AnchorReport, error) {
-	return c.call(ctx, a, &pb.AnchorCall{Action: &pb.AnchorCall_Objection{Objection: reason}})
-}
-
 // Start tells an anchor its set, as a node's claim does.
 func (c Caller) Start(ctx context.Context, a *pb.AnchorInfo, set *pb.AnchorSet) (*pb.AnchorReport, error) {
 	return c.call(ctx, a, &pb.AnchorCall{Action: &pb.AnchorCall_Start{Start: set}})

@@ -20,10 +20,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-// The formats. Only a manifest that has a part with a source needs the second, since earlier releases would skip that field.
-// A part with remade heads has the third, since they would seed a repair with it.
-// A part with holes has the fourth, and so has the manifest of any whose records stand for missing versions, or of a backup with an access log.
-const plainFormat, sourceFormat, remadeFormat, holesFormat = 1, 2, 3, 4
+// Every file is written in the newest format. The earlier ones differ only in lacking some fields.
+const oldestFormat, newestFormat = 1, 4
 
 const (
 	heading = "ledgerlock backup %d\n"
@@ -49,8 +47,8 @@ type Writer struct{ file io.Writer }
 // frames has the buffers of all Writers. A restore from an archive has a Writer open for each of its shards.
 var frames = sync.Pool{New: func() any { return new([]byte) }}
 
-func begin(file io.Writer, format int, first transport.Outgoing) (*Writer, error) {
-	if _, err := fmt.Fprintf(file, heading, format); err != nil {
+func begin(file io.Writer, first transport.Outgoing) (*Writer, error) {
+	if _, err := fmt.Fprintf(file, heading, newestFormat); err != nil {
 		return nil, err
 	}
 	w := &Writer{file: file}
@@ -59,13 +57,7 @@ func begin(file io.Writer, format int, first transport.Outgoing) (*Writer, error
 
 // BeginPart starts a shard's file, with its first frame.
 func BeginPart(file io.Writer, part *pb.Part) (*Writer, error) {
-	format := plainFormat
-	if len(part.Holes) > 0 {
-		format = holesFormat
-	} else if part.RemadeHeads {
-		format = remadeFormat
-	}
-	return begin(file, format, part)
+	return begin(file, part)
 }
 
 // Write adds a frame.
@@ -85,15 +77,8 @@ func (w *Writer) Write(m transport.Outgoing) error {
 
 // SaveManifest finishes a backup.
 func SaveManifest(place Place, b *pb.Backup) error {
-	format := plainFormat
-	if slices.ContainsFunc(b.Parts, func(p *pb.Part) bool { return p.Source != nil }) {
-		format = sourceFormat
-	}
-	if slices.ContainsFunc(b.Parts, (*pb.Part).NeedsLevel2) || b.Map.GetAccess() != nil {
-		format = holesFormat
-	}
 	return place.Write(Manifest, func(file io.Writer) error {
-		_, err := begin(file, format, b)
+		_, err := begin(file, b)
 		return err
 	})
 }
@@ -120,8 +105,8 @@ func open(place Place, name string, digest io.Writer) (*Reader, error) {
 	var format int
 	if _, err = fmt.Sscanf(string(line), heading, &format); err != nil {
 		err = ErrDamaged
-	} else if format < plainFormat || format > holesFormat {
-		err = fmt.Errorf("it has format %d, and this release reads formats up to %d", format, holesFormat)
+	} else if format < oldestFormat || format > newestFormat {
+		err = fmt.Errorf("it has format %d, and this release reads formats up to %d", format, newestFormat)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,12 +13,19 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-func TestOnlyAManifestThatEarlierReleasesWouldMisreadHasANewFormat(t *testing.T) {
-	for want, part := range map[string]*pb.Part{"ledgerlock backup 1": {}, "ledgerlock backup 2": {Source: &pb.ShardInfo{Id: 1}}} {
-		path := t.TempDir()
-		must.Do(SaveManifest(InDir(host.DirAt(path)), &pb.Backup{Parts: []*pb.Part{part}}))
-		got, _, _ := strings.Cut(string(must.Get(os.ReadFile(filepath.Join(path, Manifest)))), "\n")
-		must.Equal(t, got, want)
-		must.Do(must.Get(Open(InDir(host.DirAt(path)), Manifest)).Close())
+func TestOnlyTheNewestFormatIsWrittenAndEveryOneIsRead(t *testing.T) {
+	path := t.TempDir()
+	place, file := InDir(host.DirAt(path)), filepath.Join(path, Manifest)
+	must.Do(SaveManifest(place, &pb.Backup{TakenMs: 7}))
+	first, rest, _ := strings.Cut(string(must.Get(os.ReadFile(file))), "\n")
+	must.Equal(t, first, "ledgerlock backup 4")
+	for format := 1; format <= 5; format++ {
+		must.Do(os.WriteFile(file, []byte(fmt.Sprintf(heading, format)+rest), 0o600))
+		r, err := Open(place, Manifest)
+		if must.Equal(t, err == nil, format <= 4); err == nil {
+			b := new(pb.Backup)
+			must.Do(errors.Join(r.Read(b), r.Close()))
+			must.Equal(t, b.TakenMs, 7)
+		}
 	}
 }

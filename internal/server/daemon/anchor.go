@@ -37,8 +37,11 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 		}
 		return nil
 	}
+	if f.AsksForAutoResume {
+		log.Warn("the setting in machine.toml is ignored", "reason", topology.ErrAutoResume)
+	}
 	c := anchor.Config{
-		Name: f.Credentials.Identity.Name, Set: f.Set, AutoResume: f.AutoResume, MayHaveRun: !folder.SpendFirstStart(path),
+		Name: f.Credentials.Identity.Name, Set: f.Set, MayHaveRun: !folder.SpendFirstStart(path),
 		Runtime: host.Real, Network: transport.TLS{Credentials: f.Credentials}, Listener: listener, NewPoller: transport.NewSystemPoller,
 		Dir: records, Identify: identify, Logger: log, Metrics: metrics,
 		EndMemory: endMemory,

@@ -44,8 +44,8 @@ type Folder struct {
 	Credentials *pki.Credentials
 	// Set is an anchor's set as it was when the folder was written. It is nil if the folder has no SetFile.
 	Set *pb.AnchorSet
-	// AutoResume gives the admin's word in advance, for an anchor whose disk is never put back.
-	AutoResume bool
+	// AsksForAutoResume says that the folder has a setting of release 0.5, which is ignored.
+	AsksForAutoResume bool
 	// Only a node has the rest.
 	Signer      *pki.Credentials
 	Map         *pb.ClusterMap
@@ -64,9 +64,6 @@ func (f *Folder) Write(path string) error {
 		profile.CAFile:  profile.CertificatePEM(f.Credentials.CA.Certificate),
 		CertificateFile: profile.CertificatePEM(f.Credentials.Certificate),
 		keyFile:         profile.KeyPEM(f.Credentials.Key),
-	}
-	if f.AutoResume {
-		files[ConfigFile] = append(files[ConfigFile], "auto_resume = true\n"...)
 	}
 	if f.Set != nil {
 		if files[SetFile], err = MarshalSet(f.Set); err != nil {
@@ -107,8 +104,6 @@ func Read(path string) (f *Folder, err error) {
 	case err != nil:
 	case f.Credentials.Identity.Role == pki.Anchor:
 		f.Set, err = readSet(path, f.Credentials.Identity.Name)
-	case f.AutoResume:
-		err = fmt.Errorf("%s: auto_resume is a setting of anchors", filepath.Join(path, ConfigFile))
 	default:
 		f.Map, err = readMap(filepath.Join(path, MapFile))
 	}
@@ -179,7 +174,7 @@ func parseConfig(data []byte) (*Folder, error) {
 	if _, err := topology.HostOf(config.Listen); err != nil {
 		return nil, fmt.Errorf("listen: %w", err)
 	}
-	return &Folder{Listen: config.Listen, AutoResume: config.AutoResume}, nil
+	return &Folder{Listen: config.Listen, AsksForAutoResume: config.AutoResume}, nil
 }
 
 func readCredentials(path, prefix string, ca *pki.CA, roles ...pki.Role) (*pki.Credentials, error) {

@@ -171,7 +171,7 @@ func describeAnchor(name string, r *pb.AnchorReport, failure error) *pb.ResumePl
 	if r == nil {
 		return &pb.ResumePlan_Anchor{Name: name, State: pb.StateUnreachable, Detail: failure.Error()}
 	}
-	a := &pb.ResumePlan_Anchor{Name: name, Life: r.Id, AutoResume: r.AutoResume}
+	a := &pb.ResumePlan_Anchor{Name: name, Life: r.Id}
 	var details []string
 	switch {
 	case r.Retirement != nil:
@@ -181,9 +181,6 @@ func describeAnchor(name string, r *pb.AnchorReport, failure error) *pb.ResumePl
 		if detail := diskDetails[r.Life.GetDisk()]; detail != "" {
 			details = append(details, detail)
 		}
-	}
-	if r.Objection != "" {
-		details = append(details, "A NODE HAS REPORTED that "+r.Objection)
 	}
 	for _, peer := range r.Peers {
 		if peer.Problem != "" {

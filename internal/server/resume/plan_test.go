@@ -260,35 +260,8 @@ func TestAFirstStartIsGivenToEverySetOrNone(t *testing.T) {
 	expect(t, "a development cluster", v, new(pb.Resume), "is empty")
 }
 
-func TestNoWordIsGivenInAdvanceUnlessEveryAnchorHasIt(t *testing.T) {
-	for letters, want := range map[string]string{"ccc": "", "wcc": "", "ccm": "is a copy", "cc-": "--without"} {
-		v := surveyOf(letters)
-		for _, r := range v.sets[0].reports {
-			if r != nil {
-				r.AutoResume = r.Life.State != pb.AnchorLifeState_LIFE_WARM
-			}
-		}
-		if got := v.whyNotUnattended(must.Get(v.plan(new(pb.Resume)))); !strings.Contains(got, want) || want == "" && got != "" {
-			t.Errorf("%s: %q, want %q", letters, got, want)
-		}
-	}
-	v := surveyOf("ccc")
-	v.sets[0].reports[0].AutoResume = true
-	must.Equal(t, v.whyNotUnattended(must.Get(v.plan(new(pb.Resume)))), "a2 does not have auto_resume")
-}
-
-func TestNoFirstStartIsMadeInAdvance(t *testing.T) {
-	v := surveyOf("eee")
-	v.Version, v.evidence = 0, []*pb.NodeEvidence{{}, {}, {}}
-	for _, r := range v.sets[0].reports {
-		r.AutoResume = true
-	}
-	must.Equal(t, v.whyNotUnattended(must.Get(v.plan(new(pb.Resume)))), "this looks like the cluster's first start")
-}
-
 func TestDisksOfLevel1NeedAnAdminAndCountAsCopiesAfterTheUpgrade(t *testing.T) {
 	expect(t, "the upgrade", surveyOf("lll"), new(pb.Resume), "111")
-	must.Equal(t, unattended(surveyOf("lll")), "an anchor's data is from before the upgrade")
 	expect(t, "beside a later disk", surveyOf("llc"), new(pb.Resume), "a1, a2 is a copy")
 	v := surveyOf("lll")
 	v.Values = pb.FirstValues()

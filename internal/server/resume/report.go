@@ -14,7 +14,7 @@ import (
 
 const unreportedPrefix = "0-resumed-"
 
-// noteWord has the admin log told that some anchors have taken the word. The author is empty if they gave it in advance.
+// noteWord has the admin log told that some anchors have taken the word.
 func (s *Service) noteWord(author, token string, anchors []string) {
 	act := pb.NewAct("resumed", token, "anchors", strings.Join(anchors, ","))
 	change := &pb.AccessChange{Author: author, ReportedActs: []*pb.Act{act}}

@@ -9,6 +9,7 @@ package resume
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
@@ -45,16 +46,11 @@ func New(c Config) *Service { return &Service{Config: c} }
 // Run notices when the node waits for the word, until the node stops.
 func (s *Service) Run() {
 	s.Goroutines.Go(s.reportSaved)
-	for _, old := range s.Map().OldAnchors() {
-		s.Goroutines.Go(func() { s.watchOldAnchor(old) })
-	}
 	for waits := uint64(0); s.Sleep(s.Election / 2); {
 		switch cold, waiting := s.Cold(), s.Waits(); {
 		case cold && !waiting:
 			waits++
-			wait := waits
-			s.wait.Store(wait)
-			s.Goroutines.Go(func() { s.resumeUnattended(wait) })
+			s.wait.Store(waits)
 		case !cold && waiting:
 			s.wait.Store(0)
 			s.proofs.forgetClients()
@@ -106,7 +102,7 @@ func (s *Service) resume(from *access.Client, c *frontend.Call, call *pb.Resume)
 		return
 	default:
 		s.Logger.Warn("passing an admin's word on to the anchors", "admin", from.Who.Name, "first_start", plan.FirstStart, "moved", call.Moved, "without", call.Without)
-		s.giveWord(found, plan, from.Who.Name)
+		s.giveWord(found, plan, from.Who.Name, time.Duration(call.WithinMs)*time.Millisecond)
 	}
 	c.Answer(&pb.Reply{ResumePlan: plan})
 }

@@ -2,20 +2,26 @@ package resume
 
 import (
 	"errors"
+	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
+
+// maxWordWait bounds how long a node waits for an anchor to store the word, whatever the caller allows.
+const maxWordWait = 10 * time.Minute
 
 // giveWord attests the lives that a plan names, and waits a little until they have filled each other.
 // It leaves in the plan what has become of them.
-func (s *Service) giveWord(found *survey, plan *pb.ResumePlan, author string) {
+func (s *Service) giveWord(found *survey, plan *pb.ResumePlan, author string, within time.Duration) {
 	var failures []error
+	patient := s.caller()
+	patient.Timeout = max(patient.Timeout, min(within, maxWordWait))
 	if plan.FirstStart { // Once any set serves, one that has missed the word must not look as if it had been installed again.
-		failures = s.attest(found, plan, true)
+		failures = s.attest(patient, found, plan, true)
 	}
 	if errors.Join(failures...) == nil {
-		failures = s.attest(found, plan, false)
+		failures = s.attest(patient, found, plan, false)
 	}
 	plan.Given = true
 	var attested []string
@@ -26,7 +32,7 @@ func (s *Service) giveWord(found *survey, plan *pb.ResumePlan, author string) {
 			attested = append(attested, plan.Anchors[i].Name)
 		}
 	}
-	if len(attested) > 0 && !plan.FirstStart && found.LevelInUse() >= register.Level {
+	if len(attested) > 0 && !plan.FirstStart {
 		s.noteWord(author, plan.Token, attested)
 	}
 	end := s.Runtime.Elapsed() + s.callTimeout()
@@ -42,7 +48,7 @@ func (s *Service) giveWord(found *survey, plan *pb.ResumePlan, author string) {
 }
 
 // attest returns a failure or nil for each of a plan's anchors.
-func (s *Service) attest(found *survey, plan *pb.ResumePlan, prepare bool) []error {
+func (s *Service) attest(caller anchoradmin.Caller, found *survey, plan *pb.ResumePlan, prepare bool) []error {
 	failures := make([]error, len(plan.Anchors))
 	s.inBursts(len(plan.Anchors), func(i int) {
 		a := plan.Anchors[i]
@@ -53,7 +59,7 @@ func (s *Service) attest(found *survey, plan *pb.ResumePlan, prepare bool) []err
 		if plan.FirstStart { // The anchor's volume may be empty.
 			word.First = found.FirstRecords(a.Name)
 		}
-		_, failures[i] = s.caller().Attest(s.Ctx, found.Anchor(a.Name), word)
+		_, failures[i] = caller.Attest(s.Ctx, found.Anchor(a.Name), word)
 	})
 	return failures
 }

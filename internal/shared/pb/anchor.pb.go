@@ -855,7 +855,6 @@ type AnchorLife struct {
 	Budget        uint32                 `protobuf:"varint,4,opt,name=budget,proto3" json:"budget,omitempty"`                                   // if it is attested: so many of the attested lives may have been put back
 	Moves         uint32                 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`                                     // the highest count of moves under which the anchor has been addressed
 	Disk          DiskEvidence           `protobuf:"varint,6,opt,name=disk,proto3,enum=ledgerlock.DiskEvidence" json:"disk,omitempty"`          // OWN once the life is warm
-	AutoResume    bool                   `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"`       // its configuration gives the word in advance
 	Unreached     []string               `protobuf:"bytes,521,rep,name=unreached,proto3" json:"unreached,omitempty"`                            // the peers that have not answered it for some seconds
 	MemoryFailed  bool                   `protobuf:"varint,522,opt,name=memory_failed,json=memoryFailed,proto3" json:"memory_failed,omitempty"` // it can't use its memory directory
 	MovedPeers    []*AnchorInfo          `protobuf:"bytes,523,rep,name=moved_peers,json=movedPeers,proto3" json:"moved_peers,omitempty"`        // those that have ever moved, and answer it at these addresses
@@ -933,13 +932,6 @@ func (x *AnchorLife) GetDisk() DiskEvidence {
 		return x.Disk
 	}
 	return DiskEvidence_DISK_OWN
-}
-
-func (x *AnchorLife) GetAutoResume() bool {
-	if x != nil {
-		return x.AutoResume
-	}
-	return false
 }
 
 func (x *AnchorLife) GetUnreached() []string {
@@ -1124,7 +1116,6 @@ type AnchorCall struct {
 	//
 	//	*AnchorCall_Attest_
 	//	*AnchorCall_Retire
-	//	*AnchorCall_Objection
 	//	*AnchorCall_Start
 	Action        isAnchorCall_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
@@ -1186,15 +1177,6 @@ func (x *AnchorCall) GetRetire() *Retirement {
 	return nil
 }
 
-func (x *AnchorCall) GetObjection() string {
-	if x != nil {
-		if x, ok := x.Action.(*AnchorCall_Objection); ok {
-			return x.Objection
-		}
-	}
-	return ""
-}
-
 func (x *AnchorCall) GetStart() *AnchorSet {
 	if x != nil {
 		if x, ok := x.Action.(*AnchorCall_Start); ok {
@@ -1216,10 +1198,6 @@ type AnchorCall_Retire struct {
 	Retire *Retirement `protobuf:"bytes,2,opt,name=retire,proto3,oneof"`
 }
 
-type AnchorCall_Objection struct {
-	Objection string `protobuf:"bytes,5,opt,name=objection,proto3,oneof"` // why no word may be given in advance
-}
-
 type AnchorCall_Start struct {
 	Start *AnchorSet `protobuf:"bytes,4,opt,name=start,proto3,oneof"` // tells the anchor its set
 }
@@ -1227,8 +1205,6 @@ type AnchorCall_Start struct {
 func (*AnchorCall_Attest_) isAnchorCall_Action() {}
 
 func (*AnchorCall_Retire) isAnchorCall_Action() {}
-
-func (*AnchorCall_Objection) isAnchorCall_Action() {}
 
 func (*AnchorCall_Start) isAnchorCall_Action() {}
 
@@ -1243,10 +1219,8 @@ type AnchorReport struct {
 	Retirement    *Retirement            `protobuf:"bytes,6,opt,name=retirement,proto3" json:"retirement,omitempty"`
 	Nodes         []*AnchorState_Node    `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Peers         []*AnchorReport_Peer   `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
-	Remembers     bool                   `protobuf:"varint,9,opt,name=remembers,proto3" json:"remembers,omitempty"`                      // the life outlasts its process
-	AutoResume    bool                   `protobuf:"varint,10,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its configuration gives the word in advance, and nobody has objected
-	Callers       []string               `protobuf:"bytes,11,rep,name=callers,proto3" json:"callers,omitempty"`                          // the nodes that it has heard from in the last seconds
-	Objection     string                 `protobuf:"bytes,12,opt,name=objection,proto3" json:"objection,omitempty"`                      // as in AnchorState
+	Remembers     bool                   `protobuf:"varint,9,opt,name=remembers,proto3" json:"remembers,omitempty"` // the life outlasts its process
+	Callers       []string               `protobuf:"bytes,11,rep,name=callers,proto3" json:"callers,omitempty"`     // the nodes that it has heard from in the last seconds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,25 +1318,11 @@ func (x *AnchorReport) GetRemembers() bool {
 	return false
 }
 
-func (x *AnchorReport) GetAutoResume() bool {
-	if x != nil {
-		return x.AutoResume
-	}
-	return false
-}
-
 func (x *AnchorReport) GetCallers() []string {
 	if x != nil {
 		return x.Callers
 	}
 	return nil
-}
-
-func (x *AnchorReport) GetObjection() string {
-	if x != nil {
-		return x.Objection
-	}
-	return ""
 }
 
 // AnchorState is an anchor's disk.
@@ -1377,7 +1337,6 @@ type AnchorState struct {
 	Retirement    *Retirement            `protobuf:"bytes,313,opt,name=retirement,proto3" json:"retirement,omitempty"`
 	FirstWord     bool                   `protobuf:"varint,314,opt,name=first_word,json=firstWord,proto3" json:"first_word,omitempty"`             // lives are attested as they begin, until one has been warm
 	Memories      []string               `protobuf:"bytes,315,rep,name=memories,proto3" json:"memories,omitempty"`                                 // the locations on its host at which a life on this disk may have left its memory
-	Objection     string                 `protobuf:"bytes,316,opt,name=objection,proto3" json:"objection,omitempty"`                               // why only an admin may give the word; it lasts until a life is warm
 	NamesMemories bool                   `protobuf:"varint,317,opt,name=names_memories,json=namesMemories,proto3" json:"names_memories,omitempty"` // unset by release 0.4, which keeps no such list
 	LevelInUse    uint32                 `protobuf:"varint,318,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`        // the highest that a node has told of
 	unknownFields protoimpl.UnknownFields
@@ -1475,13 +1434,6 @@ func (x *AnchorState) GetMemories() []string {
 		return x.Memories
 	}
 	return nil
-}
-
-func (x *AnchorState) GetObjection() string {
-	if x != nil {
-		return x.Objection
-	}
-	return ""
 }
 
 func (x *AnchorState) GetNamesMemories() bool {
@@ -1843,7 +1795,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\aRETIRED\x10\xb7\x02J\x04\b\x04\x10\x05J\x04\bd\x10eJ\x04\be\x10f\"U\n" +
 	"\tAnchorSet\x120\n" +
 	"\aanchors\x18\x01 \x03(\v2\x16.ledgerlock.AnchorInfoR\aanchors\x12\x16\n" +
-	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xec\x02\n" +
+	"\x06budget\x18\x02 \x01(\rR\x06budget\"\xd2\x02\n" +
 	"\n" +
 	"AnchorLife\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x06R\x04rank\x121\n" +
@@ -1851,13 +1803,11 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05ranks\x18\x03 \x03(\x06R\x05ranks\x12\x16\n" +
 	"\x06budget\x18\x04 \x01(\rR\x06budget\x12\x14\n" +
 	"\x05moves\x18\x05 \x01(\rR\x05moves\x12,\n" +
-	"\x04disk\x18\x06 \x01(\x0e2\x18.ledgerlock.DiskEvidenceR\x04disk\x12 \n" +
-	"\vauto_resume\x18\x88\x04 \x01(\bR\n" +
-	"autoResume\x12\x1d\n" +
+	"\x04disk\x18\x06 \x01(\x0e2\x18.ledgerlock.DiskEvidenceR\x04disk\x12\x1d\n" +
 	"\tunreached\x18\x89\x04 \x03(\tR\tunreached\x12$\n" +
 	"\rmemory_failed\x18\x8a\x04 \x01(\bR\fmemoryFailed\x128\n" +
 	"\vmoved_peers\x18\x8b\x04 \x03(\v2\x16.ledgerlock.AnchorInfoR\n" +
-	"movedPeersJ\x04\b\a\x10\b\"s\n" +
+	"movedPeersJ\x04\b\a\x10\bJ\x06\b\x88\x04\x10\x89\x04\"s\n" +
 	"\n" +
 	"Retirement\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\tR\x05admin\x12\x17\n" +
@@ -1875,19 +1825,18 @@ const file_anchor_proto_rawDesc = "" +
 	"retirement\x12\x1f\n" +
 	"\vwants_nodes\x18\x05 \x01(\bR\n" +
 	"wantsNodes\x122\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\xdb\x02\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\"\xc1\x02\n" +
 	"\n" +
 	"AnchorCall\x127\n" +
 	"\x06attest\x18\x01 \x01(\v2\x1d.ledgerlock.AnchorCall.AttestH\x00R\x06attest\x120\n" +
-	"\x06retire\x18\x02 \x01(\v2\x16.ledgerlock.RetirementH\x00R\x06retire\x12\x1e\n" +
-	"\tobjection\x18\x05 \x01(\tH\x00R\tobjection\x12-\n" +
+	"\x06retire\x18\x02 \x01(\v2\x16.ledgerlock.RetirementH\x00R\x06retire\x12-\n" +
 	"\x05start\x18\x04 \x01(\v2\x15.ledgerlock.AnchorSetH\x00R\x05start\x1a\x82\x01\n" +
 	"\x06Attest\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\rR\x06budget\x122\n" +
 	"\x05first\x18\x03 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05first\x12\x18\n" +
 	"\aprepare\x18\x04 \x01(\bR\aprepareB\b\n" +
-	"\x06actionJ\x04\b\x03\x10\x04\"\xf1\x03\n" +
+	"\x06actionJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xbe\x03\n" +
 	"\fAnchorReport\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12\x0e\n" +
@@ -1899,15 +1848,12 @@ const file_anchor_proto_rawDesc = "" +
 	"retirement\x122\n" +
 	"\x05nodes\x18\a \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x123\n" +
 	"\x05peers\x18\b \x03(\v2\x1d.ledgerlock.AnchorReport.PeerR\x05peers\x12\x1c\n" +
-	"\tremembers\x18\t \x01(\bR\tremembers\x12\x1f\n" +
-	"\vauto_resume\x18\n" +
-	" \x01(\bR\n" +
-	"autoResume\x12\x18\n" +
-	"\acallers\x18\v \x03(\tR\acallers\x12\x1c\n" +
-	"\tobjection\x18\f \x01(\tR\tobjection\x1a4\n" +
+	"\tremembers\x18\t \x01(\bR\tremembers\x12\x18\n" +
+	"\acallers\x18\v \x03(\tR\acallers\x1a4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xb4\x05\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblemJ\x04\b\n" +
+	"\x10\vJ\x04\b\f\x10\r\"\x9d\x05\n" +
 	"\vAnchorState\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.ledgerlock.AnchorState.NodeR\x05nodes\x12\x1c\n" +
@@ -1920,8 +1866,7 @@ const file_anchor_proto_rawDesc = "" +
 	"retirement\x12\x1e\n" +
 	"\n" +
 	"first_word\x18\xba\x02 \x01(\bR\tfirstWord\x12\x1b\n" +
-	"\bmemories\x18\xbb\x02 \x03(\tR\bmemories\x12\x1d\n" +
-	"\tobjection\x18\xbc\x02 \x01(\tR\tobjection\x12&\n" +
+	"\bmemories\x18\xbb\x02 \x03(\tR\bmemories\x12&\n" +
 	"\x0enames_memories\x18\xbd\x02 \x01(\bR\rnamesMemories\x12!\n" +
 	"\flevel_in_use\x18\xbe\x02 \x01(\rR\n" +
 	"levelInUse\x1a\xdc\x01\n" +
@@ -1933,7 +1878,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\x05moved\x18\x05 \x03(\v2\x16.ledgerlock.AnchorInfoR\x05moved\x12\x16\n" +
 	"\x06copies\x18d \x01(\rR\x06copies\x12\x1e\n" +
 	"\n" +
-	"written_ms\x18\xb6\x02 \x01(\x03R\twrittenMsJ\x04\be\x10fJ\x04\bf\x10g\"G\n" +
+	"written_ms\x18\xb6\x02 \x01(\x03R\twrittenMsJ\x04\be\x10fJ\x04\bf\x10gJ\x06\b\xbc\x02\x10\xbd\x02\"G\n" +
 	"\rAnchorWitness\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequenceJ\x04\b\x03\x10\x04*\x87\x01\n" +
@@ -2040,7 +1985,6 @@ func file_anchor_proto_init() {
 	file_anchor_proto_msgTypes[11].OneofWrappers = []any{
 		(*AnchorCall_Attest_)(nil),
 		(*AnchorCall_Retire)(nil),
-		(*AnchorCall_Objection)(nil),
 		(*AnchorCall_Start)(nil),
 	}
 	type x struct{}

@@ -67,30 +67,3 @@ func (m *ClusterMap) FirstRecords(anchor string) (nodes []*AnchorState_Node) {
 	}
 	return nodes
 }
-
-const oldAnchors = "restore/old-anchors"
-
-// OldAnchors returns the anchors of the clusters that restores have replaced, and could not retire.
-func (m *ClusterMap) OldAnchors() []*AnchorInfo {
-	list := new(AnchorSet)
-	_ = list.UnmarshalVT(m.Value(oldAnchors)) // A value that an admin has spoiled names none.
-	return list.Anchors
-}
-
-// AddOldAnchors adds to those of a restored cluster's first map. It leaves out any whose address the map gives to another machine.
-func (m *ClusterMap) AddOldAnchors(anchors []*AnchorInfo) {
-	list, own := new(AnchorSet), m.Addresses()
-	for _, a := range slices.Concat(m.OldAnchors(), anchors) {
-		a = &AnchorInfo{Name: a.Name, Address: a.Address}
-		if !slices.ContainsFunc(list.Anchors, a.EqualVT) && !slices.ContainsFunc(own, func(n *NewAddress) bool { return n.Address == a.Address }) {
-			list.Anchors = append(list.Anchors, a)
-		}
-	}
-	at, found := m.FindValue(oldAnchors)
-	if found {
-		m.Values = slices.Delete(m.Values, at, at+1)
-	}
-	if data, _ := list.MarshalVT(); len(data) > 0 { // No field of it can fail.
-		m.Values = slices.Insert(m.Values, at, &Value{Name: oldAnchors, Data: data})
-	}
-}

@@ -270,7 +270,6 @@ func (m *AnchorLife) CloneVT() *AnchorLife {
 	r.Budget = m.Budget
 	r.Moves = m.Moves
 	r.Disk = m.Disk
-	r.AutoResume = m.AutoResume
 	r.MemoryFailed = m.MemoryFailed
 	if rhs := m.Ranks; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -415,15 +414,6 @@ func (m *AnchorCall_Retire) CloneVT() isAnchorCall_Action {
 	return r
 }
 
-func (m *AnchorCall_Objection) CloneVT() isAnchorCall_Action {
-	if m == nil {
-		return (*AnchorCall_Objection)(nil)
-	}
-	r := new(AnchorCall_Objection)
-	r.Objection = m.Objection
-	return r
-}
-
 func (m *AnchorCall_Start) CloneVT() isAnchorCall_Action {
 	if m == nil {
 		return (*AnchorCall_Start)(nil)
@@ -463,8 +453,6 @@ func (m *AnchorReport) CloneVT() *AnchorReport {
 	r.Life = m.Life.CloneVT()
 	r.Retirement = m.Retirement.CloneVT()
 	r.Remembers = m.Remembers
-	r.AutoResume = m.AutoResume
-	r.Objection = m.Objection
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*AnchorState_Node, len(rhs))
 		for k, v := range rhs {
@@ -536,7 +524,6 @@ func (m *AnchorState) CloneVT() *AnchorState {
 	r.Life = m.Life.CloneVT()
 	r.Retirement = m.Retirement.CloneVT()
 	r.FirstWord = m.FirstWord
-	r.Objection = m.Objection
 	r.NamesMemories = m.NamesMemories
 	r.LevelInUse = m.LevelInUse
 	if rhs := m.Nodes; rhs != nil {
@@ -1013,9 +1000,6 @@ func (this *AnchorLife) EqualVT(that *AnchorLife) bool {
 	if this.Disk != that.Disk {
 		return false
 	}
-	if this.AutoResume != that.AutoResume {
-		return false
-	}
 	if len(this.Unreached) != len(that.Unreached) {
 		return false
 	}
@@ -1282,23 +1266,6 @@ func (this *AnchorCall_Start) EqualVT(thatIface isAnchorCall_Action) bool {
 	return true
 }
 
-func (this *AnchorCall_Objection) EqualVT(thatIface isAnchorCall_Action) bool {
-	that, ok := thatIface.(*AnchorCall_Objection)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if this.Objection != that.Objection {
-		return false
-	}
-	return true
-}
-
 func (this *AnchorReport_Peer) EqualVT(that *AnchorReport_Peer) bool {
 	if this == that {
 		return true
@@ -1382,9 +1349,6 @@ func (this *AnchorReport) EqualVT(that *AnchorReport) bool {
 	if this.Remembers != that.Remembers {
 		return false
 	}
-	if this.AutoResume != that.AutoResume {
-		return false
-	}
 	if len(this.Callers) != len(that.Callers) {
 		return false
 	}
@@ -1393,9 +1357,6 @@ func (this *AnchorReport) EqualVT(that *AnchorReport) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.Objection != that.Objection {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1510,9 +1471,6 @@ func (this *AnchorState) EqualVT(that *AnchorState) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.Objection != that.Objection {
-		return false
 	}
 	if this.NamesMemories != that.NamesMemories {
 		return false
@@ -2286,18 +2244,6 @@ func (m *AnchorLife) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xca
 		}
 	}
-	if m.AutoResume {
-		i--
-		if m.AutoResume {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.Disk != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
 		i--
@@ -2664,20 +2610,6 @@ func (m *AnchorCall_Start) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *AnchorCall_Objection) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *AnchorCall_Objection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.Objection)
-	copy(dAtA[i:], m.Objection)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Objection)))
-	i--
-	dAtA[i] = 0x2a
-	return len(dAtA) - i, nil
-}
 func (m *AnchorReport_Peer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2755,13 +2687,6 @@ func (m *AnchorReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Objection) > 0 {
-		i -= len(m.Objection)
-		copy(dAtA[i:], m.Objection)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Objection)))
-		i--
-		dAtA[i] = 0x62
-	}
 	if len(m.Callers) > 0 {
 		for iNdEx := len(m.Callers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Callers[iNdEx])
@@ -2770,16 +2695,6 @@ func (m *AnchorReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x5a
 		}
-	}
-	if m.AutoResume {
-		i--
-		if m.AutoResume {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.Remembers {
 		i--
@@ -3001,15 +2916,6 @@ func (m *AnchorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x13
 		i--
 		dAtA[i] = 0xe8
-	}
-	if len(m.Objection) > 0 {
-		i -= len(m.Objection)
-		copy(dAtA[i:], m.Objection)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Objection)))
-		i--
-		dAtA[i] = 0x13
-		i--
-		dAtA[i] = 0xe2
 	}
 	if len(m.Memories) > 0 {
 		for iNdEx := len(m.Memories) - 1; iNdEx >= 0; iNdEx-- {
@@ -3451,9 +3357,6 @@ func (m *AnchorLife) SizeVT() (n int) {
 	if m.Disk != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
-	if m.AutoResume {
-		n += 3
-	}
 	if len(m.Unreached) > 0 {
 		for _, s := range m.Unreached {
 			l = len(s)
@@ -3614,16 +3517,6 @@ func (m *AnchorCall_Start) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *AnchorCall_Objection) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.Objection)
-	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	return n
-}
 func (m *AnchorReport_Peer) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3685,18 +3578,11 @@ func (m *AnchorReport) SizeVT() (n int) {
 	if m.Remembers {
 		n += 2
 	}
-	if m.AutoResume {
-		n += 2
-	}
 	if len(m.Callers) > 0 {
 		for _, s := range m.Callers {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	l = len(m.Objection)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3779,10 +3665,6 @@ func (m *AnchorState) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	l = len(m.Objection)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NamesMemories {
 		n += 3
@@ -5651,26 +5533,6 @@ func (m *AnchorLife) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 520:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AutoResume", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AutoResume = bool(v != 0)
 		case 521:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
@@ -6479,42 +6341,6 @@ func (m *AnchorCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Action = &AnchorCall_Start{Start: v}
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Objection", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.Action = &AnchorCall_Objection{Objection: stringValue}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6950,26 +6776,6 @@ func (m *AnchorReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Remembers = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AutoResume", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AutoResume = bool(v != 0)
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Callers", wireType)
@@ -7005,42 +6811,6 @@ func (m *AnchorReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Callers = append(m.Callers, stringValue)
-			iNdEx = postIndex
-		case 12:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Objection", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.Objection = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -7572,42 +7342,6 @@ func (m *AnchorState) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Memories = append(m.Memories, stringValue)
-			iNdEx = postIndex
-		case 316:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Objection", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.Objection = stringValue
 			iNdEx = postIndex
 		case 317:
 			if wireType != 0 {

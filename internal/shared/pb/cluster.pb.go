@@ -2242,7 +2242,6 @@ type AnchorStatus struct {
 	Life     AnchorLifeState        `protobuf:"varint,310,opt,name=life,proto3,enum=ledgerlock.AnchorLifeState" json:"life,omitempty"` // LIFE_NONE unless the node is connected to it
 	Retired  bool                   `protobuf:"varint,311,opt,name=retired,proto3" json:"retired,omitempty"`
 	// These are as in AnchorLife.
-	AutoResume    bool     `protobuf:"varint,520,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"`
 	Unreached     []string `protobuf:"bytes,521,rep,name=unreached,proto3" json:"unreached,omitempty"`
 	MemoryFailed  bool     `protobuf:"varint,522,opt,name=memory_failed,json=memoryFailed,proto3" json:"memory_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2317,13 +2316,6 @@ func (x *AnchorStatus) GetLife() AnchorLifeState {
 func (x *AnchorStatus) GetRetired() bool {
 	if x != nil {
 		return x.Retired
-	}
-	return false
-}
-
-func (x *AnchorStatus) GetAutoResume() bool {
-	if x != nil {
-		return x.AutoResume
 	}
 	return false
 }
@@ -2905,19 +2897,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
 	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
 	"\n" +
-	"_known_map\"\xd5\x02\n" +
+	"_known_map\"\xbb\x02\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
 	"\x05moves\x18d \x01(\rH\x00R\x05moves\x88\x01\x01\x120\n" +
 	"\bslowness\x18\x03 \x01(\v2\x14.ledgerlock.SlownessR\bslowness\x120\n" +
 	"\x04life\x18\xb6\x02 \x01(\x0e2\x1b.ledgerlock.AnchorLifeStateR\x04life\x12\x19\n" +
-	"\aretired\x18\xb7\x02 \x01(\bR\aretired\x12 \n" +
-	"\vauto_resume\x18\x88\x04 \x01(\bR\n" +
-	"autoResume\x12\x1d\n" +
+	"\aretired\x18\xb7\x02 \x01(\bR\aretired\x12\x1d\n" +
 	"\tunreached\x18\x89\x04 \x03(\tR\tunreached\x12$\n" +
 	"\rmemory_failed\x18\x8a\x04 \x01(\bR\fmemoryFailedB\b\n" +
-	"\x06_movesJ\x04\be\x10fJ\x06\b\xb8\x02\x10\xb9\x02\"\xcf\x02\n" +
+	"\x06_movesJ\x04\be\x10fJ\x06\b\xb8\x02\x10\xb9\x02J\x06\b\x88\x04\x10\x89\x04\"\xcf\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06joined\x18\x02 \x01(\bR\x06joined\x12\x18\n" +

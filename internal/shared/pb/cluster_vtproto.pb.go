@@ -804,7 +804,6 @@ func (m *AnchorStatus) CloneVT() *AnchorStatus {
 	r.Slowness = m.Slowness.CloneVT()
 	r.Life = m.Life
 	r.Retired = m.Retired
-	r.AutoResume = m.AutoResume
 	r.MemoryFailed = m.MemoryFailed
 	if rhs := m.Moves; rhs != nil {
 		tmpVal := *rhs
@@ -2109,9 +2108,6 @@ func (this *AnchorStatus) EqualVT(that *AnchorStatus) bool {
 		return false
 	}
 	if this.Retired != that.Retired {
-		return false
-	}
-	if this.AutoResume != that.AutoResume {
 		return false
 	}
 	if len(this.Unreached) != len(that.Unreached) {
@@ -4570,18 +4566,6 @@ func (m *AnchorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xca
 		}
 	}
-	if m.AutoResume {
-		i--
-		if m.AutoResume {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.Retired {
 		i--
 		if m.Retired {
@@ -5685,9 +5669,6 @@ func (m *AnchorStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Life))
 	}
 	if m.Retired {
-		n += 3
-	}
-	if m.AutoResume {
 		n += 3
 	}
 	if len(m.Unreached) > 0 {
@@ -11903,26 +11884,6 @@ func (m *AnchorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
-		case 520:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AutoResume", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AutoResume = bool(v != 0)
 		case 521:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)

@@ -8,5 +8,5 @@ func (p *Part) LogOf() *ShardInfo { return cmp.Or(p.Source, p.Shard) }
 // NeedsNewEpoch reports whether a part may lack a fence or a record, so that it must not repair a shard that goes on.
 func (p *Part) NeedsNewEpoch() bool { return p.RemadeHeads || len(p.Holes) > 0 }
 
-// NeedsLevel2 reports whether a node of the previous release could not go on from a part.
-func (p *Part) NeedsLevel2() bool { return p.HasMissing || len(p.Holes) > 0 }
+// LacksRecords reports whether a part has holes, or records that stand for missing versions.
+func (p *Part) LacksRecords() bool { return p.HasMissing || len(p.Holes) > 0 }

@@ -30,6 +30,7 @@ type Resume struct {
 	Without       []string               `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"` // anchors that are left out, even if that leaves a bare majority
 	Moved         bool                   `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`    // anchors that run on copies were moved, and their originals are off for good
 	Archive       *ArchiveReach          `protobuf:"bytes,620,opt,name=archive,proto3" json:"archive,omitempty"`
+	WithinMs      int64                  `protobuf:"varint,1060,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"` // how long the caller waits, and so how long the anchors may take to store the word
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +91,13 @@ func (x *Resume) GetArchive() *ArchiveReach {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *Resume) GetWithinMs() int64 {
+	if x != nil {
+		return x.WithinMs
+	}
+	return 0
 }
 
 // ArchiveReach is how far an archive shows the groups' logs to have been committed.
@@ -457,9 +465,8 @@ type ResumePlan_Anchor struct {
 	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	NeedsWord     bool                   `protobuf:"varint,4,opt,name=needs_word,json=needsWord,proto3" json:"needs_word,omitempty"` // the word is about this life
 	Life          uint64                 `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
-	Budget        uint32                 `protobuf:"varint,6,opt,name=budget,proto3" json:"budget,omitempty"`                           // of the word
-	AutoResume    bool                   `protobuf:"varint,7,opt,name=auto_resume,json=autoResume,proto3" json:"auto_resume,omitempty"` // its folder gives the word in advance
-	WrittenMs     int64                  `protobuf:"varint,8,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`    // when it got the newest record that it holds, or 0
+	Budget        uint32                 `protobuf:"varint,6,opt,name=budget,proto3" json:"budget,omitempty"`                        // of the word
+	WrittenMs     int64                  `protobuf:"varint,8,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"` // when it got the newest record that it holds, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,13 +541,6 @@ func (x *ResumePlan_Anchor) GetBudget() uint32 {
 		return x.Budget
 	}
 	return 0
-}
-
-func (x *ResumePlan_Anchor) GetAutoResume() bool {
-	if x != nil {
-		return x.AutoResume
-	}
-	return false
 }
 
 func (x *ResumePlan_Anchor) GetWrittenMs() int64 {
@@ -776,12 +776,13 @@ var File_resume_proto protoreflect.FileDescriptor
 const file_resume_proto_rawDesc = "" +
 	"\n" +
 	"\fresume.proto\x12\n" +
-	"ledgerlock\"\x87\x01\n" +
+	"ledgerlock\"\xa5\x01\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\tR\aconfirm\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\x12\x14\n" +
 	"\x05moved\x18\x03 \x01(\bR\x05moved\x123\n" +
-	"\aarchive\x18\xec\x04 \x01(\v2\x18.ledgerlock.ArchiveReachR\aarchive\"\xb8\x01\n" +
+	"\aarchive\x18\xec\x04 \x01(\v2\x18.ledgerlock.ArchiveReachR\aarchive\x12\x1c\n" +
+	"\twithin_ms\x18\xa4\b \x01(\x03R\bwithinMs\"\xb8\x01\n" +
 	"\fArchiveReach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x120\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1c.ledgerlock.ArchiveReach.LogR\x04logs\x1a`\n" +
@@ -789,7 +790,7 @@ const file_resume_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xbb\x05\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xa0\x05\n" +
 	"\n" +
 	"ResumePlan\x127\n" +
 	"\aanchors\x18\x01 \x03(\v2\x1d.ledgerlock.ResumePlan.AnchorR\aanchors\x124\n" +
@@ -804,7 +805,7 @@ const file_resume_proto_rawDesc = "" +
 	"\arestore\x18\t \x01(\tR\arestore\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\tR\x05token\x12\x14\n" +
-	"\x05given\x18\v \x01(\bR\x05given\x1a\xd5\x01\n" +
+	"\x05given\x18\v \x01(\bR\x05given\x1a\xba\x01\n" +
 	"\x06Anchor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -812,11 +813,9 @@ const file_resume_proto_rawDesc = "" +
 	"\n" +
 	"needs_word\x18\x04 \x01(\bR\tneedsWord\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x06R\x04life\x12\x16\n" +
-	"\x06budget\x18\x06 \x01(\rR\x06budget\x12\x1f\n" +
-	"\vauto_resume\x18\a \x01(\bR\n" +
-	"autoResume\x12\x1d\n" +
+	"\x06budget\x18\x06 \x01(\rR\x06budget\x12\x1d\n" +
 	"\n" +
-	"written_ms\x18\b \x01(\x03R\twrittenMs\x1ae\n" +
+	"written_ms\x18\b \x01(\x03R\twrittenMsJ\x04\b\a\x10\b\x1ae\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\banchored\x18\x02 \x01(\x04R\banchored\x12\x17\n" +

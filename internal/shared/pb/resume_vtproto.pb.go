@@ -29,6 +29,7 @@ func (m *Resume) CloneVT() *Resume {
 	r.Confirm = m.Confirm
 	r.Moved = m.Moved
 	r.Archive = m.Archive.CloneVT()
+	r.WithinMs = m.WithinMs
 	if rhs := m.Without; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -100,7 +101,6 @@ func (m *ResumePlan_Anchor) CloneVT() *ResumePlan_Anchor {
 	r.NeedsWord = m.NeedsWord
 	r.Life = m.Life
 	r.Budget = m.Budget
-	r.AutoResume = m.AutoResume
 	r.WrittenMs = m.WrittenMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -303,6 +303,9 @@ func (this *Resume) EqualVT(that *Resume) bool {
 	if !this.Archive.EqualVT(that.Archive) {
 		return false
 	}
+	if this.WithinMs != that.WithinMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -399,9 +402,6 @@ func (this *ResumePlan_Anchor) EqualVT(that *ResumePlan_Anchor) bool {
 		return false
 	}
 	if this.Budget != that.Budget {
-		return false
-	}
-	if this.AutoResume != that.AutoResume {
 		return false
 	}
 	if this.WrittenMs != that.WrittenMs {
@@ -713,6 +713,13 @@ func (m *Resume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithinMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithinMs))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Archive != nil {
 		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -891,16 +898,6 @@ func (m *ResumePlan_Anchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenMs))
 		i--
 		dAtA[i] = 0x40
-	}
-	if m.AutoResume {
-		i--
-		if m.AutoResume {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.Budget != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Budget))
@@ -1380,6 +1377,9 @@ func (m *Resume) SizeVT() (n int) {
 		l = m.Archive.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WithinMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithinMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1451,9 +1451,6 @@ func (m *ResumePlan_Anchor) SizeVT() (n int) {
 	}
 	if m.Budget != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Budget))
-	}
-	if m.AutoResume {
-		n += 2
 	}
 	if m.WrittenMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenMs))
@@ -1797,6 +1794,25 @@ func (m *Resume) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1060:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithinMs", wireType)
+			}
+			m.WithinMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithinMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2236,26 +2252,6 @@ func (m *ResumePlan_Anchor) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AutoResume", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AutoResume = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrittenMs", wireType)

@@ -1,12 +1,10 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
 func TestTheWordReachesAnchorsWithSlowDisks(t *testing.T) {
@@ -18,10 +16,8 @@ func TestTheWordReachesAnchorsWithSlowDisks(t *testing.T) {
 		t.Fatal("the cluster does not wait for the word")
 	}
 	each(c.anchors, func(s *server) { s.disk.SyncTime = 3 * time.Second })
-	plan := c.send(adminID, c.a, &pb.Request{Call: &pb.Request_Resume{Resume: &pb.Resume{Confirm: token}}}).wait().GetResumePlan()
-	var err error
+	plan := c.send(adminID, c.a, &pb.Request{Call: &pb.Request_Resume{Resume: &pb.Resume{Confirm: token, WithinMs: 60_000}}}).wait().GetResumePlan()
 	if !plan.GetGiven() {
-		err = fmt.Errorf("the node has given up: %q", plan.GetObstacles())
+		t.Fatalf("the node has given up: %q", plan.GetObstacles())
 	}
-	known.Issue(t, "resume-gives-up-on-slow-syncs", err)
 }
