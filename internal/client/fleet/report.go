@@ -31,8 +31,8 @@ const (
 	Applied State = "applied"
 	Failed  State = "failed"
 	Silent  State = "silent"
-	// Confirming is committed before the version is installed, by an agent that will go back unless it then reaches the cluster,
-	// or whose hold has ended. Applied or Failed replaces it.
+	// Confirming means that the version's trial is not over. It is committed before the version is installed, by an agent that
+	// tests its link, or whose hold has ended. Applied or Failed replaces it.
 	Confirming State = "confirming"
 	// Held means that a technician holds the file. It is reported for the newest version that the agent knows.
 	// It replaces no failure, so that holding a failed appliance does not let its rollout go on. The report's JSON then says "held", and keeps the failed step.
@@ -50,7 +50,10 @@ type Outcome struct {
 	// Hash is the version's. It tells the version from a lost one that had its number.
 	Hash  proof.Hash `json:"hash"`
 	Epoch uint32     `json:"epoch"`
-	// Step is the one that failed: check, write, hook or confirm. Error says why.
+	// ConfirmWithin is the agent's --confirm-within, in seconds, if the status is Confirming. Without faults, the trial ends so long
+	// after the hook. Agents of release 0.5 give none, and say Applied about 5 s after the hook, while they may still go back.
+	ConfirmWithin int `json:"confirm_within_s,omitzero"`
+	// Step is the one that failed: check, write, hook or confirm. Error says why, or what delays a version that is Confirming.
 	Step  string `json:"step,omitzero"`
 	Error string `json:"error,omitzero"`
 	// RolledBack means that the agent has rejected the version, which is Failed, and has put the last good one back.
@@ -62,12 +65,15 @@ type Outcome struct {
 	LastApplied proof.Version `json:"last_applied,omitzero"`
 	// NoneApplied takes LastApplied's place if the appliance no longer has any version that has succeeded, as after a restore of its disk.
 	NoneApplied bool `json:"none_applied,omitzero"`
+	// KeepsLost means that the file holds a version that the cluster has lost, or may have. Only a report's own Outcome has it.
+	KeepsLost bool `json:"keeps_lost,omitzero"`
 	// NamesWatches means that the agent names itself in each watch, so that it gets no version unseen. Only a report's own Outcome has it.
 	NamesWatches bool `json:"names_watches,omitzero"`
 }
 
 func (o Outcome) repeats(earlier Outcome) bool {
-	return o.Hash == earlier.Hash && o.Status == earlier.Status && o.Step == earlier.Step && o.RolledBack == earlier.RolledBack && o.BackTo == earlier.BackTo
+	return o.Hash == earlier.Hash && o.Status == earlier.Status && o.Step == earlier.Step && o.RolledBack == earlier.RolledBack && o.BackTo == earlier.BackTo &&
+		(o.Status != Confirming || o.Error == earlier.Error && o.ConfirmWithin == earlier.ConfirmWithin)
 }
 
 // YieldsTo reports whether an earlier outcome stands in spite of this one.
@@ -135,7 +141,7 @@ func AddToReport(contents []byte, object string, news Outcome) []byte {
 	}
 	applied, namesWatches := cmp.Or(news.LastApplied, LastApplied(all)), news.NamesWatches
 	if news.LastApplied, news.NamesWatches = 0, false; len(all) > 0 {
-		all[0].LastApplied, all[0].NoneApplied, all[0].NamesWatches = 0, false, false
+		all[0].LastApplied, all[0].NoneApplied, all[0].KeepsLost, all[0].NamesWatches = 0, false, false, false
 	}
 	all = slices.Insert(slices.DeleteFunc(all, func(o Outcome) bool { return o.Hash == news.Hash }), 0, news)
 	slices.SortStableFunc(all, func(a, b Outcome) int {
@@ -157,8 +163,9 @@ func AddToReport(contents []byte, object string, news Outcome) []byte {
 
 // Standing is what holds for an appliance now, whatever has become of each version.
 type Standing struct {
-	Applied proof.Version // This is 0 for none.
-	Held    bool
+	Applied   proof.Version // This is 0 for none.
+	Held      bool
+	KeepsLost bool
 }
 
 // SetStanding returns a report's next contents, or nil if the standing is no news, or if there is no report.
@@ -171,6 +178,7 @@ func SetStanding(contents []byte, object string, s Standing) []byte {
 	if stateApplied(all, s.Applied); s.Held && all[0].Status == Failed && !all[0].RolledBack {
 		all[0].Status = Held
 	}
+	all[0].KeepsLost = s.KeepsLost
 	if all[0] == stored.Outcome {
 		return nil
 	}
