@@ -111,39 +111,6 @@ func TestTheOldAnchorsProveWhetherARestoreLacksAChange(t *testing.T) {
 	}
 }
 
-func TestThePreviousReleasesCommandsLoseNoRevocation(t *testing.T) {
-	t.Parallel()
-	released, _ := buildRelease(t, level1Release)
-	previous, _ := buildPreviousRelease(t) // Its nodes still answer that command.
-	home, own, old, dir := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
-	newShell(t, "").using(previous).run(ok, "init", "--dir", home)
-	c := launchBinary(t, home, previous)
-	admin := c.admin()
-	admin.run(ok, "status", "--wait", patience.String())
-	admin.enroll("a1", "--write", "a1/")
-	admin.using(released).run(failed, "revoke", "a1").says("upgrade the ledgerlock command")
-	admin.run(ok, "revoke", "a1")
-	admin.run(ok, "backup", "create", own)
-	admin.using(released).run(failed, "backup", "verify", own).says("this release reads formats up to")
-	admin.using(released).run(ok, "backup", "create", old)
-	admin.run(failed, "backup", "verify", old).says("its access log is incomplete")
-	c.each(c.Machines(), c.Kill)
-
-	args := []string{"restore", "--dir", dir, "--from", old, "--root-keys", c.Path("node-1/root-keys")}
-	admin.using(released).run(ok, append(args, "--confirm", admin.using(released).token(args...))...)
-	admin.run(failed, "serve", must(filepath.Glob(filepath.Join(dir, "node-1-*")))[0]).says("leaves the revocations out")
-}
-
-func TestCommandsFromBeforeTheAccessLogMayNotAdministerTheCluster(t *testing.T) {
-	t.Parallel()
-	released, _ := buildRelease(t, level1Release)
-	old := start(t, local.Options{Nodes: 1}).admin().using(released)
-	for _, args := range [][]string{{"clients"}, {"revoke", "a1"}, {"finish-upgrade"}, {"status"}, {"backup", "create", t.TempDir()}} {
-		old.run(failed, args...).says("upgrade the ledgerlock command")
-	}
-	old.put("object", "v1")
-}
-
 func TestTheAdminsCopyOfTheAccessLogMendsItselfAndTheCluster(t *testing.T) {
 	t.Parallel()
 	c, backup := start(t, local.Options{Nodes: 1}), t.TempDir()

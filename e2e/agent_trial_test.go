@@ -175,17 +175,9 @@ func TestAgentTakesDifferencesAfterGoingBack(t *testing.T) {
 }
 
 func TestAgentGoesBackToAVersionThatThePreviousReleaseApplied(t *testing.T) {
-	goBackToAVersionAppliedBy(t, previousRelease)
-}
-
-func TestAgentGoesBackToAVersionThatRelease03Applied(t *testing.T) {
-	goBackToAVersionAppliedBy(t, level1Release)
-}
-
-func goBackToAVersionAppliedBy(t *testing.T, release string) {
 	long(t)
 	t.Parallel()
-	previous, _ := buildRelease(t, release)
+	previous, _ := buildPreviousRelease(t)
 	a := start(t, local.Options{Nodes: 1}).appliance("config")
 	old := *a
 	old.shell = a.using(previous)
@@ -203,25 +195,6 @@ func goBackToAVersionAppliedBy(t *testing.T, release string) {
 	a.commit("four")
 	old.agent(failsOnBad).willSay("was last given version 3")
 	a.ran("1=one 2=bad 2=bad 2=bad 1=one 3=three 4=four")
-}
-
-func TestAnAgentOfRelease03LeavesARejectedVersionAlone(t *testing.T) {
-	long(t)
-	t.Parallel()
-	previous, _ := buildRelease(t, level1Release)
-	a := start(t, local.Options{Nodes: 1}).appliance("config")
-	a.commit("one")
-	agent := a.agent(failsOnBad, "--report", "status")
-	a.reported("1 applied")
-	a.commit("bad")
-	a.reported("2 failed hook back to 1, 1 applied")
-	agent.terminate()
-
-	a.shell = a.using(previous)
-	old := a.agent(failsOnBad)
-	eventually(t, "it has ended, or changed the file", func() bool { return !old.Running() || textOf(a.file) != "one" })
-	a.fileHolds("one")
-	old.says("has format 2")
 }
 
 func TestATechnicianHoldsTheFileAndReleasesIt(t *testing.T) {

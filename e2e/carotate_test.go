@@ -49,17 +49,10 @@ func greets(t *testing.T, address string, role pki.Role, as *pki.Credentials) bo
 }
 
 // TestReplacingALeakedCA follows docs/leaks.md, while an appliance commits without a pause.
+// One client runs the previous release.
 func TestReplacingALeakedCA(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{level1Release, previousRelease} {
-		t.Run(release, func(t *testing.T) { replaceLeakedCA(t, release) })
-	}
-}
-
-// replaceLeakedCA has one client that runs an earlier release.
-func replaceLeakedCA(t *testing.T, release string) {
-	t.Parallel()
-	released, _ := buildRelease(t, release)
+	released, _ := buildPreviousRelease(t)
 	c := start(t, local.Options{})
 	admin, ca := c.admin(), c.Path(profile.CAFile)
 	leaked, oldCA := c.adminElsewhere(), file(t, read(ca))

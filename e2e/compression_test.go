@@ -49,16 +49,8 @@ func TestEachCommandCompressesOnlyIfItIsToldTo(t *testing.T) {
 }
 
 func TestThePreviousReleaseReadsCompressedContents(t *testing.T) {
-	readCompressedContents(t, previousRelease)
-}
-
-func TestAReleaseThatKnowsNoCompressionReadsCompressedContents(t *testing.T) {
-	readCompressedContents(t, level1Release)
-}
-
-func readCompressedContents(t *testing.T, release string) {
 	t.Parallel()
-	released, _ := buildRelease(t, release)
+	released, _ := buildPreviousRelease(t)
 	c := start(t, local.Options{Nodes: 1})
 	a, old := c.appliance("config"), c.admin().using(released)
 	a.operator = c.client(ledgerlock.WithCompression())

@@ -62,9 +62,8 @@ func TestWavesTellAppliancesThatWereOffFromThoseThatWentSilent(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits for heartbeats to be overdue")
 	}
-	released, _ := buildRelease(t, level1Release)
 	previous, _ := buildPreviousRelease(t)
-	f := startSmallFleet(t, 4, map[int]string{1: released, 2: previous})
+	f := startSmallFleet(t, 4, map[int]string{2: previous})
 	f.agents[2].terminate()
 	f.awaitCounts("3 online, 1 off")
 	id := f.admin().newID()

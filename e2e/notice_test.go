@@ -113,31 +113,6 @@ func TestAnAgentKeepsAFileThatMayHoldALostVersionWhateverBecameOfItsState(t *tes
 	}
 }
 
-func TestThePreviousReleasesClientGetsAnErrorUntilAnAdminAcknowledgesForIt(t *testing.T) {
-	long(t)
-	t.Parallel()
-	previous, _ := buildRelease(t, level1Release)
-	c := start(t, local.Options{Shards: 1})
-	old := c.admin().enroll("old", "--write", "config")
-	c.admin().put("config", "kept")
-	restored := c.restoreWithout(func() { c.admin().put("config", "lost") })
-	old = old.at(restored).using(previous)
-	const told = "an admin has accepted a loss"
-	old.run(failed, "get", "config").says(told)
-	old.run(failed, "list").says(told)
-	old.run(failed, "watch", "config").says(told)
-	old.with("new").run(failed, "commit", "config", "-").says(told)
-	path := file(t, []byte("lost"))
-	agent := old.spawn("agent", "config", "--file", path, "--heartbeat", "1s").willSay(told)
-	if text := string(must(os.ReadFile(path))); text != "lost" {
-		t.Errorf("the agent has written %q", text)
-	}
-	restored.admin().run(ok, "acknowledge", "old")
-	old.holds("config", "kept")
-	eventually(t, "the agent goes on", func() bool { return textOf(path) == "kept" })
-	agent.terminate()
-}
-
 func TestEnrollingANameThatARestoreHasLostDoesNotHideTheLossFromIt(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1})

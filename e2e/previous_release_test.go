@@ -10,36 +10,26 @@ import (
 	"testing"
 )
 
-const (
-	// previousRelease is the commit that a rolling upgrade starts from.
-	previousRelease = "bdfd0c5a"
-	// level1Release is the last one with feature level 1.
-	level1Release = "a6a137e1"
-)
+// previousRelease is the commit that a rolling upgrade starts from.
+const previousRelease = "78c07d8e"
 
-// releaseDir holds those releases' source and programs. TestMain makes it and removes it.
+// releaseDir holds that release's source and programs. TestMain makes it and removes it.
 var releaseDir string
 
-var errNoHistory = errors.New("this test needs a clone with the history back to " + level1Release)
+var errNoHistory = errors.New("this test needs a clone with the history back to " + previousRelease)
 
-var releaseBuilds = map[string]func() error{
-	previousRelease: sync.OnceValue(func() error { return compileRelease(previousRelease) }),
-	level1Release:   sync.OnceValue(func() error { return compileRelease(level1Release) }),
-}
+var previousBuild = sync.OnceValue(func() error { return compileRelease(previousRelease) })
 
+// buildPreviousRelease builds it from the repository's history, once for all tests. It returns its command, and a load made of its clients.
 func buildPreviousRelease(t *testing.T) (command, load string) {
-	return buildRelease(t, previousRelease)
-}
-
-// buildRelease builds a release from the repository's history, once for all tests. It returns its command, and a load made of its clients.
-func buildRelease(t *testing.T, commit string) (command, load string) {
 	long(t) // It compiles every dependency again.
-	err := releaseBuilds[commit]()
+	err := previousBuild()
 	if errors.Is(err, errNoHistory) {
 		t.Skip(err)
 	}
 	check(t, err)
-	return filepath.Join(releaseDir, commit, "bin", "ledgerlock"), filepath.Join(releaseDir, commit, "bin", "upgradeload")
+	bin := filepath.Join(releaseDir, previousRelease, "bin")
+	return filepath.Join(bin, "ledgerlock"), filepath.Join(bin, "upgradeload")
 }
 
 func compileRelease(commit string) error {

@@ -115,48 +115,6 @@ func TestRolloutTakesTheListThatEnrollTakes(t *testing.T) {
 	c.holds(map[string]string{"fleet/a1/config": "first", "fleet/a2/config": "first", "fleet/a3/config": "first", "fleet/a4/config": "first"})
 }
 
-// The previous release's command begins a rollout, and the cluster is upgraded under it.
-func TestARolloutOfThePreviousReleaseAcrossTheUpgrade(t *testing.T) {
-	t.Parallel()
-	released, _ := buildRelease(t, level1Release)
-	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock")
-	sh := newShell(t, filepath.Join(dir, "admin.toml"))
-	old := newShell(t, sh.profile).using(released)
-	old.run(ok, "init", "--dir", dir, "--nodes", "1")
-	install(t, released, installed)
-	c := launchBinary(t, dir, installed)
-	old.run(ok, "status", "--wait", patience.String(), "--strict")
-	c.commitAll(map[string]string{"s/1": "old", "s/2": "old", "t/1": "old"})
-	profile := filepath.Join(t.TempDir(), "team.toml")
-	old.run(ok, "enroll", "team", "--write", "s/", "--out", profile)
-	team, id, contents := newShell(t, profile), old.newID(), file(t, []byte("new"))
-	rollout := func(id, prefix string) []string { return []string{"rollout", contents, "--prefix", prefix, "--id", id} }
-	old.run(ok, append(rollout(id, "s/"), "--objects", names(t, "s/1"))...)
-	beforeLevel := func() {
-		for _, sh := range []shell{sh, team} {
-			sh.run(failed, rollout(id, "s/")...).says("finish-upgrade")
-			sh.run(ok, "rollouts", "show", id).says("1 committed", "1 pending")
-			sh.run(failed, "rollouts", "abort", sh.newID()).says("no rollout")
-		}
-	}
-	beforeLevel()
-	install(t, must(local.Binary()), installed)
-	c.each(c.Machines(), c.Stop)
-	c.each(c.Machines(), c.restart)
-	sh.resume()
-	sh.run(ok, "status", "--wait", patience.String(), "--strict")
-	beforeLevel()
-	old.run(ok, rollout(old.newID(), "t/")...)
-
-	sh.run(ok, "finish-upgrade", "--timeout", patience.String())
-	team.run(failed, rollout(id, "s/")...).says("before the upgrade", "new ID")
-	old.run(failed, rollout(old.newID(), "s/")...).says("newer release")
-	team.run(ok, "rollouts", "revert", id, "--id", team.newID()).says("1 reverted")
-	old.run(closed, rollout(id, "s/")...)
-	c.holds(map[string]string{"s/1": "old", "s/2": "old", "t/1": "new"})
-	team.run(ok, rollout(team.newID(), "s/")...).says("2 committed")
-}
-
 // The plan has several pages, and more objects than are unpacked at a time.
 func TestALargePlanIsRunShownAndRevertedWhole(t *testing.T) {
 	long(t)

@@ -105,7 +105,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 
 	// The previous release now refuses a node's disk. On a disk from before, it is shut out.
 	check(t, c.Stop("node-3"))
-	oldAdmin.run(failed, "serve", c.Path("node-3")).says("uses feature level 3")
+	oldAdmin.run(failed, "serve", c.Path("node-3")).says("uses feature level 4")
 	check(t, c.RestoreData("node-3", unfinished))
 	install(t, released, installed)
 	check(t, c.Restart("node-3"))

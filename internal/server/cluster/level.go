@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -35,10 +34,14 @@ func (c *Cluster) recordLevel(ctx context.Context, r *roster) {
 		}
 	}
 	if reached := r.LevelReached(); lowest < reached || lowest > reached && heardAll {
-		answered := c.Runtime.NewSignal()
-		c.ChangeMap(r.ReachLevel(lowest), func(*pb.Reply) { answered.Notify() })
-		answered.Wait(ctx, host.Forever)
+		c.changeAndWait(ctx, r.ReachLevel(lowest))
 	}
+}
+
+// raiseLevel puts the lowest level that this build serves in use, which starts the migrations of the levels up to it.
+// It waits for no node, since those of the releases below that level are refused at their hello anyway.
+func (c *Cluster) raiseLevel(ctx context.Context, r *roster) {
+	c.changeAndWait(ctx, &pb.MapChange{IfVersion: new(r.Version), Values: pb.LevelValues(pb.PreviousLevel)})
 }
 
 // FollowLevel marks the data directory with the level in use, or stops a node that is below it.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -34,6 +33,10 @@ func (c *Cluster) Reconcile(ctx context.Context) {
 			p.heartbeat()
 			healths, spaces[p.Id] = append(healths, p.health(now, since)), p.space.Load()
 		}
+		if c.BelowServedLevel() {
+			c.raiseLevel(ctx, r)
+			continue
+		}
 		c.recordLevel(ctx, r)
 		if now-since < c.Election || r.ClusterMap == idle && slices.Equal(healths, was) && now < idleUntil {
 			continue
@@ -46,20 +49,22 @@ func (c *Cluster) Reconcile(ctx context.Context) {
 			idle, was, idleUntil = r.ClusterMap, healths, now+goneAfter*c.Election
 			continue
 		}
-		answered := c.Runtime.NewSignal()
-		c.ChangeMap(change, func(reply *pb.Reply) {
-			c.Logger.Debug("planned", "change", change, "status", reply.Status, "detail", reply.Detail)
-			answered.Notify()
-		})
-		answered.Wait(ctx, host.Forever)
+		c.changeAndWait(ctx, change)
 	}
+}
+
+// changeAndWait tries a change once. The next round sees whether it was made.
+func (c *Cluster) changeAndWait(ctx context.Context, change *pb.MapChange) {
+	answered := c.Runtime.NewSignal()
+	c.ChangeMap(change, func(reply *pb.Reply) {
+		c.Logger.Debug("planned", "change", change, "status", reply.Status, "detail", reply.Detail)
+		answered.Notify()
+	})
+	answered.Wait(ctx, host.Forever)
 }
 
 // cancelSplits asks the parents of the splits that keep them on full nodes to cancel those.
 func (c *Cluster) cancelSplits(m *pb.ClusterMap, health func(uint32) control.Health, spaces control.Spaces) {
-	if m.LevelInUse() < ledger.CancelLevel {
-		return
-	}
 	for _, child := range control.SplitsToCancel(m, health, spaces) {
 		cancel := &pb.Split{Child: child.Id, CancelFrom: child.First}
 		c.router.AskWithin(goneAfter*c.Election, &pb.Request{Shard: child.Parent, Call: &pb.Request_Split{Split: cancel}}, func(*pb.Reply) {})

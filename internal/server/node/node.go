@@ -65,6 +65,8 @@ type Config struct {
 
 	// RecordsNoNames keeps clients that connect out of the register. It is for scripted tests in which the map must hold still.
 	RecordsNoNames bool
+	// StaysAtOldLevel serves a feature level that should be raised. It is for scripted tests that store what an early release would have.
+	StaysAtOldLevel bool
 
 	Sizes     replica.Sizes         // Zero means the defaults.
 	TuneStore func(*pebble.Options) // This may be nil.
@@ -211,6 +213,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	env, ca := nodeenv.New(c.ID, c.Map, c.Runtime, c.Network, c.Logger), c.Credentials.CA
 	n := &node{Env: env, config: c, verifier: proof.NewVerifier(ca), rounds: host.NewPace(c.Runtime, c.PaceStep)}
 	n.rounds.Crowded, env.Crowded = c.Crowded, c.Crowded
+	env.StaysAtOldLevel = c.StaysAtOldLevel
 	n.rounds.Cores = c.Cores
 	if err := n.verifier.Learn(c.Signer.Certificate.Raw); err != nil {
 		return nil, err

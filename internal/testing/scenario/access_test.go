@@ -127,20 +127,23 @@ func TestTheControlGroupsRowsOutliveEveryNodesCopy(t *testing.T) {
 	}
 }
 
+// revocationInMap is what feature level 1 stored for a name.
+func revocationInMap(name string, at time.Time) *pb.Value {
+	return new(pb.ClusterMap).Revocation(name, at.Unix())
+}
+
 func TestARevocationFromBeforeTheUpgradeHoldsThroughIt(t *testing.T) {
 	c := newCluster(t, withGateway, beingUpgraded)
 	e := c.nodes[4]
 	c.fill(1, 1)
 	unaware := e.save()
-	c.revokeMany()
+	c.change(&pb.MapChange{Values: []*pb.Value{revocationInMap(applianceID.Name, machine.Epoch.Add(c.Now()))}})
+	c.RunFor(time.Second)
 	must.Equal(t, c.currentMap().Revoked(applianceID.Name) != 0 && c.currentMap().Access == nil, true)
-	e.deniesWithin(0)
 	aware := e.save()
-	must.Do(c.useLevel())
+	c.raise()
 	must.Equal(t, c.currentMap().Revoked(applianceID.Name), 0)
-	for end := c.Now() + time.Second; c.Now() < end; c.RunFor(time.Millisecond) {
-		must.Equal(t, c.send(applianceID, e, readRequest()).wait().GetProofs() == nil, true)
-	}
+	e.deniesWithin(0)
 	for _, disk := range []data{unaware, aware} {
 		e.restore(disk)
 		e.deniesWithin(patience)
@@ -250,11 +253,10 @@ func TestANodeWithAnOldMapCallsNoEnrolledNameUnregistered(t *testing.T) {
 }
 
 func TestANameIsRegisteredWhenItFirstConnects(t *testing.T) {
-	c := newCluster(t, beingUpgraded)
+	c := newCluster(t)
 	c.recordsNames = true
 	each(c.nodes, (*server).restart)
 	c.fill(1, 1)
-	must.Do(c.useLevel())
 	c.send(operatorID, c.b, statusRequest()).wait()
 	c.RunFor(3 * time.Second)
 	k := c.officer()

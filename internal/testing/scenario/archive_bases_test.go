@@ -96,29 +96,6 @@ func TestAnArchiveWhoseSignerANewCADoesNotListIsReadOnlyIfTheAdminSaysSo(t *test
 	must.Fail(t, read(must.Get(next.Successor(nil, machine.Epoch)).CA, true), "no node of this cluster")
 }
 
-func TestAWipedNodeDoesNotClaimThatTheUpgradeIsUnfinished(t *testing.T) {
-	c := newCluster(t, beingUpgraded)
-	ask := func(want pb.Reply_Status) {
-		t.Helper()
-		for _, request := range []*pb.Request{
-			{Call: &pb.Request_ReadControl{ReadControl: new(pb.ReadControl)}},
-			{Call: &pb.Request_ReadRecords{ReadRecords: &pb.ReadRecords{From: new(pb.RecordsPosition), Summary: pb.ReadRecords_WITH_IDS}}},
-		} {
-			must.Equal(t, c.send(adminID, c.c, request).wait().Status, want)
-		}
-	}
-	ask(pb.Reply_INVALID)
-	must.Do(c.useLevel())
-	each(c.nodes, (*server).kill)
-	c.c.restore(c.empty())
-	c.RunFor(time.Second)
-	ask(pb.Reply_UNAVAILABLE)
-	c.a.start()
-	c.b.start()
-	c.RunFor(patience)
-	ask(pb.Reply_OK)
-}
-
 func TestAShardThatIsLostDuringAHandoverHidesNoOtherShardsCommits(t *testing.T) {
 	c := newChronicle(t, withShards(2), func(m *pb.ClusterMap) { m.Shards[2].Members = []*pb.Member{m.Shards[2].MemberOn(3)} })
 	in := func(shard uint32) int {

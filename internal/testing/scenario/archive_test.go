@@ -478,8 +478,3 @@ func TestANodeThatLacksARevocationGivesTheRevokedArchiverNoLaterMap(t *testing.T
 		})
 	}
 }
-
-func TestAFollowerIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
-	a := newCluster(t, beingUpgraded).newVault().follow(keepAll)
-	must.Equal(t, a.err != nil && strings.Contains(a.err.Error(), "finish-upgrade"), true)
-}

@@ -47,6 +47,7 @@ type cluster struct {
 	a, b, c        *server
 	sizes          replica.Sizes // for the nodes that start from now on, if not zero
 	recordsNames   bool          // those nodes register the names that connect
+	raisesLevel    bool          // those nodes raise an old feature level, instead of storing what its release would have
 	compresses     bool          // new clients compress; otherwise contents take their full size, as scripts expect
 }
 
@@ -154,7 +155,7 @@ func (c *cluster) nodeMain(first *pb.ClusterMap, info *pb.NodeInfo) func(*server
 			TuneStore: s.tuneStore,
 			NewPoller: s.NewPoller,
 
-			RecordsNoNames: !c.recordsNames,
+			RecordsNoNames: !c.recordsNames, StaysAtOldLevel: !c.raisesLevel,
 		})
 	}
 }

@@ -28,15 +28,11 @@ func (k *client) contentsOf(version ledgerlock.Version) string {
 	return string(get(k, func(ctx context.Context) (ledgerlock.Value, error) { return k.GetVersion(ctx, object, version) }).Contents)
 }
 
-func TestClientsCompressOnceTheUpgradeIsFinishedAndEarlierReadersGetThePlainForm(t *testing.T) {
-	c := newCluster(t, beingUpgraded)
+func TestAReaderThatTakesNoCompressionGetsThePlainForm(t *testing.T) {
+	c := newCluster(t)
 	c.compresses = true
 	k := c.newClient()
 	c.ends(k.put(repetitive(1)), "v1")
-	must.Equal(t, c.isServedCompressed(true), false)
-
-	must.Do(c.useLevel())
-	c.rotate(true)
 	watch := c.send(applianceID, c.b, &pb.Request{Object: object, Call: &pb.Request_Watch{Watch: &pb.Watch{Version: 1, Contents: true}}})
 	c.RunFor(time.Second)
 	c.ends(k.put(repetitive(2)), "v2")

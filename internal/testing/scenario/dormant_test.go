@@ -60,14 +60,6 @@ func TestIdleGroupsSendNoMessagesOfTheirOwnAndKeepTheirLeaders(t *testing.T) {
 	must.Equal(t, c.a.terms(), terms)
 }
 
-// The release before would ignore what a node repeats, and campaign.
-func TestNoGroupIsDormantDuringAnUpgrade(t *testing.T) {
-	c := newCluster(t, beingUpgraded)
-	writes := c.countRaftWrites()
-	c.RunFor(time.Second)
-	must.Equal(t, *writes > 30, true)
-}
-
 func TestADormantGroupFailsOverAsSoonAsABusyOne(t *testing.T) {
 	const timeout = 300 * time.Millisecond
 	for name, f := range map[string]struct {

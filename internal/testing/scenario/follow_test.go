@@ -197,11 +197,6 @@ func TestTheRightToFollowGivesNothingAboutContentsOrOtherNames(t *testing.T) {
 	must.Equal(t, c.send(who, c.b, root).wait().Status, pb.Reply_DENIED)
 }
 
-func TestFollowingNeedsAFinishedUpgrade(t *testing.T) {
-	_, err := newCluster(t, beingUpgraded).newSubscriber().catchUp()
-	must.Fail(t, err, "finish-upgrade")
-}
-
 // Its 600 waiting calls are more than one name may have.
 func TestFollowersBeyondTheLimitStillGetEveryVersion(t *testing.T) {
 	c := newCluster(t, withShards(4))

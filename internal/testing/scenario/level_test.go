@@ -16,7 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
-// beingUpgraded makes a cluster that was stored at feature level 1.
+// beingUpgraded makes a cluster that stores what feature level 1 did, until it is upgraded or raised.
 func beingUpgraded(m *pb.ClusterMap) {
 	m.Values = append([]*pb.Value{acknowledgedInAdvance}, pb.LevelValues(pb.LowestLevel)...)
 }
@@ -35,6 +35,15 @@ func (c *cluster) useLevel() (err error) {
 		err = pool.UseLevel(ctx, pb.Level)
 	})
 	return err
+}
+
+// raise starts the nodes again as they are outside tests, where they serve no level below the previous release's.
+func (c *cluster) raise() {
+	each(c.nodes, (*server).kill)
+	c.raisesLevel = true
+	each(c.nodes, (*server).start)
+	c.RunFor(patience)
+	must.Equal(c.t, c.currentMap().LevelInUse(), pb.PreviousLevel)
 }
 
 func (c *cluster) currentMap() *pb.ClusterMap {
@@ -66,6 +75,25 @@ func (s *server) downgrade() (dialed map[pb.Hello_Purpose]bool) {
 	return dialed
 }
 
+func TestAnOldLevelIsRaisedWithoutANodeThatIsDown(t *testing.T) {
+	for name, values := range map[string][]*pb.Value{"no level on record": nil, "level 1": pb.LevelValues(1), "level 2": pb.LevelValues(2)} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, func(m *pb.ClusterMap) { m.Values = values })
+			c.fill(1, 2)
+			each(c.nodes, (*server).kill)
+			c.raisesLevel = true
+			each(c.nodes[:2], (*server).start)
+			c.RunFor(patience)
+			must.Equal(t, c.currentMap().LevelInUse(), pb.PreviousLevel)
+			c.holds(2)
+			c.c.start()
+			c.RunFor(patience)
+			must.Do(c.useLevel())
+			c.fill(3, 4)
+		})
+	}
+}
+
 func TestLevelWaitsForEveryNode(t *testing.T) {
 	c := newCluster(t, atPreviousLevel)
 	c.c.downgrade()
@@ -84,9 +112,9 @@ func TestLevelWaitsForEveryNode(t *testing.T) {
 }
 
 func TestLevelThatWasReachedNeedsNoNodeThatIsDown(t *testing.T) {
-	c := newCluster(t, func(m *pb.ClusterMap) { m.Values = nil }) // as the first release made it
+	c := newCluster(t, atPreviousLevel)
 	c.RunFor(patience)
-	must.Equal(t, c.currentMap().LevelInUse(), pb.LowestLevel) // so the upgrade can still be undone
+	must.Equal(t, c.currentMap().LevelInUse(), pb.PreviousLevel) // so the upgrade can still be undone
 	c.c.kill()
 	each(c.nodes[:2], (*server).losePower)
 	c.RunFor(patience)
@@ -101,7 +129,7 @@ func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
 	must.Equal(t, dialed[pb.Hello_RAFT] && !dialed[pb.Hello_RAFT_LEVEL_3], true)
 	must.Equal(t, c.currentMap().LevelInUse(), pb.Level)
 	officer := c.newClientOf([]string{"a"}, adminID, c.NewDisk("state")) // The stand-in for c answers every call alike.
-	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 2, and the cluster uses level 3")
+	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 3, and the cluster uses level 4")
 
 	for _, level := range []uint32{pb.PreviousLevel, pb.Level} {
 		served := false

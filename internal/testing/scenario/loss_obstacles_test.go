@@ -61,22 +61,15 @@ func fillValues(m *pb.ClusterMap) {
 	filler.Data = bytes.Repeat([]byte{1}, len(filler.Data)+pb.MaxValues-(&pb.ClusterMap{Values: m.Values}).SizeVT())
 }
 
-func TestFinishingTheUpgradeMakesRoomForALoss(t *testing.T) {
+func TestRaisingTheLevelMakesRoomForALoss(t *testing.T) {
 	for name, levels := range map[string]func(*pb.ClusterMap){"level 1": beingUpgraded, "no level on record": func(m *pb.ClusterMap) { m.Values = nil }} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, controlOnA, levels, fillValues)
 			revoked := len(c.layout.ValuesUnder(pb.RevokedPrefix))
+			c.raise()
 			d := c.newDesk()
 			d.backUp(false)
-			each(c.nodes[1:], (*server).kill)
-			must.Fail(t, d.acceptLoss(), "nothing has been changed")
-			must.Equal(t, c.currentMap().Shard(1) != nil, true)
-
-			each(c.nodes[1:], (*server).start)
 			k := c.officer()
-			_, err := k.revoke("one-more").wait()
-			must.Fail(t, err, "finish-upgrade")
-			get(k, k.Admin().FinishUpgrade)
 			must.Get(k.revoke("one-more").wait())
 			each(c.nodes[1:], (*server).kill)
 			must.Do(d.acceptLoss())

@@ -264,11 +264,10 @@ func TestAWatchOfANameThatHasAcknowledgedIsHeldOnAnyNode(t *testing.T) {
 
 func TestFinishingAnUpgradeStopsNobodyForAnEarlierLoss(t *testing.T) {
 	c := newCluster(t, controlOnA, beingUpgraded, tellingNames)
-	k, _ := c.lose()
-	k.acknowledge(k.loss())
+	c.lose()
 	each([]*server{c.b, c.c}, (*server).start)
 	c.RunFor(time.Minute)
-	must.Do(c.useLevel())
+	c.raise()
 	c.isServed(otherID)
 }
 

@@ -42,7 +42,6 @@ func TestAnIDFromBeforeTheUpgradeGetsNoPlan(t *testing.T) {
 		r.id = proof.NewID(r.id.Time().Add(lead))
 		r.beginOld("depot/", "new")
 		r.admin.putTo("site/eu/2", "hotfix")
-		r.refuses(r.admin, r.plan("new", "site/eu/"), "finish-upgrade")
 		r.finishUpgrade()
 		for range 2 {
 			for _, k := range []*client{r.admin, r.eu} {
@@ -72,38 +71,33 @@ func TestAnUpgradedClusterTakesNoOldRecord(t *testing.T) {
 	must.Fail(t, v.Cause, "needs a newer release")
 }
 
-// isFinal requires whether an abort or a revert says that no run can commit. Until the upgrade is finished, one under a wider prefix could.
-func isFinal(t *testing.T, report ledgerlock.RolloutReport, err error, want bool) {
+// isFinal requires that an abort or a revert says that no run can commit.
+func isFinal(t *testing.T, report ledgerlock.RolloutReport, err error) {
 	t.Helper()
-	must.Equal(t, fmt.Sprint(report.Aborted, err == nil, !errors.Is(err, ledgerlock.ErrPartial)), fmt.Sprint(want, want, want))
+	must.Equal(t, fmt.Sprint(report.Aborted, err), "true <nil>")
 }
 
 func TestAnOldRolloutIsShownAbortedAndRevertedByItsID(t *testing.T) {
-	for _, finished := range []bool{false, true} {
-		r := newRegions(t, beingUpgraded)
-		r.beginOld("site/eu/", "new")
-		r.beginOld("site/us/", "new")
-		r.borrowID(r.id, "site/us/2", "an appliance's own")
-		if finished {
-			r.finishUpgrade()
-			r.admin = r.newClientOn(adminID, r.NewDisk("state"))
-		}
-		must.Equal(t, states(r.show(r.admin)), "committed pending committed reused")
-		must.Equal(t, states(r.show(r.eu)), "committed pending")
-		report, err := r.abort(r.eu, "")
-		must.Equal(t, states(report), "committed closed")
-		isFinal(t, report, err, finished)
-		must.Equal(t, fmt.Sprint(r.show(r.eu).Aborted, r.show(r.admin).Aborted), "true false")
+	r := newRegions(t, beingUpgraded)
+	r.beginOld("site/eu/", "new")
+	r.beginOld("site/us/", "new")
+	r.borrowID(r.id, "site/us/2", "an appliance's own")
+	r.finishUpgrade()
+	r.admin = r.newClientOn(adminID, r.NewDisk("state"))
+	must.Equal(t, states(r.show(r.admin)), "committed pending committed reused")
+	must.Equal(t, states(r.show(r.eu)), "committed pending")
+	report, err := r.abort(r.eu, "")
+	must.Equal(t, states(report), "committed closed")
+	isFinal(t, report, err)
+	must.Equal(t, fmt.Sprint(r.show(r.eu).Aborted, r.show(r.admin).Aborted), "true false")
 
-		back := get(r.admin, r.admin.NewID)
-		report, err = r.admin.revertUnder("", r.id, back).wait()
-		isFinal(t, report, err, finished)
-		must.Equal(t, fmt.Sprint(states(report), report.Others), "reverted reverted[site/us/2]")
-		must.Equal(t, r.contentsOf("site/eu/1")+r.contentsOf("site/us/1"), "oldold")
-		if r.id = back; finished {
-			must.Equal(t, states(r.show(r.admin)), "committed committed")
-		}
-	}
+	back := get(r.admin, r.admin.NewID)
+	report, err = r.admin.revertUnder("", r.id, back).wait()
+	isFinal(t, report, err)
+	must.Equal(t, fmt.Sprint(states(report), report.Others), "reverted reverted[site/us/2]")
+	must.Equal(t, r.contentsOf("site/eu/1")+r.contentsOf("site/us/1"), "oldold")
+	r.id = back
+	must.Equal(t, states(r.show(r.admin)), "committed committed")
 }
 
 // Without a record, a deletion with the ID may be a revert's, or anybody's.
@@ -113,10 +107,11 @@ func TestARevertWithoutARecordUndoesNoDeletion(t *testing.T) {
 	r.admin.putTo("site/eu/1", "made again")
 	r.remove("site/eu/1", r.id)
 	r.borrowID(r.id, "site/eu/2", "of the first release")
+	r.finishUpgrade()
 	_, err := r.revert(r.eu, "site/eu/")
 	must.Fail(t, err, "may read every object")
 	report, err := r.revert(r.admin, "site/eu/")
-	isFinal(t, report, err, false)
+	must.Equal(t, report.Aborted && errors.Is(err, ledgerlock.ErrPartial), true) // No record names its objects.
 	must.Equal(t, fmt.Sprint(states(report), report.Others), "reverted[site/eu/1]")
 }
 

@@ -197,7 +197,7 @@ func TestAnAbortBeforeThePlanIsFinal(t *testing.T) {
 
 // The backup is from before the plan. The hotfix is on a shard that loses nothing.
 func TestARepeatNeverPlansAgainAfterALoss(t *testing.T) {
-	for _, lost := range []string{"the root", "the root, to its planner", "a page", "a page, to its planner", "a page, before the upgrade"} {
+	for _, lost := range []string{"the root", "the root, to its planner", "a page", "a page, to its planner"} {
 		t.Run(lost, func(t *testing.T) {
 			// The first shard holds nearly everything that is hidden, but not these objects.
 			var id ledgerlock.ID
@@ -208,12 +208,10 @@ func TestARepeatNeverPlansAgainAfterALoss(t *testing.T) {
 					names = append(names, name)
 				}
 			}
-			names, unborn, canBan := names[:2], names[2], !strings.HasSuffix(lost, "upgrade")
+			names, unborn := names[:2], names[2]
 			c := newCluster(t, controlOnA, func(m *pb.ClusterMap) {
 				m.Shards = append(m.Shards, &pb.ShardInfo{Id: 2, First: border, Last: m.Shards[1].Last, Members: m.Shards[1].Members[:1]})
-				if m.Shards[1].Last = border - 1; !canBan {
-					atPreviousLevel(m)
-				}
+				m.Shards[1].Last = border - 1
 			})
 			for id = c.newID(); proof.Locate(proof.PlanRoot(id)) < border != strings.HasPrefix(lost, "the root"); {
 				id = c.newID()
@@ -241,13 +239,13 @@ func TestARepeatNeverPlansAgainAfterALoss(t *testing.T) {
 
 			// Nothing shows any more which objects the plan was to create.
 			report, err := r.abort(r.admin, "site/")
-			must.Equal(t, fmt.Sprint(states(report), " ", report.Aborted, errors.Is(err, ledgerlock.ErrPartial)), fmt.Sprint("committed closed ", canBan, !canBan))
+			must.Equal(t, fmt.Sprint(states(report), " ", report.Aborted, errors.Is(err, ledgerlock.ErrPartial)), "committed closed true false")
 			report, err = r.revert(r.admin, "site/")
 			must.Equal(t, fmt.Sprint(states(report), " ", errors.Is(err, ledgerlock.ErrPartial)), "reverted true")
 			underWay := get(r.admin, func(ctx context.Context) (ledgerlock.Verdict, error) {
 				return r.admin.Put(ctx, unborn, []byte("new"), withID(id))
 			})
-			must.Equal(t, underWay.Outcome == ledgerlock.Closed, canBan)
+			must.Equal(t, underWay.Outcome, ledgerlock.Closed)
 			r.admin.putTo(unborn, "another ID's")
 		})
 	}

@@ -194,17 +194,12 @@ func TestRevocationEndsAWatch(t *testing.T) {
 }
 
 func TestLateCopyOfARevocationUndoesNoLaterOne(t *testing.T) {
-	t.Run("in the access log", func(t *testing.T) { sendARevocationLate(t, newCluster(t)) })
-	t.Run("in the map", func(t *testing.T) { sendARevocationLate(t, newCluster(t, beingUpgraded)) })
-}
-
-func sendARevocationLate(t *testing.T, c *cluster) {
+	c := newCluster(t)
 	k := c.officer()
 	var sent []*pb.Request
 	c.OnConnect = func(pipe *machine.Pipe) {
 		pipe.OnWrite = func(b []byte) {
-			if request := new(pb.Request); pipe.From == k.process && request.UnmarshalVT(b[4:]) == nil &&
-				(request.GetAccess().GetRecord() != nil || len(request.GetChangeMap().GetValues()) > 0) {
+			if request := new(pb.Request); pipe.From == k.process && request.UnmarshalVT(b[4:]) == nil && request.GetAccess().GetRecord() != nil {
 				sent = append(sent, request)
 			}
 		}

@@ -248,29 +248,21 @@ func TestAHoleIsOnlyWhatNoCopyHas(t *testing.T) {
 }
 
 func TestALossCanBeAcceptedFromASalvageWithAHole(t *testing.T) {
-	for _, upgraded := range []bool{true, false} {
-		c := newChronicle(t, controlOnA, beingUpgraded)
-		if upgraded {
-			must.Do(c.useLevel())
-		}
-		c.stopWithShortLogs()
-		c.a.rotInStore(inRecord(c.verdicts[17].Receipt))
-		c.b.data, c.c.data = c.empty(), c.empty()
-		each(c.servers(), (*server).start)
-		c.RunFor(time.Minute)
-		d := c.newDesk()
-		b := d.salvage(1)
-		d.Do(adminID, patience, func(p *machine.Process) {
-			must.Equal(t, errors.Is(rescue.Seed(backup.InDir(p.Dir(d.disk)), b.Parts[0], backup.InDir(p.Dir(d.disk)), 1), backup.ErrRemade), true)
-		})
-		if !upgraded { // A node of the previous release could not read the records of the missing versions.
-			must.Fail(t, d.acceptLoss(), "finish-upgrade")
-			continue
-		}
-		must.Do(d.acceptLoss())
-		c.lacksExactly(d.census(b).Missing)
-		c.put(17)
-	}
+	c := newChronicle(t, controlOnA, beingUpgraded)
+	must.Do(c.useLevel())
+	c.stopWithShortLogs()
+	c.a.rotInStore(inRecord(c.verdicts[17].Receipt))
+	c.b.data, c.c.data = c.empty(), c.empty()
+	each(c.servers(), (*server).start)
+	c.RunFor(time.Minute)
+	d := c.newDesk()
+	b := d.salvage(1)
+	d.Do(adminID, patience, func(p *machine.Process) {
+		must.Equal(t, errors.Is(rescue.Seed(backup.InDir(p.Dir(d.disk)), b.Parts[0], backup.InDir(p.Dir(d.disk)), 1), backup.ErrRemade), true)
+	})
+	must.Do(d.acceptLoss())
+	c.lacksExactly(d.census(b).Missing)
+	c.put(17)
 }
 
 func TestASalvageGoesPastAHoleWhateverARetentionHasDropped(t *testing.T) {

@@ -93,8 +93,7 @@ func TestRevocationClosesAnAdminsBackupConnection(t *testing.T) {
 }
 
 func TestOperatorGetsAStatusAndNothingElse(t *testing.T) {
-	c := newCluster(t, withGateway, beingUpgraded) // The map then has the revoked names.
-	must.Get(c.officer().revoke("secret").wait())
+	c := newCluster(t, withGateway)
 	for _, request := range []*pb.Request{
 		readRequest(), resolveRequest(c.newID()), mapChange(), accessRequest(new(pb.AccessCall)),
 		{Object: object, Call: &pb.Request_Prepare{Prepare: new(pb.Prepare)}}, {Object: object, Call: &pb.Request_Watch{Watch: new(pb.Watch)}},
@@ -107,7 +106,6 @@ func TestOperatorGetsAStatusAndNothingElse(t *testing.T) {
 	c.nodes[3].kill() // the control group
 	status := c.send(operatorID, c.a, statusRequest()).wait().ClusterStatus
 	must.Equal(t, len(status.GetNodes()), len(c.nodes))
-	must.Equal(t, status.Map.Revoked("secret"), 0)
 }
 
 // So a revocation has nothing to do there.

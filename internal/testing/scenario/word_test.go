@@ -63,12 +63,3 @@ func TestAnchorsThatKeepTheirMemoryExposeSnapshotsOfEveryDisk(t *testing.T) {
 	putNodesBack()
 	c.ends(c.newClient().resolve(confirmed.ID), "v2")
 }
-
-func TestSnapshotsGiveNoAnswerBeforeAnUpgradeIsFinished(t *testing.T) {
-	c := newCluster(t, beingUpgraded)
-	k := c.connected()
-	restoreAll := saveAll(c.servers())
-	confirmed := c.ends(k.put("v2"), "v2")
-	restoreAll()
-	c.ends(c.newClient().resolve(confirmed.ID), "unknown")
-}

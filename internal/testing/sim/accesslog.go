@@ -62,7 +62,7 @@ func (s *sim) checkAccessLog(c *caller) (ok bool) {
 				err = fmt.Errorf("%.30s is not revoked", h.Name)
 			}
 		}
-		if err == nil && !s.beingUpgraded {
+		if err == nil {
 			err = checkAdminLog(ctx, c, names)
 		}
 		if ok = err == nil; !ok {

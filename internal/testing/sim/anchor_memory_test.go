@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -10,7 +11,7 @@ import (
 func TestASkippedMemoryReturnsWithOldDisks(t *testing.T) {
 	s := newSim(t, 1, nil)
 	s.nodeCount, s.replicas, s.setCount, s.reshapes, s.anchorsRemember, s.copiesFiles = 3, 3, 1, false, true, false
-	s.beingUpgraded = false
+	s.firstLevel = pb.Level
 	s.begin()
 	s.RunFor(10 * s.election)
 	servers := s.programs(pki.Node, pki.Anchor)

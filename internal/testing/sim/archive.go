@@ -34,7 +34,7 @@ type archiving struct {
 
 // startArchiving does so in one seed of three.
 func (s *sim) startArchiving(seed uint64) {
-	if seed%3 == 2 && s.cluster.LevelInUse() >= 2 {
+	if seed%3 == 2 {
 		s.startArchivers(seed)
 	}
 }

@@ -38,13 +38,10 @@ func (s *sim) contents() []byte {
 	return b
 }
 
-// checkCompression sees a commit that a client sends.
-func (s *sim) checkCompression(at scene, t *pb.Transaction) {
-	if !seal.IsCompressed(t) {
-		return
-	}
-	if s.counts["compressed requests"]++; s.beingUpgraded && s.neverFinished {
-		s.failf("%s sent compressed contents to a cluster at feature level 1", at.actor)
+// countCompression sees a commit that a client sends.
+func (s *sim) countCompression(t *pb.Transaction) {
+	if seal.IsCompressed(t) {
+		s.counts["compressed requests"]++
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // disasters runs seeds with an admin of their own. It takes -seeds, -first and -seed as TestSeeds and TestReplay do.
@@ -74,7 +76,7 @@ func TestALossIsAccepted(t *testing.T) {
 func TestALossIsAcceptedFromAnArchive(t *testing.T) {
 	disasters(t, func(s *sim) {
 		shapeForALoss(s)
-		s.beingUpgraded = false
+		s.firstLevel = pb.Level
 	}, func(s *sim) {
 		s.gap *= time.Duration(pick(s, 1, 3, 10))
 		s.startArchiveRescuer()

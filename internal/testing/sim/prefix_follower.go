@@ -20,9 +20,6 @@ type prefixFollower struct {
 }
 
 func (s *sim) startPrefixFollower() *prefixFollower {
-	if s.beingUpgraded {
-		return nil
-	}
 	f := &prefixFollower{Feed: check.Feed{Prefix: pick(s, objectPrefix, objectPrefix, s.names[0])}}
 	id := pki.Identity{Role: pki.Client, Name: "follower", Follow: []string{f.Prefix}}
 	f.process = s.NewMachine(id.Name).Start(id, func(p *machine.Process) {

@@ -17,7 +17,7 @@ type recordReader struct {
 	receipts map[string][]admin.Record
 	// dropped has, for each object, the last entry that a gap has blamed on the retention.
 	dropped map[string]uint64
-	// follower runs beside it, unless the cluster is being upgraded.
+	// follower runs beside it.
 	follower *prefixFollower
 }
 

@@ -3,11 +3,13 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 func TestEveryAnchorIsReplacedWhileANodeStaysDown(t *testing.T) {
 	s := newSim(t, 1, nil)
-	s.nodeCount, s.replicas, s.setCount, s.reshapes, s.beingUpgraded = 3, 3, 1, false, false
+	s.nodeCount, s.replicas, s.setCount, s.reshapes, s.firstLevel = 3, 3, 1, false, pb.Level
 	s.begin()
 	s.RunFor(10 * s.election)
 	s.holdDown(s.nodes[2])
@@ -47,7 +49,7 @@ func TestAReplacedAnchorAndANodeGoBackToTheirFirstDisks(t *testing.T) {
 // The anchors all reboot before the map has the move, so no node can tell the old program that its place is its own again.
 func TestAPowerCutInterruptsAnAnchorsMoveBack(t *testing.T) {
 	s := newSim(t, 1, nil)
-	s.nodeCount, s.replicas, s.setCount, s.budget, s.reshapes, s.beingUpgraded = 3, 3, 1, 1, false, false
+	s.nodeCount, s.replicas, s.setCount, s.budget, s.reshapes, s.firstLevel = 3, 3, 1, 1, false, pb.Level
 	s.begin()
 	s.RunFor(10 * s.election)
 	m := s.anchors[0]

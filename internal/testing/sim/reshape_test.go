@@ -150,7 +150,7 @@ func TestAShardSurvivesTheLossOfASiteAtEachStepOfAMove(t *testing.T) {
 					}
 					s.RunFor(10 * s.election)
 					s.mustServe()
-				}, func(s *sim) { s.hasSites, s.beingUpgraded, s.neverFinished = true, false, false })
+				}, func(s *sim) { s.hasSites, s.firstLevel = true, pb.Level })
 			})
 		}
 	}

@@ -33,9 +33,8 @@ type shape struct {
 	reshapes, splitsWithGrowth bool
 	hasSites                   bool
 	leaderZone                 string
-	beingUpgraded              bool          // It starts at level 1.
-	neverFinished              bool          // It stays at its first level.
-	fromPreviousLevel          bool          // Unless it starts at level 1, it starts at the previous release's.
+	firstLevel                 uint32        // The cluster raises one that is below the previous release's.
+	neverFinished              bool          // No admin finishes the upgrade.
 	anchorsRemember            bool          // through a restart of their processes
 	keepHistory                time.Duration // the history retention; 0 is for ever
 }
@@ -65,11 +64,24 @@ func (s *sim) drawShape() {
 	s.retention, s.keepHistory = pick(s, 0, 0, 0, s.elections(1, 20)), pick(s, 0, 0, 0, s.elections(2, 20))
 	s.reshapes, s.splitsWithGrowth = s.Chance(0.5), s.Chance(0.15)
 	s.copiesFiles, s.anchorsRemember = s.Chance(0.5), s.Chance(0.8)
-	s.beingUpgraded = s.Chance(0.4)
+	s.firstLevel = levelFor(s.Rand.Float64())
 	s.loops, s.paceStep = pick(s, 1, 2, 3), pick(s, 0, 4, 16)
 	if conn := pick(s, 0, 3<<10, 8<<10, 32<<10); conn > 0 { // A few calls, or one alone, then use up a budget.
 		s.limits = frontend.Limits{Conn: conn, Name: conn * pick(s, 1, 2), Node: conn * pick(s, 2, 8), Floor: 3 << 10, Stall: s.elections(40, 200)}
 	}
+}
+
+// levelFor turns a draw between 0 and 1 into the feature level that a cluster starts at.
+func levelFor(draw float64) uint32 {
+	switch {
+	case draw < 0.05:
+		return 1
+	case draw < 0.1:
+		return 2
+	case draw < 0.4:
+		return pb.PreviousLevel
+	}
+	return pb.Level
 }
 
 // elections draws a time between two multiples of the election time-out.
@@ -97,14 +109,7 @@ func (s *sim) build() {
 	if s.rotateEvery < s.storm/2 { // The storm's first or second rotation then closes a page of keys.
 		s.cluster.Settings.LeastGeneration = 126 + uint64(s.rotateEvery%2)
 	}
-	switch {
-	case s.beingUpgraded:
-		s.cluster.Values = pb.LevelValues(pb.LowestLevel)
-	case s.fromPreviousLevel:
-		s.cluster.Values = pb.LevelValues(pb.PreviousLevel)
-	default:
-		s.cluster.Values = pb.FirstValues()
-	}
+	s.cluster.Values = pb.LevelValues(s.firstLevel)
 	s.current = s.cluster
 	for range s.setCount {
 		s.cluster.Anchors = append(s.cluster.Anchors, s.newAnchorSet()...)

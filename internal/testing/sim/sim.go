@@ -69,7 +69,7 @@ type sim struct {
 // Run runs one seed, and fails the test if a rule or a promise breaks. Logs go to out, unless that is nil.
 func Run(t *testing.T, seed uint64, out io.Writer) Result {
 	s := newSim(t, seed, out)
-	s.fromPreviousLevel, s.neverFinished = seed%7 < 2, seed%7 == 6
+	s.neverFinished = seed%7 == 6
 	return s.runSeed(seed)
 }
 

@@ -98,13 +98,13 @@ func (l *shardLog) majority(at point, holds func(*pb.Promise) bool) bool {
 	return false
 }
 
-// checkSites judges every finished change, in a cluster that has always been able to swap voters.
+// checkSites judges every finished change.
 func (s *sim) checkSites() {
 	for _, shard := range slices.Sorted(maps.Keys(s.logs)) {
 		l := s.logs[shard]
 		steps := slices.DeleteFunc(slices.Clone(l.voters), func(v voters) bool { return l.committed[v.from.index] != v.from.term })
 		for end, after := range steps {
-			if !after.reached || !s.hasSites || s.cluster.LevelInUse() < 3 {
+			if !after.reached || !s.hasSites {
 				continue
 			}
 			before := slices.IndexFunc(steps, func(v voters) bool { return v.version == after.version }) - 1

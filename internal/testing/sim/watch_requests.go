@@ -70,7 +70,7 @@ func (s *sim) request(at scene, request *pb.Request) {
 		if seal.IsProvisional(call.Commit) {
 			s.counts["provisional requests"]++
 		}
-		s.checkCompression(at, call.Commit)
+		s.countCompression(call.Commit)
 		s.reach(commitSent, at)
 	case *pb.Request_Resolve:
 		at.actor.resolved = append(at.actor.resolved, proof.ID(call.Resolve.Id))
