@@ -16,12 +16,13 @@ func TestADamagedStoreIsAProblemThoughItsReplicaHasJoined(t *testing.T) {
 		Nodes:  []*pb.NodeStatus{{Id: 1, Replicas: []*pb.ReplicaStatus{{Shard: 1, Joined: true, Store: &pb.StoreStatus{Damage: "a bad block", Unmended: 2}}}}},
 	}, info)
 	status := Status{Shards: []ShardStatus{shard}}
-	must.Equal(t, strings.Join(status.Problems(), "; "), "shard 1 on node-1: its store is damaged, and waits to be rebuilt: a bad block")
+	must.Equal(t, strings.Join(status.Problems(), "; "), "shard 1 on node-1: its store is damaged, and waits to be rebuilt: a bad block; "+
+		"shard 1 on node-1: 2 versions have damaged contents that no peer could supply: audit names them")
 	must.Equal(t, shard.Replicas[0].DamagedVersions, 2)
 }
 
-func TestDamagedContentsAreAProblemOnlyUntilEveryNodeHasBeenAsked(t *testing.T) {
-	for seeking, problems := range map[bool]int{true: 1, false: 0} {
+func TestDamagedContentsAreAProblemEvenOnceEveryNodeHasBeenAsked(t *testing.T) {
+	for seeking, problems := range map[bool]int{true: 2, false: 1} {
 		status := Status{Shards: []ShardStatus{shardStatus(&pb.ClusterStatus{
 			Map:    &pb.ClusterMap{Nodes: []*pb.NodeInfo{{Id: 1, Name: "node-1"}}},
 			Shards: []*pb.ShardStatus{{Id: 1, Serving: true}},

@@ -155,6 +155,7 @@ func (s *Status) Problems() (problems []string) {
 			add(!r.Joined, name+" on "+r.Node, cmp.Or(r.Problem, "not joined"))
 			add(r.Joined && r.Damage != "", name+" on "+r.Node, "its store is damaged, and waits to be rebuilt: "+r.Damage)
 			add(r.Joined && r.Seeking, name+" on "+r.Node, "it has damaged contents, and has yet to hear from a node that may have the last copy")
+			add(r.DamagedVersions > 0, name+" on "+r.Node, fmt.Sprintf("%d versions have damaged contents that no peer could supply: audit names them", r.DamagedVersions))
 			add(r.Unread, name+" on "+r.Node, "it has not finished reading its store for damage: wait longer")
 		}
 	}

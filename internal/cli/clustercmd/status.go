@@ -139,7 +139,7 @@ func describeStatus(s *admin.Status) string {
 	if s.LeaderZone != "" {
 		text += "\nLeaders are kept in the zone " + cli.Quote(s.LeaderZone) + ", where they can be."
 	}
-	text += describeExpiries(s.Nodes) + describeDamagedVersions(s.Shards)
+	text += describeExpiries(s.Nodes)
 	if s.AccessUnconfirmed {
 		text += "\n\nThe cluster was restored, and serves only admin.toml until its access is confirmed. Run: ledgerlock clients"
 	}
@@ -162,18 +162,6 @@ func describeExpiries(nodes []admin.NodeStatus) (text string) {
 		line := fmt.Sprintf("\nThe certificate of %q, which is connected, expires at %s.", n.ExpiringClient, n.ClientExpires.Format(time.RFC3339))
 		if n.ExpiringClient != "" && time.Until(n.ClientExpires) < soon && !strings.Contains(text, line) {
 			text += line
-		}
-	}
-	return text
-}
-
-// describeDamagedVersions is no problem for --strict, once every node has been asked, since losing a machine then makes it no worse.
-func describeDamagedVersions(shards []admin.ShardStatus) (text string) {
-	for _, shard := range shards {
-		for _, r := range shard.Replicas {
-			if r.DamagedVersions > 0 {
-				text += fmt.Sprintf("\nOn %s, %d versions of %s have damaged contents that no peer could supply. audit names them.", r.Node, r.DamagedVersions, shard.Name())
-			}
 		}
 	}
 	return text

@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -98,6 +100,80 @@ func TestALargeTableOutlastsAFullDiskAtASyncOfItsFirstPart(t *testing.T) {
 	must.Get(f.Write([]byte("rows")))
 	must.Get(f.SyncTo(4))
 	must.Equal(t, string(must.Get(io.ReadAll(must.Get(files.Open("table"))))), "rows")
+}
+
+// droppingFS drops unsynced bytes at random, and reports that once, at the next write or sync, as NFS does.
+type droppingFS struct {
+	vfs.FS
+	random *rand.Rand
+}
+
+type droppingFile struct {
+	vfs.File
+	random          *rand.Rand
+	synced, written int
+}
+
+func (fs droppingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	return &droppingFile{File: f, random: fs.random}, err
+}
+
+func (f *droppingFile) drop() error {
+	if f.random.IntN(3) > 0 {
+		return nil
+	}
+	from := f.synced + f.random.IntN(f.written-f.synced+1)
+	must.Get(f.File.WriteAt(make([]byte, f.written-from), int64(from)))
+	return syscall.ENOSPC
+}
+
+func (f *droppingFile) Write(b []byte) (int, error) {
+	err := f.drop()
+	if err != nil {
+		b = b[:f.random.IntN(len(b))]
+	}
+	f.written += must.Get(f.File.Write(b))
+	return len(b), err
+}
+
+func (f *droppingFile) WriteAt(b []byte, offset int64) (int, error) {
+	if err := f.drop(); err != nil {
+		return 0, err
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+func (f *droppingFile) SyncTo(int64) (bool, error) { return false, f.drop() }
+
+func (f *droppingFile) Sync() error {
+	err := f.drop()
+	if err == nil {
+		f.synced = f.written
+	}
+	return err
+}
+
+func TestAFileHasNoHoleWhicheverCallReportsTheFullDisk(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		files := pebblefs.WaitingForRoom(droppingFS{vfs.NewMem(), random}, func(time.Duration) bool { return true })
+		f := must.Get(files.Create("table", vfs.WriteCategoryUnspecified))
+		var want string
+		for i := range 20 {
+			row := fmt.Sprint("row ", i, ",")
+			must.Equal(t, must.Get(f.Write([]byte(row))), len(row))
+			want += row
+			switch random.IntN(8) {
+			case 0:
+				must.Do(f.Sync())
+			case 1:
+				must.Get(f.SyncTo(int64(len(want))))
+			}
+		}
+		must.Do(f.Sync())
+		must.Equal(t, string(must.Get(io.ReadAll(must.Get(files.Open("table"))))), want)
+	}
 }
 
 func TestAStoreOutlastsAFullDiskAtTheSyncOfADirectory(t *testing.T) {

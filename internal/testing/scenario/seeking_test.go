@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,7 +65,7 @@ func TestAStrictStatusWaitsUntilANodeThatReturnsHasBeenAskedForItsLastCopies(t *
 	}
 }
 
-func TestContentsThatNoNodeHasDoNotFailAStrictStatus(t *testing.T) {
+func TestContentsThatNoNodeHasAreAllThatFailsAStrictStatus(t *testing.T) {
 	c := newCluster(t, inUpperHalf, func(m *pb.ClusterMap) { m.Settings.Replicas = 3 })
 	pieces := c.sealedVersions(12, 14<<10)
 	c.c.kill()
@@ -73,7 +74,13 @@ func TestContentsThatNoNodeHasDoNotFailAStrictStatus(t *testing.T) {
 	c.beginSplit()
 	c.RunFor(time.Minute)
 	c.c.start()
-	c.awaitStrictStatus()
+	var problems []string
+	if !c.eventually(func() bool {
+		problems = c.strictProblems()
+		return !slices.ContainsFunc(problems, func(p string) bool { return !strings.Contains(p, "1 versions have damaged contents") })
+	}) || len(problems) == 0 {
+		t.Fatal(problems)
+	}
 	must.Equal(t, c.unreadable(12), 1)
 	must.Equal(t, strings.Fields(c.c.storesNamed("shard-1"))[0], "shard-1")
 }

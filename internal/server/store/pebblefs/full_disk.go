@@ -15,7 +15,8 @@ import (
 
 // Another program may take the last of the disk at any moment, and Pebble ends the process if it then can't write its manifest.
 // So a store's writes wait for room, as the log's do. A compaction gives up instead, since its own tables may be what fills the disk.
-// A sync is repeated only after its bytes have been written again, because the system may have dropped them.
+// A system such as NFS may drop any bytes that have not been synced, and reports that only once, at whichever write or sync comes next.
+// So after either has found no room, all of those bytes are written again.
 
 const (
 	noRoomPause = 50 * time.Millisecond
@@ -100,17 +101,16 @@ type waitingFile struct {
 	try func(write func() error) error
 }
 
-func (f waitingFile) Write(b []byte) (written int, err error) {
-	err = f.try(func() error {
-		n, err := f.File.Write(b[written:])
-		written += max(n, 0)
+// compactedFile is a table of a compaction, which a full disk at any write or sync puts off.
+type compactedFile struct{ waitingFile }
+
+func (f compactedFile) Write(b []byte) (n int, err error) {
+	err = f.try(func() (err error) {
+		n, err = f.File.Write(b)
 		return err
 	})
-	return written, err
+	return max(n, 0), err
 }
-
-// compactedFile is a table of a compaction, which a full disk at the sync puts off too.
-type compactedFile struct{ waitingFile }
 
 func (f compactedFile) Sync() error     { return f.try(f.File.Sync) }
 func (f compactedFile) SyncData() error { return f.try(f.File.SyncData) }
@@ -132,9 +132,29 @@ type rewritingFile struct {
 
 func (f *rewritingFile) Write(b []byte) (int, error) {
 	kept := bytes.Clone(b) // A write may change its buffer.
-	n, err := f.waitingFile.Write(b)
-	f.unsynced = append(f.unsynced, kept[:n])
-	return n, err
+	written := 0
+	write := func(rest []byte) error {
+		n, err := f.File.Write(rest)
+		n = max(n, 0)
+		f.unsynced = append(f.unsynced, kept[written:written+n])
+		written += n
+		return err
+	}
+	err := f.recoverFrom(write(b), func() error { return write(bytes.Clone(kept[written:])) })
+	return written, err
+}
+
+// recoverFrom takes the outcome of a write or a sync. If that found no room, it writes the unsynced bytes again, and then repeats the call.
+func (f *rewritingFile) recoverFrom(err error, repeat func() error) error {
+	if !host.NoRoom(err) {
+		return err
+	}
+	return f.try(func() error {
+		if _, err := f.WriteAt(bytes.Join(f.unsynced, nil), f.synced); err != nil {
+			return err
+		}
+		return repeat()
+	})
 }
 
 func (f *rewritingFile) Sync() error     { return f.finishSync(f.File.Sync()) }
@@ -148,17 +168,9 @@ func (f *rewritingFile) SyncTo(length int64) (fullSync bool, err error) {
 	return err == nil, err
 }
 
-// finishSync takes the outcome of a sync, and writes again if that found no room.
+// finishSync takes the outcome of a sync.
 func (f *rewritingFile) finishSync(err error) error {
-	if host.NoRoom(err) {
-		err = f.try(func() error {
-			if _, err := f.WriteAt(bytes.Join(f.unsynced, nil), f.synced); err != nil {
-				return err
-			}
-			return f.File.Sync()
-		})
-	}
-	if err != nil {
+	if err := f.recoverFrom(err, f.File.Sync); err != nil {
 		return err
 	}
 	for _, b := range f.unsynced {
