@@ -22,6 +22,8 @@ type membership struct {
 	state    *store.Store
 	changing uint64 // This is the term in which this member proposed a change that is not yet applied, or 0.
 	nextToGo bool   // This member leads, and is the next to be removed.
+	// tailBehind is set from an append until the next Ready. Raft may have replaced entries that the tail still has.
+	tailBehind bool
 }
 
 const membersName = "members"

@@ -117,8 +117,17 @@ func (m *membership) tellChanges(message *raftpb.Message) {
 	}
 }
 
+// endReady follows the last message of a Ready, which has brought the tail level with Raft's log.
+func (m *membership) endReady() { m.tailBehind = false }
+
 // hearChanges sees each message after Raft has. A salvage relies on no member learning of a commit in a term before the sender's.
 func (m *membership) hearChanges(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 {
+		m.tailBehind = true
+	}
+	if m.tailBehind {
+		return // The pre-vote will be repeated.
+	}
 	sendersTerm := message.GetTerm()
 	if kind := message.GetType(); kind == raftpb.MsgPreVote {
 		sendersTerm--

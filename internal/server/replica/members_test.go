@@ -140,6 +140,42 @@ func TestALearnerHearsOfItsPromotionFromAPreVote(t *testing.T) {
 	}
 }
 
+// The member's log has a change from term 2, which a later leader has committed. The leader of term 3 never had it.
+// Its append and the news of the commit arrive together, so Raft has replaced the entry and the tail has not.
+func TestAPreVoteCommitsNoEntryThatHasJustReplacedTheSenders(t *testing.T) {
+	for name, replacements := range map[string]uint64{"a log as long": 2, "a shorter log": 1} {
+		t.Run(name, func(t *testing.T) {
+			r := new(Replica)
+			r.id, r.tail.members = 4, &raftpb.ConfState{Voters: []uint64{1, 2, 3, 4, 5}}
+			r.tail.reset(hardState{term: 2, commit: 1}, store.Point{Index: 1, Term: 1}, []*raftpb.Entry{
+				{Index: new(uint64(2)), Term: new(uint64(2)), Type: raftpb.EntryConfChangeV2.Enum()}, {Index: new(uint64(3)), Term: new(uint64(2))},
+			})
+			m := newMember(r, Sizes{})
+			m.raft = must.Get(raft.NewRawNode(&raft.Config{
+				ID: 4, Storage: &r.tail, Applied: 1, ElectionTick: 2, HeartbeatTick: 1, MaxInflightMsgs: 1, Logger: raftLogger{slog.New(slog.DiscardHandler)},
+			}))
+			stale := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(uint64(2)), To: &r.id, Term: new(uint64(3)), Index: new(uint64(1)), LogTerm: new(uint64(1))}
+			for i := range replacements {
+				stale.Entries = append(stale.Entries, &raftpb.Entry{Index: new(2 + i), Term: new(uint64(3))})
+			}
+			preVote := &raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: new(uint64(3)), To: &r.id, Term: new(uint64(5)), Commit: new(uint64(3)), RejectHint: new(uint64(2))}
+			for _, message := range []*raftpb.Message{stale, preVote} {
+				must.Do(m.raft.Step(message))
+				m.membership.hearChanges(message)
+			}
+			must.Equal(t, m.raft.BasicStatus().GetCommit(), 1)
+
+			// A pre-vote is heard again once the tail has the new entries.
+			stale.Entries[0].Type = raftpb.EntryConfChangeV2.Enum()
+			r.tail.append(hardState{term: 3, commit: 1}, stale.Entries)
+			m.membership.endReady()
+			preVote.Commit, preVote.RejectHint = new(uint64(2)), new(uint64(3))
+			m.membership.hearChanges(preVote)
+			must.Equal(t, m.raft.BasicStatus().GetCommit(), 2)
+		})
+	}
+}
+
 func TestAJointQuorumNeedsBothSetsOfVoters(t *testing.T) {
 	for pair, want := range map[[2]uint64]bool{{2, 3}: true, {1, 2}: false, {2, 4}: false, {1, 4}: false} {
 		counts := func(voter uint64) bool { return slices.Contains(pair[:], voter) }
