@@ -74,6 +74,43 @@ func TestADownloadGoesOnFromWhereItBroke(t *testing.T) {
 	must.Equal(t, errors.Is(err, io.ErrUnexpectedEOF), false) // That would be reported as damage.
 }
 
+// A call may fail, but what it returns is true.
+func TestOnlyTheBucketsOwnAnswersCount(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []objects.Fault{objects.NoRoute, objects.ErrorAsSuccess} {
+		t.Run(fmt.Sprint(fault), func(t *testing.T) {
+			t.Parallel()
+			server := objects.S3For(t)
+			s := must.Get(server.Open("p"))
+			must.Do(backup.Put(t.Context(), s, "x", []byte("contents")))
+			server.Inject(once(fault))
+			must.Equal(t, listed(t, s, "", ""), "x")
+			must.Do(backup.Put(t.Context(), s, "y", nil))
+			must.Do(s.Delete(t.Context(), "x"))
+			must.Equal(t, listed(t, s, "", ""), "y")
+
+			server.Inject(func(*http.Request) objects.Fault { return fault })
+			_, err := s.Open(t.Context(), "y")
+			must.Equal(t, err != nil && !errors.Is(err, fs.ErrNotExist), true)
+		})
+	}
+}
+
+func TestADownloadTakesNoOtherRangeThanItAskedFor(t *testing.T) {
+	t.Parallel()
+	server, data := objects.S3For(t), random(1<<20)
+	s := must.Get(server.Open(""))
+	must.Do(backup.Put(t.Context(), s, "x", data))
+	dropRange := once(objects.NoRange)
+	server.Inject(func(r *http.Request) objects.Fault {
+		if r.Header.Get("Range") == "" {
+			return objects.CutReply
+		}
+		return dropRange(r)
+	})
+	must.Equal(t, bytes.Equal(read(t, s, "x"), data), true)
+}
+
 func TestACancelledListFails(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())

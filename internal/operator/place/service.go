@@ -1,13 +1,11 @@
 package place
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net"
 	"net/http"
@@ -91,7 +89,7 @@ func (s Service) Open(where string) (backup.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: s.Credentials, Secure: endpoint.Scheme == "https", Region: s.Region, Transport: wholeReplies{transport}})
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: s.Credentials, Secure: endpoint.Scheme == "https", Region: s.Region, Transport: checkedReplies{transport}})
 	if err != nil {
 		return nil, fmt.Errorf("the S3 endpoint %q: %w", s.Endpoint, err)
 	}
@@ -137,32 +135,4 @@ func (c watchedConn) Read(b []byte) (int, error) {
 func (c watchedConn) Write(b []byte) (int, error) {
 	_ = c.SetDeadline(time.Now().Add(c.silenceLimit))
 	return c.Conn.Write(b)
-}
-
-// wholeReplies reads each reply to its end, unless it is an object that is streamed.
-// The client repeats a request that fails here, but not one whose reply is cut short later.
-type wholeReplies struct{ http.RoundTripper }
-
-// maxReply is far more than a page of a list.
-const maxReply = 16 << 20
-
-type streamedKey struct{}
-
-// streamed marks the context of a request for an object.
-func streamed(ctx context.Context) context.Context {
-	return context.WithValue(ctx, streamedKey{}, true)
-}
-
-func (t wholeReplies) RoundTrip(request *http.Request) (*http.Response, error) {
-	reply, err := t.RoundTripper.RoundTrip(request)
-	if err != nil || reply.StatusCode < http.StatusMultipleChoices && request.Context().Value(streamedKey{}) != nil {
-		return reply, err
-	}
-	defer reply.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(reply.Body, maxReply))
-	if err != nil {
-		return nil, err
-	}
-	reply.Body = io.NopCloser(bytes.NewReader(body))
-	return reply, nil
 }

@@ -38,6 +38,12 @@ const (
 	Skewed
 	// Conflict answers as S3 does if another request for the object is under way.
 	Conflict
+	// NoRoute answers 404, as a proxy does while it has no route to the server.
+	NoRoute
+	// ErrorAsSuccess answers 200 with an error, and the server sees nothing.
+	ErrorAsSuccess
+	// NoRange acts as a proxy that drops the Range header.
+	NoRange
 )
 
 // Inject lets a function choose the fault of each request from now on. Nil ends the faults.
@@ -81,6 +87,16 @@ func (s *S3) handler(transport http.RoundTripper) http.HandlerFunc {
 		case Conflict:
 			refuse(w, r, http.StatusConflict, "ConditionalRequestConflict")
 			return
+		case NoRoute:
+			_, _ = io.Copy(io.Discard, r.Body)
+			http.NotFound(w, r)
+			return
+		case ErrorAsSuccess:
+			refuse(w, r, http.StatusOK, "InternalError")
+			return
+		case NoRange:
+			r.Header.Del("Range")
+			r = signAgain(r)
 		case NoStartAfter:
 			query := r.URL.Query()
 			query.Del("start-after")
