@@ -19,7 +19,8 @@ func (a *acts) add(kind string, subject any, details ...any) {
 }
 
 // actsOf returns what a call has done, given the map and the keyring that it found. It leaves out the cluster's routine:
-// scheduled rotations, and the placement of replicas. It notes an admin's rotation in the state, so that a repeat is known.
+// scheduled rotations, the placement of replicas, and the record's marks.
+// It notes an admin's rotation in the state, so that a repeat is known.
 func actsOf(call *pb.ControlCall, before *pb.ClusterMap, keyring *pb.Keyring, state *pb.ControlState) (a acts) {
 	after, byAdmin := state.Map, call.Author != ""
 	if before == nil || after.LevelInUse() < 2 {
@@ -32,7 +33,7 @@ func actsOf(call *pb.ControlCall, before *pb.ClusterMap, keyring *pb.Keyring, st
 		a.add("rotated_keys", active, "emergency", false, "overtaken", true)
 		state.AskedToRetire = from
 	}
-	if before == after {
+	if before == after || after.LevelInUse() >= pb.Level4 && call.Change.OnlyMarksRecord() {
 		return a
 	}
 	if level := after.LevelInUse(); level != before.LevelInUse() {

@@ -351,6 +351,22 @@ func (m *AccessReply) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }
 
+func (m *SignedRecordEntry) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *RecordEntry) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *OldAdminFiles) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *RecordMark) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
 func (m *Stamp) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }

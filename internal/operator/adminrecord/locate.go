@@ -1,0 +1,70 @@
+package adminrecord
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/place"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+const (
+	// Variable is the environment variable that names the place for a cluster whose map names none yet.
+	Variable = "LEDGERLOCK_RECORD"
+	// DevelopmentDir is a development cluster's default place, beside its first admin's profile.
+	DevelopmentDir = "record"
+	maxPlace       = 4096
+)
+
+// For opens the record that a cluster's or a backup's map names, and requires that map's mark. A place that the admin has given
+// goes before the map's, and the environment's comes last. The map may be nil.
+func For(admin *profile.Profile, m *pb.ClusterMap, given string, timeout time.Duration) (*Record, error) {
+	where, err := Resolve(cmp.Or(given, placeOf(admin, m), os.Getenv(Variable)))
+	if err != nil {
+		return nil, err
+	}
+	r, err := Open(where, admin.Credentials.Current(), timeout)
+	if err == nil && m != nil {
+		r.Require(m.RecordMark())
+	}
+	return r, err
+}
+
+// placeOf returns the place that a map names. A development cluster's directory may have been moved or copied, with its record.
+func placeOf(admin *profile.Profile, m *pb.ClusterMap) string {
+	if m == nil {
+		return ""
+	}
+	if m.GetSettings().GetDevelopment() && admin.Path != "" && filepath.Base(m.RecordPlace()) == DevelopmentDir {
+		beside := filepath.Join(filepath.Dir(admin.Path), DevelopmentDir)
+		if _, err := os.Stat(filepath.Join(beside, admin.Credentials.CA.FileTag())); err == nil {
+			return beside
+		}
+	}
+	return m.RecordPlace()
+}
+
+// otherURL matches what looks like a URL, and would be taken for a local directory.
+var otherURL = regexp.MustCompile(`(?i)^\s*([a-z][a-z0-9+.-]+:/|s3:)`)
+
+// Resolve checks a place as an admin has written it, and returns it as a map names it. It fails with ErrUnnamed for the empty one.
+func Resolve(where string) (string, error) {
+	switch {
+	case where == "":
+		return "", ErrUnnamed
+	case len(where) > maxPlace:
+		return "", fmt.Errorf("the record's place has %d bytes, over the limit of %d", len(where), maxPlace)
+	case place.IsBucket(where):
+		return strings.TrimRight(where, "/"), nil
+	case otherURL.MatchString(where):
+		return "", fmt.Errorf("%q is a URL, but the record is in a directory or at s3://bucket/prefix", where)
+	}
+	return host.Abs(where)
+}

@@ -1,0 +1,189 @@
+package adminrecord
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+)
+
+// Releases up to 0.5 had no record. Each admin kept files in ca.register/, which were named by the cluster's tag and these suffixes.
+const (
+	oldUnlogged  = "" // a packed map, whose values are the enrolments that were in no access log
+	oldLog       = ".access"
+	oldSettings  = ".settings"  // a packed map
+	oldAddresses = ".addresses" // a packed map, with a machine at each address that was seen
+	oldLineage   = ".lineage"
+	// Beside the profile, a note of a root key has the cluster's tag, the key's ID and a time.
+	oldRootNote = ".root-key"
+	// importedDir is where they go in ca.register/, once a running cluster's record has them.
+	importedDir = "imported"
+)
+
+// OldFiles is what releases up to 0.5 have left beside one admin's profile.
+type OldFiles struct {
+	// Paths are empty if there are none.
+	Paths []string
+	// LogCut is set if the copy of the access log is damaged or cut short. The changes before the damage count.
+	LogCut bool
+
+	dir       string
+	log       [][]byte
+	entry     *pb.RecordEntry
+	rootKeyAt time.Time
+}
+
+// ReadOldFiles reads them, and changes nothing.
+func ReadOldFiles(admin *profile.Profile) (*OldFiles, error) {
+	o := &OldFiles{entry: &pb.RecordEntry{OldFiles: new(pb.OldAdminFiles)}}
+	if admin.Path == "" {
+		return o, nil
+	}
+	home, tag := filepath.Dir(admin.Path), admin.Credentials.CA.FileTag()
+	o.dir = filepath.Join(home, profile.RegisterDir)
+	var paths []string
+	for _, suffix := range []string{oldUnlogged, oldLog, oldSettings, oldAddresses, oldLineage} {
+		paths = append(paths, filepath.Join(o.dir, tag+suffix))
+	}
+	neighbours, err := os.ReadDir(home)
+	if err != nil && !errors.Is(err, fs.ErrPermission) {
+		return nil, err
+	}
+	for _, neighbour := range neighbours {
+		if strings.HasSuffix(neighbour.Name(), oldRootNote) {
+			paths = append(paths, filepath.Join(home, neighbour.Name()))
+		}
+	}
+	digest := sha256.New()
+	for _, path := range paths {
+		data, err := profile.ReadFile(path, maxObject)
+		// A named admin's profile may lie beside files that are not its own.
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) && !admin.Credentials.Identity.FirstAdmin() {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		own, err := o.take(filepath.Ext(path), data, tag)
+		if err != nil {
+			return nil, fmt.Errorf("%s is damaged (%w): put back a copy, or delete it and check yourself what it would have said", path, err)
+		}
+		if own {
+			o.Paths = append(o.Paths, path)
+			_, _ = fmt.Fprintf(digest, "%x\n", sha256.Sum256(data)) // A hash never fails.
+		}
+	}
+	o.entry.OldFiles.Digest = digest.Sum(nil)
+	return o, nil
+}
+
+// take reads one file, and reports whether it is this cluster's.
+func (o *OldFiles) take(suffix string, data []byte, tag string) (own bool, err error) {
+	old, m := o.entry.OldFiles, new(pb.ClusterMap)
+	switch suffix {
+	case oldLog:
+		err = register.ReadStream(bytes.NewReader(data), func(_ *pb.AccessChange, encoded []byte, _ *pb.AccessState) { o.log = append(o.log, encoded) })
+		if errors.Is(err, register.ErrDamaged) {
+			o.LogCut, err = true, nil
+		}
+	case oldUnlogged:
+		err = register.Unpack(data, m)
+		for change := range register.Batches(register.TableOf(m).Entries("", ""), register.MaxChange) {
+			encoded, _ := change.MarshalVT() // The message has no field that can fail to encode.
+			old.OtherChanges = append(old.OtherChanges, encoded)
+		}
+	case oldSettings:
+		old.Settings, err = m, register.Unpack(data, m)
+	case oldAddresses:
+		err = register.Unpack(data, m)
+		o.entry.NodeAddresses, o.entry.AnchorAddresses = addressesIn(m)
+	case oldLineage:
+		old.Lineage = profile.Text(data)
+	case oldRootNote:
+		return o.takeRootNote(strings.Fields(string(profile.Text(data))), tag)
+	}
+	return true, err
+}
+
+// takeRootNote keeps the key of the newest note, whether its change was finished or only asked for.
+func (o *OldFiles) takeRootNote(fields []string, tag string) (own bool, _ error) {
+	if len(fields) < 3 {
+		return false, errors.New("it is not a note of a root key")
+	}
+	at, err := time.Parse(time.RFC3339Nano, fields[2])
+	if err != nil || fields[0] != tag {
+		return false, err
+	}
+	if !at.Before(o.rootKeyAt) {
+		o.entry.AskedRootKey, o.rootKeyAt = fields[1], at
+	}
+	return true, nil
+}
+
+// Entry returns the entry that adds the files to a state, or nil if there are none or the state has them.
+// Their copy of the access log becomes the record's if it continues that. Otherwise what it adds counts as State.Outside.
+// The noted root key counts as asked for, unless the log has heard of it, and so knows better.
+func (o *OldFiles) Entry(s *State) *pb.RecordEntry {
+	if len(o.Paths) == 0 || s.imported[string(o.entry.OldFiles.Digest)] {
+		return nil
+	}
+	e, log := o.entry.CloneVT(), s.Log
+	if common := shared(s.Log, o.log); common == len(s.Log) {
+		s.SetLog(e, o.log)
+		log = o.log
+	} else {
+		e.OldFiles.OtherChanges = append(e.OldFiles.OtherChanges, o.log[common:]...)
+	}
+	if slices.ContainsFunc(log, func(encoded []byte) bool {
+		change := new(pb.AccessChange)
+		return change.UnmarshalVTUnsafe(encoded) == nil && change.RootKey == e.AskedRootKey
+	}) {
+		e.AskedRootKey = ""
+	}
+	return e
+}
+
+// Import is Read, once the record has some old files. It leaves the files where they are.
+func (r *Record) Import(ctx context.Context, o *OldFiles) (*State, error) {
+	for {
+		s, err := r.Read(ctx)
+		if err != nil {
+			return nil, err
+		}
+		e := o.Entry(s)
+		if e == nil {
+			return s, nil
+		}
+		added, err := r.Claim(ctx, s.Head, e)
+		if err == nil {
+			return s, s.Add(added)
+		} else if !errors.Is(err, ErrChanged) {
+			return nil, err
+		}
+	}
+}
+
+// putAside moves the files to where no command looks for them.
+func (o *OldFiles) putAside() error {
+	aside := filepath.Join(o.dir, importedDir)
+	if _, err := host.OpenUsersDir(aside); err != nil {
+		return err
+	}
+	for _, path := range o.Paths {
+		if err := os.Rename(path, filepath.Join(aside, filepath.Base(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
