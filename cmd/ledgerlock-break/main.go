@@ -2,33 +2,28 @@
 // the test that catches it. Run it from the repository's root; the breaks are in the files under rules/.
 //
 // No file is changed, and the shipped code has no switch for this: each break is a substitution in
-// the source, which go test compiles through an overlay.
+// the source, which Go compiles through an overlay. Nearly all share one build, which switch.go describes.
 package main
 
 import (
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
 	"os"
 	"regexp"
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 )
 
 var (
-	only     = flag.String("run", "", "break only the rules whose names match this regular expression")
-	since    = flag.String("since", "", "break only the rules whose code, test or own file has changed since this `commit`, the latest changes first")
-	shares   = flag.Int("shares", 1, "deal the rules into this many shares, and break only one")
-	share    = flag.Int("share", 0, "the number of that share, counted round and round")
-	most     = flag.Int("most", 0, "start no more than this many rules, and list those that are left")
-	with     = flag.String("with", "", "try only these arguments of go test, in place of each rule's own test, such as './internal/testing/sim -run Seeds'")
-	baseline = flag.Bool("baseline", true, "first check that the tests pass with no rule broken")
-	cache    = flag.String("cache", "", "fill Go's build cache in this temporary `directory` with the baseline, and keep nothing that a broken rule compiles")
-	jobs     = flag.Int("j", (runtime.GOMAXPROCS(0)+1)/2, "how many rules to break at once")
+	only      = flag.String("run", "", "break only the rules whose names match this regular expression")
+	with      = flag.String("with", "", "try this package and test in place of each rule's own, such as './internal/testing/sim TestSeeds'")
+	baseline  = flag.Bool("baseline", true, "check that each test passes with no rule broken")
+	jobs      = flag.Int("j", (runtime.GOMAXPROCS(0)+1)/2, "how many simulated tests to run at once")
+	realJobs  = flag.Int("real", 0, "how many tests on the real clock to run at once (default: as for -j)")
+	realCores = flag.String("real-cores", "", "run the tests on the real clock on this `list` of cores, as taskset writes it")
 )
 
 func main() {
@@ -49,23 +44,21 @@ func pick() ([]rule, error) {
 	if err != nil {
 		return nil, err
 	}
-	if rules = slices.DeleteFunc(rules, func(r rule) bool { return !wanted.MatchString(r.name) }); len(rules) == 0 {
+	rules = slices.DeleteFunc(rules, func(r rule) bool { return !wanted.MatchString(r.name) })
+	if len(rules) == 0 {
 		return nil, fmt.Errorf("no rule matches %q", *only)
 	}
-	if *shares < 1 || *share < 0 {
-		return nil, errors.New("-shares must be positive, and -share must not be negative")
-	}
-	if rules = shareOf(rules, *share, *shares); *since == "" {
+	if *with == "" {
 		return rules, nil
 	}
-	return changedSince(".", *since, rules)
-}
-
-func shareOf(rules []rule, share, shares int) (taken []rule) {
-	for i := share % shares; i < len(rules); i += shares {
-		taken = append(taken, rules[i])
+	words := strings.Fields(*with)
+	if len(words) != 2 {
+		return nil, errors.New("-with takes a package and a test")
 	}
-	return taken
+	for i := range rules {
+		rules[i].test = test{pkg: words[0], name: words[1]}
+	}
+	return rules, nil
 }
 
 func run() error {
@@ -73,69 +66,28 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	if *cache != "" {
-		if err := os.Setenv("GOCACHE", *cache); err != nil {
-			return err
-		}
+	if *realJobs == 0 {
+		realJobs = jobs
 	}
-	started, with := time.Now(), strings.Fields(*with)
-	var baselineErr error // The run goes on after it, since a rule that survives is worth knowing either way.
-	if *baseline && len(rules) > 0 {
-		tests := with
-		if len(with) == 0 {
-			tests = testsOf(rules...)
-		}
-		if failed, err := goTest(".", "", nil, append([]string{"-timeout=0"}, tests...)); err != nil {
-			return err
-		} else if failed != "" {
-			baselineErr = fmt.Errorf("a catch may be false, since a test fails with no rule broken: %s", failed)
-			fmt.Println(baselineErr)
-		}
+	b := &breaker{
+		root: ".", baseline: *baseline, realCores: *realCores,
+		busy: make(chan struct{}, max(*jobs, 1)), real: make(chan struct{}, max(*realJobs, 1)),
 	}
-
-	var mu sync.Mutex
-	var workers sync.WaitGroup
-	var left []rule
-	slots, caught := make(chan struct{}, max(*jobs, 1)), 0
-	for i, r := range rules {
-		slots <- struct{}{}
-		if *most > 0 && i == *most {
-			rules, left = rules[:i], rules[i:]
-			break
+	started, caught := time.Now(), 0
+	err = b.try(rules, func(t *trial) {
+		if t.err != nil {
+			fmt.Printf("FAILED  %s\n        %v\n", t.name, t.err)
+			return
 		}
-		workers.Go(func() {
-			defer func() { <-slots }()
-			test, err := r.try(".", *cache, with)
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				fmt.Printf("FAILED  %s\n        %v\n", r.name, err)
-				return
-			}
-			caught++
-			fmt.Printf("caught  %s\n        %s\n", r.name, test)
-		})
+		caught++
+		fmt.Printf("caught  %s (%.1f s, %.1f s of processor time)\n        %s\n", t.name, t.wall.Seconds(), t.cpu.Seconds(), t.caughtBy)
+	})
+	if err != nil {
+		return err
 	}
-	workers.Wait()
 	fmt.Printf("%d of %d broken rules were caught, in %s\n", caught, len(rules), time.Since(started).Round(time.Second))
-	if len(left) > 0 {
-		fmt.Printf("%d more were not tried, and are left to .ci/long: %s\n", len(left), countByTopic(left))
-	}
 	if caught < len(rules) {
-		return errors.Join(baselineErr, errors.New("each rule that FAILED needs a test, or its substitution mended"))
+		return errors.New("each rule that FAILED needs a test, or its substitution mended")
 	}
-	return baselineErr
-}
-
-func countByTopic(rules []rule) string {
-	counts := map[string]int{}
-	for _, r := range rules {
-		topic, _, _ := strings.Cut(r.name, ":")
-		counts[topic]++
-	}
-	var parts []string
-	for _, topic := range slices.Sorted(maps.Keys(counts)) {
-		parts = append(parts, fmt.Sprint(topic, " ", counts[topic]))
-	}
-	return strings.Join(parts, ", ")
+	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"regexp"
 	"strings"
 )
@@ -21,10 +20,9 @@ import (
 var ruleFiles embed.FS
 
 type rule struct {
-	name      string
-	file      string // The rule is written in this file, named from the repository's root.
-	edits     []edit
-	pkg, test string
+	name  string
+	edits []edit
+	test  test
 }
 
 type edit struct{ in, from, to string }
@@ -43,10 +41,7 @@ func loadRules() (rules []rule, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		for _, r := range parsed {
-			r.file = path.Join("cmd/ledgerlock-break", name)
-			rules = append(rules, r)
-		}
+		rules = append(rules, parsed...)
 	}
 	return rules, nil
 }
@@ -67,7 +62,7 @@ func parseRules(topic, text string) (rules []rule, err error) {
 		case keyword == "to" && len(r.edits) > 0:
 			r.edits[len(r.edits)-1].to = rest
 		case keyword == "test" && len(r.edits) > 0:
-			r.pkg, r.test, _ = strings.Cut(rest, " ")
+			r.test.pkg, r.test.name, _ = strings.Cut(rest, " ")
 			rules, r = append(rules, r), rule{}
 		default:
 			return nil, fmt.Errorf("line %d: %q is out of place", n+1, keyword)
@@ -91,11 +86,10 @@ func (r rule) broken(root string) (map[string]string, error) {
 		for _, name := range names {
 			source, changed := files[name]
 			if !changed {
-				data, err := os.ReadFile(filepath.Join(root, name))
+				source, err = read(root, name)
 				if err != nil {
 					return nil, err
 				}
-				source = string(data)
 			}
 			if n := len(from.FindAllStringIndex(source, -1)); n > 0 {
 				files[name], matches = from.ReplaceAllLiteralString(source, e.to), matches+n
@@ -119,7 +113,7 @@ func sources(root fs.FS, in string) (names []string, err error) {
 			if name == in || strings.HasSuffix(name, ".go") && !strings.HasSuffix(name, "_test.go") {
 				names = append(names, name)
 			}
-		case name != top && (in != "" || strings.HasPrefix(entry.Name(), ".") || entry.Name() == "node_modules"):
+		case name != top && (in != "" || strings.HasPrefix(entry.Name(), ".") || entry.Name() == "node_modules" || entry.Name() == "testdata"):
 			return fs.SkipDir
 		}
 		return nil

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -14,44 +15,27 @@ import (
 
 const root = "../.."
 
+// hasTest takes a package, or a pattern for filepath.Glob.
 func hasTest(pkg, test string) bool {
-	_, found := testFile(root, pkg, test)
-	return found
+	return slices.ContainsFunc(must.Get(filepath.Glob(filepath.Join(root, pkg, "*_test.go"))), func(file string) bool {
+		return strings.Contains(string(must.Get(os.ReadFile(file))), "\nfunc "+test+"(")
+	})
 }
 
 func TestEveryRuleStillMatchesItsCodeAndItsTest(t *testing.T) {
-	for _, r := range must.Get(loadRules()) {
-		if _, err := r.broken(root); err != nil {
-			t.Errorf("%s: %v", r.name, err)
+	names := map[string]string{}
+	for _, r := range (&breaker{root: root}).prepare(must.Get(loadRules())) {
+		if r.err != nil {
+			t.Errorf("%s: %v", r.name, r.err)
 		}
-		if !hasTest(r.pkg, r.test) {
-			t.Errorf("%s: %s has no %s", r.name, r.pkg, r.test)
+		if !hasTest(r.test.pkg, r.test.name) {
+			t.Errorf("%s: %s has no %s", r.name, r.test.pkg, r.test.name)
 		}
+		if other, taken := names[r.id()]; taken {
+			t.Errorf("%q and %q have one id, so rename one", r.name, other)
+		}
+		names[r.id()] = r.name
 	}
-}
-
-func TestOnlyAFailingTestCountsAsACatch(t *testing.T) {
-	try := func(from, to string) (string, error) {
-		text := "in internal/shared/pki/identity.go\nbreak it\nfrom " + from + "\nto " + to + "\ntest ./internal/shared/pki TestPermissions"
-		return must.Get(parseRules("made up", text))[0].try(root, "", nil)
-	}
-	caught := must.Get(try("strings.HasPrefix", "strings.Contains"))
-	if !regexp.MustCompile(`^pki\.TestPermissions: \w+_test\.go:\d+: \S`).MatchString(caught) {
-		t.Errorf("%q should name the test, and the check that failed", caught)
-	}
-	_, err := try("// The roles.", "//")
-	must.Fail(t, err, "it survives")
-	_, err = try("strings.HasPrefix", "strings.Nothing")
-	must.Fail(t, err, "does not build")
-	_, err = try("no such text", "")
-	must.Fail(t, err, "has 0 matches")
-}
-
-// The end-to-end tests don't import the command that they build.
-func TestABreakMustBuildEvenIfItsTestDoesNotImportIt(t *testing.T) {
-	text := "in internal/testing/spread/spread.go\nbreak it\nfrom package spread\nto package spread; import \"unsafe\"\ntest ./internal/shared/pki TestPermissions"
-	_, err := must.Get(parseRules("made up", text))[0].try(root, "", nil)
-	must.Fail(t, err, "does not build")
 }
 
 func TestARuleFindsItsTextInAFileAPackageOrAnywhere(t *testing.T) {
