@@ -9,12 +9,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// checkLevel is the feature level of the first release whose nodes check their stores when asked.
-const checkLevel = 3
-
 // CheckStores is Status, after every replica has read all of its store, which also starts the repair of any damage.
 // If that status has no problems, no one node has the last intact copy of anything. If ctx ends first, it names the replicas that are not done.
-// While some node runs an earlier release it waits for none, since that node neither does a check nor passes one on.
 func (c *Client) CheckStores(ctx context.Context) (last *Status, _ error) {
 	check := host.Random() | 1
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, time.Second) {
@@ -32,9 +28,6 @@ func (c *Client) CheckStores(ctx context.Context) (last *Status, _ error) {
 
 // markUnread reports whether any replica that is in its group has yet to finish a check.
 func (s *Status) markUnread(m *pb.ClusterStatus, check uint64) (found bool) {
-	if slices.ContainsFunc(m.Nodes, func(n *pb.NodeStatus) bool { return n.Level != 0 && n.Level < checkLevel }) {
-		return false
-	}
 	for _, shard := range s.Shards {
 		for i := range shard.Replicas {
 			r := &shard.Replicas[i]

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/adminlog"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // Event is one thing that was done to the cluster. docs/command-reference.md#log lists the actions.
@@ -45,10 +44,9 @@ func (c *Client) readLog(ctx context.Context, q LogQuery, yield func(Event) bool
 	var reader adminlog.Reader
 	var state *pb.AccessState
 	var changes [][]byte
-	for err := c.pool.RequireLevel(ctx, register.Level); ; {
-		if err == nil {
-			changes, state, err = c.pool.AccessChanges(ctx, state)
-		}
+	for {
+		var err error
+		changes, state, err = c.pool.AccessChanges(ctx, state)
 		if err != nil {
 			return err
 		}

@@ -25,7 +25,7 @@ func unfinishedRemovals(m *pb.ClusterStatus) (removals []Removal) {
 	}
 	for _, n := range m.GetMap().GetFormerNodes() {
 		// A removal from before feature level 2 has no record. Its folder has the root key in use, if that has never been changed.
-		unchanged := n.Folder == nil && m.Keyring != nil && m.Keyring.RootRevision == 0 && m.Map.LevelInUse() >= 2 && m.Map.Settings.GetFirstEpoch() == 0
+		unchanged := n.Folder == nil && m.Keyring != nil && m.Keyring.RootRevision == 0 && m.Map.Settings.GetFirstEpoch() == 0
 		if root := m.Keyring.GetRoot(); unchanged || n.Folder.Holds(root) {
 			removals = append(removals, Removal{Node: n.Name, ShutOut: true, Problem: fmt.Sprintf(
 				"its removal is unfinished, since its folder has the root key %s, which is in use. "+

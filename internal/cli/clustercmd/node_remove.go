@@ -41,16 +41,13 @@ until you have changed the root key, or have destroyed the folder and said so wi
 			return err
 		}
 		if *cancel {
-			return r.keepNode(before, name)
+			return r.keepNode(name)
 		}
 		return r.removeNode(before, name, *destroyed)
 	})
 }
 
-func (r *resizing) keepNode(before *pb.ClusterMap, name string) error {
-	if err := before.RequireLevel(2); err != nil {
-		return err
-	}
+func (r *resizing) keepNode(name string) error {
 	if _, err := r.resizer.Change(r.Ctx, &pb.MapChange{KeepNode: name}); err != nil {
 		return err
 	}

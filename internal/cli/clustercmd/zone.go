@@ -27,7 +27,7 @@ func zoneSetCommand() *cobra.Command {
 		},
 	}, func(r *resizing, args []string) error {
 		zone, names, change := args[0], args[1:], new(pb.MapChange)
-		m, err := r.mapForZones()
+		m, err := r.resizer.Change(r.Ctx, nil)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ A shard is led from elsewhere while it has no healthy replica in that zone.`,
 				return cli.UsageErrorf("ZONE is empty")
 			}
 		}
-		_, err := r.mapForZones()
+		_, err := r.resizer.Change(r.Ctx, nil)
 		if err == nil {
 			_, err = r.resizer.Change(r.Ctx, &pb.MapChange{LeaderZone: &zone})
 		}
@@ -80,13 +80,4 @@ A shard is led from elsewhere while it has no healthy replica in that zone.`,
 		}
 		return r.Print(r.Cmd, map[string]any{"leader_zone": zone}, text)
 	})
-}
-
-// mapForZones returns the map, if its zones can be changed.
-func (r *resizing) mapForZones() (*pb.ClusterMap, error) {
-	m, err := r.resizer.Change(r.Ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	return m, m.RequireLevel(pb.ZonesLevel)
 }

@@ -16,10 +16,14 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 		if l.conn != nil && l.listed() && l.current {
 			usable++
 		}
-		status.Anchors = append(status.Anchors, &pb.AnchorStatus{
+		described := &pb.AnchorStatus{
 			Name: l.Name, Problem: s.describe(l), Moves: new(l.Moves), Life: l.life.GetState(), Retired: l.refusal == pb.AnchorReply_RETIRED,
 			Unreached: l.life.GetUnreached(), MemoryFailed: l.life.GetMemoryFailed(),
-		})
+		}
+		if l.conn != nil {
+			described.Level = l.level
+		}
+		status.Anchors = append(status.Anchors, described)
 	}
 	status.Incarnation = s.incarnation
 	if s.unknown {
@@ -40,8 +44,6 @@ func (s *Set) describe(l *link) string {
 		return "it has restarted without its memory, and has yet to copy enough of the other anchors"
 	case !l.current && l.life != nil:
 		return "another copy of it has taken its place: if both run, stop one for good"
-	case !l.current && l.claim != nil:
-		return "it runs an earlier release: upgrade it"
 	case !l.listed():
 		return "it has started, and is not trusted until enough other anchors answer"
 	case !l.written:

@@ -47,9 +47,6 @@ func (s *server) recall() (err error) {
 	}
 	s.moves = remembered.GetLife().GetMoves() // The disk may be from another address.
 	onDisk := s.state.Memories
-	if !s.state.NamesMemories && s.state.Life != nil && hasBeenWarm(s.state) && !s.memory.wasFound() {
-		onDisk = append(onDisk, UnknownLocation)
-	}
 	if remembered != nil && !s.resume(remembered) {
 		s.retire(remembered.Retirement)
 	}
@@ -101,7 +98,7 @@ func (s *server) resume(remembered *pb.AnchorState) bool {
 	if !standing.Vouches() || place < 0 || quorum.Rank(s.state.Life.GetRank()) > standing.Rank {
 		return false
 	}
-	if !remembered.NamesMemories && s.Memory.Expiry == 0 && (s.Memory.UnnamedEnded || s.evidence != pb.DiskEvidence_DISK_OWN) { // No later life could have deleted it: see UnknownLocation.
+	if !remembered.NamesMemories { // No disk names this memory, so no later life could have ended it.
 		return false
 	}
 	remembered.Sequence, remembered.Witnessed = s.state.Sequence, s.state.Witnessed

@@ -25,6 +25,7 @@ type link struct {
 	greeting *transport.Conn // This connection is open, and is waiting for the Hello.
 	conn     *transport.Conn // This is nil unless the anchor's boot is known.
 	boot     uint64          // This is the boot of the anchor at the other end of conn.
+	level    uint32          // This is the feature level of its build.
 	problem  string          // This says why conn is nil.
 
 	owed  int           // The anchor owes this many answers.
@@ -107,7 +108,7 @@ func (s *Set) runConnection(ctx context.Context, l *link) error {
 		s.mu.Unlock()
 		return errors.New("it has moved")
 	}
-	l.greeting, l.conn, l.boot = nil, conn, hello.Boot
+	l.greeting, l.conn, l.boot, l.level = nil, conn, hello.Boot, hello.Level
 	s.connected(l)
 	s.mu.Unlock()
 	for {

@@ -17,7 +17,7 @@ import (
 // A listener remembers at least this many relays. That covers the time from a relay's first anchor to its last.
 const rememberedRelays = 4096
 
-// ListenConfig says which set a node listens to. The set must have level 2.
+// ListenConfig says which set a node listens to.
 type ListenConfig struct {
 	Runtime   host.Runtime
 	Network   transport.Network

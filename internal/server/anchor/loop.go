@@ -42,7 +42,6 @@ type caller struct {
 	token   int
 	input   []byte // This is the start of a frame.
 	told    int    // This is the server's edition as of the last reply, or 0.
-	level   uint32 // This is the feature level of the node's release.
 
 	heard   time.Duration // This is when its last request was handled.
 	relayed []*pb.Relayed // These are sent at the end of the turn.
@@ -82,7 +81,7 @@ func (s *server) accept(stream transport.Stream) {
 	switch {
 	case err != nil:
 	case hello.Purpose == pb.Hello_ANCHOR && peer.Role == pki.Node && conn.Drain(s.ctx, 0) == nil:
-		s.do(func() { s.adopt(&caller{name: peer.Name, stream: stream, release: release, level: hello.Level}) })
+		s.do(func() { s.adopt(&caller{name: peer.Name, stream: stream, release: release}) })
 		return
 	case hello.Purpose == pb.Hello_ANCHOR_PEER && peer.Role == pki.Anchor:
 		err = s.answerGreetings(conn)
@@ -165,12 +164,7 @@ func (s *server) turn(chores []*chore, began time.Duration) error {
 	return nil
 }
 
-// adopt refuses a node of a release before 0.4, since that would take any reply for a warm anchor's.
 func (s *server) adopt(c *caller) {
-	if c.level < pb.LivesLevel {
-		c.release()
-		return
-	}
 	if c.token = slices.Index(s.callers, nil); c.token < 0 {
 		c.token, s.callers = len(s.callers), append(s.callers, nil)
 	}

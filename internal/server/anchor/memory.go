@@ -26,12 +26,7 @@ type Memory struct {
 	Uptime func() time.Duration
 	// Expiry ends a life that has had no process for so long, unless it is 0. A cluster that has been stopped then stays so.
 	Expiry time.Duration
-	// UnnamedEnded ends a life that release 0.4 has left in Dir, if that never expires. It must be set once EndMemory has succeeded for UnknownLocation.
-	UnnamedEnded bool
 }
-
-// UnknownLocation stands for wherever release 0.4 has left a memory, which its disk does not say. That can't be deleted, so it must expire or be marked as ended.
-const UnknownLocation = "unknown"
 
 // MemoryExpiry is the usual Memory.Expiry.
 const MemoryExpiry = time.Minute
@@ -50,7 +45,6 @@ type memory struct {
 	*Memory
 	log         *slog.Logger
 	life, alive host.File // The first is nil after a failed write.
-	found       bool      // An earlier process has left a life here, though it may have expired.
 	failure     error     // This stops the anchor: the copy can be neither written nor removed.
 }
 
@@ -93,15 +87,12 @@ func (m *memory) read() *pb.AnchorState {
 	if err != nil || state == nil {
 		return nil
 	}
-	m.found = true
 	if m.Expiry != 0 && (len(stamp) != 8 || (m.Uptime()-time.Duration(binary.BigEndian.Uint64(stamp))).Abs() > m.Expiry) {
 		m.log.Warn("this anchor has been stopped for too long to go on with what it remembers", "limit", m.Expiry)
 		return nil
 	}
 	return state
 }
-
-func (m *memory) wasFound() bool { return m != nil && m.found }
 
 func (m *memory) works() bool { return m != nil && m.life != nil }
 

@@ -97,17 +97,7 @@ func TestANodeHearsWhatWouldKeepAnAnchorFromReturning(t *testing.T) {
 	must.Equal(t, risks(), [3]string{})
 }
 
-func TestAWordWaitsForTheMemoryThatADiskOfRelease04DoesNotName(t *testing.T) {
-	r := newWarmRig(t, 1)
-	report := r.inspect(r.anchors[0])
-	old := &pb.AnchorState{Sequence: 2, Level: pb.LivesLevel, Set: report.Set, Life: report.Life, Nodes: report.Nodes}
-	r.anchors[0].memoryDenied = true
-	s := r.restartOnFile(checksummed(2, must.Get(old.MarshalVT())))
-	r.restart(s, s.disk)
-	must.Fail(t, r.attest(s, &pb.AnchorCall_Attest{Life: r.inspect(s).Id}), "must end first")
-}
-
-func TestOnLoopbackASkippedMemoryOfRelease04StaysOver(t *testing.T) {
+func TestAMemoryThatNoDiskNamesContinuesNoLife(t *testing.T) {
 	returns := func(snapshot bool) bool {
 		r := newWarmRig(t, 1)
 		s, report := r.anchors[0], r.inspect(r.anchors[0])

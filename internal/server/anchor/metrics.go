@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/meter"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // Metrics are what an anchor measures. Any goroutine may read them.
@@ -13,8 +12,10 @@ type Metrics struct {
 	Syncs meter.Histogram
 	// Serving is set while the anchor is warm and answers nodes.
 	Serving atomic.Bool
-	// Level is the anchor's feature level. Life is a pb.AnchorLifeState, which is LIFE_NONE until the anchor knows its set.
-	Level, Life atomic.Int32
+	// Started is set once the anchor has read its disk.
+	Started atomic.Bool
+	// Life is a pb.AnchorLifeState, which is LIFE_NONE until the anchor knows its set.
+	Life atomic.Int32
 	// Rank names the life.
 	Rank atomic.Uint64
 	// Outranked counts the lives that have ended because another copy of the anchor took their place.
@@ -34,7 +35,7 @@ func (m *Metrics) publish(s *server) {
 		}
 	}
 	m.PeersDown.Store(int32(down))
-	m.Level.Store(pb.LivesLevel)
+	m.Started.Store(true)
 	m.Life.Store(int32(s.mode.state))
 	m.Rank.Store(uint64(s.mode.rank))
 	m.Retired.Store(s.mode.retired)

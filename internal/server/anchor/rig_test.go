@@ -47,7 +47,6 @@ type server struct {
 	// memoryDenied keeps the anchor from deleting a memory.
 	memoryDenied bool
 	remakeMemory func() error
-	unnamedEnded bool
 }
 
 // newRig has warm anchors with no witnesses, on which the node has yet to start.
@@ -90,12 +89,11 @@ func (r *rig) restart(s *server, disk *machine.Disk) {
 		s.err = anchor.Serve(p.Context(), anchor.Config{
 			Runtime: p, Listener: p.Listen(s.Name), Dir: badSector{p.Dir(disk), s.badReads}, Logger: slog.New(slog.DiscardHandler), Identify: r.identify(disk),
 			Name: s.name, Network: p, Timeout: time.Second, Set: s.set, Metrics: s.metrics,
-			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Remake: s.remakeMemory, Uptime: r.Now, Expiry: r.expiry, UnnamedEnded: s.unnamedEnded},
+			Memory: &anchor.Memory{Dir: p.Dir(s.Memory()), Location: s.MemoryLocation(), Remake: s.remakeMemory, Uptime: r.Now, Expiry: r.expiry},
 			EndMemory: func(location string) error {
 				if s.memoryDenied {
 					return fs.ErrPermission
 				}
-				s.unnamedEnded = s.unnamedEnded || location == anchor.UnknownLocation
 				return s.EndMemory(location)
 			},
 		})

@@ -1,6 +1,8 @@
 package anchor_test
 
 import (
+	"io"
+	"strings"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
@@ -77,19 +79,13 @@ func TestANodeBelowTheLevelInUseGivesNoWord(t *testing.T) {
 	r.stay(cold, s)
 }
 
-// An earlier release, on a disk of level 1, grants every request and describes no life.
-func TestANodeTrustsNoAnchorThatServesAtLevel1(t *testing.T) {
+func TestANodeRefusesAnAnchorOfAnOldRelease(t *testing.T) {
 	r := newEmptyRig(t, 3)
-	record := &pb.Record{Version: &pb.Stamp{Incarnation: 5, Counter: 1}, Promises: []*pb.Promise{{Term: 1}}}
 	for _, s := range r.anchors {
 		s.Start(pki.Identity{Role: pki.Anchor, Name: s.name}, func(p *machine.Process) {
 			_ = p.Listen(s.Name).Serve(func(stream transport.Stream) {
-				conn := transport.NewConn(p, stream, &pb.Hello{Purpose: pb.Hello_ANCHOR, Boot: 1})
-				defer conn.Close()
-				_, err := conn.ReceiveHello()
-				for request := new(pb.AnchorRequest); err == nil && conn.Receive(request, transport.MaxFrame) == nil; {
-					conn.Send(&pb.AnchorReply{Tag: request.Tag, Record: record})
-				}
+				must.Get(stream.Write(transport.AppendFrame(nil, &pb.Hello{WireFormat: transport.Format, Purpose: pb.Hello_ANCHOR, Boot: 1, Level: 1}, 0)))
+				_, _ = io.Copy(io.Discard, stream)
 			})
 		})
 	}
@@ -97,5 +93,5 @@ func TestANodeTrustsNoAnchorThatServesAtLevel1(t *testing.T) {
 	must.Equal(t, n.joins(), false)
 	var status pb.NodeStatus
 	n.set.Describe(&status)
-	must.Equal(t, status.Anchors[0].Problem, "it runs an earlier release: upgrade it")
+	must.Equal(t, strings.Contains(status.Anchors[0].Problem, "runs a release before 0.5"), true)
 }

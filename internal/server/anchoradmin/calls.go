@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -14,12 +13,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
-var (
-	// ErrEarlierRelease means that an anchor's program takes no calls from admins.
-	ErrEarlierRelease = errors.New("it runs an earlier release")
-	// ErrRefused means that an anchor has answered, and has not done what it was asked to.
-	ErrRefused = errors.New("it refuses")
-)
+// ErrRefused means that an anchor has answered, and has not done what it was asked to.
+var ErrRefused = errors.New("it refuses")
 
 // Caller calls anchors as the first admin, or as a node that has checked its caller: anchors know of no revocations.
 // Each call is one try, on a connection of its own, and may be repeated.
@@ -84,11 +79,7 @@ func (c Caller) exchange(ctx context.Context, a *pb.AnchorInfo, call *pb.AnchorC
 	defer conn.Close()
 	_, stop := transport.Watch(ctx, c.Runtime, conn, c.Timeout)
 	defer stop()
-	hello, err := conn.ReceiveHello()
-	// An earlier release greets a node, and refuses an admin with words that this one never uses.
-	if err == nil && hello.Level < pb.LivesLevel || errors.Is(err, transport.ErrRefused) && strings.Contains(err.Error(), "serves only nodes,") {
-		return nil, ErrEarlierRelease
-	} else if err != nil {
+	if _, err := conn.ReceiveHello(); err != nil {
 		return nil, err
 	}
 	conn.Send(call)

@@ -137,7 +137,7 @@ func (p *member) askAnyWay(deadline time.Duration, sightings *pb.SightingsCall) 
 		}
 		answers.Wait(c.Ctx, max(min(relayAt, deadline)-c.Runtime.Elapsed(), 0))
 		for _, a := range answers.Take() {
-			if owed--; a.NodeStatus.GetId() == p.Id { // A relay of level 1 describes itself instead.
+			if owed--; a.NodeStatus.GetId() == p.Id {
 				return a
 			} else if a.from == p {
 				failure = answer{&pb.Reply{Detail: a.Detail}, p}

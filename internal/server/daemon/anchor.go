@@ -2,12 +2,10 @@ package daemon
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
-	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
@@ -26,17 +24,7 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 	if err != nil {
 		return err
 	}
-	expired := time.Now().Add(anchor.MemoryExpiry + time.Second)
-	endMemory := func(base string) error {
-		if base != anchor.UnknownLocation {
-			return folder.EndMemory(base, f.Credentials.CA, f.Credentials.Identity.Name)
-		} else if onLoopback(f) {
-			return folder.EndUnnamedMemory(f.Credentials)
-		} else if left := time.Until(expired); left > 0 {
-			return fmt.Errorf("release 0.4 has not recorded where, so try again in %s", left.Truncate(time.Second)+time.Second)
-		}
-		return nil
-	}
+	endMemory := func(base string) error { return folder.EndMemory(base, f.Credentials.CA, f.Credentials.Identity.Name) }
 	if f.AsksForAutoResume {
 		log.Warn("the setting in machine.toml is ignored", "reason", topology.ErrAutoResume)
 	}
@@ -48,13 +36,12 @@ func serveAnchor(ctx context.Context, path string, f *folder.Folder, listener tr
 	}
 	memory, lock, err := folder.OpenMemory(base, f.Credentials)
 	if err != nil {
-		_ = endMemory(base) // A disk of release 0.4 does not name its memory. If a later one does, a word tries again.
 		log.Warn("this anchor has no memory beyond its process, so each restart counts as a reboot", "reason", err, "variable", folder.MemoryVariable)
 		c.MemoryRefused = runtime.GOOS == "linux" // Elsewhere no admin could mend that.
 		return anchor.Serve(ctx, c)
 	}
 	defer func() { _ = lock.Close() }()
-	c.Memory = &anchor.Memory{Dir: memory, Location: base, Uptime: folder.Uptime, UnnamedEnded: folder.UnnamedMemoryEnded(base, f.Credentials)}
+	c.Memory = &anchor.Memory{Dir: memory, Location: base, Uptime: folder.Uptime}
 	c.Memory.Remake = func() error {
 		_ = lock.Close() // The directory that it locks may be gone.
 		_, renewed, err := folder.OpenMemory(base, f.Credentials)

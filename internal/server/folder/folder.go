@@ -73,7 +73,7 @@ func (f *Folder) Write(path string) error {
 	if f.Credentials.Identity.Role == pki.Node {
 		files[SignerPrefix+CertificateFile] = profile.CertificatePEM(f.Signer.Certificate)
 		files[SignerPrefix+keyFile] = profile.KeyPEM(f.Signer.Key)
-		if files[MapFile], err = asJSON.Marshal(readableAtItsLevel(f.Map)); err != nil {
+		if files[MapFile], err = asJSON.Marshal(f.Map); err != nil {
 			return err
 		}
 	}
@@ -221,20 +221,4 @@ func List(dir string) (nodes, anchors []string, err error) {
 		}
 	}
 	return nodes, anchors, nil
-}
-
-// readableAtItsLevel leaves out the fields that release 0.4 would refuse, while a node may still go back to that release.
-// The node needs neither until a later map gives it a replica.
-func readableAtItsLevel(m *pb.ClusterMap) *pb.ClusterMap {
-	const lossDetailsLevel = 3
-	if m.LevelInUse() >= lossDetailsLevel {
-		return m
-	}
-	m = m.CloneVT()
-	for _, shard := range m.Shards {
-		for loss := shard.Loss; loss != nil; loss = loss.Earlier {
-			loss.Seed, loss.Replaced = nil, nil
-		}
-	}
-	return m
 }

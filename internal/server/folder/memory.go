@@ -22,7 +22,7 @@ const MemoryVariable = "LEDGERLOCK_MEMORY_DIR"
 // MemoryBase returns that directory. Systemd sets RUNTIME_DIRECTORY.
 func MemoryBase() string {
 	runtime := filepath.SplitList(os.Getenv("RUNTIME_DIRECTORY"))
-	return cmp.Or(os.Getenv(MemoryVariable), cmp.Or(runtime...), fmt.Sprint(sharedMemory, "ledgerlock-", os.Geteuid()))
+	return cmp.Or(os.Getenv(MemoryVariable), cmp.Or(runtime...), fmt.Sprint("/dev/shm/ledgerlock-", os.Geteuid()))
 }
 
 // MemoryPath is the directory of one anchor's memory. No two anchors of a CA ever have the same name.

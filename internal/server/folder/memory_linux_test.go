@@ -38,13 +38,3 @@ func TestAnAnchorsMemoryIsPrivateAndOnTmpfs(t *testing.T) {
 	must.Do(EndMemory(base, anchor.CA, "anchor-1"))
 	must.Equal(t, len(must.Get(os.ReadDir(base))), 1)
 }
-
-func TestAnUnnamedMemoryCountsOnlyBesideAMarkThatIsNotSet(t *testing.T) {
-	anchor := must.Get(must.Get(pki.NewIssuer(time.Now())).Issue(pki.Identity{Role: pki.Anchor, Name: "anchor-1"}, time.Now()))
-	must.Equal(t, UnnamedMemoryEnded(sharedMemory, anchor), false)
-	must.Equal(t, UnnamedMemoryEnded("/proc", anchor), true)
-	must.Do(EndUnnamedMemory(anchor))
-	defer func() { must.Do(os.Remove(endMark(anchor))) }()
-	must.Do(EndUnnamedMemory(anchor))
-	must.Equal(t, UnnamedMemoryEnded(sharedMemory, anchor), true)
-}

@@ -134,7 +134,7 @@ func (f *facts) renew(old held) (decision, error) {
 	rights := entry.Identity
 	if grant.Token != "" { // An appliance that has joined gets no rights that were meant for another.
 		d.ca, rights = f.own.CA.Key(), entry.Joiner()
-		grant.InTransit = !d.ca.Equal(old.ca) && f.machines.LevelInUse() >= register.ArrivalLevel
+		grant.InTransit = !d.ca.Equal(old.ca)
 	}
 	// The former CA's clients are listed with their rights.
 	if d.ca.Equal(f.own.CA.Key()) && widens(rights, old.Identity) {

@@ -58,7 +58,7 @@ func (m *Machine) ready() error {
 		return nil
 	case m.Anchor.Retired.Load():
 		return errors.New("a restore has retired it")
-	case m.Anchor.Level.Load() >= pb.LivesLevel:
+	case m.Anchor.Started.Load():
 		return errors.New("it is not warm: it waits for its peers, or for ledgerlock resume")
 	}
 	return errors.New("it is starting")

@@ -18,8 +18,7 @@ var errNoAnswer = errors.New("a new connection gets no answer in time: either ma
 
 // try tests the link once, and says what is wrong with it. A machine that has left the map needs no link.
 //
-// A node is pinged three times: with a small frame, for a large answer, and with a large frame. Any answer will do,
-// since a node of level 1 gives only small ones, and refuses the large ping once it has received all of it.
+// A node is pinged three times: with a small frame, for a large answer, and with a large frame.
 // An anchor has no ping. The node writes to it all the time, and the status shows a record that does not arrive.
 func (l *Link) try() error {
 	e := l.all.env

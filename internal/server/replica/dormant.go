@@ -23,8 +23,6 @@ import (
 // To Raft these are duplicates of messages, which it allows for. They count for no read. See journal/dormant-groups.md.
 
 const (
-	// dormancyLevel is the feature level from which all nodes understand repeated messages.
-	dormancyLevel = 2
 	// A leader becomes dormant after this many ticks without an entry or a read.
 	dormantAfter = heartbeatTicks
 	// A member wakes once a peer has been silent for this many ticks, which is well before an election is due.
@@ -134,7 +132,7 @@ func (m *member) noteIdleness() {
 func (m *member) idle() bool {
 	_, last := m.tail.end()
 	settled := last.Index == m.applied.Load() && !m.writer.busy() && m.writer.voteAnchored() && !m.applier.midEntry() && !m.stalled
-	return settled && !m.fitness.mustGo() && !m.applier.blocked() && !m.checkpointer.confirmsRetention() && m.Shard().Settled() && m.Map().LevelInUse() >= dormancyLevel
+	return settled && !m.fitness.mustGo() && !m.applier.blocked() && !m.checkpointer.confirmsRetention() && m.Shard().Settled()
 }
 
 // exchangesAsFollower returns nil unless the leader is dormant.

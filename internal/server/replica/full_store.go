@@ -164,16 +164,12 @@ func (r *Replica) readCopy(ctx context.Context, node uint32, limit int64) (index
 	return source.first.Offer.GetStoreIndex()
 }
 
-// checksLevel is the feature level of the first build that does checks.
-const checksLevel = 3
-
 // passesCheck has a peer do a check, and reports whether it lacks nothing afterwards. Its copy may have come from Pebble's cache, which hides damage.
 func (r *Replica) passesCheck(ctx context.Context, node uint32) bool {
 	for check := host.Random() | 1; ctx.Err() == nil && r.outOfRoom(); host.Sleep(ctx, r.Runtime, r.ElectionTimeout) {
-		status := r.StatusOf(node)
-		w := Witness{node, replicaIn(status, r.shard)}
+		w := Witness{node, replicaIn(r.StatusOf(node), r.shard)}
 		s := w.GetStore()
-		if status.GetLevel() < checksLevel || !w.GetJoined() || s.GetDamage() != "" || s.GetMending() || s.GetUnmended() > 0 {
+		if !w.GetJoined() || s.GetDamage() != "" || s.GetMending() || s.GetUnmended() > 0 {
 			return false
 		}
 		if slices.Contains(s.GetChecks(), check) {

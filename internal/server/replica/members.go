@@ -28,10 +28,6 @@ type membership struct {
 
 const membersName = "members"
 
-// formerVotersLevel is the feature level from which a change records the voters before it.
-// A leader of the previous release would copy that record, unread, into the next change.
-const formerVotersLevel = 2
-
 // membersInStore returns nil if the group has never changed them. Another shard's came with a copy of its store.
 func (r *Replica) membersInStore() (*pb.Members, error) {
 	data, err := r.store.Load().Value(membersName)
@@ -75,7 +71,7 @@ func (m *membership) reconcile() {
 		m.nextToGo = true
 	case swap != nil: // Raft allows no other change first, whatever the map asks for by now.
 		m.proposeSwap(nil, shard.Version)
-	case kind == raftpb.ConfChangeAddNode && m.Map().LevelInUse() >= swapLevel && m.predecessorOf(replica) != 0:
+	case kind == raftpb.ConfChangeAddNode && m.predecessorOf(replica) != 0:
 		m.proposeSwap(&pb.Swap{Incoming: replica, Outgoing: m.predecessorOf(replica)}, shard.Version)
 	case reached && m.members.Version == shard.Version && m.members.Reached:
 		m.Settled(shard.Version)
@@ -130,9 +126,7 @@ func (m *membership) isFit(replica uint64) bool { return replica == m.id || m.fi
 // nextMembers returns a copy of the members, for the next change to edit.
 func (m *membership) nextMembers(version uint64) *pb.Members {
 	next := &pb.Members{Shard: m.members.Shard, Version: version, Voters: slices.Clone(m.members.Voters), Learners: slices.Clone(m.members.Learners)}
-	if m.Map().LevelInUse() >= formerVotersLevel {
-		next.FormerVoters, next.FormerSwap = m.members.Voters, m.members.Swap
-	}
+	next.FormerVoters, next.FormerSwap = m.members.Voters, m.members.Swap
 	return next
 }
 

@@ -15,9 +15,6 @@ import (
 // the old voters and of the new, so the group outlives whatever both of those would. As two of four plain voters, the pair
 // would take the majority with their site.
 
-// swapLevel is the feature level from which voters are swapped. Below it, the new one is added before the old one is removed.
-const swapLevel = 3
-
 // isQuorum reports whether those voters that count are enough to commit. The swap may be nil.
 func isQuorum(voters []uint64, swap *pb.Swap, counts func(voter uint64) bool) bool {
 	return isMajority(without(voters, swap.GetOutgoing()), counts) && (swap == nil || isMajority(without(voters, swap.Incoming), counts))

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/store/storetest"
@@ -48,22 +46,6 @@ func proposesFor(version uint64) bool {
 // A restored disk's map may name a learner that was given up, and deleted, long ago.
 func TestLeaderFollowsNoMapOlderThanItsLogs(t *testing.T) {
 	must.Equal(t, [3]bool{proposesFor(4), proposesFor(5), proposesFor(6)}, [3]bool{false, true, true})
-}
-
-func TestAChangeRecordsTheFormerVotersFromLevel2(t *testing.T) {
-	for level, want := range map[uint32]string{1: "[]", 2: "[1]"} {
-		m, _ := soleVoter(new(pb.ShardInfo), 2)
-		m.Map = func() *pb.ClusterMap {
-			return &pb.ClusterMap{Values: []*pb.Value{{Name: "level/in-use", Data: []byte{byte(level)}}}}
-		}
-		stepAll(m, m.raft.Ready().Messages[0].Responses)
-		m.members.FormerVoters = []uint64{7}
-		m.membership.proposeChange(raftpb.ConfChangeAddNode, 2, 6)
-		entries, change, members := m.raft.Ready().Entries, new(raftpb.ConfChange), new(pb.Members)
-		must.Do(proto.Unmarshal(entries[len(entries)-1].Data, change))
-		must.Do(members.UnmarshalVT(change.Context))
-		must.Equal(t, fmt.Sprint(members.Voters, members.FormerVoters), "[1 2] "+want)
-	}
 }
 
 type stoppedClock struct{ host.Runtime }

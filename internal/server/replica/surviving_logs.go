@@ -63,12 +63,8 @@ func (rs *SurvivingLogs) Add(frame *pb.Transfer) {
 	if log == nil {
 		return
 	}
-	sets := left.GetVoterSets()
-	if len(sets) == 0 && len(left.GetVoters()) > 0 && log.Commit >= rs.after { // The node runs the previous release.
-		sets = []*pb.VoterSet{{Voters: left.Voters}}
-	}
 	end := &pb.Promise{Replica: left.GetReplica(), Term: log.Term, Commit: log.Commit, LastIndex: log.LastIndex, LastTerm: log.LastTerm}
-	rs.logs = append(rs.logs, pastLog{Promise: end, durable: left != nil && !left.Joined, voterSets: sets})
+	rs.logs = append(rs.logs, pastLog{Promise: end, durable: left != nil && !left.Joined, voterSets: left.GetVoterSets()})
 	for _, p := range left.GetLogs() {
 		rs.logs = append(rs.logs, pastLog{Promise: p, durable: true})
 	}

@@ -37,9 +37,6 @@ func (r *Replica) ServeSurvivingLog(ctx context.Context, conn *transport.Conn, r
 			if r.former == nil {
 				frame.Remains.Ends = append(frame.Remains.Ends, r.Log.WAL.Ends(r.shard)...)
 			}
-			if sets := votersThrough(frame.Remains.VoterSets, frame.Offer.Commit); len(sets) > 0 {
-				frame.Remains.Voters = sets[len(sets)-1].Voters
-			}
 		}
 		conn.Send(frame)
 		return conn.Drain(ctx, 2*transferFrame)

@@ -31,7 +31,7 @@ func remainsOf(logs ...leftLog) *SurvivingLogs {
 	for i, log := range logs {
 		frame := &pb.Transfer{
 			Offer:   &pb.Offer{Term: log.term, Commit: 1, LastIndex: 1, LastTerm: 1},
-			Remains: &pb.Remains{Replica: uint64(i + 1), Voters: []uint64{1, 2, 3}, Joined: log.joined, Ends: log.ends},
+			Remains: &pb.Remains{Replica: uint64(i + 1), VoterSets: []*pb.VoterSet{{Voters: []uint64{1, 2, 3}}}, Joined: log.joined, Ends: log.ends},
 		}
 		for _, term := range log.terms {
 			frame.Offer.LastIndex++

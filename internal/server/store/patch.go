@@ -20,7 +20,7 @@ import (
 type Patch struct {
 	Rows  []*pb.Transfer_Row
 	Until []byte
-	Kept  *pb.Kept // This is the lender's. The previous release sends none, and remakes no heads.
+	Kept  *pb.Kept // This is the lender's.
 }
 
 // Patch returns about size bytes of the heads or values from a key on, for a snapshot at an index that is not later. It ends early at damage.

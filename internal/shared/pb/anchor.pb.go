@@ -1212,7 +1212,7 @@ func (*AnchorCall_Start) isAnchorCall_Action() {}
 type AnchorReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refusal       string                 `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"` // why the action was not taken
-	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`    // 2; release 0.4 reads it
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`    // always 2, without which release 0.5 takes no anchor for warm
 	Id            uint64                 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`         // names the life
 	Set           *AnchorSet             `protobuf:"bytes,4,opt,name=set,proto3" json:"set,omitempty"`         // absent, like the life, until the anchor has been told its set
 	Life          *AnchorLife            `protobuf:"bytes,5,opt,name=life,proto3" json:"life,omitempty"`
@@ -1337,7 +1337,7 @@ type AnchorState struct {
 	Retirement    *Retirement            `protobuf:"bytes,313,opt,name=retirement,proto3" json:"retirement,omitempty"`
 	FirstWord     bool                   `protobuf:"varint,314,opt,name=first_word,json=firstWord,proto3" json:"first_word,omitempty"`             // lives are attested as they begin, until one has been warm
 	Memories      []string               `protobuf:"bytes,315,rep,name=memories,proto3" json:"memories,omitempty"`                                 // the locations on its host at which a life on this disk may have left its memory
-	NamesMemories bool                   `protobuf:"varint,317,opt,name=names_memories,json=namesMemories,proto3" json:"names_memories,omitempty"` // unset by release 0.4, which keeps no such list
+	NamesMemories bool                   `protobuf:"varint,317,opt,name=names_memories,json=namesMemories,proto3" json:"names_memories,omitempty"` // unset by release 0.4, whose memory continues no life
 	LevelInUse    uint32                 `protobuf:"varint,318,opt,name=level_in_use,json=levelInUse,proto3" json:"level_in_use,omitempty"`        // the highest that a node has told of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

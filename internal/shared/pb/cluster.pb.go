@@ -2244,6 +2244,7 @@ type AnchorStatus struct {
 	// These are as in AnchorLife.
 	Unreached     []string `protobuf:"bytes,521,rep,name=unreached,proto3" json:"unreached,omitempty"`
 	MemoryFailed  bool     `protobuf:"varint,522,opt,name=memory_failed,json=memoryFailed,proto3" json:"memory_failed,omitempty"`
+	Level         uint32   `protobuf:"varint,1000,opt,name=level,proto3" json:"level,omitempty"` // the feature level of its build, if the node is connected to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2332,6 +2333,13 @@ func (x *AnchorStatus) GetMemoryFailed() bool {
 		return x.MemoryFailed
 	}
 	return false
+}
+
+func (x *AnchorStatus) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -2897,7 +2905,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
 	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
 	"\n" +
-	"_known_map\"\xbb\x02\n" +
+	"_known_map\"\xd2\x02\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
@@ -2906,7 +2914,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04life\x18\xb6\x02 \x01(\x0e2\x1b.ledgerlock.AnchorLifeStateR\x04life\x12\x19\n" +
 	"\aretired\x18\xb7\x02 \x01(\bR\aretired\x12\x1d\n" +
 	"\tunreached\x18\x89\x04 \x03(\tR\tunreached\x12$\n" +
-	"\rmemory_failed\x18\x8a\x04 \x01(\bR\fmemoryFailedB\b\n" +
+	"\rmemory_failed\x18\x8a\x04 \x01(\bR\fmemoryFailed\x12\x15\n" +
+	"\x05level\x18\xe8\a \x01(\rR\x05levelB\b\n" +
 	"\x06_movesJ\x04\be\x10fJ\x06\b\xb8\x02\x10\xb9\x02J\x06\b\x88\x04\x10\x89\x04\"\xcf\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

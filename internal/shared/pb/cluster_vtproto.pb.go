@@ -805,6 +805,7 @@ func (m *AnchorStatus) CloneVT() *AnchorStatus {
 	r.Life = m.Life
 	r.Retired = m.Retired
 	r.MemoryFailed = m.MemoryFailed
+	r.Level = m.Level
 	if rhs := m.Moves; rhs != nil {
 		tmpVal := *rhs
 		r.Moves = &tmpVal
@@ -2120,6 +2121,9 @@ func (this *AnchorStatus) EqualVT(that *AnchorStatus) bool {
 		}
 	}
 	if this.MemoryFailed != that.MemoryFailed {
+		return false
+	}
+	if this.Level != that.Level {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4543,6 +4547,13 @@ func (m *AnchorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.MemoryFailed {
 		i--
 		if m.MemoryFailed {
@@ -5679,6 +5690,9 @@ func (m *AnchorStatus) SizeVT() (n int) {
 	}
 	if m.MemoryFailed {
 		n += 3
+	}
+	if m.Level != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11940,6 +11954,25 @@ func (m *AnchorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MemoryFailed = bool(v != 0)
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

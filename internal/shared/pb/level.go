@@ -91,7 +91,7 @@ func (m *ClusterMap) setLevel(name string, level uint32) *MapChange {
 	return &MapChange{IfVersion: new(m.Version), Values: []*Value{{Name: name, Data: binary.AppendUvarint(nil, uint64(level))}}}
 }
 
-// CheckLevel names the nodes that are below a level. One that does not answer counts only if the level was never reached.
+// CheckLevel names the machines that are below a level. A node that does not answer counts only if the level was never reached.
 func (s *ClusterStatus) CheckLevel(level uint32) error {
 	var behind []string
 	for _, info := range s.Map.GetNodes() {
@@ -102,11 +102,18 @@ func (s *ClusterStatus) CheckLevel(level uint32) error {
 			behind = append(behind, info.Name)
 		}
 	}
+	for _, n := range s.Nodes {
+		for _, a := range n.Anchors {
+			if a.Level != 0 && a.Level < level {
+				behind = append(behind, a.Name)
+			}
+		}
+	}
 	if len(behind) == 0 {
 		return nil
 	}
 	slices.Sort(behind)
-	return fmt.Errorf("every node must first run a release with feature level %d: upgrade %s", level, strings.Join(behind, ", "))
+	return fmt.Errorf("every machine must first run a release with feature level %d: upgrade %s", level, strings.Join(slices.Compact(behind), ", "))
 }
 
 // UnknownCall is the detail with which a node of any release refuses a call that a later release has added.

@@ -44,7 +44,7 @@ func (s *ClusterStatus) BrokenLinks() (links []Link) {
 				links = append(links, Link{name, broken.To, broken.Problem})
 			}
 		}
-		// A node of level 1 tests no links, and one that nobody can ask tells of none. Only the other end can name those.
+		// A node that nobody can ask tells of no links. Only the other end can name those.
 		for _, id := range n.Links.GetUnheard() {
 			if from := s.Map.Node(id).GetName(); running[from] && ByID(s.Nodes, id).GetLinks() == nil {
 				links = append(links, Link{from, name, "nothing arrives on it"})

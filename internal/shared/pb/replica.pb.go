@@ -1014,8 +1014,7 @@ func (x *Transfer) GetUnsure() bool {
 // Remains tells a salvage which logs a replica has had, so that it can judge the pieces.
 type Remains struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Logs          []*Promise             `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`             // the end of each unbroken run of its disk's log
-	Voters        []uint64               `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"` // as of the offer's commit index
+	Logs          []*Promise             `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"` // the end of each unbroken run of its disk's log
 	Replica       uint64                 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
 	Joined        bool                   `protobuf:"varint,4,opt,name=joined,proto3" json:"joined,omitempty"`                         // it takes part in its group, so the end of the offered log may not be durable yet
 	VoterSets     []*VoterSet            `protobuf:"bytes,560,rep,name=voter_sets,json=voterSets,proto3" json:"voter_sets,omitempty"` // as of the offer's store, and then after each change in its log
@@ -1057,13 +1056,6 @@ func (*Remains) Descriptor() ([]byte, []int) {
 func (x *Remains) GetLogs() []*Promise {
 	if x != nil {
 		return x.Logs
-	}
-	return nil
-}
-
-func (x *Remains) GetVoters() []uint64 {
-	if x != nil {
-		return x.Voters
 	}
 	return nil
 }
@@ -1460,15 +1452,14 @@ const file_replica_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06OUTRUN\x10\x01\x12\v\n" +
-	"\aAWAITED\x10\x02\"\xdc\x01\n" +
+	"\aAWAITED\x10\x02\"\xca\x01\n" +
 	"\aRemains\x12'\n" +
-	"\x04logs\x18\x01 \x03(\v2\x13.ledgerlock.PromiseR\x04logs\x12\x16\n" +
-	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x18\n" +
+	"\x04logs\x18\x01 \x03(\v2\x13.ledgerlock.PromiseR\x04logs\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\x04R\areplica\x12\x16\n" +
 	"\x06joined\x18\x04 \x01(\bR\x06joined\x124\n" +
 	"\n" +
 	"voter_sets\x18\xb0\x04 \x03(\v2\x14.ledgerlock.VoterSetR\tvoterSets\x12(\n" +
-	"\x04ends\x18\xb1\x04 \x03(\v2\x13.ledgerlock.PromiseR\x04ends\"r\n" +
+	"\x04ends\x18\xb1\x04 \x03(\v2\x13.ledgerlock.PromiseR\x04endsJ\x04\b\x02\x10\x03\"r\n" +
 	"\bVoterSet\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +

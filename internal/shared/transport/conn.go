@@ -232,7 +232,7 @@ func (c *Conn) Receive(m Incoming, limit int) error {
 // Received is the size of the last frame, which its message keeps in memory. It is for the receiver.
 func (c *Conn) Received() int { return int(binary.BigEndian.Uint32(c.length[:])) }
 
-// ReceiveHello reads the peer's first frame.
+// ReceiveHello reads the peer's first frame. It refuses a machine that is too old, so no other code need allow for one.
 func (c *Conn) ReceiveHello() (*pb.Hello, error) {
 	hello := new(pb.Hello)
 	if err := c.Receive(hello, maxHello); err != nil {
@@ -246,6 +246,9 @@ func (c *Conn) ReceiveHello() (*pb.Hello, error) {
 	}
 	if hello.Refusal != "" {
 		return nil, fmt.Errorf("%w: %s", ErrRefused, hello.Refusal)
+	}
+	if role := c.Peer().Role; (role == pki.Node || role == pki.Anchor) && hello.Level < pb.PreviousLevel {
+		return nil, fmt.Errorf("%w: %s runs a release before 0.5, which can't run beside this one: upgrade it", ErrProtocol, c.Peer().Name)
 	}
 	return hello, nil
 }
