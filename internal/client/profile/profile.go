@@ -17,11 +17,12 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // Format numbers the profile's layout.
-const Format = 1
+const Format = pb.ProfileFormat
 
 // Profile is an identity, and where its cluster is.
 type Profile struct {

@@ -22,7 +22,7 @@ type Cursor struct {
 	positions []*pb.RecordsPosition // Their ranges follow each other, and cover all hashes.
 }
 
-const cursorFormat = 1
+const cursorFormat = pb.CursorFormat
 
 var errBadCursor = fmt.Errorf("%w: the cursor is damaged, or is not one", link.ErrInvalid)
 

@@ -25,7 +25,7 @@ import (
 // A body is a SegmentBody, compressed as one S2 block.
 
 const (
-	format    = 1
+	format    = pb.ArchiveFormat
 	heading   = "ledgerlock archive %d\n"
 	maxHeader = 16 << 20
 	maxBody   = 64 << 20

@@ -104,7 +104,7 @@ func (s *server) attest(word *pb.AnchorCall_Attest) error {
 
 func (s *server) report(refusal error) *pb.AnchorReport {
 	r := &pb.AnchorReport{
-		Level: pb.LivesLevel, Id: s.id(), Set: s.state.Set, Retirement: s.state.Retirement, Nodes: s.copyNodes(),
+		Level: pb.Level2, Id: s.id(), Set: s.state.Set, Retirement: s.state.Retirement, Nodes: s.copyNodes(),
 		Remembers: s.memory.works(),
 	}
 	if refusal != nil {

@@ -16,9 +16,7 @@ import (
 // so a torn write leaves the one before. A file holds a CRC-32C of what follows, a length, the
 // format, 4 bytes each, and then a pb.AnchorState. A damaged file makes the disk an older one,
 // which the protocol allows for.
-//
-// Format 1 is that of feature level 1. Format 2 differs only in that releases before 0.4 refuse it.
-const format = 2
+const format = pb.AnchorFormat
 
 const slotHeader = 12
 

@@ -40,7 +40,7 @@ func (s *server) recall() (err error) {
 	if s.evidence, err = s.judgeDisk(); err != nil {
 		return fmt.Errorf("cannot check whether %s is a copy: %w", s.Dir, err)
 	}
-	s.state.Level = pb.LivesLevel // It is first saved with a life, which has the evidence.
+	s.state.Level = pb.Level2 // It is first saved with a life, which has the evidence.
 	var remembered *pb.AnchorState
 	if s.memory, remembered, err = openMemory(s.Memory, s.Logger); err != nil {
 		return err
@@ -74,7 +74,7 @@ func (s *server) judgeDisk() (pb.DiskEvidence, error) {
 	switch {
 	case s.state.Sequence == 0:
 		return pb.DiskEvidence_DISK_EMPTY, nil
-	case s.state.Level < pb.LivesLevel:
+	case s.state.Level < pb.Level2:
 		return judgeLevel1(s.Dir, s.state, found)
 	case earlier == pb.DiskEvidence_DISK_LEVEL_1:
 		return cmp.Or(found, earlier), nil

@@ -101,7 +101,7 @@ func TestAMemoryThatNoDiskNamesContinuesNoLife(t *testing.T) {
 	returns := func(snapshot bool) bool {
 		r := newWarmRig(t, 1)
 		s, report := r.anchors[0], r.inspect(r.anchors[0])
-		old := &pb.AnchorState{Sequence: 1000, Level: pb.LivesLevel, Set: report.Set, Life: report.Life, Nodes: report.Nodes}
+		old := &pb.AnchorState{Sequence: 1000, Level: pb.Level2, Set: report.Set, Life: report.Life, Nodes: report.Nodes}
 		s.process.Kill()
 		s.Do(pki.Identity{}, patience, func(p *machine.Process) {
 			file := checksummed(2, must.Get(old.MarshalVT()))

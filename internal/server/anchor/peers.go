@@ -119,7 +119,7 @@ func (s *server) greet(p *peer, timeout time.Duration) (answered bool, _ error) 
 }
 
 func (s *server) greeting() *pb.AnchorGreeting {
-	return &pb.AnchorGreeting{Level: pb.LivesLevel, Set: s.state.Set, Life: s.describeLife(), Retirement: s.state.Retirement}
+	return &pb.AnchorGreeting{Level: pb.Level2, Set: s.state.Set, Life: s.describeLife(), Retirement: s.state.Retirement}
 }
 
 // hear takes what a greeting and an answer have in common. It returns an error if the sender's life counts for nothing.

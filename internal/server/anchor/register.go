@@ -10,7 +10,7 @@ import (
 // Register writes, into the directory of a new anchor, the first record of each node that uses it.
 // With firstWord the anchor needs no admin at its first start.
 func Register(dir host.Dir, m *pb.ClusterMap, name string, firstWord bool) error {
-	first := &pb.AnchorState{Nodes: m.FirstRecords(name), Level: pb.LivesLevel, Set: m.AnchorSetOf(name), FirstWord: firstWord}
+	first := &pb.AnchorState{Nodes: m.FirstRecords(name), Level: pb.Level2, Set: m.AnchorSetOf(name), FirstWord: firstWord}
 	d, err := openDisk(dir)
 	if err != nil {
 		return err

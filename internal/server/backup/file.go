@@ -21,7 +21,7 @@ import (
 )
 
 // Every file is written in the newest format. The earlier ones differ only in lacking some fields.
-const oldestFormat, newestFormat = 1, 4
+const oldestFormat, newestFormat = 1, pb.BackupFormat
 
 const (
 	heading = "ledgerlock backup %d\n"

@@ -26,21 +26,6 @@ func rowName(number uint64) string { return fmt.Sprintf("access/%016x", number) 
 // ReadRow returns an encoded change, or nil if the store lacks it.
 func ReadRow(s *store.Store, number uint64) ([]byte, error) { return s.Value(rowName(number)) }
 
-// errRegisterMoved answers the previous release's commands, which would otherwise seem to work.
-var errRegisterMoved = errors.New("this cluster's register is no longer in its map: upgrade the ledgerlock command")
-
-// dropRegister takes the register out of a map that is at its level, for logAccess to put into the log. So that needs no room.
-func (d draft) dropRegister(written []*pb.Value) error {
-	if d.LevelInUse() < register.Level {
-		return nil
-	}
-	if slices.ContainsFunc(written, register.Owns) {
-		return errRegisterMoved
-	}
-	d.Values = slices.DeleteFunc(d.Values, register.Owns)
-	return nil
-}
-
 // logAccess completes a call, which found a map and a root key as they were before. It returns the new rows.
 func logAccess(state *pb.ControlState, call *pb.ControlCall, before *pb.ClusterMap, root string, acts []*pb.Act, timeMillis int64) (rows []Row, refusal error) {
 	m := state.Map
@@ -48,12 +33,12 @@ func logAccess(state *pb.ControlState, call *pb.ControlCall, before *pb.ClusterM
 		state.AccessInherited = m.GetAccess().GetNumber()
 		return nil, nil
 	}
-	if m.LevelInUse() < register.Level {
+	if m.LevelInUse() < pb.Level2 {
 		return nil, nil
 	}
 	rows = importRows(state, call)
 	var changes []*pb.AccessChange
-	if before.LevelInUse() < register.Level {
+	if before.LevelInUse() < pb.Level2 {
 		changes = register.Upgrade(before, Root(state.Keyring))
 	}
 	change, refusal := requestedChange(call, m.Access)

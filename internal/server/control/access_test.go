@@ -54,7 +54,7 @@ func revoking(name string) *pb.ControlCall {
 
 // The previous release knows nothing of these calls, and must end up with the same state.
 func TestBelowLevel2NothingIsLogged(t *testing.T) {
-	g := newGroup(t, pb.LevelValues(pb.LowestLevel))
+	g := newGroup(t, pb.LevelValues(pb.Level1))
 	before := g.ControlState
 	g.apply(revoking("a"))
 	must.Equal(t, g.EqualVT(before), true)
@@ -63,7 +63,7 @@ func TestBelowLevel2NothingIsLogged(t *testing.T) {
 }
 
 func TestRaisingTheLevelMovesTheRegisterIntoRows(t *testing.T) {
-	g := newGroup(t, pb.LevelValues(pb.LowestLevel))
+	g := newGroup(t, pb.LevelValues(pb.Level1))
 	wide := pki.Identity{Role: pki.Client, Name: "narrowed", Write: []string{""}}
 	values := append(register.Add(g.Map, []pki.Identity{{Role: pki.Client, Name: "narrowed", Write: []string{"n/"}}}),
 		&pb.Value{Name: pb.RevokedPrefix + "first-release", Data: []byte{5}}, g.Map.SetQuota("a", pb.Quota{Live: 1}).Values[0])

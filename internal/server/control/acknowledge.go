@@ -60,24 +60,3 @@ func latestReleasedLoss(m *pb.ClusterMap) (epoch uint32, pending string) {
 	}
 	return epoch, pending
 }
-
-// excusesLevel is the feature level from which only a released loss is excused, and nothing lowers what all names have acknowledged.
-const excusesLevel = 3
-
-// excuseEarlierLosses keeps the change that leaves feature level 1 from stopping every client for a loss that is long past.
-// It also keeps a late copy of an admin's request from undoing a later acknowledgement for all names.
-func (d draft) excuseEarlierLosses(old *pb.ClusterMap) error {
-	var excused uint32
-	switch firstLevel := old.LevelInUse() < 2; {
-	case firstLevel && d.LevelInUse() < excusesLevel:
-		excused, _ = LatestLoss(old)
-	case firstLevel:
-		excused, _ = latestReleasedLoss(old)
-	case old.LevelInUse() >= excusesLevel:
-		excused = old.AcknowledgedByAll()
-	}
-	if excused > d.AcknowledgedByAll() {
-		return d.setValues([]*pb.Value{pb.AcknowledgeForAll(excused)})
-	}
-	return nil
-}

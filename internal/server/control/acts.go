@@ -23,7 +23,7 @@ func (a *acts) add(kind string, subject any, details ...any) {
 // It notes an admin's rotation in the state, so that a repeat is known.
 func actsOf(call *pb.ControlCall, before *pb.ClusterMap, keyring *pb.Keyring, state *pb.ControlState) (a acts) {
 	after, byAdmin := state.Map, call.Author != ""
-	if before == nil || after.LevelInUse() < 2 {
+	if before == nil || after.LevelInUse() < pb.Level2 {
 		return nil
 	}
 	if active := state.Keyring.GetActive(); byAdmin && active != keyring.GetActive() {
@@ -58,15 +58,12 @@ func actsOf(call *pb.ControlCall, before *pb.ClusterMap, keyring *pb.Keyring, st
 
 // Overtaken reports whether the schedule has made the rotation that an admin asks for, and no admin's call for it is listed yet.
 func Overtaken(state *pb.ControlState, from uint64) bool {
-	return state.GetMap().LevelInUse() >= 2 && state.GetAskedToRetire() < from && from < state.GetKeyring().GetActive()
+	return state.GetMap().LevelInUse() >= pb.Level2 && state.GetAskedToRetire() < from && from < state.GetKeyring().GetActive()
 }
-
-// emergencyOnceLevel is the feature level from which an emergency rotation is listed only when it is made.
-const emergencyOnceLevel = 3
 
 // willBeRepeated reports whether a rotation that another has overtaken is an emergency, which its node then asks for again.
 func willBeRepeated(r *pb.ControlCall_Rotate, m *pb.ClusterMap) bool {
-	return m.LevelInUse() >= emergencyOnceLevel && r.GetTo().GetInTurnSince() != 0
+	return m.LevelInUse() >= pb.Level3 && r.GetTo().GetInTurnSince() != 0
 }
 
 // machine is a node or an anchor.
@@ -127,7 +124,7 @@ func (a *acts) compareShards(change *pb.MapChange, before, after *pb.ClusterMap)
 		switch {
 		case s.Id >= firstNew && s.Loss != nil:
 			details := []any{"new_shard", s.Id, "epoch", s.Loss.Epoch, "last_entry_kept", s.Loss.Index}
-			if s.Loss.Shard != s.Loss.Lost && before.LevelInUse() >= seedLevel {
+			if s.Loss.Shard != s.Loss.Lost && before.LevelInUse() >= pb.Level3 {
 				details = append(details, "log_of_shard", s.Loss.Shard)
 			}
 			a.add("accepted_loss", s.Loss.Lost, details...)

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // MaxShards limits a map, which every node gets whole after each change.
@@ -32,7 +31,7 @@ func Changed(old *pb.ClusterMap, c *pb.MapChange) (*pb.ClusterMap, error) {
 	err = errors.Join(err, d.setZones(c), d.excuseEarlierLosses(old), checkSeeds(old, c), checkAnchorsStay(old, c))
 	Redate(d.ClusterMap, c.Redate)
 	d.Settings.Provisional = d.Settings.Provisional && !c.FinalDate
-	d.Settings.SpareRoom = d.Settings.SpareRoom && d.LevelInUse() < register.Level
+	d.Settings.SpareRoom = d.Settings.SpareRoom && d.LevelInUse() < pb.Level2
 	d.settle(c.Settle)
 	d.dismiss()
 	if err = cmp.Or(err, d.checkRanges()); err != nil || d.EqualVT(old) {
@@ -113,7 +112,7 @@ func (d draft) setAnchors(anchors []*pb.AnchorInfo) error {
 		if err := d.checkFree(a.Name, a.Address, old); err != nil {
 			return err
 		}
-		switch strict := d.LevelInUse() >= pb.ReplacementLevel; {
+		switch strict := d.LevelInUse() >= pb.Level3; {
 		case old == nil:
 			d.Anchors = append(d.Anchors, &pb.AnchorInfo{Name: a.Name, Address: a.Address, Set: a.Set})
 		case strict && a.Set != "" && a.Set != old.Set:
@@ -161,11 +160,6 @@ func (d draft) addNode(n *pb.NodeInfo) error {
 	}
 	d.Nodes = append(d.Nodes, n)
 	return nil
-}
-
-// isSetSize reports whether a node may have so many anchors. An even set is safe only by the rules of level 2.
-func isSetSize(anchors int, level uint32) bool {
-	return anchors%2 == 1 || anchors > 0 && level >= pb.LivesLevel
 }
 
 // NextShard is the ID that a new shard gets.
@@ -241,7 +235,7 @@ func (d draft) split(id uint32) error {
 		return fmt.Errorf("shard %d has a single hash", id)
 	}
 	child := &pb.ShardInfo{Id: NextShard(d.ClusterMap), First: parent.Last - (parent.Last-parent.First-1)/2, Last: parent.Last, Parent: id, Unborn: true}
-	if d.LevelInUse() >= 2 {
+	if d.LevelInUse() >= pb.Level2 {
 		child.InheritedEpoch = d.EpochOf(parent)
 	}
 	for _, m := range parent.Members {

@@ -69,7 +69,7 @@ func revise(state *pb.ControlState, call *pb.ControlCall, before *pb.Keyring, ve
 		k.Revision++
 		k.Revocations = now
 	}
-	if k.Level = before.GetLevel(); state.Map.LevelInUse() > max(k.Level, pb.LowestLevel) {
+	if k.Level = before.GetLevel(); state.Map.LevelInUse() > max(k.Level, pb.Level1) {
 		k.Revision++
 		k.Level = state.Map.LevelInUse()
 	}

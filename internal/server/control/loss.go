@@ -49,13 +49,10 @@ func latestLossUpTo(m *pb.ClusterMap, limit uint32) (epoch uint32, floorMillis i
 	return epoch, floorMillis
 }
 
-// seedLevel is the feature level from which every new loss must name its seed, and keeps the anchors that its release needs.
-const seedLevel = 3
-
 // checkSeeds refuses the loss that an earlier release's command would accept. Its replicas could start from different backups.
 func checkSeeds(old *pb.ClusterMap, c *pb.MapChange) error {
 	for _, s := range c.Shards {
-		if old.LevelInUse() >= seedLevel && old.Shard(s.Id) == nil && s.Loss != nil && len(s.Loss.Seed) == 0 {
+		if old.LevelInUse() >= pb.Level3 && old.Shard(s.Id) == nil && s.Loss != nil && len(s.Loss.Seed) == 0 {
 			return errors.New("this cluster accepts no loss from an earlier release: upgrade the ledgerlock command")
 		}
 	}
@@ -64,7 +61,7 @@ func checkSeeds(old *pb.ClusterMap, c *pb.MapChange) error {
 
 // checkAnchorsStay refuses to remove anchors while a loss may have to delete a removed node's replica on them. The map no longer says which were that node's.
 func checkAnchorsStay(old *pb.ClusterMap, c *pb.MapChange) error {
-	if old.LevelInUse() < seedLevel || len(c.RemoveAnchors) == 0 {
+	if old.LevelInUse() < pb.Level3 || len(c.RemoveAnchors) == 0 {
 		return nil
 	}
 	for _, s := range old.Shards {

@@ -11,10 +11,6 @@ import (
 // dismissed for good. But its folder still holds root keys, so the removal is finished only once none of those is in use,
 // or an admin says that the folder is destroyed.
 
-// removalLevel is the feature level from which a removal can be cancelled, and records root keys.
-// Below it the fields for those are ignored, as a replica of that level ignores them.
-const removalLevel = 2
-
 func (d draft) removeNode(c *pb.MapChange) error {
 	name := c.RemoveNode
 	if name == "" {
@@ -42,7 +38,7 @@ func (d draft) removeNode(c *pb.MapChange) error {
 
 // noteFolder adds to what is known of the folder of a node that is leaving, or has left. The news may be nil.
 func (d draft) noteFolder(n *pb.NodeInfo, news *pb.RemovedFolder) {
-	if d.LevelInUse() >= removalLevel {
+	if d.LevelInUse() >= pb.Level2 {
 		n.Folder = n.Folder.With(news)
 	}
 }
@@ -50,7 +46,7 @@ func (d draft) noteFolder(n *pb.NodeInfo, news *pb.RemovedFolder) {
 // keepNode cancels a removal. Moves that have begun go on, and the planner then evens out the shares again.
 func (d draft) keepNode(name string) error {
 	switch n := d.NodeNamed(name); {
-	case name == "" || d.LevelInUse() < removalLevel:
+	case name == "" || d.LevelInUse() < pb.Level2:
 	case d.Removed(name):
 		return fmt.Errorf("%s has been shut out already, and that can't be undone: add a new node", name)
 	case n == nil:
@@ -77,7 +73,7 @@ func (d draft) dismiss() {
 // noteRootKey records the root key in use as held by each node that a change has just dismissed, whoever has asked for its removal.
 // The map after such a change is a new one, so it may still be edited.
 func noteRootKey(before, after *pb.ClusterMap, root string) {
-	if before == nil || after.LevelInUse() < removalLevel || root == "" {
+	if before == nil || after.LevelInUse() < pb.Level2 || root == "" {
 		return
 	}
 	for _, n := range after.FormerNodes[len(before.FormerNodes):] {

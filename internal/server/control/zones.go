@@ -11,7 +11,7 @@ import (
 
 // setZones puts machines in zones, and changes the leader zone. Below their level the fields are ignored, as a replica of that level ignores them.
 func (d draft) setZones(c *pb.MapChange) error {
-	if d.LevelInUse() < pb.ZonesLevel {
+	if d.LevelInUse() < pb.Level2 {
 		return nil
 	}
 	for _, z := range c.Zones {

@@ -34,7 +34,7 @@ const (
 )
 
 // folderFormat numbers the layout of a folder, outside its data directory.
-const folderFormat = 1
+const folderFormat = pb.FolderFormat
 
 var asJSON = protojson.MarshalOptions{Multiline: true, UseProtoNames: true}
 

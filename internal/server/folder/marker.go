@@ -17,7 +17,7 @@ import (
 )
 
 // DiskFormat numbers the layout of everything under a data directory.
-const DiskFormat = 1
+const DiskFormat = pb.DataFormat
 
 // formatsPerLevel is added to the marker's format for each feature level that the cluster uses.
 // The first release knows no levels, and the format is the only thing that makes it refuse a directory.

@@ -52,7 +52,7 @@ func (l *Ledger) rotate(s *state, keyring *pb.Keyring, at Position) error {
 	} else if err := l.retire(shard, s.Keyring, point); err != nil {
 		return err
 	}
-	if shard.Level >= rewrapInRotationLevel {
+	if shard.Level >= pb.Level3 {
 		return l.rewrapAndSave(shard)
 	}
 	return l.save(shard)

@@ -9,7 +9,7 @@ import (
 
 func TestALevelStartsWithAKeyringAndNeverFalls(t *testing.T) {
 	s := newShard(t)
-	must.Equal(t, s.Level(), pb.LowestLevel)
+	must.Equal(t, s.Level(), pb.Level1)
 	for _, level := range []uint32{pb.Level, 0} { // A control group that has lost its state may know of no level.
 		s.keyring = s.keyring.CloneVT()
 		s.keyring.Revision++

@@ -11,9 +11,6 @@ import (
 // One entry wraps so many keys afresh, below level 2 and from then on. That keeps commits from waiting for years of them.
 const unpagedRewrapStep, rewrapStep = 256, 1024
 
-// rewrapInRotationLevel is the feature level from which an entry that rotates also goes on with a change of root key.
-const rewrapInRotationLevel = 3
-
 func rootOf(shard *pb.ShardState) string { return seal.RootOf(shard.Keyring.Secret) }
 
 // adopt gives a shard a later keyring. If that is under another root key, the old generations have to follow.
@@ -22,7 +19,7 @@ func (l *Ledger) adopt(shard *pb.ShardState, keyring *pb.Keyring) (err error) {
 		return err
 	}
 	old := shard.Keyring
-	if shard.Level >= 2 && shard.Kept == nil {
+	if shard.Level >= pb.Level2 && shard.Kept == nil {
 		shard.Kept = &pb.KeptKeys{Unpaged: old.GetActive()}
 	}
 	if shard.Keyring = keyring.CloneVT(); old == nil {
@@ -73,7 +70,7 @@ func (l *Ledger) rewrapAndSave(shard *pb.ShardState) error {
 
 // keepKeys gives a revised keyring the keys that the shard had. After a loss, the control group may have others under the same numbers.
 func (l *Ledger) keepKeys(shard *pb.ShardState, old *pb.Keyring) (err error) {
-	if shard.Level < 2 || old == nil {
+	if shard.Level < pb.Level2 || old == nil {
 		return nil
 	}
 	k, roots := shard.Keyring, l.roots.Current()

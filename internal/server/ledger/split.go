@@ -15,9 +15,6 @@ func (l *Ledger) Range() (first, last uint64) {
 // SplitChild is the child that may still need this shard's rows of its range, or 0.
 func (l *Ledger) SplitChild() uint32 { return l.state.Load().Heir }
 
-// CancelLevel is the feature level from which a split can be cancelled, for as long as the shard still owns the child's range.
-const CancelLevel = 3
-
 // CancelledChild is the last child that will never get its range, or 0.
 func (l *Ledger) CancelledChild() uint32 { return l.state.Load().Cancelled }
 
@@ -35,7 +32,7 @@ func (l *Ledger) split(s *state, call *pb.Split) error {
 	if call.Child <= s.Cancelled {
 		return nil
 	}
-	if s.Level >= CancelLevel && s.First < call.CancelFrom && call.CancelFrom <= s.Last {
+	if s.Level >= pb.Level3 && s.First < call.CancelFrom && call.CancelFrom <= s.Last {
 		parent.Cancelled = call.Child
 		return l.save(parent)
 	}
@@ -60,7 +57,7 @@ func (s *state) disowns(request *pb.Request) bool {
 // dropForgottenSplits takes the first state of each child but the present one out of the store. A new epoch forgets its child,
 // so no report would ever end that split, and its keys would stay under the root key of that time.
 func (l *Ledger) dropForgottenSplits(shard *pb.ShardState) error {
-	if shard.Level < 2 {
+	if shard.Level < pb.Level2 {
 		return nil
 	}
 	return l.store.EmptySplitSnapshots(shard.Heir)

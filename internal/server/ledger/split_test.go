@@ -137,14 +137,14 @@ func TestASplitIsEitherCancelledOrMade(t *testing.T) {
 		must.Do(s.apply(&pb.Request{Call: &pb.Request_Split{Split: &pb.Split{Child: heir.Id, CancelFrom: heir.First}}}))
 	}
 	script(t, func(s *shard) {
-		cancel(s, CancelLevel)
+		cancel(s, pb.Level3)
 		s.splitOff(false)
 		must.Equal(t, [2]uint32{s.CancelledChild(), s.SplitChild()}, [2]uint32{heir.Id, 0})
 	})
 	script(t, func(s *shard) {
-		cancel(s, CancelLevel-1)
+		cancel(s, pb.Level3-1)
 		s.splitOff(false)
-		cancel(s, CancelLevel)
+		cancel(s, pb.Level3)
 		must.Equal(t, [2]uint32{s.CancelledChild(), s.SplitChild()}, [2]uint32{0, heir.Id})
 	})
 }

@@ -10,9 +10,6 @@ import (
 // Once a history retention has passed a position, no record shows which history it was in. So the state also lists the leaders' tenures.
 // A rollback restarts the replicas, and so ends a tenure before the entries that it takes. The next begins with another time.
 
-// tenureLevel is the feature level from which they are listed.
-const tenureLevel = 3
-
 // maxTenures bounds the list. An election adds two elements.
 const maxTenures = 1024
 
@@ -25,7 +22,7 @@ type tenure struct {
 // BeginEntry comes before each entry. An empty one, as a new leader's first is, has no time.
 func (l *Ledger) BeginEntry(at Position) error {
 	s := l.state.Load()
-	if n := len(s.Tenures); s.Level < tenureLevel || n > 0 && (s.Tenures[n-1].TimeMs == 0) == (at.TimeMillis == 0) {
+	if n := len(s.Tenures); s.Level < pb.Level3 || n > 0 && (s.Tenures[n-1].TimeMs == 0) == (at.TimeMillis == 0) {
 		return nil
 	}
 	_, err := l.amend(s, func(shard *pb.ShardState) {

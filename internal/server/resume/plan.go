@@ -142,7 +142,7 @@ func isLevel1(r *pb.AnchorReport) bool { return r.GetLife().GetDisk() == pb.Disk
 
 // wasUpgraded reports whether anything shows that the cluster has been served by warm anchors.
 func (v *survey) wasUpgraded() bool {
-	return v.LevelInUse() >= pb.LivesLevel || v.anyAnchor(func(r *pb.AnchorReport) bool { return r.GetLife() != nil && r.Life.Disk == pb.DiskEvidence_DISK_OWN })
+	return v.LevelInUse() >= pb.Level2 || v.anyAnchor(func(r *pb.AnchorReport) bool { return r.GetLife() != nil && r.Life.Disk == pb.DiskEvidence_DISK_OWN })
 }
 
 // isEmpty reports whether an anchor's life began on a disk that can hold no promise: a wiped one, or one as init wrote it.

@@ -46,7 +46,7 @@ func surveyOf(sets ...string) *survey {
 }
 
 func reportOf(letter rune, nodes []string, place int) *pb.AnchorReport {
-	r := &pb.AnchorReport{Level: pb.LivesLevel, Id: uint64(place), Life: &pb.AnchorLife{State: pb.AnchorLifeState_LIFE_COLD}}
+	r := &pb.AnchorReport{Level: pb.Level2, Id: uint64(place), Life: &pb.AnchorLife{State: pb.AnchorLifeState_LIFE_COLD}}
 	switch letter {
 	case '-':
 		return nil

@@ -22,7 +22,7 @@ import (
 //
 // Other numbers are unsigned varints. The checksum is a CRC-32C of the batch's place and all after the
 // checksum. A segment's first batch lists the older segments to replay, and carries every promise over.
-const Format = 1
+const Format = pb.LogFormat
 
 const batchHeader = 12
 

@@ -7,19 +7,6 @@ import (
 	"strings"
 )
 
-// Level is this build's feature level. It rises with each release that adds something which older nodes
-// would ignore, or apply differently.
-const Level = Level4
-
-// Level4 is the feature level of release 0.6. What a node of 0.5 would ignore, or apply differently, waits until it is in use.
-const Level4 = 4
-
-// PreviousLevel is that of the release that a rolling upgrade starts from. This build works at that level until the upgrade is finished.
-const PreviousLevel = 3
-
-// LowestLevel is that of a stored map or shard that records a lower one, or none. That needs no migration.
-const LowestLevel = 1
-
 // The map holds two levels. They are plain values, so that the replicas of every release store them alike.
 const (
 	levelReached = "level/reached"
@@ -32,7 +19,7 @@ func (m *ClusterMap) LevelReached() uint32 { return m.level(levelReached) }
 
 // LevelInUse is the level that every node must have. It never falls, and nodes below it are shut out.
 // A feature may be used only once this has reached the feature's level.
-func (m *ClusterMap) LevelInUse() uint32 { return max(m.level(levelInUse), LowestLevel) }
+func (m *ClusterMap) LevelInUse() uint32 { return max(m.level(levelInUse), Level1) }
 
 // ReachLevel is the change that records the lowest level among this map's nodes.
 func (m *ClusterMap) ReachLevel(level uint32) *MapChange { return m.setLevel(levelReached, level) }

@@ -9,7 +9,7 @@ const acknowledgedByAll = "acknowledged-by-all"
 
 // AcknowledgedByAll is the epoch up to which no name has to be told of a loss. Below feature level 2 none has to be told of any.
 func (m *ClusterMap) AcknowledgedByAll() uint32 {
-	if m.LevelInUse() < 2 {
+	if m.LevelInUse() < Level2 {
 		return math.MaxUint32
 	}
 	epoch, _ := binary.Uvarint(m.Value(acknowledgedByAll))

@@ -54,13 +54,10 @@ func (m *ClusterMap) Readdress(all Addresses) {
 	}
 }
 
-// ReplacementLevel is the feature level from which a replaced anchor can't take its place back, and none changes its set.
-const ReplacementLevel = 3
-
 // MovesOfSuccessor returns the count with which an anchor's replacement starts. The upper half counts the replacements,
 // and the lower half the moves since the last one. So a successor outranks its predecessor's folder, however often that was moved.
 func (m *ClusterMap) MovesOfSuccessor(a *AnchorInfo) uint32 {
-	if m.LevelInUse() < ReplacementLevel {
+	if m.LevelInUse() < Level3 {
 		return a.Moves + 1
 	}
 	return (a.Moves>>16 + 1) << 16

@@ -9,11 +9,12 @@ import (
 	"fmt"
 	"math/bits"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // Format numbers the encodings of this package. It is the first byte of every statement.
-const Format = 1
+const Format = pb.ProofFormat
 
 // Kind is what a statement says.
 type Kind byte

@@ -16,7 +16,7 @@ import (
 // A copy of the access log is a file that only grows. It has a line with the format and its own checksum, and then a frame for each change:
 // its length, its encoding, a CRC-32 of that, and the length again, by which the last one is found without reading the others.
 const (
-	fileFormat = 1
+	fileFormat = pb.AccessLogFormat
 	heading    = "ledgerlock access log %d"
 	// frameAdds is what a frame has beside its change, in three numbers of 4 bytes.
 	frameAdds = 12

@@ -21,7 +21,7 @@ import (
 )
 
 // Format numbers the wire format.
-const Format = 1
+const Format = pb.WireFormat
 
 // Frame limits.
 const (

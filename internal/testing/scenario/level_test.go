@@ -18,7 +18,7 @@ import (
 
 // beingUpgraded makes a cluster that stores what feature level 1 did, until it is upgraded or raised.
 func beingUpgraded(m *pb.ClusterMap) {
-	m.Values = append([]*pb.Value{acknowledgedInAdvance}, pb.LevelValues(pb.LowestLevel)...)
+	m.Values = append([]*pb.Value{acknowledgedInAdvance}, pb.LevelValues(pb.Level1)...)
 }
 
 // atPreviousLevel makes a cluster whose upgrade from the previous release has not been finished.

@@ -33,7 +33,7 @@ func (s *sim) newAnchorSet() (listed []*pb.AnchorInfo) {
 	set := new(anchorSet)
 	s.sets = append(s.sets, set)
 	size := pick(s, 3, 3, 3, 3, 5)
-	if s.current.LevelInUse() > pb.LowestLevel && s.Chance(0.15) {
+	if s.current.LevelInUse() > pb.Level1 && s.Chance(0.15) {
 		size = pick(s, 6, 6, 6, 9)
 	}
 	for i := range max(size, 2*s.budget+1) {

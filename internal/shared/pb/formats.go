@@ -1,0 +1,64 @@
+package pb
+
+// This file has every number by which a release tells what it can read, with the migration that leads to each.
+// A release opens all that earlier ones have stored, and refuses a higher number with a message that says so.
+
+// Replicas of two builds must apply an entry alike. So whatever an older node would ignore, or apply differently,
+// waits until its feature level is in use (level.go). An entry is replayed by the rules of the level that it was logged at,
+// which is why the state machines still name the levels that are no longer served.
+const (
+	// Level1 is that of releases 0.1 to 0.3, and of whatever records no level.
+	Level1 = 1
+
+	// Level2 came with release 0.4. It adds the access log, anchors' lives, rollouts' plans, acknowledgements of losses,
+	// pages of keys, a record of every fence, changes of zones, and removals that can be cancelled.
+	//
+	// Migrations:
+	//   - The map's register and revocations become the access log (register.Upgrade).
+	//   - Earlier IDs get no plan, and earlier losses need no acknowledgement (control/legacy.go).
+	//   - Each shard restates its objects, and leaves its earlier keys unpaged (ledger/legacy.go, ledger/unpaged_keys.go).
+	//   - An anchor's disk counts only after an admin's confirmation (anchor/level1.go).
+	Level2 = 2
+
+	// Level3 came with release 0.5. It adds bans, tenures, seeds of losses, swaps of voters, splits that can be cancelled,
+	// and replacements of anchors that are final. It needs no migration.
+	Level3 = 3
+
+	// Level4 came with release 0.6. It adds the admins' record, and each name's last Open of an object.
+	//
+	// Migration: finish-upgrade begins the record from the admin's files (adminrecord/oldfiles.go).
+	Level4 = 4
+
+	// Level is this build's.
+	Level = Level4
+
+	// PreviousLevel is that of the release that a rolling upgrade starts from, and the lowest that this build serves.
+	// The control group raises a lower one by itself, and a machine of a lower one is refused at its hello.
+	PreviousLevel = Level3
+)
+
+// These are the formats that this build writes. Each layout is described beside the code that reads it.
+const (
+	WireFormat  = 1
+	ProofFormat = 1
+
+	FolderFormat    = 1
+	DataFormat      = 1 // A node's marker adds 100 for each feature level in use.
+	LogFormat       = 1
+	StoreFormat     = 1 // Opening one from before release 0.5 gives its values their second rows (store/values.go).
+	AccessLogFormat = 1
+	AnchorFormat    = 2 // Format 1 is read alike.
+
+	BackupFormat  = 4 // Formats 1 to 3 lack some fields, and are read alike.
+	ArchiveFormat = 1
+	RecordFormat  = 1
+
+	ProfileFormat      = 1 // Release 0.1's admin profile holds the CA's key, until "keys ca split" moves that.
+	StateFormat        = 1 // Opening a directory takes in the side files of earlier releases (intent/sidefiles.go).
+	CursorFormat       = 1
+	SavedRequestFormat = 1
+
+	AgentRecordFormat = 2 // Format 1 is read too.
+	ReportFormat      = 1
+	PlanFormat        = 2 // Format 1 is the record of a rollout from before Level2, which is only read (fleet/old_record.go).
+)
