@@ -30,15 +30,14 @@ type unregistered struct {
 }
 
 // noteName remembers a new connection's name and CA, unless the register has them.
-func (s *Clients) noteName(who *pki.Identity) {
-	v := s.Access.View()
+func (g *Guard) noteName(who *pki.Identity) {
+	v := g.Access.View()
 	unknown := who.Revocable() && !v.Lookup(who.Name).Issued()
-	arrives := who.NewCA != nil && who.Role == pki.Client && who.Online == nil &&
-		s.Map().LevelInUse() >= register.ArrivalLevel && !v.Table.ConnectedUnder(who.NewCA, who.Name)
+	arrives := who.NewCA != nil && who.Role == pki.Client && who.Online == nil && !v.Table.ConnectedUnder(who.NewCA, who.Name)
 	if !unknown && !arrives {
 		return
 	}
-	u := &s.unregistered
+	u := &g.unregistered
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if unknown && len(u.names) < maxUnregistered {
@@ -54,34 +53,34 @@ func (s *Clients) noteName(who *pki.Identity) {
 }
 
 // RecordNames has the control group record those names, until the node stops. Change is cluster.Cluster.Change.
-func (s *Clients) RecordNames(change func(*pb.ControlCall, func(*pb.Reply))) {
-	for s.unregistered.added.Wait(s.Ctx, host.Forever) && s.Ctx.Err() == nil {
-		for !s.ask(change, new(pb.ControlCall)) { // This fetches the map. An old one hides how short the log's copy is.
-			if !s.Sleep(4 * s.Election) {
+func (g *Guard) RecordNames(change func(*pb.ControlCall, func(*pb.Reply))) {
+	for g.unregistered.added.Wait(g.Ctx, host.Forever) && g.Ctx.Err() == nil {
+		for !g.ask(change, new(pb.ControlCall)) { // This fetches the map. An old one hides how short the log's copy is.
+			if !g.Sleep(4 * g.Election) {
 				return
 			}
 		}
 		// A restored cluster's admin is checking the log, which must hold still. A short copy can't say what the register lacks.
-		for m := s.Map(); m.LevelInUse() < register.Level || m.Access.GetUnconfirmed() || s.Access.Number() < m.Access.GetNumber(); m = s.Map() {
-			if !s.Sleep(4 * s.Election) {
+		for m := g.Map(); m.Access.GetUnconfirmed() || g.Access.Number() < m.Access.GetNumber(); m = g.Map() {
+			if !g.Sleep(4 * g.Election) {
 				return
 			}
 		}
-		if !s.recordWaitingNames(change) {
-			s.unregistered.added.Notify()
+		if !g.recordWaitingNames(change) {
+			g.unregistered.added.Notify()
 		}
-		s.Sleep(s.Election) // A fleet that connects takes only a few changes a second.
+		g.Sleep(g.Election) // A fleet that connects takes only a few changes a second.
 	}
 }
 
 // recordWaitingNames reports whether it has recorded them all.
-func (s *Clients) recordWaitingNames(change func(*pb.ControlCall, func(*pb.Reply))) bool {
-	u, v := &s.unregistered, s.Access.View()
+func (g *Guard) recordWaitingNames(change func(*pb.ControlCall, func(*pb.Reply))) bool {
+	u, v := &g.unregistered, g.Access.View()
 	u.mu.Lock()
 	names, arrivals := slices.Collect(maps.Keys(u.names)), maps.Clone(u.arrivals)
 	u.mu.Unlock()
 	slices.Sort(names)
-	if !s.recordConnected(change, v.Table.Lacking(connected(names)), nil) {
+	if !g.recordConnected(change, v.Table.Lacking(connected(names)), nil) {
 		return false
 	}
 	byCA := map[string][]string{}
@@ -91,7 +90,7 @@ func (s *Clients) recordWaitingNames(change func(*pb.ControlCall, func(*pb.Reply
 		}
 	}
 	for _, ca := range slices.Sorted(maps.Keys(byCA)) {
-		if !s.recordConnected(change, connected(byCA[ca]), []byte(ca)) {
+		if !g.recordConnected(change, connected(byCA[ca]), []byte(ca)) {
 			return false
 		}
 	}
@@ -116,11 +115,11 @@ func connected(names []string) iter.Seq[register.Entry] {
 }
 
 // recordConnected reports whether the control group has taken all such entries. The CA may be nil.
-func (s *Clients) recordConnected(change func(*pb.ControlCall, func(*pb.Reply)), entries iter.Seq[register.Entry], ca []byte) bool {
+func (g *Guard) recordConnected(change func(*pb.ControlCall, func(*pb.Reply)), entries iter.Seq[register.Entry], ca []byte) bool {
 	for batch := range register.Batches(entries, register.MaxChange) {
 		batch.ConnectedCa = ca
 		record, _ := batch.MarshalVT() // The message has no field that can fail to encode.
-		if !s.ask(change, &pb.ControlCall{Record: record, Author: s.Map().Node(s.ID).GetName()}) {
+		if !g.ask(change, &pb.ControlCall{Record: record, Author: g.Map().Node(g.ID).GetName()}) {
 			return false
 		}
 	}
@@ -128,8 +127,8 @@ func (s *Clients) recordConnected(change func(*pb.ControlCall, func(*pb.Reply)),
 }
 
 // ask reports whether the control group has taken a call.
-func (s *Clients) ask(change func(*pb.ControlCall, func(*pb.Reply)), call *pb.ControlCall) bool {
-	replies := host.NewMailbox[*pb.Reply](s.Runtime)
+func (g *Guard) ask(change func(*pb.ControlCall, func(*pb.Reply)), call *pb.ControlCall) bool {
+	replies := host.NewMailbox[*pb.Reply](g.Runtime)
 	change(call, func(reply *pb.Reply) { replies.Put(reply) })
-	return replies.Wait(s.Ctx, host.Forever) && replies.Take()[0].Status == pb.Reply_OK
+	return replies.Wait(g.Ctx, host.Forever) && replies.Take()[0].Status == pb.Reply_OK
 }

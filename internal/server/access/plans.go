@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -20,40 +19,37 @@ import (
 const maxRoot = 1 << 10
 
 // mayUseRoot reports whether the object is a root, and the caller may read some object or, for a write, may write one.
-func mayUseRoot(who pki.Identity, request *pb.Request, write bool) bool {
+func mayUseRoot(who *pki.Identity, request *pb.Request, write bool) bool {
 	_, isRoot := proof.IsPlanRoot(request.Object)
 	return isRoot && who.Role == pki.Client && request.GetWatch() == nil && (len(who.Write) > 0 || !write && len(who.Read) > 0)
 }
 
 // maySetWaves reports whether a writer that may read a plan, and so may run its own part of it, sets the plan's mark of waves.
-func maySetWaves(who pki.Identity, request *pb.Request) bool {
+func maySetWaves(who *pki.Identity, request *pb.Request) bool {
 	_, _, page, ok := proof.CutPlanPage(request.Object)
 	return ok && page == proof.WavesMark && request.GetResolve() != nil && len(who.Write) > 0 && who.CanRead(request.Object)
 }
 
-// admitPlan reports whether a call keeps the rules for the objects that hold plans. If not, it has answered the call.
-func (c *Client) admitPlan(call *frontend.Call) bool {
-	if !proof.IsRolloutRecord(call.Request.Object) {
-		return !call.Request.IsBan() || c.all.requireLevel(call, pb.BanLevel)
+// checkPlan refuses a request that breaks the rules for the objects that hold plans.
+func (s *Sender) checkPlan(request *pb.Request) *pb.Reply {
+	if !proof.IsRolloutRecord(request.Object) {
+		return nil
 	}
-	if c.readsRoot(call.Request) {
-		call.Request.KeyGeneration = 0 // The reply then brings the keys with which hideRoot opens it.
+	if s.readsRoot(request) {
+		request.KeyGeneration = 0 // The reply then brings the keys with which hideRoot opens it.
 	}
-	m := c.all.Map()
-	if id, isRoot := proof.IsPlanRoot(call.Request.Object); isRoot && id.Time().Before(time.UnixMilli(control.PlanFloor(m))) {
-		call.Answer(&pb.Reply{Status: pb.Reply_TOO_OLD, Detail: "the ID may be from before the upgrade to feature level 2", EarliestMs: control.PlanFloor(m)})
-		return false
+	floor := control.PlanFloor(s.guard.Map())
+	if id, isRoot := proof.IsPlanRoot(request.Object); isRoot && id.Time().Before(time.UnixMilli(floor)) {
+		return &pb.Reply{Status: pb.Reply_TOO_OLD, Detail: "the ID may be from before the upgrade to feature level 2", EarliestMs: floor}
 	}
-	if err := checkPlanWrite(m, call.Request); err != nil {
-		call.Fail(pb.Reply_INVALID, "%v", err)
-		return false
+	if err := checkPlanWrite(s.guard.Map(), request); err != nil {
+		return refusal(pb.Reply_INVALID, "%v", err)
 	}
-	_, isRoot := proof.IsPlanRoot(call.Request.Object)
-	return !isRoot || call.Request.GetCommit() == nil || c.all.requireLevel(call, 2)
+	return nil
 }
 
-// checkPlanWrite lets a root have one version, under its own ID, whoever asks. At level 2 it also refuses the old records,
-// without which no earlier release's rollout begins.
+// checkPlanWrite lets a root have one version, under its own ID, whoever asks. It also refuses the old form of
+// a rollout's record, which could give an ID a second plan.
 func checkPlanWrite(m *pb.ClusterMap, request *pb.Request) error {
 	id, isRoot := proof.IsPlanRoot(request.Object)
 	t := request.GetCommit()
@@ -67,20 +63,4 @@ func checkPlanWrite(m *pb.ClusterMap, request *pb.Request) error {
 		return errors.New("the root of a rollout's plan has one small version, under the rollout's ID")
 	}
 	return nil
-}
-
-// AnnouncePlanFloor tells the connected clients the date that their new IDs need from now on. Later ones are greeted with it.
-func (s *Clients) AnnouncePlanFloor(old, latest *pb.ClusterMap) {
-	floor := control.PlanFloor(latest)
-	if old == nil || floor == control.PlanFloor(old) {
-		return
-	}
-	s.Runtime.Go(func() {
-		s.announce(func(c *Client) (sent bool) {
-			if sent = c.Who.Role != pki.Node && c.served.Load() != nil; sent {
-				c.push(&pb.Reply{EarliestMs: floor}, nil)
-			}
-			return sent
-		})
-	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -24,69 +23,49 @@ const Isolated = "the control group does not answer, and this node reaches no ma
 const Unconfirmed = "the cluster has been restored, and serves only its first admin until that has run `ledgerlock clients --confirm`"
 
 // Revoked reports whether the client's certificate has been revoked, as far as this node knows.
-func (c *Client) Revoked() bool { return c.all.Access.View().Ends(&c.Who) }
+func (s *Sender) Revoked() bool { return s.guard.Access.View().Ends(&s.Who) }
 
-// checkRevocation notes on a client's request which revocations it has passed. It returns false if it has refused the request.
-func (c *Client) checkRevocation(call *frontend.Call) bool {
-	if !c.Who.Revocable() {
-		return true
+// checkCertificate returns the mark of the revocations that the sender has passed, or else a refusal.
+// An expiry is no denial: the next handshake decides, and may bring a renewed certificate.
+func (s *Sender) checkCertificate() (checked uint64, refused *pb.Reply) {
+	if s.Expired(s.guard.Clock.Now()) {
+		s.session.Close()
+		return 0, refusal(pb.Reply_UNAVAILABLE, "the certificate of %s has expired", s.Who)
 	}
-	v := c.all.Access.View()
-	if passed := passOf(v); c.passed != passed {
-		if v.Ends(&c.Who) {
-			call.Answer(c.Denial())
-			return false
+	if !s.Who.Revocable() {
+		return 0, nil
+	}
+	v := s.guard.Access.View()
+	if passed := passOf(v); s.passed != passed {
+		if v.Ends(&s.Who) {
+			return 0, s.Denial()
 		}
-		c.passed = passed
+		s.passed = passed
 	}
-	if c.all.Map().Access.GetUnconfirmed() {
-		call.Answer(&pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: Unconfirmed, RetryAfterMs: uint32(time.Second.Milliseconds())})
-		return false
+	if s.guard.Map().Access.GetUnconfirmed() {
+		return 0, &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: Unconfirmed, RetryAfterMs: uint32(time.Second.Milliseconds())}
 	}
-	call.Request.Checked = v.Checked()
-	return true
+	return v.Checked(), nil
 }
 
-// pass names a view, without keeping its table in memory for as long as a connection is idle. The zero value names none.
+// pass names a view, without keeping its table in memory for as long as a sender is idle. The zero value names none.
 type pass struct{ checked, number uint64 }
 
 func passOf(v *accesslog.View) pass { return pass{v.Checked(), v.State.GetNumber()} }
 
 // Denial is the answer for a client that has been revoked.
-func (c *Client) Denial() *pb.Reply {
-	if online := c.Who.Online; online != nil && !c.all.Access.View().Table.ListsIssuer(online.Issuer) {
-		c.conn.Close() // The next handshake is refused, and the client then renews if it may.
-		return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: fmt.Sprintf("the issuer of the certificate of %s has been retired", c.Who)}
+func (s *Sender) Denial() *pb.Reply {
+	if online := s.Who.Online; online != nil && !s.guard.Access.View().Table.ListsIssuer(online.Issuer) {
+		s.session.Close() // The next handshake is refused, and the client then renews if it may.
+		return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: fmt.Sprintf("the issuer of the certificate of %s has been retired", s.Who)}
 	}
-	if c.all.Access.View().Lookup(c.Who.Name).Revoked <= c.Who.Enrolled {
-		return &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf("%s has been enrolled again with other rights, which ends this profile", c.Who)}
+	if s.guard.Access.View().Lookup(s.Who.Name).Revoked <= s.Who.Enrolled {
+		return &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf("%s has been enrolled again with other rights, which ends this profile", s.Who)}
 	}
-	return &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf("%s has been revoked", c.Who)}
+	return &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf("%s has been revoked", s.Who)}
 }
 
-// expired reports whether the certificate of a client, an admin or an operator has run out since it connected.
-func (c *Client) expired(now time.Time) bool {
-	return c.Who.Role != pki.Node && !c.Who.Expires.IsZero() && now.After(c.Who.Expires)
-}
-
-// checkExpiry ends a connection whose certificate has run out. That is no denial: the next handshake decides, and may bring a renewed one.
-func (c *Client) checkExpiry(call *frontend.Call) bool {
-	if !c.expired(c.all.Clock.Now()) {
-		return true
-	}
-	call.Fail(pb.Reply_UNAVAILABLE, "the certificate of %s has expired", c.Who)
-	c.conn.Close()
-	return false
-}
-
-// CloseEnded closes the connections of revoked and expired certificates, which may be watching or idle, whenever the revocations
-// may have changed, and each minute. A revoked client that connects again is denied every request, and soon closed.
-func (s *Clients) CloseEnded() {
-	for ; s.Ctx.Err() == nil; s.Access.Changed.Wait(s.Ctx, time.Minute) {
-		began, v, now := s.Runtime.Elapsed(), s.Access.View(), s.Clock.Now()
-		s.CloseIf(func(c *Client) bool { return c.expired(now) || v.Ends(&c.Who) })
-		if took := s.Runtime.Elapsed() - began; took > time.Millisecond { // A long list of changes must not keep a core busy with this.
-			s.Sleep(4 * took)
-		}
-	}
+// Expired reports whether the certificate of a client, an admin or an operator has run out since it connected.
+func (s *Sender) Expired(now time.Time) bool {
+	return s.Who.Role != pki.Node && !s.Who.Expires.IsZero() && now.After(s.Who.Expires)
 }

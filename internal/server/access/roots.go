@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
-	"fmt"
 	"io"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -18,29 +16,29 @@ import (
 // say who those are, so the node that a client speaks to opens the root before it passes it on.
 
 // readsRoot reports whether a client that may not read everything asks for the contents of a root.
-func (c *Client) readsRoot(request *pb.Request) bool {
-	if !request.GetRead().GetContents() || c.Who.Role != pki.Client {
+func (s *Sender) readsRoot(request *pb.Request) bool {
+	if !request.GetRead().GetContents() || s.Who.Role != pki.Client {
 		return false
 	}
 	_, isRoot := proof.IsPlanRoot(request.Object)
-	return isRoot && !c.Who.CanRead("")
+	return isRoot && !s.Who.CanRead("")
 }
 
 // hideRoot replaces the reply to such a read with a refusal, unless the client may read the root's plan.
-func (c *Client) hideRoot(call *frontend.Call) {
-	if !c.readsRoot(call.Request) {
-		return
+func (s *Sender) hideRoot(request *pb.Request, reply *pb.Reply) *pb.Reply {
+	if !s.readsRoot(request) {
+		return reply
 	}
-	for _, sealed := range call.Reply.GetContents() {
-		if sealed.Transaction != nil && !c.mayReadRoot(call.Request.Object, sealed, call.Reply.Keys.GetSecret()) {
-			call.Reply = &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf(proof.OthersPlan, c.Who)}
-			return
+	for _, sealed := range reply.GetContents() {
+		if sealed.Transaction != nil && !s.mayReadRoot(request.Object, sealed, reply.Keys.GetSecret()) {
+			return refusal(pb.Reply_DENIED, proof.OthersPlan, s.Who)
 		}
 	}
+	return reply
 }
 
 // mayReadRoot lets a root through that opens, and names no plan or one that the client may read.
-func (c *Client) mayReadRoot(root string, sealed *pb.Sealed, secret []byte) bool {
+func (s *Sender) mayReadRoot(root string, sealed *pb.Sealed, secret []byte) bool {
 	if len(secret) != seal.KeySize || len(sealed.Key) != seal.KeySize {
 		return false
 	}
@@ -48,7 +46,7 @@ func (c *Client) mayReadRoot(root string, sealed *pb.Sealed, secret []byte) bool
 		packed, err := seal.Open(nil, sealed.Transaction, root, proof.KeyGeneration(wrap.Generation), seal.ObjectKey(sealed.Key), seal.ObjectSecret(secret))
 		if err == nil {
 			prefix, _, _, isPlan := proof.CutPlanPage(planNameIn(packed))
-			return !isPlan || c.Who.CanRead(prefix)
+			return !isPlan || s.Who.CanRead(prefix)
 		}
 	}
 	return false

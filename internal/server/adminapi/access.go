@@ -1,7 +1,7 @@
 package adminapi
 
 import (
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
@@ -10,7 +10,7 @@ import (
 const maxPage, maxChanges = 256 << 10, 1 << 20
 
 // serveAccess answers a call on the access log. The control group says which change is the last, and this node's copy has the rest.
-func (a *API) serveAccess(c *frontend.Call, call *pb.AccessCall) {
+func (a *API) serveAccess(c *call.Call, call *pb.AccessCall) {
 	if changes := call.GetChanges(); changes.GetAsKnown() {
 		a.Runtime.Go(func() { c.Answer(&pb.Reply{Access: a.read(call)}) })
 		return
@@ -39,14 +39,14 @@ func (a *API) serveAccess(c *frontend.Call, call *pb.AccessCall) {
 }
 
 // changeAccess makes a change, which may be empty, and goes on once this node's copy of the log has it. It answers any failure itself.
-func (a *API) changeAccess(c *frontend.Call, change *pb.ControlCall, then func()) {
+func (a *API) changeAccess(c *call.Call, change *pb.ControlCall, then func()) {
 	a.change(c, change, func(reply *pb.Reply) {
 		m := reply.Control.GetMap()
 		switch {
 		case reply.Status == pb.Reply_INVALID && change.JudgedAt != nil: // It has been overtaken, and the caller tries again.
 			c.Busy(reply.Detail)
 		case reply.Status != pb.Reply_OK:
-			c.Answer(frontend.StatusOnly(reply))
+			c.Answer(call.StatusOnly(reply))
 		case m.LevelInUse() < register.Level:
 			c.Fail(pb.Reply_INVALID, "the cluster has no access log until its upgrade is finished")
 		default:

@@ -8,8 +8,7 @@ package adminapi
 import (
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/access"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -39,28 +38,33 @@ func New(env *nodeenv.Env, cluster Cluster, own *pki.Credentials, roots seal.Roo
 	return &API{Env: env, cluster: cluster, own: own, roots: roots, anchoredAccess: anchoredAccess}
 }
 
-// Serve takes over a ClusterStatus, RotateKeys, UseRoot, ChangeMap or Access call that has been admitted. It never waits.
-func (a *API) Serve(from *access.Client, c *frontend.Call) {
-	if from.Who.Revocable() && c.Request.GetClusterStatus() != nil {
-		a.Runtime.Go(func() { a.answerStatus(from, c) })
-	} else {
-		a.UnlessRevoked(from, c, a.carryOut)
-	}
+// ClusterStatus takes over such a call, which has been admitted. Like the methods below, it never waits.
+func (a *API) ClusterStatus(c *call.Call) {
+	a.Runtime.Go(func() {
+		if from := c.Caller.Sender(); from.Who.Revocable() {
+			a.answerStatus(from, c)
+		} else {
+			c.Answer(&pb.Reply{ClusterStatus: c.Caller.HideAlarms(a.cluster.Status(c.Request.GetClusterStatus()))})
+		}
+	})
 }
 
-func (a *API) carryOut(c *frontend.Call) {
-	switch request := c.Request.Call.(type) {
-	case *pb.Request_ClusterStatus:
-		a.Runtime.Go(func() {
-			c.Answer(&pb.Reply{ClusterStatus: access.HideAlarms(c, a.cluster.Status(request.ClusterStatus))})
-		})
-	case *pb.Request_RotateKeys:
-		a.rotateKeys(c, request.RotateKeys)
-	case *pb.Request_UseRoot:
-		a.useRoot(c, request.UseRoot)
-	case *pb.Request_ChangeMap:
-		a.changeMapIfRoom(c, request.ChangeMap)
-	case *pb.Request_Access:
-		a.serveAccess(c, request.Access)
-	}
+// RotateKeys takes over such a call.
+func (a *API) RotateKeys(c *call.Call) {
+	a.UnlessRevoked(c, func(c *call.Call) { a.rotateKeys(c, c.Request.GetRotateKeys()) })
+}
+
+// UseRoot takes over such a call.
+func (a *API) UseRoot(c *call.Call) {
+	a.UnlessRevoked(c, func(c *call.Call) { a.useRoot(c, c.Request.GetUseRoot()) })
+}
+
+// ChangeMap takes over such a call.
+func (a *API) ChangeMap(c *call.Call) {
+	a.UnlessRevoked(c, func(c *call.Call) { a.changeMapIfRoom(c, c.Request.GetChangeMap()) })
+}
+
+// ServeAccess takes over a call on the access log.
+func (a *API) ServeAccess(c *call.Call) {
+	a.UnlessRevoked(c, func(c *call.Call) { a.serveAccess(c, c.Request.GetAccess()) })
 }

@@ -42,7 +42,15 @@ func (f *fakeCluster) StatusOf(uint32, time.Duration) *pb.NodeStatus { return f.
 
 func serve(r *envtest.Rig, f *fakeCluster, request *pb.Request) *pb.Reply {
 	var replies envtest.Replies
-	New(r.Env, f, nil, seal.RootKeys{{1}}, func() uint64 { return 0 }).Serve(&access.Client{Who: pki.Identity{Role: pki.Admin}}, r.Loops.NewCall(request, replies.Add))
+	api := New(r.Env, f, nil, seal.RootKeys{{1}}, func() uint64 { return 0 })
+	admin := access.New(r.Env).NewSender(pki.Identity{Role: pki.Admin}, nil)
+	c := r.Loops.NewCall(request, replies.Add)
+	c.Caller, _ = admin.Admit(request, 0, access.Rule{Right: access.Anyone})
+	if request.GetRotateKeys() != nil {
+		api.RotateKeys(c)
+	} else {
+		api.ChangeMap(c)
+	}
 	r.Sleep(time.Millisecond)
 	return replies[0]
 }

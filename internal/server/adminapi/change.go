@@ -1,8 +1,8 @@
 package adminapi
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -11,8 +11,8 @@ import (
 // learns whether any change that an admin was told of is missing. That is how a restore proves its access current.
 
 // change has the control group carry out an admin's call, which may be empty, and answers with the map after it.
-func (a *API) change(c *frontend.Call, call *pb.ControlCall, done func(*pb.Reply)) {
-	call.Author = c.Request.Caller
+func (a *API) change(c *call.Call, call *pb.ControlCall, done func(*pb.Reply)) {
+	call.Author = c.Caller.Name()
 	a.cluster.Change(call, func(reply *pb.Reply) {
 		anchored := func() bool { return a.anchoredAccess() >= reply.Control.GetMap().GetAccess().Anchored().GetNumber() }
 		if !control.Changes(call) || anchored() {

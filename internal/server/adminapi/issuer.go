@@ -6,9 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -17,9 +16,9 @@ import (
 const maxGrace = 100 * 365 * 24 * time.Hour
 
 // changeIssuer carries out a call on the tokens or the online issuer, once the node's register is current. A repeat records nothing.
-func (a *API) changeIssuer(c *frontend.Call, call *pb.AccessCall) {
+func (a *API) changeIssuer(c *call.Call, call *pb.AccessCall) {
 	t, answer := a.Access.View().Table, func() { c.Answer(&pb.Reply{Access: a.read(call)}) }
-	record, err := issuerRecord(t, call, access.Of(c).Who)
+	record, err := issuerRecord(t, call, c.Caller.Sender().Who)
 	if err != nil {
 		c.Fail(pb.Reply_INVALID, "%v", err)
 		return

@@ -1,15 +1,15 @@
 package adminapi
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // rotateKeys has the control group move on from the generation that the admin saw. If the schedule has done so first, the call is only listed in the admin log.
-func (a *API) rotateKeys(c *frontend.Call, rotate *pb.RotateKeys) {
+func (a *API) rotateKeys(c *call.Call, rotate *pb.RotateKeys) {
 	finish := func(reply *pb.Reply) {
-		answer := frontend.StatusOnly(reply)
+		answer := call.StatusOnly(reply)
 		if state := reply.Control; state != nil {
 			answer.Control = &pb.ControlState{
 				Keyring:   &pb.Keyring{Active: state.Keyring.GetActive(), Next: state.Keyring.GetNext()},
@@ -26,7 +26,7 @@ func (a *API) rotateKeys(c *frontend.Call, rotate *pb.RotateKeys) {
 			finish(reply)
 		case rotate.GetEmergency() && keyring.InTurnSince <= from: // No number of plain rotations stands in for it.
 			call := control.Rotation(keyring, a.roots, true)
-			call.Author = c.Request.Caller
+			call.Author = c.Caller.Name()
 			a.cluster.AskControl(call, func(after *pb.Reply) {
 				if after.Control.GetKeyring().GetActive() > keyring.Active {
 					advance(after)
@@ -36,7 +36,7 @@ func (a *API) rotateKeys(c *frontend.Call, rotate *pb.RotateKeys) {
 			})
 		case !rotate.GetEmergency() && (keyring.Active == from || control.Overtaken(reply.Control, from)):
 			call := control.Rotation(keyring, a.roots, false)
-			call.Rotate.From, call.Author = from, c.Request.Caller
+			call.Rotate.From, call.Author = from, c.Caller.Name()
 			a.cluster.AskControl(call, finish)
 		default:
 			finish(reply)
@@ -46,9 +46,9 @@ func (a *API) rotateKeys(c *frontend.Call, rotate *pb.RotateKeys) {
 }
 
 // useRoot has the control group change the root key. The admin has checked that every node has it.
-func (a *API) useRoot(c *frontend.Call, use *pb.UseRoot) {
+func (a *API) useRoot(c *call.Call, use *pb.UseRoot) {
 	finish := func(reply *pb.Reply) {
-		c.Answer(frontend.StatusOnly(reply))
+		c.Answer(call.StatusOnly(reply))
 	}
 	a.cluster.AskControl(new(pb.ControlCall), func(reply *pb.Reply) {
 		keyring := reply.Control.GetKeyring()

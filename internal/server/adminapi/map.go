@@ -5,15 +5,15 @@ import (
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // changeMapIfRoom changes the map for an admin. It refuses a split that one of the shard's nodes has no room for,
 // since a split can't be taken back. A node that doesn't answer is not counted: its copy waits for room if it must.
-func (a *API) changeMapIfRoom(c *frontend.Call, change *pb.MapChange) {
+func (a *API) changeMapIfRoom(c *call.Call, change *pb.MapChange) {
 	call := &pb.ControlCall{Change: change}
 	m := a.Map()
 	shard := m.Shard(change.GetSplit())

@@ -1,8 +1,7 @@
 package adminapi
 
 import (
-	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -10,7 +9,7 @@ import (
 
 // keepsApart checks a record's prefixes against their neighbours, if the caller has asked for that, and notes on the change what it has gone by.
 // It returns false if it has refused the call. It may read the whole register, so it needs a goroutine of its own.
-func (a *API) keepsApart(c *frontend.Call, record *pb.AccessChange, change *pb.ControlCall) bool {
+func (a *API) keepsApart(c *call.Call, record *pb.AccessChange, change *pb.ControlCall) bool {
 	if !c.Request.GetAccess().KeepApart || len(change.Record) == 0 {
 		return true
 	}
@@ -29,8 +28,8 @@ func (a *API) keepsApart(c *frontend.Call, record *pb.AccessChange, change *pb.C
 	}
 	if err != nil {
 		c.Fail(pb.Reply_INVALID, "%v", err)
-	} else if a.Map().LevelInUse() >= control.JudgedLevel {
-		change.JudgedAt = new(v.State.GetNumber())
+		return false
 	}
-	return err == nil
+	change.JudgedAt = new(v.State.GetNumber())
+	return true
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -15,10 +15,10 @@ import (
 // with an old map. So a node fetches the control group's map for each such call, and then checks the caller again.
 
 // recheck answers OK only if the control group's present revocations leave the caller alone.
-func (a *API) recheck(c *access.Client, done func(*pb.Reply)) {
+func (a *API) recheck(c *access.Sender, done func(*pb.Reply)) {
 	a.cluster.Change(new(pb.ControlCall), func(reply *pb.Reply) {
 		if reply.Status != pb.Reply_OK {
-			done(frontend.StatusOnly(reply))
+			done(call.StatusOnly(reply))
 			return
 		}
 		m := reply.Control.Map
@@ -38,7 +38,8 @@ func (a *API) recheck(c *access.Client, done func(*pb.Reply)) {
 }
 
 // UnlessRevoked takes a call over, and has it carried out if its caller can't be revoked, or passes a recheck.
-func (a *API) UnlessRevoked(from *access.Client, c *frontend.Call, carryOut func(*frontend.Call)) {
+func (a *API) UnlessRevoked(c *call.Call, carryOut func(*call.Call)) {
+	from := c.Caller.Sender()
 	if !from.Who.Revocable() {
 		carryOut(c)
 		return
@@ -53,7 +54,7 @@ func (a *API) UnlessRevoked(from *access.Client, c *frontend.Call, carryOut func
 }
 
 // MayCopy reports whether a client is an admin who may take or send a backup. For a named admin it waits for the control group.
-func (a *API) MayCopy(c *access.Client) bool {
+func (a *API) MayCopy(c *access.Sender) bool {
 	if !c.Who.Named {
 		return c.Who.Role == pki.Admin
 	}
@@ -65,7 +66,7 @@ func (a *API) MayCopy(c *access.Client) bool {
 // answerStatus works without the control group, since that is when a status is needed most.
 // The caller is then checked against the newest map that any node in reach has.
 // A revocation has returned only once every group has it, so those nodes must be a majority of some group.
-func (a *API) answerStatus(c *access.Client, call *frontend.Call) {
+func (a *API) answerStatus(c *access.Sender, call *call.Call) {
 	status := a.cluster.Status(call.Request.GetClusterStatus())
 	m, checked := a.Map(), a.Access.View().Map.Version
 	switch {
@@ -80,7 +81,7 @@ func (a *API) answerStatus(c *access.Client, call *frontend.Call) {
 			status.Map = status.Map.CloneVT()
 			status.Map.Values = slices.DeleteFunc(status.Map.Values, register.Owns)
 		}
-		call.Answer(&pb.Reply{ClusterStatus: access.HideAlarms(call, status)})
+		call.Answer(&pb.Reply{ClusterStatus: call.Caller.HideAlarms(status)})
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/server/reach"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -123,13 +123,13 @@ func (c *Cluster) ChangeMap(change *pb.MapChange, done func(*pb.Reply)) {
 }
 
 // Change is ChangeMap for any call to the control group.
-func (c *Cluster) Change(call *pb.ControlCall, done func(*pb.Reply)) {
-	c.AskControl(call, func(reply *pb.Reply) {
-		answer := frontend.StatusOnly(reply)
+func (c *Cluster) Change(change *pb.ControlCall, done func(*pb.Reply)) {
+	c.AskControl(change, func(reply *pb.Reply) {
+		answer := call.StatusOnly(reply)
 		switch state := reply.Control; {
 		case state == nil:
 		case state.Map == nil:
-			answer.Status, answer.Detail, answer.RetryAfterMs = pb.Reply_UNAVAILABLE, "the control group is starting", uint32(frontend.RetryAfter.Milliseconds())
+			answer.Status, answer.Detail, answer.RetryAfterMs = pb.Reply_UNAVAILABLE, "the control group is starting", uint32(call.RetryAfter.Milliseconds())
 		case state.Refusal != "":
 			answer.Status, answer.Detail = pb.Reply_INVALID, state.Refusal
 			fallthrough

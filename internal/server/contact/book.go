@@ -1,7 +1,7 @@
 // Package contact knows when the cluster last heard from each agent.
 //
 // An agent names the marker of its report in each watch, so its node records which connection is whose (book.go). The time of a
-// connection's last request is one that package access keeps anyway, so neither a commit nor a heartbeat does any work here.
+// connection's last request is one that package session keeps anyway, so neither a commit nor a heartbeat does any work here.
 // Nothing is written to a disk. A node that is asked puts the question to every node (inquiry.go), and says that an
 // agent is off only if all of them answer, and none can have forgotten it (judge.go).
 //
@@ -18,8 +18,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/session"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -51,13 +51,13 @@ func keyOf(marker string) agentKey {
 // Book is one node's record of its agents.
 type Book struct {
 	*nodeenv.Env
-	named         func(name string) []*access.Client
+	named         func(name string) []*session.Session
 	maxDepartures int
 	life          uint64 // This tells the record from those of the node's other processes.
 
 	mu     sync.Mutex
-	conns  map[*access.Client]agentConn
-	agents map[agentKey][]*access.Client // Invariant: this is the inverse of conns, and has no empty list.
+	conns  map[*session.Session]agentConn
+	agents map[agentKey][]*session.Session // Invariant: this is the inverse of conns, and has no empty list.
 	// An agent's last connection to have ended is in departed, or else in departedEarlier, which is dropped when departed is full.
 	departed, departedEarlier map[agentKey]*visit
 	departedSince             time.Duration // Departed was empty at this time.
@@ -74,7 +74,7 @@ type agentConn struct {
 
 // visit is one connection, which may have ended.
 type visit struct {
-	access.Arrival
+	session.Arrival
 	name           string
 	heard, noticed time.Duration
 	heartbeat      time.Duration
@@ -84,11 +84,11 @@ type visit struct {
 	owesReport     bool
 }
 
-// NewBook returns an empty record. Named is access.Clients.Named.
-func NewBook(env *nodeenv.Env, named func(name string) []*access.Client) *Book {
+// NewBook returns an empty record. Named is session.Set.Named.
+func NewBook(env *nodeenv.Env, named func(name string) []*session.Session) *Book {
 	return &Book{
 		Env: env, named: named, maxDepartures: maxDepartures, life: host.Random(),
-		conns: map[*access.Client]agentConn{}, agents: map[agentKey][]*access.Client{}, departed: map[agentKey]*visit{},
+		conns: map[*session.Session]agentConn{}, agents: map[agentKey][]*session.Session{}, departed: map[agentKey]*visit{},
 	}
 }
 
@@ -109,7 +109,7 @@ func (b *Book) FollowMap(old, latest *pb.ClusterMap) {
 
 // NoteWatch records that a connection is an agent's, if it names or watches a marker that it may write. The call has been admitted.
 // The agents of earlier releases only watch theirs, and may get a version before they do.
-func (b *Book) NoteWatch(c *access.Client, request *pb.Request) {
+func (b *Book) NoteWatch(c *session.Session, request *pb.Request) {
 	marker := cmp.Or(request.GetWatch().GetAgent(), request.Object)
 	if !proof.IsReportMarker(marker) || !c.Who.CanWrite(marker) {
 		return
@@ -130,7 +130,7 @@ func (b *Book) NoteWatch(c *access.Client, request *pb.Request) {
 }
 
 // NoteClosed records the departure of a connection's agents.
-func (b *Book) NoteClosed(c *access.Client) {
+func (b *Book) NoteClosed(c *session.Session) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	agents := b.conns[c].agents
@@ -141,7 +141,7 @@ func (b *Book) NoteClosed(c *access.Client) {
 	v.name, v.ended = strings.Clone(v.name), b.Runtime.Elapsed() // The name must not keep the certificate in memory.
 	delete(b.conns, c)
 	for _, key := range agents {
-		if b.agents[key] = slices.DeleteFunc(b.agents[key], func(other *access.Client) bool { return other == c }); len(b.agents[key]) == 0 {
+		if b.agents[key] = slices.DeleteFunc(b.agents[key], func(other *session.Session) bool { return other == c }); len(b.agents[key]) == 0 {
 			delete(b.agents, key)
 		}
 		if len(b.departed) >= b.maxDepartures {
@@ -156,14 +156,14 @@ func (b *Book) NoteClosed(c *access.Client) {
 
 func (b *Book) departure(key agentKey) *visit { return cmp.Or(b.departed[key], b.departedEarlier[key]) }
 
-func (b *Book) visitOf(c *access.Client) visit {
-	noticed, silence := c.Origin.Noticed()
+func (b *Book) visitOf(c *session.Session) visit {
+	noticed, silence := c.Source.Noticed()
 	if silence > overdueAfter(b.conns[c].heartbeat) { // A notice puts off no heartbeat that is overdue already.
 		noticed = 0
 	}
 	return visit{
-		Arrival: c.Origin.Arrival, name: c.Who.Name,
-		heard: max(c.Heard(), c.Origin.Opened), noticed: noticed, heartbeat: b.conns[c].heartbeat, overlaps: c.Origin.Overlaps,
+		Arrival: c.Source.Arrival, name: c.Who.Name,
+		heard: max(c.Heard(), c.Source.Opened), noticed: noticed, heartbeat: b.conns[c].heartbeat, overlaps: c.Source.Overlaps,
 		watchedReport: b.conns[c].watchedReport, owesReport: b.conns[c].owesReport,
 	}
 }
@@ -174,7 +174,7 @@ func (b *Book) noteOverlap(overlap *pb.Overlap) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, c := range clients {
-		if o := c.Origin; o.Machine == overlap.Place || o.Process == overlap.Place {
+		if o := c.Source; o.Machine == overlap.Place || o.Process == overlap.Place {
 			o.Overlaps = addOverlaps(o.Overlaps, overlap.Other)
 		}
 	}

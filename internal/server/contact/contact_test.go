@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
+	"github.com/ledgerlock/ledgerlock/internal/server/session"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -34,8 +35,8 @@ func newRig() rig {
 func markerOf(i int) string { return fmt.Sprint("a", i, proof.ReportMark) }
 
 // connect opens a connection for an agent of the previous release, which names neither its heartbeat nor its place.
-func (r rig) connect(i int) *access.Client {
-	c := &access.Client{Who: pki.Identity{Role: pki.Admin}, Origin: &access.Origin{Arrival: access.Arrival{Opened: r.clock.now}}}
+func (r rig) connect(i int) *session.Session {
+	c := &session.Session{Sender: access.Sender{Who: pki.Identity{Role: pki.Admin}}, Source: &session.Source{Arrival: session.Arrival{Opened: r.clock.now}}}
 	r.NoteWatch(c, &pb.Request{Object: markerOf(i)})
 	return c
 }
@@ -56,7 +57,7 @@ func TestAnAgentThatNamesNoHeartbeatGetsTheLongest(t *testing.T) {
 
 func TestAnAgentIsSeenFromItsWatchOnItsObject(t *testing.T) {
 	r := newRig()
-	c := &access.Client{Who: pki.Identity{Role: pki.Admin}, Origin: &access.Origin{Arrival: access.Arrival{Opened: r.clock.now}}}
+	c := &session.Session{Sender: access.Sender{Who: pki.Identity{Role: pki.Admin}}, Source: &session.Source{Arrival: session.Arrival{Opened: r.clock.now}}}
 	r.NoteWatch(c, &pb.Request{Object: "config", Call: &pb.Request_Watch{Watch: &pb.Watch{Agent: markerOf(0)}}})
 	must.Equal(t, r.presenceAfter(0, 0), pb.Contact_ONLINE)
 }
@@ -106,9 +107,9 @@ func isClone(sightings []*pb.Sighting, spread time.Duration) bool {
 
 func TestASlowerInquiryFindsACloneThatHasBeenShown(t *testing.T) {
 	r := newRig()
-	clients := []*access.Client{r.connect(0), r.connect(0)}
-	clients[0].Origin.Process, clients[1].Origin.Process = 1, 2
-	r.named = func(string) []*access.Client { return clients }
+	clients := []*session.Session{r.connect(0), r.connect(0)}
+	clients[0].Source.Process, clients[1].Source.Process = 1, 2
+	r.named = func(string) []*session.Session { return clients }
 	r.clock.now += maxDelay + time.Second
 	clonedAfter := func(delay time.Duration) bool {
 		ask := func(_ uint32, call *pb.SightingsCall) *pb.Sightings {

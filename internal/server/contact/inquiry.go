@@ -6,8 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/access"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -32,8 +31,8 @@ func NewService(env *nodeenv.Env, ask func(node uint32, call *pb.SightingsCall) 
 }
 
 // Serve takes over a Contacts call that has been admitted. It never waits.
-func (s *Service) Serve(c *frontend.Call) {
-	who, call := &access.Of(c).Who, c.Request.GetContacts()
+func (s *Service) Serve(c *call.Call) {
+	who, call := &c.Caller.Sender().Who, c.Request.GetContacts()
 	if !s.enter(who) {
 		c.Busy("too many inquiries about agents are under way")
 		return

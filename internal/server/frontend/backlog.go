@@ -1,6 +1,10 @@
 package frontend
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
+)
 
 // backlog counts two things that other goroutines know before a connection's loop does. Any goroutine may change it, for a call that is under way.
 type backlog struct {
@@ -29,18 +33,18 @@ func (c *Conn) builtTooMuch() bool {
 }
 
 // countReply counts a reply that is larger than its call was charged for, or refuses it. One within the charge always gets through.
-func (c *Call) countReply() {
-	if c.Conn == nil || c.Reply == nil || !c.Request.BringsHistory() {
+func (r *received) countReply() {
+	if r.Reply == nil || !r.Request.BringsHistory() {
 		return
 	}
-	size, b := c.Reply.SizeVT(), &c.loop.budget
+	size, b := r.Reply.SizeVT(), &r.conn.loop.budget
 	switch {
-	case size <= c.charge:
-	case c.Conn.builtTooMuch(), c.Conn.account.limited() && int(b.built.Load()) > b.Node/2:
-		c.Reply = busy(tooManyReplies)
+	case size <= r.charge:
+	case r.conn.builtTooMuch(), r.conn.account.limited() && int(b.built.Load()) > b.Node/2:
+		r.Reply = call.BusyReply(tooManyReplies)
 	default:
-		c.built = size
-		c.Conn.countBuilt(size)
+		r.built = size
+		r.conn.countBuilt(size)
 	}
 }
 
@@ -50,16 +54,13 @@ func (c *Conn) countParked(charge int) {
 	}
 }
 
-// NoteParked says that the call has found no leader. It reports whether other such calls already
+// NoteParked implements call.Replier. A crowd is other parked calls that
 // hold half of a connection's credit for its name, or an eighth of the node's.
-func (c *Call) NoteParked() (crowded bool) {
-	if c.Conn == nil {
-		return false
+func (r *received) NoteParked() (crowded bool) {
+	if !r.parked {
+		r.parked = true
+		r.conn.countParked(r.charge)
 	}
-	if !c.parked {
-		c.parked = true
-		c.Conn.countParked(c.charge)
-	}
-	b, a := &c.loop.budget, c.Conn.account
-	return int(a.parked.Load())-c.charge > a.shares*b.Conn/2 || a.limited() && int(b.parked.Load())-c.charge > b.Node/8
+	b, a := &r.conn.loop.budget, r.conn.account
+	return int(a.parked.Load())-r.charge > a.shares*b.Conn/2 || a.limited() && int(b.parked.Load())-r.charge > b.Node/8
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -23,7 +24,7 @@ func (r *rig) holdLoops() (release func()) {
 }
 
 // ask has a new connection send some requests, and returns their calls.
-func (r *rig) ask(name string, count int, request func(tag uint64) *pb.Request) (c client, calls []*frontend.Call) {
+func (r *rig) ask(name string, count int, request func(tag uint64) *pb.Request) (c client, calls []*call.Call) {
 	c = r.dial(pki.Client, name)
 	for tag := range uint64(count) {
 		c.Send(request(tag))
@@ -36,13 +37,13 @@ func list(tag uint64) *pb.Request {
 	return &pb.Request{Tag: tag, Call: &pb.Request_List{List: new(pb.List)}}
 }
 
-func attest(c *frontend.Call, reply *pb.Reply) {
+func attest(c *call.Call, reply *pb.Reply) {
 	c.Reply = reply
 	c.Attest()
 }
 
 // kept counts the calls that still hold a reply with contents. Their loops must be held.
-func kept(calls []*frontend.Call) (count int) {
+func kept(calls []*call.Call) (count int) {
 	for _, c := range calls {
 		count += len(c.Reply.Contents)
 	}
@@ -52,8 +53,8 @@ func kept(calls []*frontend.Call) (count int) {
 func TestRepliesThatWaitForALoopCountAgainstTheirName(t *testing.T) {
 	for name, kind := range map[string]struct {
 		request func(uint64) *pb.Request
-		end     func(*frontend.Call, *pb.Reply)
-	}{"read": {get, attest}, "forwarded read": {get, (*frontend.Call).Answer}, "listing": {list, (*frontend.Call).Answer}} {
+		end     func(*call.Call, *pb.Reply)
+	}{"read": {get, attest}, "forwarded read": {get, (*call.Call).Answer}, "listing": {list, (*call.Call).Answer}} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, transport.NewSystemPoller, frontend.DefaultLimits)
 			flooder, calls := r.ask("flooder", 20, kind.request)
@@ -71,7 +72,7 @@ func TestRepliesThatWaitForALoopCountAgainstTheirName(t *testing.T) {
 				flooder.receive()
 			}
 			flooder.Send(kind.request(0))
-			must.Equal(t, (<-r.calls).Conn.Overdrawn(), false)
+			must.Equal(t, frontend.ConnOf(<-r.calls).Overdrawn(), false)
 		})
 	}
 }
@@ -80,13 +81,13 @@ func TestManyNamesThatFloodGetNoOtherRefusedAndStayWithinTheNodesLimit(t *testin
 	limits := frontend.DefaultLimits
 	limits.Node = 16 << 20
 	r := newRig(t, transport.NewSystemPoller, limits)
-	var floods [12][]*frontend.Call
+	var floods [12][]*call.Call
 	for i := range floods {
 		_, floods[i] = r.ask(fmt.Sprint("flooder-", i), 4, get)
 	}
 	bystander, calls := r.ask("bystander", 2, get)
 	release := r.holdLoops()
-	flood := func(floods [][]*frontend.Call) (count int) {
+	flood := func(floods [][]*call.Call) (count int) {
 		for _, calls := range floods {
 			for _, c := range calls {
 				attest(c, contents(1<<20))

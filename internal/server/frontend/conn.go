@@ -27,9 +27,9 @@ type Conn struct {
 	held    int      // These bytes are charged to the connection.
 	settled int      // This much of held is also in the account's and the node's totals.
 	// turnReads has, for each object, the one read of an Update that is charged for its reply.
-	turnReads map[string]*Call
+	turnReads map[string]*received
 	// reads has the calls under way that bring history, by tag.
-	reads     map[uint64][]*Call
+	reads     map[uint64][]*received
 	footprint footprint
 
 	input        []byte // These bytes have been read, and are not yet calls. See inputCharge.
@@ -40,10 +40,10 @@ type Conn struct {
 	kept         []kept // The oldest is first.
 	broken       bool   // It has broken the protocol, and is never read again.
 
-	firstReply, lastReply *Call   // These calls are to be written in this round.
-	queue                 []chunk // These bytes wait for the socket, oldest first.
-	unsent                int     // The socket has taken these bytes, and not yet sent them.
-	writable              bool    // It is in the loop's list of those with a queue to go on with.
+	firstReply, lastReply *received // These calls are to be written in this round.
+	queue                 []chunk   // These bytes wait for the socket, oldest first.
+	unsent                int       // The socket has taken these bytes, and not yet sent them.
+	writable              bool      // It is in the loop's list of those with a queue to go on with.
 	signers               []uint64
 
 	unread    unread
@@ -65,13 +65,6 @@ func (c *Conn) Serve() {
 func (c *Conn) Push(reply *pb.Reply, news *News) {
 	c.loop.post(message{conn: c, reply: reply, news: news})
 }
-
-// Overdrawn reports whether a large reply would be refused, so that making one would be a waste. Any goroutine may call it,
-// for a call that is under way.
-func (c *Conn) Overdrawn() bool { return c != nil && (c.overdrawn.Load() || c.builtTooMuch()) }
-
-// IsClosed reports whether no reply can reach the caller any more. Any goroutine may call it.
-func (c *Conn) IsClosed() bool { return c != nil && c.closed.Load() }
 
 // News is the part of a reply that many connections get. It is encoded once, and held in memory once.
 type News struct {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -27,7 +28,7 @@ type rig struct {
 	issuer   *pki.Issuer
 	signer   *pki.Credentials
 	address  string
-	calls    chan *frontend.Call
+	calls    chan *call.Call
 	accepted chan *frontend.Conn
 	closed   atomic.Int64
 	progress atomic.Bool  // New connections want to hear of it.
@@ -51,7 +52,7 @@ func newRig(t *testing.T, poller transport.NewPoller, limits frontend.Limits) *r
 }
 
 func newPacedRig(t *testing.T, rt host.Runtime, pace *host.Pace, poller transport.NewPoller, limits frontend.Limits) *rig {
-	r := &rig{t: t, issuer: must.Get(pki.NewIssuer(time.Now())), calls: make(chan *frontend.Call, 1<<16), accepted: make(chan *frontend.Conn, 64)}
+	r := &rig{t: t, issuer: must.Get(pki.NewIssuer(time.Now())), calls: make(chan *call.Call, 1<<16), accepted: make(chan *frontend.Conn, 64)}
 	r.signer = r.holder(pki.Signer, "node").Credentials
 	ctx, stop := context.WithCancel(context.Background())
 	tasks := host.NewGroup(host.Real)
@@ -81,7 +82,7 @@ func newPacedRig(t *testing.T, rt host.Runtime, pace *host.Pace, poller transpor
 	return r
 }
 
-func (r *rig) Handle(c *frontend.Call) {
+func (r *rig) Handle(_ *frontend.Conn, c *call.Call) {
 	held := !r.hold.TryRLock()
 	if r.calls <- c; held {
 		r.hold.RLock()
@@ -89,11 +90,11 @@ func (r *rig) Handle(c *frontend.Call) {
 	r.hold.RUnlock()
 }
 
-func (r *rig) Flush()                  {}
-func (r *rig) Replying(*frontend.Call) {}
-func (r *rig) Closed(*frontend.Conn)   { r.closed.Add(1) }
+func (r *rig) Flush()                              {}
+func (r *rig) Replying(*frontend.Conn, *call.Call) {}
+func (r *rig) Closed(*frontend.Conn)               { r.closed.Add(1) }
 
-func (r *rig) Complete(c *frontend.Call) bool {
+func (r *rig) Complete(c *call.Call) bool {
 	c.NewReply()
 	c.AddStatement(r.issuer.CA.Cluster)
 	return true
@@ -151,8 +152,8 @@ func (r *rig) await(what string, happened func() bool) {
 }
 
 // takeAll returns the calls that the loops pass on, once no more are coming.
-func (r *rig) takeAll() []*frontend.Call {
-	calls := []*frontend.Call{<-r.calls}
+func (r *rig) takeAll() []*call.Call {
+	calls := []*call.Call{<-r.calls}
 	for {
 		select {
 		case c := <-r.calls:
@@ -163,7 +164,7 @@ func (r *rig) takeAll() []*frontend.Call {
 	}
 }
 
-func weightOf(calls []*frontend.Call) (total int) {
+func weightOf(calls []*call.Call) (total int) {
 	for _, c := range calls {
 		total += c.Weight()
 	}
@@ -268,7 +269,7 @@ func TestSmallCallsPeersAndAdminsGetThroughWhenTheNodesBudgetIsSpent(t *testing.
 		r.dial(pki.Client, "small").Send(commit(3, 1000))
 		r.dial(pki.Admin, "admin").Send(commit(4, 30<<10))
 		r.dial(pki.Node, "peer").Send(commit(5, 30<<10))
-		for _, c := range append([]*frontend.Call{<-r.calls, <-r.calls}, r.takeAll()...) {
+		for _, c := range append([]*call.Call{<-r.calls, <-r.calls}, r.takeAll()...) {
 			must.Equal(t, c.Request.Tag != 2, true)
 		}
 	})
@@ -324,14 +325,14 @@ func TestABrokenFrameIsExplainedBeforeTheConnectionEnds(t *testing.T) {
 func TestDecidedCallsShareASignatureAndTheCertificateIsSentOnce(t *testing.T) {
 	eachDriver(t, frontend.DefaultLimits, func(t *testing.T, r *rig) {
 		const count = 20
-		c, calls := r.dial(pki.Client, "a"), []*frontend.Call{}
+		c, calls := r.dial(pki.Client, "a"), []*call.Call{}
 		for tag := range uint64(count) {
 			c.Send(commit(tag, 10))
 			call := <-r.calls
 			call.Result.Statement = proof.Statement{Kind: proof.State, Object: "o", Index: tag}
 			calls = append(calls, call)
 		}
-		frontend.Decided(calls)
+		call.EndDecided(calls)
 		verifier := proof.NewVerifier(r.issuer.CA)
 		for tag := range uint64(count) {
 			reply := c.receive()
@@ -382,8 +383,8 @@ func TestAnAnsweredRequestIsPoisoned(t *testing.T) {
 }
 
 func TestCallsThatEndDoubtAreShedLast(t *testing.T) {
-	sized := func(size int) *frontend.Call { return &frontend.Call{Request: commit(1, size), Size: size} }
-	large, small, resolve := sized(1<<20), sized(1<<10), &frontend.Call{Request: &pb.Request{Call: &pb.Request_Resolve{}}}
+	sized := func(size int) *call.Call { return &call.Call{Request: commit(1, size), Size: size} }
+	large, small, resolve := sized(1<<20), sized(1<<10), &call.Call{Request: &pb.Request{Call: &pb.Request_Resolve{}}}
 	for queued, want := range map[int][3]bool{0: {true, true, true}, 60: {false, true, true}, 100: {false, false, true}, 200: {}} {
 		must.Equal(t, [3]bool{large.Fits(queued, 100), small.Fits(queued, 100), resolve.Fits(queued, 100)}, want)
 	}

@@ -30,7 +30,7 @@ func (l *loop) askWith(role pki.Role, patienceMs uint32) (*Conn, uint32) {
 		l.Server = &Server{budget: budget{Limits: DefaultLimits}}
 	}
 	c := &Conn{loop: l, socket: new(calledSocket), account: l.budget.open(pki.Identity{Role: role})}
-	l.shed(&Call{Conn: c, loop: l, Request: &pb.Request{PatienceMs: patienceMs}})
+	l.shed(receivedOn(c, &pb.Request{PatienceMs: patienceMs}))
 	reply := &pb.Reply{QueueMs: 1} // This is from the leader's node.
 	l.markBusy(c, reply)
 	return c, reply.QueueMs

@@ -28,12 +28,12 @@ type kept struct {
 
 // keepCiphertext sees a call whose reply is about to be written. Only a caller that wants to hear of slow requests would refer to it,
 // and an Update's next attempt has other contents. Older ones make way, so that the connection has the credit to read on.
-func (l *loop) keepCiphertext(c *Conn, call *Call) {
-	t := call.Request.GetCommit()
-	if t == nil || !c.WantsProgress || !call.Reply.Turn || call.Request.TurnToken != 0 {
+func (l *loop) keepCiphertext(c *Conn, r *received) {
+	t := r.Request.GetCommit()
+	if t == nil || !c.WantsProgress || !r.Reply.Turn || r.Request.TurnToken != 0 {
 		return
 	}
-	if !call.slow && (t.Attempt < lateAttempt || len(t.Ciphertext) < minKept) {
+	if !r.slow && (t.Attempt < lateAttempt || len(t.Ciphertext) < minKept) {
 		return
 	}
 	left := func() int { return c.credit() + c.inputCharge() - len(t.Ciphertext) }
@@ -43,26 +43,26 @@ func (l *loop) keepCiphertext(c *Conn, call *Call) {
 	if left() < l.budget.Floor { // The attempt that refers to it would wait for this very credit.
 		return
 	}
-	c.kept = append(c.kept, kept{call.Request.Tag, slices.Clone(t.Ciphertext), l.now + keepFor})
+	c.kept = append(c.kept, kept{r.Request.Tag, slices.Clone(t.Ciphertext), l.now + keepFor})
 	c.held += len(t.Ciphertext)
-	call.Reply.CiphertextKept = true
+	r.Reply.CiphertextKept = true
 }
 
 // restoreCiphertext completes a call that refers to a kept ciphertext, and passes the charge for that on to it.
 // It returns false if it has answered the call instead.
-func (c *Conn) restoreCiphertext(call *Call) bool {
-	tag, t := call.Request.CiphertextOf, call.Request.GetCommit()
-	if call.Request.CiphertextOf = 0; tag == 0 || t == nil {
+func (c *Conn) restoreCiphertext(r *received) bool {
+	tag, t := r.Request.CiphertextOf, r.Request.GetCommit()
+	if r.Request.CiphertextOf = 0; tag == 0 || t == nil {
 		return true
 	}
 	at := slices.IndexFunc(c.kept, func(k kept) bool { return k.tag == tag })
 	if at < 0 {
-		call.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: "the node has not kept the contents"})
+		r.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: "the node has not kept the contents"})
 		return false
 	}
 	t.Ciphertext = c.kept[at].ciphertext
 	c.kept = slices.Delete(c.kept, at, at+1)
-	call.Size, call.charge, call.slow = call.Size+len(t.Ciphertext), call.charge+len(t.Ciphertext), true
+	r.Size, r.charge, r.slow = r.Size+len(t.Ciphertext), r.charge+len(t.Ciphertext), true
 	return true
 }
 

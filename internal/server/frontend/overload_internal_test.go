@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -101,7 +102,7 @@ func TestOneSlowTurnDoesNotMakeARotationLookEndless(t *testing.T) {
 
 func TestOnlyTheRetryAfterAUselessAnswerGoesAheadAndOnlyOnce(t *testing.T) {
 	const second = time.Second
-	proven, refused := &pb.Reply{Proofs: []*pb.Proof{{}}}, busy(tooLate)
+	proven, refused := &pb.Reply{Proofs: []*pb.Proof{{}}}, call.BusyReply(tooLate)
 	for name, test := range map[string]struct {
 		unseen, unread, underWay time.Duration // The caller's patience is 10 s.
 		replies                  []*pb.Reply
@@ -121,7 +122,7 @@ func TestOnlyTheRetryAfterAUselessAnswerGoesAheadAndOnlyOnce(t *testing.T) {
 			l.handler = silentHandler{}
 			c := l.conns[0]
 			serve := func(request *pb.Request, reply *pb.Reply) {
-				call := &Call{Conn: c, loop: l, Request: request}
+				call := receivedOn(c, request)
 				c.unread = unread{since: l.now - test.unread, unseen: test.unseen}
 				l.shed(call)
 				l.now += test.underWay
@@ -143,7 +144,7 @@ func TestOnlyTheRetryAfterAUselessAnswerGoesAheadAndOnlyOnce(t *testing.T) {
 
 type silentHandler struct{ Handler }
 
-func (silentHandler) Replying(*Call) {}
+func (silentHandler) Replying(*Conn, *call.Call) {}
 
 func TestPushesThatComeFasterThanTheirShareOfATurnDoNotPileUp(t *testing.T) {
 	l, socket := &loop{Server: &Server{budget: budget{Limits: DefaultLimits}}, messages: host.NewMailbox[message](host.Real)}, new(countingSocket)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -103,7 +104,7 @@ func TestALoopThatIsBehindTellsTheClientsThatWait(t *testing.T) {
 
 	r.hold.Lock()
 	send(0, loops)
-	held := []*frontend.Call{<-r.calls, <-r.calls}
+	held := []*call.Call{<-r.calls, <-r.calls}
 	send(loops, len(clients))
 	rt.leap.Store(int64(200 * time.Millisecond))
 	r.calls <- held[0]

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -48,11 +49,11 @@ func prefetchWrites(conns ...*Conn) {
 }
 
 // prefetchCalls loads calls that have returned, which other cores wrote last.
-func prefetchCalls(calls []*Call) {
+func prefetchCalls(calls []*call.Call) {
 	for _, c := range calls {
 		host.Prefetch(host.RegionOf(c))
 	}
 	for _, c := range calls {
-		host.Prefetch(host.RegionOfSlice(c.statement), host.RegionOfString(c.Result.Statement.Object))
+		host.Prefetch(host.RegionOfSlice(c.StatementBuffer()), host.RegionOfString(c.Result.Statement.Object))
 	}
 }

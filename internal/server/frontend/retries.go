@@ -29,20 +29,20 @@ func (u *unread) lateAt(now, left, patience time.Duration) time.Duration {
 }
 
 // noteAnswer sees each call as its reply is written, or left out.
-func (r *retry) noteAnswer(call *Call, now time.Duration) {
-	if call.Request.PatienceMs == 0 {
+func (e *retry) noteAnswer(r *received, now time.Duration) {
+	if r.Request.PatienceMs == 0 {
 		return
 	}
-	reply := call.Reply
+	reply := r.Reply
 	if reply == nil {
-		r.goesAhead = true
+		e.goesAhead = true
 		return
 	}
 	// A commit gets no proof if it has to be wrapped for other keys.
-	if reply.Status != pb.Reply_OK || len(reply.Proofs) == 0 && call.Request.GetCommit() != nil {
-		r.refusals = min(r.refusals, maxRefusalsAhead) + 1
+	if reply.Status != pb.Reply_OK || len(reply.Proofs) == 0 && r.Request.GetCommit() != nil {
+		e.refusals = min(e.refusals, maxRefusalsAhead) + 1
 	} else {
-		r.refusals = 0
+		e.refusals = 0
 	}
-	r.goesAhead = now >= call.lateAt || 0 < r.refusals && r.refusals <= maxRefusalsAhead
+	e.goesAhead = now >= r.lateAt || 0 < e.refusals && e.refusals <= maxRefusalsAhead
 }

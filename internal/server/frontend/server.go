@@ -5,8 +5,8 @@
 // together and writes each connection's replies at once. An idle connection has no goroutine and no buffer.
 //
 // Who owns what:
-//   - A connection and its socket belong to one loop (loop.go, input.go, output.go). Other goroutines use only Push and Overdrawn.
-//   - A call belongs to one goroutine at a time. The last answers it, once, and must not touch it or its request afterwards (call.go).
+//   - A connection and its socket belong to one loop (loop.go, input.go, output.go). Other goroutines use only Push, and a call's Replier.
+//   - A call belongs to one goroutine at a time. The last answers it, once, and must not touch it or its request afterwards.
 //   - Every byte that a connection makes the node hold is charged to a budget, from the read until the reply is written.
 //     A connection without credit is not read (budget.go).
 package frontend
@@ -15,6 +15,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -41,13 +42,13 @@ type Config struct {
 // Handler is what one loop serves. Its methods run on that loop, and must never wait.
 type Handler interface {
 	// Handle takes a call over.
-	Handle(*Call)
+	Handle(*Conn, *call.Call)
 	// Flush passes on the calls that Handle has gathered.
 	Flush()
 	// Complete makes the Reply of a call that has its Result. It returns false if it has taken the call over instead.
-	Complete(*Call) bool
+	Complete(*call.Call) bool
 	// Replying sees each connection's call last, just before its reply is written.
-	Replying(*Call)
+	Replying(*Conn, *call.Call)
 	// Broken says that a connection has broken the protocol. Nothing more is read from it, and it is closed a moment later.
 	Broken(*Conn, error)
 	// Closed is the last that is heard of a connection, though its calls may still be under way.

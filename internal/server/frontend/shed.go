@@ -33,11 +33,11 @@ type answers struct {
 }
 
 // end counts a call that has been answered.
-func (a *answers) end(call *Call, now time.Duration) {
-	if a.underWay--; call.Reply == nil || call.Reply.Status != pb.Reply_OK || call.Request.Object == "" {
+func (a *answers) end(r *received, now time.Duration) {
+	if a.underWay--; r.Reply == nil || r.Reply.Status != pb.Reply_OK || r.Request.Object == "" {
 		return
 	}
-	a.served, a.took = a.served+1, a.took+now-call.Arrived
+	a.served, a.took = a.served+1, a.took+now-r.Arrived
 	if window, n := now-a.since, time.Duration(a.served); window >= answerWindow {
 		*a = answers{underWay: a.underWay, since: now, each: a.took / n, between: window / n}
 	}
@@ -73,25 +73,25 @@ func (u *unread) leastAge(request *pb.Request, now time.Duration) time.Duration 
 }
 
 // shed ends a call that would be served too late, and reports whether it has.
-func (l *loop) shed(call *Call) bool {
-	c, patience := call.Conn, time.Duration(call.Request.PatienceMs)*time.Millisecond
-	left := patience - c.unread.leastAge(call.Request, l.now)
-	call.lateAt = c.unread.lateAt(l.now, left, patience)
+func (l *loop) shed(r *received) bool {
+	c, patience := r.conn, time.Duration(r.Request.PatienceMs)*time.Millisecond
+	left := patience - c.unread.leastAge(r.Request, l.now)
+	r.lateAt = c.unread.lateAt(l.now, left, patience)
 	// Commits give way first. A Resolve or a read may end a caller's doubt, so it may use all of its time.
-	onlyReads := call.Request.GetLookup() != nil || call.Request.GetRead() != nil && call.Request.TurnToken == 0
+	onlyReads := r.Request.GetLookup() != nil || r.Request.GetRead() != nil && r.Request.TurnToken == 0
 	if !onlyReads {
-		c.gate.patienceMs = cmp.Or(call.Request.PatienceMs, c.gate.patienceMs)
+		c.gate.patienceMs = cmp.Or(r.Request.PatienceMs, c.gate.patienceMs)
 	}
-	if call.Request.GetResolve() == nil && !onlyReads {
+	if r.Request.GetResolve() == nil && !onlyReads {
 		left = min(left, patience/2)
 	}
 	switch wait := l.answers.queueTime(); {
 	case patience == 0 || wait < left || c.account.key.role != pki.Client:
 		return false
 	case left <= 0:
-		call.Answer(nil) // A reply would cost the loop nearly as much as serving the call.
+		r.Answer(nil) // A reply would cost the loop nearly as much as serving the call.
 	default:
-		call.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: tooLate, RetryAfterMs: uint32(wait / time.Millisecond)})
+		r.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: tooLate, RetryAfterMs: uint32(wait / time.Millisecond)})
 	}
 	return true
 }

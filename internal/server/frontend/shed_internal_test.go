@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -12,10 +13,10 @@ import (
 
 // serving returns a loop that answers 1,000 calls a second, each after a time, and has so many under way.
 func serving(each time.Duration, underWay int) *loop {
-	l := &loop{returned: host.NewMailbox[*Call](host.Real)}
+	l := &loop{returned: host.NewMailbox[*call.Call](host.Real)}
 	for range 1000 {
 		l.now += time.Millisecond
-		l.answers.end(&Call{Request: &pb.Request{Object: "a"}, Reply: new(pb.Reply), Arrived: l.now - each}, l.now)
+		l.answers.end(&received{Call: call.Call{Request: &pb.Request{Object: "a"}, Reply: new(pb.Reply), Arrived: l.now - each}}, l.now)
 	}
 	l.answers.underWay = underWay
 	return l
@@ -49,9 +50,9 @@ func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
 		"a resolve with none":             {serving(time.Millisecond, 1), resolve, pki.Client, 1100 * time.Millisecond, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l, c := test.loop, &Conn{account: new(account)}
+			l, c := test.loop, &Conn{loop: test.loop, account: new(account)}
 			c.account.key.role, c.unread.since, test.request.SentMs = test.role, l.now-test.unread, 1
-			call := &Call{Conn: c, loop: l, Request: test.request}
+			call := receivedOn(c, test.request)
 			must.Equal(t, l.shed(call), test.shed)
 			must.Equal(t, call.Reply.GetStatus() == pb.Reply_BUSY, test.shed && test.unread == 0)
 		})
@@ -59,10 +60,17 @@ func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
 }
 
 func TestRetryBehindAnExpiredRequestIsServed(t *testing.T) {
-	l, c := serving(time.Millisecond, 1), &Conn{account: new(account)}
+	l := serving(time.Millisecond, 1)
+	c := &Conn{loop: l, account: new(account)}
 	c.account.key.role, c.unread.since = pki.Client, l.now-25*time.Second
 	for try := range uint32(3) {
 		request := &pb.Request{PatienceMs: 10000, SentMs: 1<<32 - 5000 + try*10000, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}
-		must.Equal(t, l.shed(&Call{Conn: c, loop: l, Request: request}), try < 2)
+		must.Equal(t, l.shed(receivedOn(c, request)), try < 2)
 	}
+}
+
+func receivedOn(c *Conn, request *pb.Request) *received {
+	r := &received{Call: call.Call{Request: request}, conn: c}
+	r.Replier = r
+	return r
 }

@@ -47,16 +47,15 @@ func (l *loop) reportToLeader(c *Conn) {
 		return
 	}
 	report, _ := arriving.TransferReport().MarshalVT() // It has no field that can fail.
-	call, err := newCall(report, c.account.key.role)
+	r, err := c.decode(report)
 	if err != nil {
 		return
 	}
-	if call.charge = c.chargeOf(call); !c.affords(call.charge) {
-		call.recycle(l.Poison)
+	if r.charge = c.chargeOf(r); !c.affords(r.charge) {
+		r.recycle(l.Poison)
 		return
 	}
-	c.held, call.Conn, call.loop, call.Arrived = c.held+call.charge, c, l, l.now
+	c.held += r.charge
 	c.settle()
-	l.answers.underWay++
-	l.handler.Handle(call)
+	l.begin(r)
 }

@@ -15,36 +15,37 @@ type withdrawal struct {
 	passOn atomic.Pointer[func()]
 }
 
-// Withdrawn reports whether the caller of a read has given up.
-func (c *Call) Withdrawn() bool { return c.withdrawal.done.Load() }
+// Withdrawn implements call.Replier.
+func (r *received) Withdrawn() bool { return r.withdrawal.done.Load() }
 
-// OnWithdrawal has fn called if the call is withdrawn, or at once if it has been. It replaces any earlier function, and must never wait.
-func (c *Call) OnWithdrawal(fn func()) {
-	if c.withdrawal.passOn.Store(&fn); c.Withdrawn() {
+// OnWithdrawal implements call.Replier.
+func (r *received) OnWithdrawal(fn func()) {
+	r.withdrawal.passOn.Store(&fn)
+	if r.Withdrawn() {
 		fn()
 	}
 }
 
-// Unwanted says why making a large reply would be a waste, or else returns "".
-func (c *Call) Unwanted() string {
+// Unwanted implements call.Replier.
+func (r *received) Unwanted() string {
 	switch {
-	case c.Withdrawn():
-		return withdrawn
-	case c.Conn.Overdrawn():
+	case r.Withdrawn():
+		return givenUp
+	case r.conn.overdrawn.Load() || r.conn.builtTooMuch():
 		return tooManyReplies
 	}
 	return ""
 }
 
-const withdrawn = "the caller has given up"
+const givenUp = "the caller has given up"
 
 // withdraw takes the news that nobody waits for the reads with a tag, which may be several copies.
 func (c *Conn) withdraw(tag uint64) {
-	for _, call := range c.reads[tag] {
-		if call.withdrawal.done.Swap(true) {
+	for _, r := range c.reads[tag] {
+		if r.withdrawal.done.Swap(true) {
 			continue
 		}
-		if fn := call.withdrawal.passOn.Load(); fn != nil {
+		if fn := r.withdrawal.passOn.Load(); fn != nil {
 			(*fn)()
 		}
 	}
@@ -56,16 +57,16 @@ func (c *Conn) withdrawAll() {
 	}
 }
 
-func (c *Conn) noteRead(call *Call) {
+func (c *Conn) noteRead(r *received) {
 	if c.reads == nil {
-		c.reads = map[uint64][]*Call{}
+		c.reads = map[uint64][]*received{}
 	}
-	c.reads[call.Request.Tag] = append(c.reads[call.Request.Tag], call)
+	c.reads[r.Request.Tag] = append(c.reads[r.Request.Tag], r)
 }
 
-func (c *Conn) forgetRead(call *Call) {
-	tag := call.Request.Tag
-	if rest := slices.DeleteFunc(c.reads[tag], func(other *Call) bool { return other == call }); len(rest) > 0 {
+func (c *Conn) forgetRead(r *received) {
+	tag := r.Request.Tag
+	if rest := slices.DeleteFunc(c.reads[tag], func(other *received) bool { return other == r }); len(rest) > 0 {
 		c.reads[tag] = rest
 	} else if delete(c.reads, tag); len(c.reads) == 0 {
 		c.reads = nil

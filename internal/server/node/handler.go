@@ -1,9 +1,10 @@
 package node
 
 import (
-	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/session"
 	"github.com/ledgerlock/ledgerlock/internal/server/shard"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -16,91 +17,115 @@ type handler struct {
 	batch shard.Batch
 }
 
-// Handle admits a call, and passes it to the part that serves it.
-func (h *handler) Handle(c *frontend.Call) {
-	from := access.Of(c)
-	if from.Who.Role != pki.Node {
-		c.Deadline = c.Arrived + h.RouteTimeout()
-	}
-	if !from.Admit(c) {
+// Handle admits a call, and passes it to the handler of its kind.
+func (h *handler) Handle(conn *frontend.Conn, c *call.Call) {
+	from, k := conn.Owner.(*session.Session), kindOf(c.Request)
+	from.Calling(c)
+	if refusal := k.admit(&from.Sender, c); refusal != nil {
+		c.Answer(refusal)
 		return
 	}
-	h.resume.AskForProofs(from, c)
-	switch c.Request.Call.(type) {
-	case *pb.Request_Ping:
-		h.pong(from, c)
-	case *pb.Request_NodeStatus:
-		h.Runtime.Go(func() { c.Answer(h.cluster.AnswerStatus(c.Request.GetNodeStatus())) })
-	case *pb.Request_ClusterStatus, *pb.Request_RotateKeys, *pb.Request_UseRoot, *pb.Request_ChangeMap, *pb.Request_Access:
-		h.admin.Serve(from, c)
-	case *pb.Request_Resume, *pb.Request_NodeEvidence, *pb.Request_ShowProof:
-		h.resume.Serve(from, c)
-	case *pb.Request_ReadControl:
-		h.shards.ServeControlPage(c)
-	case *pb.Request_Watch:
-		h.agents.NoteWatch(from, c.Request)
-		h.watch(from, c)
-	case *pb.Request_Contacts:
-		h.admin.UnlessRevoked(from, c, h.contacts.Serve)
-	case *pb.Request_Acknowledge:
-		if len(c.Request.GetAcknowledge().GetNames()) == 0 {
-			h.names.Acknowledge(c)
-		} else {
-			h.admin.UnlessRevoked(from, c, h.names.Acknowledge)
+	if c.Origin == call.Client {
+		h.resume.AskForProofs(from)
+		if refusal := k.checkLevels(h.BelowServedLevel(), h.Map().LevelInUse(), from.Level); refusal != nil {
+			h.refuseForLevel(c, refusal)
+			return
 		}
-	case *pb.Request_Unwatch:
-		h.watches.Unwatch(&from.Watches, c.Request.Tag)
-		c.Answer(nil)
-	default:
+		c.Deadline = c.Arrived + h.RouteTimeout()
+	}
+	if k.here != nil {
+		k.here(h, from, c)
+	} else {
 		h.router.Route(c, &h.batch)
 	}
 }
 
-// watch holds a watch for a name that has been told of its shard's last loss. The node makes its reads in its own name, so no leader checks that.
-func (h *handler) watch(from *access.Client, c *frontend.Call) {
-	m := h.Map()
-	if epoch := m.EpochOf(m.Shard(h.router.ShardAt(proof.Locate(c.Request.Object)))); h.names.AdmitWatch(c, epoch) {
-		h.watches.Watch(&from.Watches, c, max(epoch, h.names.Excused()))
+// refuseForLevel allows for a map that is merely old. The node asks for a newer one, or sends the client on if it can't get any.
+func (h *handler) refuseForLevel(c *call.Call, refusal *pb.Reply) {
+	h.router.OldMap().Notify()
+	if h.router.CutOff() && refusal.Status == pb.Reply_BUSY {
+		refusal.Status, refusal.RetryAfterMs = pb.Reply_UNAVAILABLE, 0
 	}
+	c.Answer(refusal)
 }
 
 // Flush proposes what has been admitted.
 func (h *handler) Flush() { h.batch.Flush() }
 
 // Complete makes the reply for a result.
-func (h *handler) Complete(c *frontend.Call) bool { return h.shards.Complete(c) }
+func (h *handler) Complete(c *call.Call) bool { return h.shards.Complete(c) }
 
 // Replying counts a reply to a client.
-func (h *handler) Replying(c *frontend.Call) {
-	if c.Reply != nil && c.Deadline != 0 {
+func (h *handler) Replying(conn *frontend.Conn, c *call.Call) {
+	if c.Reply != nil && c.Origin == call.Client {
 		h.countReply(c)
 		h.names.NoteRead(c)
 	}
-	access.Of(c).Replying(c)
+	c.Reply = c.Caller.Finish(c.Request, c.Reply)
+	conn.Owner.(*session.Session).Replying(c)
 }
 
 // Broken tells the peer what it did wrong.
 func (h *handler) Broken(conn *frontend.Conn, err error) {
-	h.Logger.Warn("closing a connection", "peer", conn.Owner.(*access.Client).Who.Name, "error", err)
+	h.Logger.Warn("closing a connection", "peer", conn.Owner.(*session.Session).Who.Name, "error", err)
 	conn.Push(&pb.Reply{Status: pb.Reply_INVALID, Detail: err.Error()}, nil)
 }
 
 // Closed forgets a connection.
 func (h *handler) Closed(conn *frontend.Conn) {
-	c := conn.Owner.(*access.Client)
+	c := conn.Owner.(*session.Session)
 	h.watches.UnwatchAll(&c.Watches)
 	h.agents.NoteClosed(c)
 	c.Release()
 }
 
+func (h *handler) clusterStatus(_ *session.Session, c *call.Call) { h.admin.ClusterStatus(c) }
+func (h *handler) changeMap(_ *session.Session, c *call.Call)     { h.admin.ChangeMap(c) }
+func (h *handler) serveAccess(_ *session.Session, c *call.Call)   { h.admin.ServeAccess(c) }
+func (h *handler) rotateKeys(_ *session.Session, c *call.Call)    { h.admin.RotateKeys(c) }
+func (h *handler) useRoot(_ *session.Session, c *call.Call)       { h.admin.UseRoot(c) }
+func (h *handler) inquire(_ *session.Session, c *call.Call) {
+	h.admin.UnlessRevoked(c, h.contacts.Serve)
+}
+func (h *handler) readControl(_ *session.Session, c *call.Call)  { h.shards.ServeControlPage(c) }
+func (h *handler) serveResume(_ *session.Session, c *call.Call)  { h.resume.Resume(c) }
+func (h *handler) showProof(_ *session.Session, c *call.Call)    { h.resume.ShowProof(c) }
+func (h *handler) nodeEvidence(_ *session.Session, c *call.Call) { h.resume.NodeEvidence(c) }
+
+func (h *handler) nodeStatus(_ *session.Session, c *call.Call) {
+	h.Runtime.Go(func() { c.Answer(h.cluster.AnswerStatus(c.Request.GetNodeStatus())) })
+}
+
+func (h *handler) acknowledge(_ *session.Session, c *call.Call) {
+	if len(c.Request.GetAcknowledge().GetNames()) == 0 {
+		h.names.Acknowledge(c)
+	} else {
+		h.admin.UnlessRevoked(c, h.names.Acknowledge)
+	}
+}
+
+// watch holds a watch for a name that has been told of its shard's last loss. The node makes its reads in its own name, so no leader checks that.
+func (h *handler) watch(from *session.Session, c *call.Call) {
+	h.agents.NoteWatch(from, c.Request)
+	m := h.Map()
+	if epoch := m.EpochOf(m.Shard(h.router.ShardAt(proof.Locate(c.Request.Object)))); h.names.AdmitWatch(c, epoch) {
+		h.watches.Watch(&from.Watches, c, max(epoch, h.names.Excused()))
+	}
+}
+
+func (h *handler) unwatch(from *session.Session, c *call.Call) {
+	h.watches.Unwatch(&from.Watches, c.Request.Tag)
+	c.Answer(nil)
+}
+
 // pong answers a ping. A client that was greeted without the time is sent that, or else sent on to another node.
-func (n *node) pong(from *access.Client, c *frontend.Call) {
-	if c.Deadline != 0 && n.router.CutOff() {
+func (n *node) pong(from *session.Session, c *call.Call) {
+	if c.Origin == call.Client && n.router.CutOff() {
 		c.Fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
 		return
 	}
-	reply := &pb.Reply{Detail: n.router.HoldingUp(from), EarliestMs: n.clients.LossFloor()}
-	if c.Request.GetPing().GetWantsPadding() && from.Who.Role == pki.Node {
+	reply := &pb.Reply{Detail: n.router.HoldingUp(&from.Sender), EarliestMs: n.clients.LossFloor()}
+	if c.Request.GetPing().GetWantsPadding() && c.Origin == call.Forwarded {
 		reply.Padding = make([]byte, pb.PingPadding)
 	}
 	reply.LevelInUse = n.Map().LevelInUse()

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/adminapi"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/contact"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
@@ -27,6 +28,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/resume"
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
+	"github.com/ledgerlock/ledgerlock/internal/server/session"
 	"github.com/ledgerlock/ledgerlock/internal/server/shard"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
@@ -95,7 +97,8 @@ type node struct {
 	anchors  *anchor.Set
 
 	frontend *frontend.Server
-	clients  *access.Clients
+	guard    *access.Guard
+	clients  *session.Set
 	router   *route.Router
 	shards   *shard.Set
 	hosting  *hosting.Host
@@ -178,7 +181,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.noteRootKeysOfLeavers)
 	n.Goroutines.Go(func() { n.clients.AnnounceRenewals(n.issuer.Edition, n.issuer.Outdated) })
 	if !c.RecordsNoNames {
-		n.Goroutines.Go(func() { n.clients.RecordNames(n.cluster.Change) })
+		n.Goroutines.Go(func() { n.guard.RecordNames(n.cluster.Change) })
 	}
 	n.Goroutines.Go(func() { n.Access.Run(n.Ctx, c.ReadOnly) })
 	c.Listener.JudgeExpiry(n.time.Expired)
@@ -222,11 +225,12 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 		return nil, err
 	}
 	n.log = anchoredlog.New(c.Runtime, disk, n.rounds)
-	n.clients = access.New(env, c.Listener, n.rounds)
-	n.router = route.New(env, c.Limits.Node, n.verifier, func(request *pb.Request, done func(*pb.Reply)) *frontend.Call {
+	n.guard = access.New(env)
+	n.clients = session.New(env, n.guard, c.Listener, n.rounds)
+	n.router = route.New(env, c.Limits.Node, n.verifier, func(request *pb.Request, done func(*pb.Reply)) *call.Call {
 		return n.frontend.NewCall(request, done)
 	})
-	env.Map, env.Addresses, n.clients.Router = n.router.Map, c.Addresses, n.router
+	env.Map, env.Addresses = n.router.Map, c.Addresses
 	env.LongestTurn = n.rounds.LongestTurn
 	n.watches, n.names = watch.NewHub(env, n.router), notice.New(env, n.router.Ask)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
@@ -238,8 +242,8 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	})
 	n.shards = shard.NewSet(shard.Config{
 		Env: env, Router: n.router, Names: n.names, Time: n.time, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
-
-		Budget: c.Limits.Node, Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
+		HandlerOf: func(request *pb.Request) shard.Handler { return kindOf(request).atLeader },
+		Budget:    c.Limits.Node, Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
 	}, c.Map)
 	n.router.Attach(c.Map, n.shards)
 	n.cluster.FollowMap(c.Map)

@@ -40,7 +40,7 @@ func (n *node) listenForRelays(m *pb.ClusterMap) {
 // relayingSets lists the sets of a node's group mates in other zones, if those sets have zones too.
 func relayingSets(m *pb.ClusterMap, id uint32) (sets []*pb.AnchorSet) {
 	zone := m.Node(id).GetZone()
-	if zone == "" || m.LevelInUse() < pb.LivesLevel {
+	if zone == "" {
 		return nil
 	}
 	for _, other := range m.GroupMates(id) {

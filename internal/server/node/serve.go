@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/session"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -40,6 +40,8 @@ func (n *node) accept(stream transport.Stream) {
 	case hello.Purpose == pb.Hello_TRANSFER && n.onlySalvaged() && who.FirstAdmin():
 		err = n.hosting.ServeTransfer(conn)
 	case who.Role == pki.Node && from == nil, n.removed(): // One of the two was removed, or lacks the newest map.
+	case who.Role == pki.Node && hello.Level < pb.PreviousLevel:
+		err = fmt.Errorf("%w: %s runs a release before 0.5, which can't share a cluster with this one: upgrade it", transport.ErrProtocol, who)
 	case who.Role == pki.Node && hello.Level < n.Map().LevelInUse(): // It has been put back to an older release.
 	case hello.Purpose == pb.Hello_RAFT && from != nil && !n.cluster.LearnLevel(from.Id):
 	case hello.Purpose == pb.Hello_REQUESTS:
@@ -48,9 +50,9 @@ func (n *node) accept(stream transport.Stream) {
 		}
 	case (hello.Purpose == pb.Hello_RAFT || hello.Purpose == pb.Hello_RAFT_LEVEL_3) && from != nil:
 		err = from.ReceiveRaft(conn, n.shards.ReplicaOf)
-	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || n.admin.MayCopy(c)):
+	case hello.Purpose == pb.Hello_TRANSFER && (from != nil || n.admin.MayCopy(&c.Sender)):
 		err = n.hosting.ServeTransfer(conn)
-	case hello.Purpose == pb.Hello_SEED && n.admin.MayCopy(c):
+	case hello.Purpose == pb.Hello_SEED && n.admin.MayCopy(&c.Sender):
 		err = n.hosting.ReceiveSeed(conn)
 	default:
 		err = fmt.Errorf("%w: %s may not open a %s connection to a node", transport.ErrProtocol, who, hello.Purpose)
@@ -73,7 +75,7 @@ func (n *node) onlySalvaged() bool { return n.config.ReadOnly && n.removed() }
 // When the level in use rises, every node has to connect again, so that accept can turn away those below it.
 func (n *node) dismissRemoved(old *pb.ClusterMap) {
 	if n.Map().LevelInUse() > old.LevelInUse() {
-		n.clients.CloseIf(func(c *access.Client) bool { return c.Who.Role == pki.Node })
+		n.clients.CloseIf(func(c *session.Session) bool { return c.Who.Role == pki.Node })
 	}
 	for _, was := range old.GetNodes() {
 		if n.router.Peer(was.Id) != nil {
@@ -82,6 +84,8 @@ func (n *node) dismissRemoved(old *pb.ClusterMap) {
 		if was.Id == n.ID && !n.onlySalvaged() {
 			_ = n.config.Listener.Close()
 		}
-		n.clients.CloseIf(func(c *access.Client) bool { return was.Id == n.ID || c.Who.Role == pki.Node && c.Who.Name == was.Name })
+		n.clients.CloseIf(func(c *session.Session) bool {
+			return was.Id == n.ID || c.Who.Role == pki.Node && c.Who.Name == was.Name
+		})
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/reach"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/meter"
@@ -70,7 +70,7 @@ type metrics struct {
 }
 
 // countReply counts a reply to a client if it is a failure, and times it if it answers a commit.
-func (n *node) countReply(c *frontend.Call) {
+func (n *node) countReply(c *call.Call) {
 	switch status := c.Reply.Status; {
 	case status == pb.Reply_OK && c.Request.GetCommit() != nil:
 		n.metrics.commit.Observe(n.Runtime.Elapsed() - c.Arrived)

@@ -17,8 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -121,8 +121,8 @@ func (n *Names) knownBy(request *pb.Request) uint32 {
 
 // Check takes a call over that has not passed, and asks the control group. Unless that fails, which answers the call,
 // it runs then in a goroutine that must not wait.
-func (n *Names) Check(c *frontend.Call, epoch uint32, then func(passes bool)) {
-	n.put(question{names: []string{c.Request.Caller}, done: func(reply *pb.Reply) {
+func (n *Names) Check(c *call.Call, epoch uint32, then func(passes bool)) {
+	n.put(question{names: []string{c.Caller.Name()}, done: func(reply *pb.Reply) {
 		if reply.Status != pb.Reply_OK {
 			c.Answer(reply)
 		} else {
@@ -132,24 +132,24 @@ func (n *Names) Check(c *frontend.Call, epoch uint32, then func(passes bool)) {
 }
 
 // AdmitWatch reports whether a watch may be held for a shard in an epoch. If not, it has told the caller to find out with a read.
-func (n *Names) AdmitWatch(c *frontend.Call, epoch uint32) bool {
+func (n *Names) AdmitWatch(c *call.Call, epoch uint32) bool {
 	if n.Passes(c.Request, epoch) {
 		return true
 	}
-	n.put(question{names: []string{strings.Clone(c.Request.Caller)}, done: func(*pb.Reply) {}}) // That read may go to another node.
+	n.put(question{names: []string{strings.Clone(c.Caller.Name())}, done: func(*pb.Reply) {}}) // That read may go to another node.
 	c.Answer(new(pb.Reply))
 	return false
 }
 
 // NoteRead learns from the answer to a client's read, which only a name that passes gets. So the watch that follows is held at once.
-func (n *Names) NoteRead(c *frontend.Call) {
+func (n *Names) NoteRead(c *call.Call) {
 	if epoch := c.Reply.GetFence().GetEpoch(); c.Request.GetRead() != nil && c.Reply.GetStatus() == pb.Reply_OK && !n.Passes(c.Request, epoch) {
-		n.remember(c.Request.Caller, epoch)
+		n.remember(c.Caller.Name(), epoch)
 	}
 }
 
 // Acknowledge takes over an Acknowledge that its caller may make.
-func (n *Names) Acknowledge(c *frontend.Call) {
+func (n *Names) Acknowledge(c *call.Call) {
 	call := c.Request.GetAcknowledge()
 	if n.Map().LevelInUse() < 2 { // The control group of the previous release would not know the call.
 		c.Answer(&pb.Reply{Acknowledged: new(pb.Acknowledged)})
@@ -157,7 +157,7 @@ func (n *Names) Acknowledge(c *frontend.Call) {
 	}
 	names := call.Names
 	if len(names) == 0 {
-		names = []string{c.Request.Caller}
+		names = []string{c.Caller.Name()}
 	}
 	recorded, forMachine := call.Epoch, call.ForMachine && len(call.Names) == 0 && n.Map().LevelInUse() >= machinesLevel
 	if forMachine {
@@ -181,7 +181,7 @@ func (n *Names) Acknowledge(c *frontend.Call) {
 }
 
 // report answers an Acknowledge. If an admin has made it for other names, the admin log is told first.
-func (n *Names) report(c *frontend.Call, answer *pb.Acknowledged) {
+func (n *Names) report(c *call.Call, answer *pb.Acknowledged) {
 	call := c.Request.GetAcknowledge()
 	epoch := min(call.Epoch, answer.Latest)
 	if len(call.Names) == 0 || epoch == 0 {
@@ -190,7 +190,7 @@ func (n *Names) report(c *frontend.Call, answer *pb.Acknowledged) {
 	}
 	act := pb.NewAct("acknowledged_for", strings.Join(call.Names, ","), "epoch", epoch)
 	record, _ := (&pb.AccessChange{ReportedActs: []*pb.Act{act}}).MarshalVT() // The message has no field that can fail to encode.
-	n.ask(control.Request(&pb.ControlCall{Author: strings.Clone(c.Request.Caller), Record: record}), func(reply *pb.Reply) {
+	n.ask(control.Request(&pb.ControlCall{Author: strings.Clone(c.Caller.Name()), Record: record}), func(reply *pb.Reply) {
 		if reply.Status == pb.Reply_OK {
 			c.Answer(&pb.Reply{Acknowledged: answer})
 		} else {
@@ -219,7 +219,7 @@ func (n *Names) put(q question) {
 }
 
 func retryLater(status pb.Reply_Status, detail string) *pb.Reply {
-	return &pb.Reply{Status: status, Detail: detail, RetryAfterMs: uint32(frontend.RetryAfter.Milliseconds())}
+	return &pb.Reply{Status: status, Detail: detail, RetryAfterMs: uint32(call.RetryAfter.Milliseconds())}
 }
 
 // Run puts the questions to the control group, until the node stops.

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // Forward sends a call to the peer, unless the link is down or silent. With relay, the peer may forward it once more.
-func (p *Peer) Forward(c *frontend.Call, forAdmin, relay bool) bool {
+func (p *Peer) Forward(c *call.Call, relay bool) bool {
 	e, r := p.env, c.Request
 	now := e.Runtime.Elapsed()
 	p.mu.Lock()
@@ -23,10 +23,11 @@ func (p *Peer) Forward(c *frontend.Call, forAdmin, relay bool) bool {
 	}
 	p.tag++
 	forwarded := &pb.Request{
-		Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, SeenEpoch: r.SeenEpoch, KeyGeneration: r.KeyGeneration, Checked: r.Checked, Call: r.Call,
-		ForAdmin: forAdmin, WouldMove: r.WouldMove, Caller: r.Caller, TurnMs: r.TurnMs, TurnToken: r.TurnToken, Unhurried: r.Unhurried,
+		Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, SeenEpoch: r.SeenEpoch, KeyGeneration: r.KeyGeneration, Call: r.Call,
+		WouldMove: r.WouldMove, TurnMs: r.TurnMs, TurnToken: r.TurnToken, Unhurried: r.Unhurried,
 		Abandoned: r.Abandoned, Persists: r.Persists, WouldReseal: r.WouldReseal, Relay: relay, Told: r.Told,
 	}
+	c.Caller.Stamp(forwarded)
 	if r.PatienceMs != 0 {
 		forwarded.PatienceMs = uint32(max(int64(r.PatienceMs)-max(now-c.Arrived, 0).Milliseconds(), 1))
 	}
@@ -34,7 +35,7 @@ func (p *Peer) Forward(c *frontend.Call, forAdmin, relay bool) bool {
 	p.requests.expect(now)
 	conn.Send(forwarded) // This encodes it under the lock, since the call may be recalled, answered and reused at any time after.
 	if tag := p.tag; r.Withdrawable() {
-		c.OnWithdrawal(func() { conn.Send(pb.Withdrawal(tag)) })
+		c.Replier.OnWithdrawal(func() { conn.Send(pb.Withdrawal(tag)) })
 	}
 	p.mu.Unlock()
 	return true
@@ -57,12 +58,12 @@ func (p *Peer) silent(now time.Duration) bool {
 // recall takes back the calls that wait for a silent peer, if the link is broken or abandon says so. The others stay, since the peer or its link
 // may only be slow, and a call that is sent again would meet the same. It names each of their shards once in a silence,
 // so that the router can find out whether that has another leader. The caller holds the lock.
-func (p *Peer) recall(now time.Duration, abandon func(*frontend.Call) bool) (recalled []*frontend.Call, doubted []uint32) {
+func (p *Peer) recall(now time.Duration, abandon func(*call.Call) bool) (recalled []*call.Call, doubted []uint32) {
 	if !p.silent(now) {
 		clear(p.doubted)
 		return nil, nil
 	}
-	recalled = p.takeForwarded(func(c *frontend.Call) bool {
+	recalled = p.takeForwarded(func(c *call.Call) bool {
 		if p.Link.Broken() || abandon(c) {
 			return true
 		}
@@ -93,11 +94,11 @@ func (p *Peer) givesUp(l *link, silence, usual time.Duration) bool {
 // largeFrame is the size, in bytes, above which a frame may hold up a ping for long.
 const largeFrame = 64 << 10
 
-func mayBeLarge(c *frontend.Call) bool {
+func mayBeLarge(c *call.Call) bool {
 	return c.Size > largeFrame || c.Request.BringsHistory()
 }
 
-func (p *Peer) takeForwarded(wanted func(*frontend.Call) bool) (calls []*frontend.Call) {
+func (p *Peer) takeForwarded(wanted func(*call.Call) bool) (calls []*call.Call) {
 	for _, tag := range slices.Sorted(maps.Keys(p.forwarded)) {
 		if c := p.forwarded[tag]; wanted(c) {
 			calls = append(calls, c)

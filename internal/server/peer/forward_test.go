@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv/envtest"
 	"github.com/ledgerlock/ledgerlock/internal/server/reach"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -14,11 +14,11 @@ func TestEachShardOfASilentPeerIsDoubtedOnceAndOnlyAbandonedCallsAreRecalled(t *
 	envtest.Run(t, func(r *envtest.Rig) {
 		p := New(r.Env, r.Map().Node(2), reach.New(r.Env).ToNode("gone"), nil, nil)
 		for tag, shard := range []uint32{1, 1, 2, 2, 2} {
-			p.forwarded[uint64(tag)] = &frontend.Call{Shard: shard}
+			p.forwarded[uint64(tag)] = &call.Call{Shard: shard}
 		}
 		recall := func(abandoned uint32) string {
 			var shards []uint32
-			calls, doubted := p.CheckSilence(func(c *frontend.Call) bool { return c.Shard == abandoned })
+			calls, doubted := p.CheckSilence(func(c *call.Call) bool { return c.Shard == abandoned })
 			for _, c := range calls {
 				shards = append(shards, c.Shard)
 			}
@@ -37,7 +37,7 @@ func TestEachShardOfASilentPeerIsDoubtedOnceAndOnlyAbandonedCallsAreRecalled(t *
 func TestEachLinkThatIsClosedBehindALargeCallGivesTheNextMoreTime(t *testing.T) {
 	envtest.Run(t, func(r *envtest.Rig) {
 		p, usual := New(r.Env, r.Map().Node(2), nil, nil, nil), 3*r.Timeout()
-		p.forwarded[1] = &frontend.Call{Size: 1 << 20}
+		p.forwarded[1] = &call.Call{Size: 1 << 20}
 		must.Equal(t, p.givesUp(&p.requests, 2*usual, usual), true)
 		must.Equal(t, p.givesUp(&p.requests, 2*usual, usual), false)
 		must.Equal(t, p.givesUp(&p.requests, 5*usual, usual), true)

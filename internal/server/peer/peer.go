@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/server/reach"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
@@ -21,9 +21,9 @@ type Handler interface {
 	// Connected says that a link has come up.
 	Connected()
 	// Answered returns a forwarded call with its reply.
-	Answered(*Peer, *frontend.Call, *pb.Reply)
+	Answered(*Peer, *call.Call, *pb.Reply)
 	// Lost returns a forwarded call whose link has ended.
-	Lost(*Peer, *frontend.Call)
+	Lost(*Peer, *call.Call)
 }
 
 // Peer is another node. This node dials it when it first has something to send: once for Raft's
@@ -41,7 +41,7 @@ type Peer struct {
 	raft      link
 	early     []raftFrame // These were sent while raft was being dialed.
 	requests  link
-	forwarded map[uint64]*frontend.Call // These are keyed by their tags on requests.
+	forwarded map[uint64]*call.Call // These are keyed by their tags on requests.
 	tag       uint64
 	doubted   map[uint32]bool // The router has been told of these shards during this silence.
 	slowLinks int             // This many links for requests were closed behind a large call, since one was last answered in time.
@@ -50,7 +50,7 @@ type Peer struct {
 
 // New returns a peer that has not been dialed yet.
 func New(env *nodeenv.Env, info *pb.NodeInfo, link *reach.Link, handler Handler, verifier *proof.Verifier) *Peer {
-	return &Peer{NodeInfo: info, Link: link, env: env, handler: handler, verifier: verifier, forwarded: map[uint64]*frontend.Call{}, doubted: map[uint32]bool{}}
+	return &Peer{NodeInfo: info, Link: link, env: env, handler: handler, verifier: verifier, forwarded: map[uint64]*call.Call{}, doubted: map[uint32]bool{}}
 }
 
 // link is one connection to a peer.
@@ -111,9 +111,9 @@ func (p *Peer) connect(l *link, purpose pb.Hello_Purpose, receive func(*transpor
 		p.Link.Doubt()
 		p.mu.Lock()
 		*l = link{notYet: e.Runtime.Elapsed() + redialPause}
-		var orphans []*frontend.Call
+		var orphans []*call.Call
 		if l == &p.requests {
-			orphans = p.takeForwarded(func(*frontend.Call) bool { return true })
+			orphans = p.takeForwarded(func(*call.Call) bool { return true })
 		} else {
 			p.early = nil
 		}
@@ -150,7 +150,7 @@ func (l *link) expect(now time.Duration) {
 
 // CheckSilence closes a link whose peer is paused or cut off, or whose connection died without a word.
 // It also takes back calls that wait for a silent peer, as recall says.
-func (p *Peer) CheckSilence(abandon func(*frontend.Call) bool) (recalled []*frontend.Call, doubted []uint32) {
+func (p *Peer) CheckSilence(abandon func(*call.Call) bool) (recalled []*call.Call, doubted []uint32) {
 	e := p.env
 	now := e.Runtime.Elapsed()
 	p.mu.Lock()

@@ -8,8 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/access"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/session"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -26,13 +25,13 @@ type proofs struct {
 type log struct{ epoch, shard uint32 }
 
 // AskForProofs asks the caller for its latest proofs, once on each connection for each wait. It runs on the call's event loop.
-func (s *Service) AskForProofs(from *access.Client, c *frontend.Call) {
+func (s *Service) AskForProofs(from *session.Session) {
 	wait := s.wait.Load()
-	if wait == 0 || wait == from.AskedForProofs || from.Who.Role == pki.Node {
+	if wait == 0 || wait == from.AskedForProofs {
 		return
 	}
 	from.AskedForProofs = wait
-	c.Conn.Push(&pb.Reply{WantsProofs: true}, nil)
+	from.Notify(&pb.Reply{WantsProofs: true})
 	s.proofs.mu.Lock()
 	defer s.proofs.mu.Unlock()
 	if s.proofs.clients == nil {

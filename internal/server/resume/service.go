@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -61,20 +61,23 @@ func (s *Service) Run() {
 // Waits reports whether the node waits for the word.
 func (s *Service) Waits() bool { return s.wait.Load() != 0 }
 
-// Serve takes over one of its calls, which has been admitted. It never waits.
-func (s *Service) Serve(from *access.Client, c *frontend.Call) {
-	switch call := c.Request.Call.(type) {
-	case *pb.Request_ShowProof:
-		s.proofs.note(s.Verifier, call.ShowProof, from.Who.Name)
-		c.Answer(new(pb.Reply))
-	case *pb.Request_NodeEvidence:
-		s.Runtime.Go(func() { c.Answer(&pb.Reply{NodeEvidence: s.ownEvidence()}) })
-	case *pb.Request_Resume:
-		s.Runtime.Go(func() { s.resume(from, c, call.Resume) })
-	}
+// ShowProof takes over such a call, which has been admitted. Like the next two methods, it never waits.
+func (s *Service) ShowProof(c *call.Call) {
+	s.proofs.note(s.Verifier, c.Request.GetShowProof(), c.Caller.Sender().Who.Name)
+	c.Answer(new(pb.Reply))
 }
 
-func (s *Service) resume(from *access.Client, c *frontend.Call, call *pb.Resume) {
+// NodeEvidence takes over such a call.
+func (s *Service) NodeEvidence(c *call.Call) {
+	s.Runtime.Go(func() { c.Answer(&pb.Reply{NodeEvidence: s.ownEvidence()}) })
+}
+
+// Resume takes over such a call.
+func (s *Service) Resume(c *call.Call) {
+	s.Runtime.Go(func() { s.resume(c.Caller.Sender(), c, c.Request.GetResume()) })
+}
+
+func (s *Service) resume(from *access.Sender, c *call.Call, call *pb.Resume) {
 	found := s.survey()
 	checked := s.Access.View().Map.Version
 	switch revocable := from.Who.Revocable(); {

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -86,10 +86,10 @@ func (g *Group) leaderless(within time.Duration) bool {
 
 // crowdsOthers counts a call that has found no leader, and reports whether it should be refused so that it holds up
 // no calls to other groups. None is refused during an ordinary change of leader.
-func (g *Group) crowdsOthers(c *frontend.Call) bool {
+func (g *Group) crowdsOthers(c *call.Call) bool {
 	now := g.router.Runtime.Elapsed()
 	g.parkedSince.CompareAndSwap(0, int64(now))
-	crowded := c.NoteParked()
+	crowded := c.Replier.NoteParked()
 	since := time.Duration(g.parkedSince.Load())
 	// A client that comes from another node brings all its calls at once, and they may be the first that this one sees.
 	return crowded && (since != 0 && now-since > g.router.Election || g.local.Leaderless() > g.router.Election)

@@ -3,19 +3,19 @@ package route
 import (
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/peer"
 )
 
 // If the link to a leader is broken, its calls go through a relay: another node, which forwards each of them once more.
-// A relay holds no call. If it can't reach the leader either, it answers NOT_LEADER, as a node of level 1 always does,
-// and the next one is tried. Once a call's time is up, its client is told to try another node itself.
+// A relay holds no call. If it can't reach the leader either, it answers NOT_LEADER, and
+// the next one is tried. Once a call's time is up, its client is told to try another node itself.
 
 // spareRelays is how many nodes beside a group's members may be its relay. More would leave a node with links to all others.
 const spareRelays = 3
 
 // relay sends a call on its way to a leader whose link is broken, and reports whether it has.
-func (r *Router) relay(g *Group, leader *peer.Peer, c *frontend.Call) bool {
+func (r *Router) relay(g *Group, leader *peer.Peer, c *call.Call) bool {
 	relays := g.relays(leader)
 	via := relays[int(g.relayMisses.Load())%len(relays)]
 	g.relay.Store(via.Id)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv/envtest"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -22,7 +23,7 @@ func (r *replicas) Leader() uint32            { return r.leader }
 func (*replicas) SplitChild() uint32          { return 0 }
 func (*replicas) Flush()                      {}
 
-func (*replicas) Submit(g *Group, c *frontend.Call) {
+func (*replicas) Submit(g *Group, c *call.Call) {
 	c.Answer(&pb.Reply{Route: &pb.Route{Shard: g.Id}})
 }
 

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -19,8 +19,11 @@ import (
 // maxQueued bounds the calls that wait to be proposed in one group, in bytes.
 func (s *Set) maxQueued() int { return max(s.Budget/16, 1) }
 
-// submit admits a call on the node that leads its group.
-func (g *Shard) submit(c *frontend.Call, b *Batch) {
+// Handler takes over one kind of call on the node that leads its group. The replica is the group's.
+type Handler func(g *Shard, r *replica.Replica, c *call.Call, b *Batch)
+
+// submit passes a call to the handler of its kind, once the group is fit to serve it.
+func (g *Shard) submit(c *call.Call, b *Batch) {
 	r := g.replica.Load()
 	switch {
 	case c.Request.Object != "" && !g.set.Time.KnowsTime():
@@ -32,61 +35,124 @@ func (g *Shard) submit(c *frontend.Call, b *Batch) {
 		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: access.OldRevocations, RetryAfterMs: 2})
 	case g.Id != control.Group && cluster.AwaitsDate(g.set.Map().Settings, g.ledger.Load().Epoch(), c.Request):
 		c.Unavailable(cluster.DatePending)
+	default:
+		g.set.HandlerOf(c.Request)(g, r, c, b)
+	}
+}
+
+// Prepare is the Handler that answers from the store, and proposes nothing.
+func Prepare(g *Shard, _ *replica.Replica, c *call.Call, _ *Batch) { g.prepare(c, false) }
+
+// ReadRecords is the Handler for a page of records.
+func ReadRecords(g *Shard, _ *replica.Replica, c *call.Call, _ *Batch) { g.serveRecords(c) }
+
+// List is the Handler for a page of objects, and for a ban, which is proposed.
+func List(g *Shard, r *replica.Replica, c *call.Call, b *Batch) {
+	if c.Request.IsBan() {
+		Propose(g, r, c, b)
+	} else {
+		g.page(c, g.answerList)
+	}
+}
+
+// Follow is the Handler for another node's watches.
+func Follow(g *Shard, _ *replica.Replica, c *call.Call, _ *Batch) {
+	if g.Id == control.Group {
+		c.Fail(pb.Reply_INVALID, "the control group has no objects to follow")
+	} else {
+		g.watchers.Serve(c, c.Request.GetFollow())
+	}
+}
+
+// Split is the Handler that proposes a split once enough of the new shard's replicas are ready.
+func Split(g *Shard, r *replica.Replica, c *call.Call, b *Batch) {
+	if g.splitNotReady(c.Request.GetSplit()) {
+		c.Answer(new(pb.Reply))
+	} else {
+		Propose(g, r, c, b)
+	}
+}
+
+// InstallKeys is the Handler that proposes new keys, unless they should wait.
+func InstallKeys(g *Shard, r *replica.Replica, c *call.Call, b *Batch) {
+	switch {
 	case c.Request.GetInstallKeys().GetLevel() > g.set.Map().LevelInUse(): // This node's links may still lead to an older release.
 		g.set.Router.OldMap().Notify()
 		c.Busy("the leader has yet to learn of the feature level")
-	case c.Request.GetPrepare() != nil:
-		g.prepare(c, false)
-	case c.Request.GetList() != nil && !c.Request.IsBan():
-		g.page(c, g.answerList)
-	case c.Request.GetReadRecords() != nil:
-		g.serveRecords(c)
-	case c.Request.GetFollow() != nil && g.Id != control.Group:
-		g.watchers.Serve(c, c.Request.GetFollow())
-	case g.splitNotReady(c.Request.GetSplit()):
-		c.Answer(new(pb.Reply))
 	case g.shouldDelayRotation(c.Request, r):
 		c.Unavailable("shard %d first serves those who waited for its new leader", g.Id)
-	case !c.Fits(r.Backlog(), g.set.maxQueued()):
-		c.Busy("the shard is overloaded")
-	case c.Request.GetCommit() != nil && g.awaitsPeers(r):
+	default:
+		Propose(g, r, c, b)
+	}
+}
+
+// Commit is the Handler that proposes a commit, unless the shard's keys may have been retired.
+func Commit(g *Shard, r *replica.Replica, c *call.Call, b *Batch) {
+	switch {
+	case g.shed(c, r):
+	case g.awaitsPeers(r):
 		g.set.Router.Park(c)
-	case c.Request.GetCommit() != nil && g.overdue():
+	case g.overdue():
 		c.Unavailable("the keys of shard %d are long overdue, and it has not heard from the control group", g.Id)
 	default:
-		logged, err := g.admit(c.Request, r, b)
-		if err == nil && hasQuota(c) {
-			if logged, err = g.withinQuota(c, logged, b); err == nil && g.ledger.Load().TakesGrowth() {
-				logged.Growth = g.meter.TakeGrowth(c.Request.Caller)
-			}
+		g.propose(c, r, b)
+	}
+}
+
+// Propose is the Handler of a call that is decided in the order of the log, whether or not it adds to that.
+func Propose(g *Shard, r *replica.Replica, c *call.Call, b *Batch) {
+	if !g.shed(c, r) {
+		g.propose(c, r, b)
+	}
+}
+
+// shed answers a call for which the replica's queue has no room, and reports whether it has.
+func (g *Shard) shed(c *call.Call, r *replica.Replica) bool {
+	if c.Fits(r.Backlog(), g.set.maxQueued()) {
+		return false
+	}
+	c.Busy("the shard is overloaded")
+	return true
+}
+
+// propose adds a call to the batch in the form that it has in the log, unless it is turned away.
+func (g *Shard) propose(c *call.Call, r *replica.Replica, b *Batch) {
+	logged, err := g.admit(c.Request, r, b)
+	if err == nil && hasQuota(c) {
+		logged, err = g.withinQuota(c, logged, b)
+		if err == nil && g.ledger.Load().TakesGrowth() {
+			logged.Growth = g.meter.TakeGrowth(c.Caller.Name())
 		}
-		if errors.Is(err, errNeedsReader) {
-			g.submitFromReader(c)
-			return
-		} else if errors.Is(err, errReadsFirst) {
-			g.submitAfterReading(c, r)
-			return
-		}
-		if err != nil && !errors.Is(err, ledger.ErrRewrap) && !errors.Is(err, ledger.ErrAhead) { // Those two are sent again at once.
-			g.set.turns.TurnAway(c)
-		}
-		switch {
-		case errors.Is(err, ledger.ErrRewrap):
-			g.prepare(c, !errors.Is(err, errReseal))
-		case errors.Is(err, ledger.ErrAhead):
-			c.Busy(err.Error())
-		case errors.As(err, new(noRoomError)):
+	}
+	if err != nil {
+		g.turnAway(c, r, err)
+		return
+	}
+	size := logged.SizeVT()
+	c.Entry = slices.Grow(c.Entry[:0], size)[:size]
+	_, _ = logged.MarshalToSizedBufferVT(c.Entry) // It has room, so it can't fail.
+	c.Checksum = store.Checksum(c.Entry)
+	g.set.turns.Admitted(c)
+	b.add(g, c)
+}
+
+// turnAway takes over a call that can't be proposed now. In the first four cases it comes back at once, so it keeps its turn.
+func (g *Shard) turnAway(c *call.Call, r *replica.Replica, err error) {
+	switch {
+	case errors.Is(err, errNeedsReader):
+		g.submitFromReader(c)
+	case errors.Is(err, errReadsFirst):
+		g.submitAfterReading(c, r)
+	case errors.Is(err, ledger.ErrRewrap):
+		g.prepare(c, !errors.Is(err, errReseal))
+	case errors.Is(err, ledger.ErrAhead):
+		c.Busy(err.Error())
+	default:
+		g.set.turns.TurnAway(c)
+		if errors.As(err, new(noRoomError)) {
 			c.Unavailable("%v", err)
-		case answerOverQuota(c, err):
-		case err != nil:
+		} else if !answerOverQuota(c, err) {
 			c.Fail(pb.Reply_INVALID, "%v", err)
-		default:
-			size := logged.SizeVT()
-			c.Entry = slices.Grow(c.Entry[:0], size)[:size]
-			_, _ = logged.MarshalToSizedBufferVT(c.Entry) // It has room, so it can't fail.
-			c.Checksum = store.Checksum(c.Entry)
-			g.set.turns.Admitted(c)
-			b.add(g, c)
 		}
 	}
 }
@@ -150,7 +216,7 @@ func (s *Set) keyDeadline() time.Duration { return 3*s.period() + time.Minute }
 
 // prepare answers a Prepare, or a commit that needs new wraps. It leaves what is not in memory to the disk's readers.
 // With rewrap, the reply also has the key of the commit's first wrap.
-func (g *Shard) prepare(c *frontend.Call, rewrap bool) {
+func (g *Shard) prepare(c *call.Call, rewrap bool) {
 	l := g.ledger.Load()
 	answer := func() {
 		if err := l.Hint(c.Request, &c.Result); err != nil {
@@ -173,7 +239,7 @@ func (g *Shard) prepare(c *frontend.Call, rewrap bool) {
 }
 
 // ReadFailed handles an error of the store outside the replica's goroutine.
-func (g *Shard) ReadFailed(c *frontend.Call, err error) {
+func (g *Shard) ReadFailed(c *call.Call, err error) {
 	if errors.Is(err, store.ErrCorrupt) {
 		if r := g.replica.Load(); r != nil {
 			r.Damaged(err)
@@ -185,9 +251,9 @@ func (g *Shard) ReadFailed(c *frontend.Call, err error) {
 }
 
 // revocationsStale reports whether a client's call was checked against a map from before the shard's last revocation.
-func (g *Shard) revocationsStale(c *frontend.Call) bool {
+func (g *Shard) revocationsStale(c *call.Call) bool {
 	l := g.ledger.Load()
-	return c.Request.Checked != 0 && l != nil && c.Request.Checked <= l.Revocations()
+	return c.Caller.Checked() != 0 && l != nil && c.Caller.Checked() <= l.Revocations()
 }
 
 // noRoomError is why a shard turns a new commit away, with no verdict.

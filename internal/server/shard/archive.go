@@ -4,9 +4,9 @@ import (
 	"crypto/sha256"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -16,7 +16,7 @@ import (
 const maxAccessChanges = 1 << 20
 
 // readPage is Ledger.Records, with the supplement that an archiver asks for.
-func (g *Shard) readPage(c *frontend.Call, l *ledger.Ledger) (*pb.RecordPage, error) {
+func (g *Shard) readPage(c *call.Call, l *ledger.Ledger) (*pb.RecordPage, error) {
 	call := c.Request.GetReadRecords()
 	page, err := l.Records(call, g.lostEverywhere)
 	if err != nil || page == nil || call.Archive == nil {
@@ -33,13 +33,13 @@ func (g *Shard) readPage(c *frontend.Call, l *ledger.Ledger) (*pb.RecordPage, er
 }
 
 // arrivalMillis is when a call reached this node, by the cluster's time.
-func (s *Set) arrivalMillis(c *frontend.Call) int64 {
+func (s *Set) arrivalMillis(c *call.Call) int64 {
 	return s.Clock.Now().Add(c.Arrived - s.Runtime.Elapsed()).UnixMilli()
 }
 
 // ServeControlPage takes over a ReadControl. Any node answers it, from its own copies of the map and the access log.
 // So an archive stays current while the control group is down, though it can't then say that it is whole.
-func (s *Set) ServeControlPage(c *frontend.Call) {
+func (s *Set) ServeControlPage(c *call.Call) {
 	switch call := c.Request.GetReadControl(); {
 	case !s.Time.KnowsTime():
 		c.Unavailable(cluster.UnknownTime)
@@ -58,11 +58,11 @@ func (s *Set) ServeControlPage(c *frontend.Call) {
 
 // answerControlCall gives out a map only if that map's own revocations leave the caller alone, since the call passes no shard's fence.
 // The state is the control group's, as of an entry, from after the call's arrival, or nil.
-func (s *Set) answerControlCall(c *frontend.Call, state *pb.ControlState, entry uint64) {
+func (s *Set) answerControlCall(c *call.Call, state *pb.ControlState, entry uint64) {
 	if state.GetMap() != nil {
 		s.Router.Learn(state.Map)
 	}
-	from, m := access.Of(c), s.Map()
+	from, m := c.Caller.Sender(), s.Map()
 	revocable := from.Who.Revocable()
 	switch known := !revocable || s.Await(func() bool { return s.Access.View().Map.Version >= m.Version }); {
 	case revocable && from.Revoked():
@@ -79,7 +79,7 @@ func (s *Set) answerControlCall(c *frontend.Call, state *pb.ControlState, entry 
 	}
 }
 
-func (s *Set) controlPage(c *frontend.Call, m *pb.ClusterMap, state *pb.ControlState, entry uint64) *pb.ControlPage {
+func (s *Set) controlPage(c *call.Call, m *pb.ClusterMap, state *pb.ControlState, entry uint64) *pb.ControlPage {
 	call := c.Request.GetReadControl()
 	page := &pb.ControlPage{Asked: call, MapVersion: m.Version}
 	page.Epoch, _ = control.LatestLoss(m)
@@ -102,7 +102,7 @@ func (s *Set) controlPage(c *frontend.Call, m *pb.ClusterMap, state *pb.ControlS
 	return page
 }
 
-func (s *Set) attestControlPage(c *frontend.Call, page *pb.ControlPage) {
+func (s *Set) attestControlPage(c *call.Call, page *pb.ControlPage) {
 	encoded, _ := page.MarshalVT() // The message has no field that can fail to encode.
 	statement := proof.Statement{Kind: proof.Page, Digest: sha256.Sum256(encoded), Shard: control.Group, TimeMillis: s.Clock.Now().UnixMilli()}
 	c.Reply = &pb.Reply{RecordPage: encoded, Proofs: []*pb.Proof{{Statement: statement.Encode(s.Cluster)}}}

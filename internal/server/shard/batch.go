@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/route"
@@ -29,9 +29,9 @@ const maxBatch = 512 << 10
 func (*Set) NewBatch() route.Batch { return new(Batch) }
 
 // Submit admits a call for a group that this node leads.
-func (b *Batch) Submit(g *route.Group, c *frontend.Call) { Of(g).submitInTurn(c, b) }
+func (b *Batch) Submit(g *route.Group, c *call.Call) { Of(g).submitInTurn(c, b) }
 
-func (b *Batch) add(g *Shard, c *frontend.Call) {
+func (b *Batch) add(g *Shard, c *call.Call) {
 	i := 0
 	for i < len(b.shards) && b.shards[i].Shard != g {
 		i++

@@ -3,7 +3,7 @@ package shard
 import (
 	"sync"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -16,11 +16,11 @@ const differenceGoroutines, unpackingGoroutines = 4, 1
 // maxRatioOnLoop keeps an event loop's work in proportion to the bytes that it is sent. Real files seldom shrink more.
 const maxRatioOnLoop = 16
 
-func unpacksToMuch(c *frontend.Call) bool {
+func unpacksToMuch(c *call.Call) bool {
 	return c.Request.GetCommit().UnpackedSize() > maxRatioOnLoop*c.Size
 }
 
-func (g *Shard) submitFromUnpacker(c *frontend.Call) {
+func (g *Shard) submitFromUnpacker(c *call.Call) {
 	g.set.reads.unpackers.add(g.set, c, func() { g.submitAlone(c) })
 }
 
@@ -34,7 +34,7 @@ type differences struct {
 func namesBase(read *pb.Read) bool { return read.Contents && read.Base != nil }
 
 // addWithBase takes over a read that names a base.
-func (r *readers) addWithBase(c *frontend.Call) {
+func (r *readers) addWithBase(c *call.Call) {
 	r.differences.add(r.set, c, func() {
 		if r.recent.complete(c) { // A call that was ahead in the line has asked for the same.
 			c.Attest()
@@ -45,7 +45,7 @@ func (r *readers) addWithBase(c *frontend.Call) {
 }
 
 // shorten turns the contents in a call's reply into differences, if its base can be read.
-func (r *readers) shorten(c *frontend.Call) {
+func (r *readers) shorten(c *call.Call) {
 	base := c.Result.Shard.Ledger.ReadBase(r.set.Cluster, c.Request.Object, proof.HeadOf(c.Request.GetRead().Base))
 	if base != nil {
 		r.differences.computing.Lock()

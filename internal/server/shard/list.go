@@ -4,13 +4,13 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // page has a call for a page of objects or records answered by a goroutine of its own.
-func (g *Shard) page(c *frontend.Call, answer func(*frontend.Call, *ledger.Ledger)) {
+func (g *Shard) page(c *call.Call, answer func(*call.Call, *ledger.Ledger)) {
 	s := g.set
 	if s.reads.lists.Add(1) > access.MaxLists {
 		s.reads.lists.Add(-1)
@@ -26,16 +26,16 @@ func (g *Shard) page(c *frontend.Call, answer func(*frontend.Call, *ledger.Ledge
 }
 
 // whenCurrent has a call wait as a read does, until this node is known to lead. It then gives run the job that answers the call.
-func (g *Shard) whenCurrent(c *frontend.Call, answer func(*frontend.Call, *ledger.Ledger), run func(job func())) {
+func (g *Shard) whenCurrent(c *call.Call, answer func(*call.Call, *ledger.Ledger), run func(job func())) {
 	l := g.ledger.Load()
 	probe := &pb.Request{Shard: g.Id, Call: &pb.Request_Probe{Probe: &pb.Probe{AsRead: true}}}
 	g.set.Router.AskLocal(probe, func(confirmed *pb.Reply) {
 		run(func() {
-			switch unwanted := c.Unwanted(); {
+			switch unwanted := c.Replier.Unwanted(); {
 			case confirmed.Status == pb.Reply_NOT_LEADER:
 				g.set.Router.Park(c)
 			case confirmed.Status != pb.Reply_OK:
-				access.HideAlarm(c, confirmed)
+				c.Caller.HideAlarm(confirmed)
 				c.Answer(confirmed)
 			case unwanted != "":
 				c.Busy(unwanted)
@@ -46,7 +46,7 @@ func (g *Shard) whenCurrent(c *frontend.Call, answer func(*frontend.Call, *ledge
 	})
 }
 
-func (g *Shard) answerList(c *frontend.Call, l *ledger.Ledger) {
+func (g *Shard) answerList(c *call.Call, l *ledger.Ledger) {
 	switch listing, err := l.List(c.Request.GetList(), len(g.set.Map().Shards)-1); {
 	case err != nil:
 		g.ReadFailed(c, err)

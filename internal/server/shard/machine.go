@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
@@ -24,7 +24,7 @@ type machine struct {
 	// These are reused from one request to the next.
 	decoder pb.RequestDecoder
 	result  ledger.Result
-	answers []*frontend.Call
+	answers []*call.Call
 	touched int
 }
 
@@ -73,12 +73,12 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 		m.proposed = m.metrics.proposedHere(e, m.store.Term())
 	}
 	for _, c := range calls { // Other cores wrote the calls. Read together, their waits for memory overlap too.
-		m.touched += len(c.(*frontend.Call).Entry)
+		m.touched += len(c.(*call.Call).Entry)
 	}
 	for err == nil && (len(requests) > 0 || len(calls) > 0) {
-		var c *frontend.Call
+		var c *call.Call
 		if len(calls) > 0 {
-			c = calls[0].(*frontend.Call)
+			c = calls[0].(*call.Call)
 		}
 		logged := c == nil || len(c.Entry) > 0
 		var request *pb.Request
@@ -109,13 +109,13 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 		m.store.Finish(at.Index)
 		m.waiters.applied()
 	}
-	frontend.Decided(m.answers)
+	call.EndDecided(m.answers)
 	clear(m.answers)
 	m.answers = m.answers[:0]
 	return err
 }
 
-func (m *machine) applyLogged(request *pb.Request, logged store.Request, at ledger.Position, c *frontend.Call) error {
+func (m *machine) applyLogged(request *pb.Request, logged store.Request, at ledger.Position, c *call.Call) error {
 	at.Place, at.Checksum = logged.Place, logged.Checksum
 	if request.Growth != nil && c == nil {
 		m.learnGrowth(request.Growth, at.TimeMillis)
@@ -124,7 +124,7 @@ func (m *machine) applyLogged(request *pb.Request, logged store.Request, at ledg
 }
 
 // apply applies one request, and answers its call unless that is nil.
-func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position, c *frontend.Call) error {
+func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position, c *call.Call) error {
 	s := m.set
 	if call := request.GetAcknowledgements(); call != nil && m.ledger == nil {
 		return m.acknowledge(call, c)

@@ -1,9 +1,9 @@
 package shard
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -15,7 +15,7 @@ const unacknowledged = `an admin has accepted a loss that may have taken version
 // Evidence always passes, since its answer says exactly what was lost.
 //
 // The epoch is the one in which the call will be decided, which a new shard's ledger may not have entered yet.
-func (g *Shard) passesNotice(c *frontend.Call) bool {
+func (g *Shard) passesNotice(c *call.Call) bool {
 	s, l := g.set, g.ledger.Load()
 	if g.Id == control.Group || l == nil || c.Request.GetEvidence() != nil || c.Request.GetReadRecords() != nil { // A page reports a loss itself.
 		return true
@@ -37,7 +37,7 @@ func (g *Shard) passesNotice(c *frontend.Call) bool {
 }
 
 // tell answers a call with the signed notice of a loss, and decides nothing.
-func (g *Shard) tell(c *frontend.Call) {
+func (g *Shard) tell(c *call.Call) {
 	s, l := g.set, g.ledger.Load()
 	if cluster.AwaitsDate(s.Map().Settings, l.Epoch(), c.Request) { // Its client would acknowledge an epoch that is about to rise, and be told again.
 		c.Unavailable(cluster.DatePending)
@@ -58,7 +58,7 @@ func (g *Shard) tell(c *frontend.Call) {
 }
 
 // acknowledge applies a node's call to the control group, and answers it unless it is nil.
-func (m *machine) acknowledge(call *pb.Acknowledgements, c *frontend.Call) error {
+func (m *machine) acknowledge(call *pb.Acknowledgements, c *call.Call) error {
 	answer, err := control.Acknowledge(m.store, m.control.Load().GetMap(), call)
 	if err == nil && c != nil {
 		c.Answer(&pb.Reply{Acknowledged: answer})

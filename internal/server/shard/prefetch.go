@@ -3,7 +3,7 @@ package shard
 import (
 	"errors"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -29,8 +29,8 @@ func (m *machine) Prefetch(e *replica.Entry, later []store.Request) []func() {
 		}
 	}
 	addLogged(e.Requests)
-	for _, call := range e.Calls {
-		if c := call.(*frontend.Call); len(c.Entry) == 0 {
+	for _, proposed := range e.Calls {
+		if c := proposed.(*call.Call); len(c.Entry) == 0 {
 			prefetch.Add(c.Request)
 		}
 	}
@@ -41,12 +41,12 @@ func (m *machine) Prefetch(e *replica.Entry, later []store.Request) []func() {
 // errNeedsReader means that admitting a call would read the disk, which an event loop must not.
 var errNeedsReader = errors.New("the call must be admitted by one of the disk's readers")
 
-func (g *Shard) submitFromReader(c *frontend.Call) {
+func (g *Shard) submitFromReader(c *call.Call) {
 	g.set.reads.add(c, func() { g.submitAlone(c) })
 }
 
 // submitAlone is submit for a goroutine that may wait.
-func (g *Shard) submitAlone(c *frontend.Call) {
+func (g *Shard) submitAlone(c *call.Call) {
 	b := Batch{mayRead: true}
 	g.submit(c, &b)
 	b.Flush()

@@ -7,8 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/access"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/quota"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -19,10 +18,10 @@ import (
 var errCountingLive = errors.New("the shard is counting this client's live bytes")
 
 // hasQuota reports whether a call counts against one. A node's own calls have no caller.
-func hasQuota(c *frontend.Call) bool {
+func hasQuota(c *call.Call) bool {
 	r := c.Request
 	logged := r.GetCommit() != nil || r.GetOpen() != nil || r.GetResolve() != nil || r.GetEvidence() != nil
-	return logged && r.Caller != "" && !access.ForAdmin(c)
+	return logged && c.Caller.Name() != "" && !c.Caller.IsAdmin()
 }
 
 // callHash is the same for each try of a call. Calls that share one only share a place in their client's line.
@@ -37,7 +36,7 @@ func callHash(r *pb.Request) uint64 {
 }
 
 // withinQuota charges an admitted call to its client, and returns the form in which it may enter the log.
-func (g *Shard) withinQuota(c *frontend.Call, logged *pb.Request, b *Batch) (*pb.Request, error) {
+func (g *Shard) withinQuota(c *call.Call, logged *pb.Request, b *Batch) (*pb.Request, error) {
 	s, l, request := g.set, g.ledger.Load(), c.Request
 	w := quota.Write{
 		Client: request.Caller, Object: request.Object, Size: logged.SizeVT(), Call: callHash(request), Now: s.Runtime.Elapsed(),
@@ -86,13 +85,13 @@ func (g *Shard) learnGrowth(growth *pb.Growth, timeMillis int64) {
 }
 
 // answerOverQuota answers a call that a quota has turned away, and reports whether it was one.
-func answerOverQuota(c *frontend.Call, err error) bool {
+func answerOverQuota(c *call.Call, err error) bool {
 	if errors.Is(err, errCountingLive) {
 		c.Busy(err.Error())
 		return true
 	}
 	if slowed, ok := errors.AsType[*quota.SlowedError](err); ok {
-		wait := max(slowed.Wait, frontend.RetryAfter)
+		wait := max(slowed.Wait, call.RetryAfter)
 		c.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: err.Error(), RetryAfterMs: uint32(wait.Milliseconds())})
 		return true
 	}

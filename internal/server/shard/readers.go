@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -37,7 +37,7 @@ func (s *Set) StartReaders() {
 }
 
 // add takes a call over. Read has to answer it.
-func (r *readers) add(c *frontend.Call, read func()) {
+func (r *readers) add(c *call.Call, read func()) {
 	if r.waiting.Load() >= r.set.maxReads() {
 		c.Busy("too many reads are waiting for the disk")
 		return
@@ -47,7 +47,7 @@ func (r *readers) add(c *frontend.Call, read func()) {
 
 // addHistory is for a read that has its fresh statement, and still needs history up to that head.
 // It takes the call over, unless it can complete it at once.
-func (r *readers) addHistory(c *frontend.Call) (complete bool) {
+func (r *readers) addHistory(c *call.Call) (complete bool) {
 	switch {
 	case r.recent.complete(c):
 		return true
@@ -59,9 +59,9 @@ func (r *readers) addHistory(c *frontend.Call) (complete bool) {
 	return false
 }
 
-func (r *readers) readHistory(c *frontend.Call) {
+func (r *readers) readHistory(c *call.Call) {
 	s, request, l := r.set, c.Request, c.Result.Shard.Ledger
-	if why := c.Unwanted(); why != "" {
+	if why := c.Replier.Unwanted(); why != "" {
 		c.Busy(why)
 	} else if err := l.History(s.Cluster, request.Object, request.GetRead(), c.Result.Object.Head.Version, c.Reply); err != nil {
 		s.Get(c.Shard).historyFailed(c, err)
@@ -80,7 +80,7 @@ func (r *readers) readHistory(c *frontend.Call) {
 }
 
 // historyFailed is ReadFailed, but tells the caller of damaged contents that the replica has failed to mend.
-func (g *Shard) historyFailed(c *frontend.Call, err error) {
+func (g *Shard) historyFailed(c *call.Call, err error) {
 	if missing, ok := errors.AsType[*ledger.MissingError](err); ok {
 		c.Answer(&pb.Reply{Status: pb.Reply_DAMAGED, Detail: fmt.Sprintf("%v of %q", missing, c.Request.Object), Missing: missing.Versions})
 		return

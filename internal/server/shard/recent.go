@@ -4,7 +4,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -45,7 +45,7 @@ func asksForHead(read *pb.Read) bool {
 }
 
 // complete adds the head to a read's reply, if the read asks for no more, and it has that.
-func (c *recentHeads) complete(r *frontend.Call) bool {
+func (c *recentHeads) complete(r *call.Call) bool {
 	if !asksForHead(r.Request.GetRead()) {
 		return false
 	}
@@ -66,7 +66,7 @@ func (c *recentHeads) complete(r *frontend.Call) bool {
 }
 
 // note takes the head from a reply that has been completed from the store.
-func (c *recentHeads) note(r *frontend.Call) {
+func (c *recentHeads) note(r *call.Call) {
 	const overhead = 1 << 10
 	if len(r.Reply.Proofs) != 2 || len(r.Reply.Contents) != 1 || r.Reply.Contents[0].SizeVT() > maxRecentHead {
 		return

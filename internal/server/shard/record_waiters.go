@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -19,7 +19,7 @@ type recordWaiters struct {
 	served atomic.Bool
 
 	mu    sync.Mutex
-	calls []*frontend.Call
+	calls []*call.Call
 }
 
 // wakeEvery is the least time between two answers to a shard's waiters. Under load it makes their pages fewer and larger.
@@ -33,9 +33,9 @@ func (w *recordWaiters) applied() {
 }
 
 // awaitRecords takes over a call that waits.
-func (g *Shard) awaitRecords(c *frontend.Call) {
+func (g *Shard) awaitRecords(c *call.Call) {
 	w, s := &g.waiters, g.set
-	c.OnWithdrawal(w.news.Notify)
+	c.Replier.OnWithdrawal(w.news.Notify)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.calls = append(w.calls, c)
@@ -60,11 +60,11 @@ func (g *Shard) answerWaiters() bool {
 		return false
 	}
 	leads, isEnd := g.LeadsWith(l), l.EndOfRecords()
-	w.calls = slices.DeleteFunc(w.calls, func(c *frontend.Call) bool {
+	w.calls = slices.DeleteFunc(w.calls, func(c *call.Call) bool {
 		switch {
 		case !leads || !isEnd(c.Request.GetReadRecords().From):
 			c.Answer(new(pb.Reply))
-		case c.Withdrawn() || now-c.Arrived >= c.Request.Waits():
+		case c.Replier.Withdrawn() || now-c.Arrived >= c.Request.Waits():
 			c.Answer(&pb.Reply{NoNewRecords: true})
 		default:
 			return false

@@ -5,14 +5,14 @@ import (
 	"errors"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // serveRecords takes over a ReadRecords on the node that leads its shard.
-func (g *Shard) serveRecords(c *frontend.Call) {
+func (g *Shard) serveRecords(c *call.Call) {
 	switch call := c.Request.GetReadRecords(); {
 	case call.WaitMs > 0:
 		g.awaitRecords(c)
@@ -38,7 +38,7 @@ const (
 	pageOverhead = 100 * time.Microsecond
 )
 
-func (w *summarizer) inTurn(s *Set, c *frontend.Call, job func()) {
+func (w *summarizer) inTurn(s *Set, c *call.Call, job func()) {
 	w.add(s, c, func() {
 		began := s.Runtime.Elapsed()
 		job()
@@ -52,7 +52,7 @@ func (w *summarizer) inTurn(s *Set, c *frontend.Call, job func()) {
 }
 
 // answerRecords answers a ReadRecords with a page, and a statement of its digest. One signature then covers every record and gap.
-func (g *Shard) answerRecords(c *frontend.Call, l *ledger.Ledger) {
+func (g *Shard) answerRecords(c *call.Call, l *ledger.Ledger) {
 	call := c.Request.GetReadRecords()
 	switch page, err := g.readPage(c, l); {
 	case !g.LeadsWith(l):

@@ -2,22 +2,22 @@ package shard
 
 import (
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // afterAnyFence takes over a call that passes no shard. It goes on with it only if some group confirms that the caller was checked
 // against its last revocation. A revocation has returned only once every group has it, so any group will do.
-func (s *Set) afterAnyFence(c *frontend.Call, then func()) {
-	if c.Request.Checked == 0 { // The caller can't be revoked.
+func (s *Set) afterAnyFence(c *call.Call, then func()) {
+	if c.Caller.Checked() == 0 { // The caller can't be revoked.
 		then()
 		return
 	}
 	s.Goroutines.Go(func() {
-		answered, passes := s.askFences(c.Request.Checked, []*pb.ShardInfo{{Id: s.lastFence.Load()}})
+		answered, passes := s.askFences(c.Caller.Checked(), []*pb.ShardInfo{{Id: s.lastFence.Load()}})
 		if !answered {
-			answered, passes = s.askFences(c.Request.Checked, s.Map().Shards)
+			answered, passes = s.askFences(c.Caller.Checked(), s.Map().Shards)
 		}
 		switch {
 		case passes:

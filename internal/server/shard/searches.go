@@ -4,7 +4,7 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 )
 
@@ -21,7 +21,7 @@ type searchers struct {
 }
 
 // submitAfterReading takes a call over. Its answer still comes from applying it, so a read that is wasted or fails changes nothing.
-func (g *Shard) submitAfterReading(c *frontend.Call, r *replica.Replica) {
+func (g *Shard) submitAfterReading(c *call.Call, r *replica.Replica) {
 	s := g.set
 	s.searchers.started.Do(func() { s.searchers.start(s, searcherGoroutines) })
 	s.searchers.add(s, c, func() {

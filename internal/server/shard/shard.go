@@ -23,9 +23,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchoredlog"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/server/notice"
@@ -50,6 +50,8 @@ type Config struct {
 	// ChangeMap has the control group make a change, and NoteRotation tells the node's clients of new keys.
 	ChangeMap    func(change *pb.MapChange, done func(*pb.Reply))
 	NoteRotation func(generation uint64, atMillis int64)
+	// HandlerOf returns the handler of a call that the router has brought here.
+	HandlerOf func(*pb.Request) Handler
 
 	// Budget is the bytes that the node may hold for its clients. Each queue is bounded by a share of it.
 	Budget int
@@ -175,8 +177,8 @@ func (g *Shard) Configure(c replica.Config) replica.Config {
 	router := g.set.Router
 	c.Shard, c.Machine, c.Send, c.Changed = g.Info, g.openMachine, g.send, router.Wake
 	c.Settled, c.Ready, c.NewerRetention = g.reportSettled, g.reportReady, g.newerRetention
-	c.IsRead = func(call replica.Call) bool {
-		request := call.(*frontend.Call).Request
+	c.IsRead = func(proposed replica.Call) bool {
+		request := proposed.(*call.Call).Request
 		return request.GetRead() != nil || request.GetProbe().GetAsRead()
 	}
 	c.Drop = g.set.parkAdmitted

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv/envtest"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -61,8 +61,8 @@ func TestTheSlowClockNeverRunsAheadOfTheWallClock(t *testing.T) {
 }
 
 func TestARecentHeadAnswersOnlyAReadOfThatVersion(t *testing.T) {
-	read := func(version proof.Version) *frontend.Call {
-		c := &frontend.Call{Request: &pb.Request{Object: "config"}, Reply: &pb.Reply{Proofs: []*pb.Proof{{}}}}
+	read := func(version proof.Version) *call.Call {
+		c := &call.Call{Request: &pb.Request{Object: "config"}, Reply: &pb.Reply{Proofs: []*pb.Proof{{}}}}
 		c.Request.Call = &pb.Request_Read{Read: &pb.Read{Contents: true}}
 		c.Result.Object.Head.Version = version
 		return c

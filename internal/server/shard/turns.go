@@ -1,13 +1,13 @@
 package shard
 
 import (
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // submitInTurn is submit, for a call that may first have to wait for other writers of its object.
-func (g *Shard) submitInTurn(c *frontend.Call, b *Batch) {
+func (g *Shard) submitInTurn(c *call.Call, b *Batch) {
 	if !g.passesNotice(c) {
 		return
 	}
@@ -23,14 +23,14 @@ func (g *Shard) submitInTurn(c *frontend.Call, b *Batch) {
 }
 
 // parkAdmitted gives the router back a call that was admitted, but not decided.
-func (s *Set) parkAdmitted(call replica.Call) {
-	c := call.(*frontend.Call)
+func (s *Set) parkAdmitted(proposed replica.Call) {
+	c := proposed.(*call.Call)
 	s.turns.Dropped(c)
 	s.Router.Park(c)
 }
 
 // Resubmit implements turns.Router.
-func (s *Set) Resubmit(calls []*frontend.Call) {
+func (s *Set) Resubmit(calls []*call.Call) {
 	for _, c := range calls {
 		s.Router.Route(c, &s.resubmitted)
 	}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -58,7 +58,7 @@ func askerOf(request *pb.Request) asker {
 }
 
 // add takes a call over. The job has to answer it, or pass it on.
-func (f *fairWorkers) add(s *Set, c *frontend.Call, job func()) {
+func (f *fairWorkers) add(s *Set, c *call.Call, job func()) {
 	if f.waiting.Load() >= s.maxReads() {
 		c.Busy("too many calls are waiting for a processor or the disk")
 		return

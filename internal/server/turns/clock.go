@@ -3,7 +3,7 @@ package turns
 import (
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -14,7 +14,7 @@ import (
 const maxLogWait = time.Minute
 
 // Admitted takes each call just before it goes to the log. Decided or Dropped must follow.
-func (t *Table) Admitted(c *frontend.Call) {
+func (t *Table) Admitted(c *call.Call) {
 	if !t.busy.Load() || !contends(c.Request) {
 		return
 	}
@@ -26,7 +26,7 @@ func (t *Table) Admitted(c *frontend.Call) {
 }
 
 // Dropped takes an admitted call that the log has handed back undecided.
-func (t *Table) Dropped(c *frontend.Call) {
+func (t *Table) Dropped(c *call.Call) {
 	if !t.busy.Load() {
 		return
 	}
@@ -49,7 +49,7 @@ func (t *Table) extend(report *pb.Request) {
 }
 
 // stopClock ignores copies of a refused attempt, since maxAnswers does not bound those.
-func (q *waitQueue) stopClock(c *frontend.Call, now time.Duration) {
+func (q *waitQueue) stopClock(c *call.Call, now time.Duration) {
 	attempt := c.Request.GetCommit().GetAttempt()
 	if q.awaited == nil && !q.isCopy(c.Request) {
 		q.awaited, q.awaitedAttempt, q.stoppedAt = c, attempt, now
@@ -59,7 +59,7 @@ func (q *waitQueue) stopClock(c *frontend.Call, now time.Duration) {
 }
 
 // restartClock takes a call that has left the log.
-func (q *waitQueue) restartClock(c *frontend.Call, now time.Duration) {
+func (q *waitQueue) restartClock(c *call.Call, now time.Duration) {
 	if q.awaited == c {
 		q.awaited, q.logTime, q.measuredAt = nil, now-q.stoppedAt, now
 		q.stopped += q.logTime

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -12,12 +12,12 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-func callOf(attempt uint32) *frontend.Call {
-	return &frontend.Call{Request: &pb.Request{Call: &pb.Request_Commit{Commit: &pb.Transaction{Attempt: attempt}}}}
+func callOf(attempt uint32) *call.Call {
+	return &call.Call{Request: &pb.Request{Call: &pb.Request_Commit{Commit: &pb.Transaction{Attempt: attempt}}}}
 }
 
 // admitted returns a line whose turn has begun at 0, and its holder's first attempt, which is in the log.
-func admitted() (*waitQueue, *frontend.Call) {
+func admitted() (*waitQueue, *call.Call) {
 	l, c := &waitQueue{holder: new(writer), waiting: []*writer{{id: proof.ID{1}}}}, callOf(1)
 	l.advance(0)
 	l.stopClock(c, 0)
@@ -59,7 +59,7 @@ func TestCallerWithoutTimeForTwoTripsThroughTheLogKeepsNoTurn(t *testing.T) {
 	for logTime, gone := range map[time.Duration]bool{time.Millisecond: false, time.Second: true} {
 		c := callOf(1)
 		c.Request.PatienceMs = 3000
-		w := &writer{calls: []*frontend.Call{c}}
+		w := &writer{calls: []*call.Call{c}}
 		must.Equal(t, len(w.takeLiveCalls(time.Second, logTime)), 1)
 		must.Equal(t, w.presumedGone, gone)
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -12,7 +12,7 @@ import (
 // could stay longer than everyone's deadline for ever. Such a writer keeps its place, in case it comes back, but gets no turn.
 
 // takeLiveCalls is for a writer that has reached the front. It turns away the calls whose time is up, and returns the others.
-func (w *writer) takeLiveCalls(now, logTime time.Duration) (live []*frontend.Call) {
+func (w *writer) takeLiveCalls(now, logTime time.Duration) (live []*call.Call) {
 	hasTime := false
 	for _, c := range w.calls {
 		patience := time.Duration(c.Request.PatienceMs) * time.Millisecond
@@ -30,7 +30,7 @@ func (w *writer) takeLiveCalls(now, logTime time.Duration) (live []*frontend.Cal
 }
 
 // abandon takes the news that a writer's caller has given up. If that ends a turn, it returns the calls that have the next.
-func (t *Table) abandon(request *pb.Request) []*frontend.Call {
+func (t *Table) abandon(request *pb.Request) []*call.Call {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	q := t.byObject[request.Object]

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -47,7 +47,7 @@ type turn struct {
 	answers  int
 	refused  uint32 // This attempt was the last to be refused, unless it is 0.
 
-	awaited        *frontend.Call // The clock stands still until this call leaves the log, unless it is nil. It is only compared.
+	awaited        *call.Call // The clock stands still until this call leaves the log, unless it is nil. It is only compared.
 	awaitedAttempt uint32
 	stoppedAt      time.Duration
 	stopped        time.Duration // This is how long the clock has stood still for earlier calls.
@@ -58,7 +58,7 @@ type turn struct {
 type writer struct {
 	name  string
 	id    proof.ID
-	calls []*frontend.Call // These wait for its turn.
+	calls []*call.Call // These wait for its turn.
 	// presumedGone says that its caller has probably given up, so the queue does not wait for it to try again.
 	presumedGone bool
 }

@@ -19,8 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/access"
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -41,7 +40,7 @@ type Router interface {
 	// LeadsObject reports whether this node leads an object's shard.
 	LeadsObject(object string) bool
 	// Resubmit takes over calls that have waited, and sends them on their way in order.
-	Resubmit([]*frontend.Call)
+	Resubmit([]*call.Call)
 }
 
 // Table has the queues of all the objects that a node leads.
@@ -49,8 +48,8 @@ type Table struct {
 	*nodeenv.Env
 	budget   int
 	router   Router
-	released *host.Mailbox[*frontend.Call] // These calls have their turn, or no queue any more.
-	busy     atomic.Bool                   // Invariant: this is set if there is any queue.
+	released *host.Mailbox[*call.Call] // These calls have their turn, or no queue any more.
+	busy     atomic.Bool               // Invariant: this is set if there is any queue.
 
 	mu            sync.Mutex
 	byObject      map[string]*waitQueue
@@ -63,14 +62,14 @@ type Table struct {
 // New returns an empty table. Budget is the bytes that the node may hold for its clients.
 func New(env *nodeenv.Env, budget int, router Router) *Table {
 	return &Table{
-		Env: env, budget: budget, router: router, released: host.NewMailbox[*frontend.Call](env.Runtime),
+		Env: env, budget: budget, router: router, released: host.NewMailbox[*call.Call](env.Runtime),
 		byObject: map[string]*waitQueue{}, weights: map[string]int{},
 	}
 }
 
 // Enter reports whether a call may go on to the log. If not, the table has taken it over.
 // The call may end its writer's turn. The caller must then admit the next calls right behind it.
-func (t *Table) Enter(c *frontend.Call) (proceed bool, next []*frontend.Call) {
+func (t *Table) Enter(c *call.Call) (proceed bool, next []*call.Call) {
 	if t.busy.Load() && len(c.Request.Abandoned) > 0 && c.Request.GetPrepare() != nil {
 		return true, t.abandon(c.Request)
 	}
@@ -99,7 +98,7 @@ func (t *Table) Enter(c *frontend.Call) (proceed bool, next []*frontend.Call) {
 }
 
 // Decided takes the result of each call that this node has proposed, before the call is answered.
-func (t *Table) Decided(c *frontend.Call, result *ledger.Result) {
+func (t *Table) Decided(c *call.Call, result *ledger.Result) {
 	lost := mustTryAgain(c.Request, result)
 	if !lost && (!t.busy.Load() || !contends(c.Request) && !givesUp(c.Request)) {
 		return
@@ -107,7 +106,7 @@ func (t *Table) Decided(c *frontend.Call, result *ledger.Result) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	q := t.byObject[c.Request.Object]
-	if q == nil && lost && t.hasRoom(c) && !c.Conn.IsClosed() { // Otherwise its writer would never hear of the turn.
+	if q == nil && lost && t.hasRoom(c) && !c.Replier.Gone() { // Otherwise its writer would never hear of the turn.
 		q = t.startQueue(c)
 	}
 	if q == nil || !q.holder.sent(c.Request) {
@@ -121,7 +120,7 @@ func (t *Table) Decided(c *frontend.Call, result *ledger.Result) {
 
 // TurnAway takes a call that has been refused on its way to the log, before it is answered. Its writer's turn ends,
 // since no next try will come soon.
-func (t *Table) TurnAway(c *frontend.Call) {
+func (t *Table) TurnAway(c *call.Call) {
 	t.Decided(c, &ledger.Result{Status: pb.Reply_INVALID})
 }
 
@@ -180,7 +179,7 @@ func (t *Table) review(now time.Duration) {
 }
 
 // startQueue gives a turn to the first writer that has lost a race on its object.
-func (t *Table) startQueue(c *frontend.Call) *waitQueue {
+func (t *Table) startQueue(c *call.Call) *waitQueue {
 	now := t.Runtime.Elapsed()
 	q := &waitQueue{object: strings.Clone(c.Request.Object), holder: t.newWriter(c.Request), turn: turn{began: now}}
 	t.byObject[q.object], t.queues = q, append(t.queues, q)
@@ -194,7 +193,7 @@ func (t *Table) startQueue(c *frontend.Call) *waitQueue {
 }
 
 // hold puts a call in the queue. A writer that is waiting already keeps its place.
-func (t *Table) hold(q *waitQueue, c *frontend.Call) {
+func (t *Table) hold(q *waitQueue, c *call.Call) {
 	at := slices.IndexFunc(q.waiting, func(w *writer) bool { return w.sent(c.Request) })
 	if at < 0 {
 		at, q.waiting = len(q.waiting), append(q.waiting, t.newWriter(c.Request))
@@ -205,7 +204,7 @@ func (t *Table) hold(q *waitQueue, c *frontend.Call) {
 }
 
 // passOn ends a turn, and returns the calls of the writer that has the next. If nobody waits, the queue ends.
-func (t *Table) passOn(q *waitQueue) (calls []*frontend.Call) {
+func (t *Table) passOn(q *waitQueue) (calls []*call.Call) {
 	now := t.Runtime.Elapsed()
 	for len(calls) == 0 {
 		t.charge(q.holder.name, -writerWeight)
@@ -214,7 +213,7 @@ func (t *Table) passOn(q *waitQueue) (calls []*frontend.Call) {
 			return nil
 		}
 		for _, c := range q.holder.calls {
-			if t.charge(q.holder.name, -c.Weight()); c.Deadline != 0 {
+			if t.charge(q.holder.name, -c.Weight()); c.SeeksLeader() {
 				c.Deadline = now + t.RouteTimeout() // It has not been looking for a leader meanwhile.
 			}
 		}
@@ -230,12 +229,12 @@ func (t *Table) newWriter(request *pb.Request) *writer {
 	return w
 }
 
-func (t *Table) hasRoom(c *frontend.Call) bool {
+func (t *Table) hasRoom(c *call.Call) bool {
 	divisor := nameDivisor
-	if access.ForAdmin(c) {
+	if c.Caller.IsAdmin() {
 		divisor = adminDivisor
 	}
-	return t.weight <= t.budget/nodeDivisor && t.weights[c.Request.Caller] <= t.budget/divisor
+	return t.weight <= t.budget/nodeDivisor && t.weights[c.Caller.Name()] <= t.budget/divisor
 }
 
 func (t *Table) charge(name string, weight int) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -19,7 +19,7 @@ const (
 	// deliveryTime is a generous estimate of what it takes to write one watcher its answer.
 	deliveryTime = 40 * time.Microsecond
 	// followPause comes before anything is followed again, so that no cause, known or not, can make a feed spin.
-	followPause = frontend.RetryAfter
+	followPause = call.RetryAfter
 )
 
 // feed follows one shard for this node's groups. It has a goroutine for as long as it has any.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -120,7 +121,7 @@ type watcher struct {
 
 // Watch holds a call until its object's head moves. Nothing that it keeps points into the request's frame.
 // Its name has been told of every loss up to an epoch.
-func (h *Hub) Watch(from *Conn, c *frontend.Call, epoch uint32) {
+func (h *Hub) Watch(from *Conn, c *call.Call, epoch uint32) {
 	m, tag := c.Request.GetWatch(), c.Request.Tag
 	v := key{
 		object: c.Request.Object, head: proof.Head{Version: proof.Version(m.GetVersion()), Hash: proof.HashOf(m.GetHash())}, epoch: epoch,
@@ -261,7 +262,7 @@ const watchPage = 256
 // news is what a group is told of its read, or nil if the head has not moved after all.
 func (g *group) news(read *pb.Reply) *pb.Reply {
 	if read.Status != pb.Reply_OK {
-		return frontend.StatusOnly(read)
+		return call.StatusOnly(read)
 	} else if read.Fence.GetEpoch() > g.epoch {
 		return new(pb.Reply)
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/nodeenv"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -24,7 +24,7 @@ type Shard interface {
 	// Confirm commits an entry through this replica.
 	Confirm(done func(*pb.Reply))
 	// ReadFailed takes over a call for which the store could not be read.
-	ReadFailed(*frontend.Call, error)
+	ReadFailed(*call.Call, error)
 }
 
 // maxReports is the most in one answer.
@@ -52,7 +52,7 @@ type subscriber struct {
 	reports   []uint64 // These IDs of interests follow those that were taken.
 	taken     uint64
 	confirmed bool
-	waiting   *frontend.Call
+	waiting   *call.Call
 	heard     time.Duration
 }
 
@@ -100,7 +100,7 @@ func (s *subscriber) release(with *pb.Followed) {
 }
 
 // Serve answers a Follow on the node that leads its shard.
-func (r *Registry) Serve(c *frontend.Call, follow *pb.Follow) {
+func (r *Registry) Serve(c *call.Call, follow *pb.Follow) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.subscriber(follow.Token)
@@ -142,7 +142,7 @@ func (r *Registry) subscriber(token uint64) *subscriber {
 }
 
 // addInterests may wait for the disk. It takes the lock afresh for each, since commits need it too.
-func (r *Registry) addInterests(c *frontend.Call, s *subscriber, add []*pb.Follow_Interest) {
+func (r *Registry) addInterests(c *call.Call, s *subscriber, add []*pb.Follow_Interest) {
 	for _, m := range add {
 		if err := r.add(s, m); err != nil {
 			r.shard.ReadFailed(c, err)

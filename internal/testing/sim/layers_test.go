@@ -19,8 +19,8 @@ const module = "github.com/ledgerlock/ledgerlock"
 var (
 	shared = under("shared", [][]string{{"compression", "host", "keycommand", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}, {"adminlog"}})
 	server = under("server", [][]string{
-		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "store/pebblefs", "wal"}, {"anchoredlog", "store"}, {"scrub"}, {"control", "ledger", "replica"}, {"frontend", "nodeenv"},
-		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"access"}, {"adminapi", "contact", "issuer", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
+		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "store/pebblefs", "wal"}, {"anchoredlog", "store"}, {"scrub"}, {"control", "ledger", "replica"}, {"nodeenv"}, {"access"}, {"call"}, {"frontend"},
+		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"session"}, {"adminapi", "contact", "issuer", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
 	})
 	client = append(under("client", [][]string{{"strictjson", "tpm", "turn"}, {"intent", "link", "profile"}, {"fleet", "listing", "records", "renewal"}, {"setup"}}), []string{adminLibrary}, []string{library})
 )

@@ -1,17 +1,15 @@
-package access
+package session
 
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/server/watch"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
-// A certificate's name gets only a share of a node's connections, watches and listings, so that no holder can shut
+// A certificate's name gets only a share of a node's connections and watches, so that no holder can shut
 // the others out. A node can't tell a dead connection from an idle one for minutes. So a name at its limit is never
 // refused a connection: it loses the one that has been quiet for longest.
 
@@ -21,10 +19,6 @@ const (
 	// A revoked certificate may have a few connections, each just long enough to ask and be denied over a slow link.
 	maxRevokedConnections = 8
 	revokedGrace          = 1500 * time.Millisecond
-	// MaxLists bounds the pages that one node makes at once, or that wait for an entry.
-	MaxLists = 32
-	// maxListsOfName is ample, since a listing paces its calls so that about three are at the node at a time.
-	maxListsOfName = MaxLists / 8
 	// A connection that has been quiet for deadAfter gives way to a watch of its name that finds no room.
 	deadAfter = 3 * time.Second
 )
@@ -44,15 +38,13 @@ type quotaKey struct {
 
 // quota is what one name holds.
 type quota struct {
-	clients    []*Client     // These are guarded by quotas.mu.
+	clients    []*Session    // These are guarded by quotas.mu.
 	nextSearch time.Duration // No dead watcher is sought until then. It is guarded by quotas.mu.
 	watches    watch.Count
-	lists      atomic.Int64
-	followers  followerCalls
 }
 
 // enter counts a new connection against its name, and returns the way to undo that.
-func (s *Clients) enter(c *Client) (leave func()) {
+func (s *Set) enter(c *Session) (leave func()) {
 	key := quotaKey{c.Who.Role, c.Who.Name, c.Revoked()}
 	if key.revoked {
 		s.Runtime.Go(func() {
@@ -75,7 +67,7 @@ func connectionLimit(key quotaKey, slots int) int {
 	return min(max(slots/8, 1), maxConnectionsOfName)
 }
 
-func (all *quotas) add(key quotaKey, c *Client, limit int) {
+func (all *quotas) add(key quotaKey, c *Session, limit int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.byName == nil {
@@ -86,7 +78,7 @@ func (all *quotas) add(key quotaKey, c *Client, limit int) {
 	}
 	q := all.byName[key]
 	if len(q.clients) >= limit {
-		evicted := q.quietest(func(*Client) bool { return true })
+		evicted := q.quietest(func(*Session) bool { return true })
 		evicted.conn.Close()
 		q.forget(evicted)
 	}
@@ -94,7 +86,7 @@ func (all *quotas) add(key quotaKey, c *Client, limit int) {
 	q.clients = append(q.clients, c)
 }
 
-func (all *quotas) remove(key quotaKey, c *Client) {
+func (all *quotas) remove(key quotaKey, c *Session) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if c.quota.forget(c); len(c.quota.clients) == 0 && all.byName[key] == c.quota {
@@ -102,14 +94,14 @@ func (all *quotas) remove(key quotaKey, c *Client) {
 	}
 }
 
-func (q *quota) forget(c *Client) {
+func (q *quota) forget(c *Session) {
 	if i := slices.Index(q.clients, c); i >= 0 {
 		q.clients = slices.Delete(q.clients, i, i+1)
 	}
 }
 
 // quietest returns the eligible connection whose last request is longest ago, or nil.
-func (q *quota) quietest(eligible func(*Client) bool) (found *Client) {
+func (q *quota) quietest(eligible func(*Session) bool) (found *Session) {
 	for _, c := range q.clients {
 		if eligible(c) && (found == nil || c.heard.Load() < found.heard.Load()) {
 			found = c
@@ -119,7 +111,7 @@ func (q *quota) quietest(eligible func(*Client) bool) (found *Client) {
 }
 
 // CloseDeadSibling implements watch.Client.
-func (c *Client) CloseDeadSibling() *watch.Conn {
+func (c *Session) CloseDeadSibling() *watch.Conn {
 	dead := c.all.quotas.deadWatcher(c, c.all.Runtime.Elapsed())
 	if dead == nil {
 		return nil
@@ -130,30 +122,18 @@ func (c *Client) CloseDeadSibling() *watch.Conn {
 
 // deadWatcher returns another connection of a client's name that holds watches and seems to be dead, or nil.
 // The caller holds the lock of the watches, so a search that finds none is not repeated at once.
-func (all *quotas) deadWatcher(beside *Client, now time.Duration) *Client {
+func (all *quotas) deadWatcher(beside *Session, now time.Duration) *Session {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	q := beside.quota
 	if now < q.nextSearch {
 		return nil
 	}
-	dead := q.quietest(func(c *Client) bool {
+	dead := q.quietest(func(c *Session) bool {
 		return c != beside && c.Watches.Watching() && now-time.Duration(c.heard.Load()) > deadAfter
 	})
 	if dead == nil {
 		q.nextSearch = now + deadAfter/10
 	}
 	return dead
-}
-
-// admitList counts a listing against the caller's name until it is answered, or else answers it.
-func (c *Client) admitList(call *frontend.Call) bool {
-	if call.Request.GetList() == nil || c.Who.Role == pki.Admin || c.Who.Role == pki.Node {
-		return true
-	}
-	if call.Listing = true; c.quota.lists.Add(1) > maxListsOfName {
-		call.Busy("too many listings of this name are under way")
-		return false
-	}
-	return true
 }

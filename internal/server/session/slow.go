@@ -1,9 +1,9 @@
-package access
+package session
 
 import (
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -16,12 +16,12 @@ import (
 const remindEvery = 200
 
 // sendsAway reports whether the node's clients would be better off at another.
-func (s *Clients) sendsAway() bool {
+func (s *Set) sendsAway() bool {
 	return s.Health.DelaysClients() && int64(s.Runtime.Elapsed()) >= s.crowdEndsAt.Load()
 }
 
 // noteCrowds takes what each peer says of its room.
-func (s *Clients) noteCrowds(rooms []*pb.ClientRoom) {
+func (s *Set) noteCrowds(rooms []*pb.ClientRoom) {
 	const aftermath = 16 // For so many election time-outs, the node's health still shows the crowd.
 	peers := mostAreCrowded(rooms)
 	if s.peersCrowded.Store(peers); peers || s.hasLongQueue() {
@@ -29,7 +29,7 @@ func (s *Clients) noteCrowds(rooms []*pb.ClientRoom) {
 	}
 }
 
-func (s *Clients) hasLongQueue() bool {
+func (s *Set) hasLongQueue() bool {
 	return s.listener.Handshakes().Waiting > int64(s.listener.SpareHandshakes())
 }
 
@@ -47,14 +47,14 @@ func mostAreCrowded(rooms []*pb.ClientRoom) bool {
 }
 
 // warnIfSlow marks the reply to a client, and takes back any invitation to come here.
-func (s *Clients) warnIfSlow(c *frontend.Call) {
+func (s *Set) warnIfSlow(c *call.Call) {
 	if c.Reply != nil && s.sendsAway() {
-		c.Reply.SlowNode, c.Reply.MoveAfterMs = Of(c).Who.Role != pki.Node, 0
+		c.Reply.SlowNode, c.Reply.MoveAfterMs = c.Origin == call.Client, 0
 	}
 }
 
 // SendAwayWhileSlow sends the notices, until the node stops.
-func (s *Clients) SendAwayWhileSlow() {
+func (s *Set) SendAwayWhileSlow() {
 	var spells spells
 	for next := time.Duration(0); s.Sleep(s.Election / 2); {
 		if now := s.Runtime.Elapsed(); spells.relapses(now, s.Health.Own().Slow, s.sendsAway(), refillAfter*s.Election) {
@@ -86,14 +86,14 @@ func (p *spells) relapses(now time.Duration, slow, sendsAway bool, within time.D
 
 // sendAway tells one client after another to find another node, for as long as goOn allows, and returns how many it told.
 // The notices go out as fast as the other nodes could take the handshakes, if they are like this one.
-func (s *Clients) sendAway(goOn func(told int) bool) (told int) {
+func (s *Set) sendAway(goOn func(told int) bool) (told int) {
 	const burstEvery = 20 * time.Millisecond
 	began, perSecond := s.Runtime.Elapsed(), max(len(s.Map().Nodes)-1, 2)*s.listener.SpareHandshakes()
 	for _, owner := range s.Conns.Owners() {
 		if !goOn(told) {
 			break
 		}
-		if c := owner.(*Client); c.Who.Role != pki.Node && c.served.Load() != nil {
+		if c := owner.(*Session); c.Who.Role != pki.Node && c.served.Load() != nil {
 			c.push(&pb.Reply{SlowNode: true}, nil)
 			told++
 		}

@@ -1,8 +1,9 @@
-package access
+package session
 
 import (
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -39,16 +40,16 @@ func aheadOfSchedule(passed, connections int, elapsed, within time.Duration) boo
 }
 
 // announce offers each connection a notice, which is a reply to no request. It leaves time for the node's other work.
-func (s *Clients) announce(tell func(*Client) (sent bool)) {
+func (s *Set) announce(tell func(*Session) (sent bool)) {
 	s.announceWithin(tell, func() time.Duration { return 0 })
 }
 
 // announceWithin is announce for notices that may take some time in all. It asks for that again after each burst.
-func (s *Clients) announceWithin(tell func(*Client) (sent bool), leisure func() time.Duration) {
+func (s *Set) announceWithin(tell func(*Session) (sent bool), leisure func() time.Duration) {
 	owners, began := s.Conns.Owners(), s.Runtime.Elapsed()
 	left := burstFor(len(owners), leisure())
 	for passed, owner := range owners {
-		if !tell(owner.(*Client)) {
+		if !tell(owner.(*Session)) {
 			continue
 		}
 		if left--; left == 0 {
@@ -63,13 +64,13 @@ func (s *Clients) announceWithin(tell func(*Client) (sent bool), leisure func() 
 }
 
 // AnnounceNodes keeps the clients' lists of nodes current. Any node may die before it can name its successors.
-func (s *Clients) AnnounceNodes(old, latest *pb.ClusterMap) {
+func (s *Set) AnnounceNodes(old, latest *pb.ClusterMap) {
 	if old != nil && old.NodesEdition() != latest.NodesEdition() {
-		s.Runtime.Go(func() { s.announce((*Client).tellNodes) })
+		s.Runtime.Go(func() { s.announce((*Session).tellNodes) })
 	}
 }
 
-func (c *Client) tellNodes() (sent bool) {
+func (c *Session) tellNodes() (sent bool) {
 	if c.Who.Role == pki.Node || c.served.Load() == nil {
 		return false
 	}
@@ -81,7 +82,7 @@ func (c *Client) tellNodes() (sent bool) {
 }
 
 // NodeList draws a few of the nodes that stay.
-func (s *Clients) NodeList() *pb.NodeList {
+func (s *Set) NodeList() *pb.NodeList {
 	m := s.Map()
 	list, start := &pb.NodeList{Edition: m.NodesEdition()}, int(host.Random()%uint64(len(m.Nodes)))
 	for i := 0; i < len(m.Nodes) && len(list.Addresses) < maxAddresses; i++ {
@@ -90,4 +91,20 @@ func (s *Clients) NodeList() *pb.NodeList {
 		}
 	}
 	return list
+}
+
+// AnnouncePlanFloor tells the connected clients the date that their new IDs need from now on. Later ones are greeted with it.
+func (s *Set) AnnouncePlanFloor(old, latest *pb.ClusterMap) {
+	floor := control.PlanFloor(latest)
+	if old == nil || floor == control.PlanFloor(old) {
+		return
+	}
+	s.Runtime.Go(func() {
+		s.announce(func(c *Session) (sent bool) {
+			if sent = c.Who.Role != pki.Node && c.served.Load() != nil; sent {
+				c.push(&pb.Reply{EarliestMs: floor}, nil)
+			}
+			return sent
+		})
+	})
 }

@@ -1,4 +1,4 @@
-package access
+package session
 
 import (
 	"testing"

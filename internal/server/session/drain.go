@@ -1,4 +1,4 @@
-package access
+package session
 
 import "time"
 
@@ -16,7 +16,7 @@ const (
 
 // Drain returns once the clients have left. It does nothing for as few as could reconnect at once. It gives up if most of them
 // stay, as when they are of the first release, or every node is stopping.
-func (s *Clients) Drain() {
+func (s *Set) Drain() {
 	s.draining.Store(true)
 	began, before := s.Runtime.Elapsed(), s.Served()
 	if before <= s.listener.SpareHandshakes() {

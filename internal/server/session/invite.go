@@ -1,16 +1,15 @@
-package access
+package session
 
 import (
 	"sync"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // A client whose requests are forwarded to this node may ask to connect to it. The node gives each a time of its own,
-// so however many ask, they come no faster than it has handshakes to spare. Clients that come uninvited have no other node,
+// so however many ask, they come no faster than it has handshakes to spare. Set that come uninvited have no other node,
 // and use up the same allowance. See journal/moving-to-the-leader.md.
 
 const (
@@ -53,15 +52,15 @@ func (i *invitations) displace(now, interval time.Duration) {
 }
 
 // noteArrival counts a new connection against the invitations, unless it has followed one. Only such a Hello names a generation.
-func (s *Clients) noteArrival(hello *pb.Hello) {
+func (s *Set) noteArrival(hello *pb.Hello) {
 	if hello.KeyGeneration == 0 {
 		s.invitations.displace(s.Runtime.Elapsed(), time.Second/time.Duration(s.listener.SpareHandshakes()))
 	}
 }
 
 // invite adds an invitation to the reply to a forwarded call, if its client wants one and this node can take it.
-func (s *Clients) invite(c *frontend.Call) {
-	if !c.Request.WouldMove || Of(c).Who.Role != pki.Node || c.Reply == nil || c.Reply.Status != pb.Reply_OK {
+func (s *Set) invite(c *call.Call) {
+	if !c.Request.WouldMove || c.Origin != call.Forwarded || c.Reply == nil || c.Reply.Status != pb.Reply_OK {
 		return
 	}
 	stretch := float64(s.Timeout()) / float64(s.Election)

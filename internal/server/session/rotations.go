@@ -1,4 +1,4 @@
-package access
+package session
 
 import (
 	"sync/atomic"
@@ -28,7 +28,7 @@ type keyNotices struct {
 }
 
 // NoteRotation takes a generation that a replica has just made active, in an entry of that time.
-func (s *Clients) NoteRotation(generation uint64, atMillis int64) {
+func (s *Set) NoteRotation(generation uint64, atMillis int64) {
 	if last := s.rotation.Load(); last == nil || generation > last.generation {
 		s.rotation.CompareAndSwap(last, &rotation{generation, atMillis})
 	}
@@ -36,25 +36,25 @@ func (s *Clients) NoteRotation(generation uint64, atMillis int64) {
 }
 
 // noteGeneration has the clients told of a key generation, if it is the newest.
-func (s *Clients) noteGeneration(generation uint64) {
+func (s *Set) noteGeneration(generation uint64) {
 	if known := s.generation.Load(); generation > known && s.generation.CompareAndSwap(known, generation) {
 		s.rotated.Notify()
 	}
 }
 
 // FollowMap notes the floor of the latest loss that was accepted.
-func (s *Clients) FollowMap(latest *pb.ClusterMap) {
+func (s *Set) FollowMap(latest *pb.ClusterMap) {
 	_, floor := control.LatestLoss(latest)
 	s.lossFloor.Store(floor)
 	s.reserveFiles(latest)
 }
 
 // LossFloor is that floor, in milliseconds, or 0 if there has been no loss.
-func (s *Clients) LossFloor() int64 { return s.lossFloor.Load() }
+func (s *Set) LossFloor() int64 { return s.lossFloor.Load() }
 
 // describeRotation adds to a reply with keys when the next rotation is due, and the floor of a loss that was just accepted.
 // Such a loss rotates the keys so that clients fetch its floor and fence, and this keeps them from skipping that.
-func (s *Clients) describeRotation(reply *pb.Reply) {
+func (s *Set) describeRotation(reply *pb.Reply) {
 	if reply.Keys.DueInMs == 0 {
 		reply.Keys.DueInMs = s.dueIn(reply.KeyGeneration)
 	}
@@ -64,7 +64,7 @@ func (s *Clients) describeRotation(reply *pb.Reply) {
 }
 
 // dueIn is the time until the rotation that ends a generation is due, in milliseconds, or 0 if this node does not know.
-func (s *Clients) dueIn(generation uint64) int64 {
+func (s *Set) dueIn(generation uint64) int64 {
 	last, period := s.rotation.Load(), s.Map().Settings.RotateEveryMs
 	if last == nil || last.generation != generation {
 		return 0
@@ -76,12 +76,12 @@ func (s *Clients) dueIn(generation uint64) int64 {
 }
 
 // AnnounceRotations tells clients that their keys are no longer the newest.
-func (s *Clients) AnnounceRotations() {
+func (s *Set) AnnounceRotations() {
 	var last uint64
 	for s.rotated.Wait(s.Ctx, host.Forever) && s.Ctx.Err() == nil {
 		next := last + 1
 		last = s.generation.Load()
-		s.announceWithin((*Client).tellRotation, func() time.Duration {
+		s.announceWithin((*Session).tellRotation, func() time.Duration {
 			return rotationLeisure(next, s.generation.Load(), time.Duration(s.Map().Settings.RotateEveryMs)*time.Millisecond)
 		})
 	}
@@ -96,7 +96,7 @@ func rotationLeisure(next, generation uint64, period time.Duration) time.Duratio
 	return min(period/2, 3*time.Second)
 }
 
-func (c *Client) tellRotation() (sent bool) {
+func (c *Session) tellRotation() (sent bool) {
 	s, k := c.all, &c.keys
 	generation, replied, now := s.generation.Load(), k.replied.Load(), s.Runtime.Elapsed()
 	switch {

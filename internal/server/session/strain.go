@@ -1,11 +1,11 @@
-package access
+package session
 
 import (
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
+	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -58,14 +58,14 @@ func (l *lateness) judge(now time.Duration, usualDelay func() time.Duration) (st
 }
 
 // timeCommit sees each reply.
-func (s *Clients) timeCommit(c *frontend.Call) {
+func (s *Set) timeCommit(c *call.Call) {
 	if s.lateness.counts(c.Arrived) && c.Request.GetCommit() != nil {
 		s.lateness.count(s.Runtime.Elapsed() - c.Arrived)
 	}
 }
 
 // strain says how the node's clients are faring.
-func (s *Clients) strain() transport.Strain {
+func (s *Set) strain() transport.Strain {
 	switch {
 	case s.Health.DelaysClients() && !s.peersCrowded.Load():
 		return transport.Slow
@@ -81,7 +81,7 @@ func (s *Clients) strain() transport.Strain {
 }
 
 // DescribeHandshakes adds the listener's counts to the node's figures.
-func (s *Clients) DescribeHandshakes(f *pb.NodeFigures) {
+func (s *Set) DescribeHandshakes(f *pb.NodeFigures) {
 	h := s.listener.Handshakes()
 	f.FullHandshakes, f.ResumedHandshakes, f.WaitingHandshakes = uint64(h.Full), uint64(h.Resumed), uint32(h.Waiting)
 }

@@ -1,4 +1,4 @@
-package access
+package session
 
 import (
 	"slices"
@@ -16,7 +16,7 @@ const (
 )
 
 // reserveFiles keeps clients from taking the files that the node's replicas need. A store or a log that can't open one stops the node.
-func (s *Clients) reserveFiles(m *pb.ClusterMap) {
+func (s *Set) reserveFiles(m *pb.ClusterMap) {
 	replicas := 0
 	for _, shard := range m.Shards {
 		if slices.ContainsFunc(shard.Members, func(member *pb.Member) bool { return member.Node == s.ID }) {

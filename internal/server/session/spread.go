@@ -1,4 +1,4 @@
-package access
+package session
 
 import (
 	"time"
@@ -24,7 +24,7 @@ const (
 )
 
 // Room is what the node says to each of so many peers.
-func (s *Clients) Room(peers int) *pb.ClientRoom {
+func (s *Set) Room(peers int) *pb.ClientRoom {
 	room, slots := &pb.ClientRoom{Connections: uint32(s.Served())}, s.listener.ClientSlots()
 	room.Crowded = s.Served() >= slots-slots/reservedSlots || s.hasLongQueue()
 	recovered := int64(s.Runtime.Elapsed()) >= s.refillAt.Load()
@@ -34,13 +34,13 @@ func (s *Clients) Room(peers int) *pb.ClientRoom {
 	return room
 }
 
-func (s *Clients) hasTimeToSpare() bool {
+func (s *Set) hasTimeToSpare() bool {
 	crowded := s.listener.Handshakes().Waiting > int64(s.listener.SpareHandshakes()/10)
 	return !crowded && !s.rounds.Busy() && !s.rounds.Overloaded() && !s.Health.Own().Slow
 }
 
 // Spread asks clients to move to emptier nodes, until the node stops.
-func (s *Clients) Spread() {
+func (s *Set) Spread() {
 	var known *pb.ClusterMap
 	var mates []uint32
 	var candidates candidates
@@ -81,13 +81,13 @@ type candidates struct {
 }
 
 // next returns a client that may be asked to move, or nil.
-func (all *candidates) next(s *Clients) *Client {
+func (all *candidates) next(s *Set) *Session {
 	now := s.Runtime.Elapsed()
 	if len(all.left) == 0 && now >= all.lookAt {
 		all.left, all.lookAt = s.Conns.Owners(), now+lookAgainAfter*s.Election
 	}
 	for len(all.left) > 0 {
-		c := all.left[0].(*Client)
+		c := all.left[0].(*Session)
 		if all.left[0], all.left = nil, all.left[1:]; c.Who.Role == pki.Client && c.served.Load() != nil && now >= c.askAgainAt {
 			c.askAgainAt = now + askAgainAfter
 			return c
