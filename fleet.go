@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
-	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/listing"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -50,7 +49,7 @@ const (
 )
 
 // FleetStatus passes on the appliances that the profile may read, one call at a time, in the order of their objects.
-// To find the reports, it lists all that the profile may read. It changes nothing, and needs feature level 2.
+// To find the reports, it lists all that the profile may read. It changes nothing.
 func (c *Client) FleetStatus(ctx context.Context, q FleetQuery, each func(Appliance)) error {
 	if _, err := c.readable(q.Prefix); err != nil { // Otherwise the listing seeks the rights, within the query's patience.
 		if _, err = c.seekReadable(ctx, q.Prefix); err != nil {
@@ -167,14 +166,6 @@ func (f fleetClient) Receipt(ctx context.Context, object string, version Version
 		r := &p.receipts[0]
 		return fleet.Receipt{Statement: r.Statement, Matches: Verdict{fact: r}.Matches, BeforeLoss: p.state.Epoch > r.Epoch}, nil
 	}
-}
-
-func (f fleetClient) Level(ctx context.Context) (uint32, error) {
-	reply, err := f.client.pool.Call(ctx, &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{}}})
-	if err == nil {
-		err = link.StatusError(reply)
-	}
-	return reply.GetLevelInUse(), err
 }
 
 func (f fleetClient) Contacts(ctx context.Context, call *pb.ContactsCall) (*pb.Contacts, error) {

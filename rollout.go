@@ -285,7 +285,7 @@ var (
 	ErrIDInUse = fleet.ErrIDInUse
 	// ErrPartial comes with the report of an abort or a revert that has covered only the objects that it could find. The plan may
 	// have been lost, so that a revert can't name the lost objects that it created, or so that commits under way may create others where
-	// the shards can't ban the ID. Or else the cluster is below feature level 2, where a run needs no plan.
+	// the shards can't ban the ID.
 	ErrPartial = fleet.ErrPartial
 )
 

@@ -98,7 +98,7 @@ func abortRolloutCommand() *cobra.Command {
 An ID that has no plan yet can't get one afterwards.
 
 Exit codes: 0 the ID can commit nowhere else, 4 some object has no proof yet: run it again, 3 a run may still commit,
-since the cluster's upgrade is unfinished, or since the plan is lost and some shard can't ban the ID.`,
+since the plan is lost and some shard can't ban the ID.`,
 	}
 	r := addReportFlags(cmd, rolloutStates)
 	var openPrefix bool

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -22,7 +21,6 @@ var (
 		"but the commits that it has sent may still create objects: repeat this once it has ended", ErrPartial)
 	errCreationsUnknown = fmt.Errorf("%w: the rollout is aborted for good, but its plan is lost, so nothing names any objects that it created and that a loss has taken. "+
 		"Their appliances keep the change", ErrPartial)
-	errUpgradeUnfinished = fmt.Errorf(`%w, since an earlier release can run it without a plan: run "ledgerlock finish-upgrade", and then repeat this`, ErrPartial)
 )
 
 // Abort closes the ID on every target where it has not committed. An ID that has no plan yet can't get one afterwards.
@@ -55,15 +53,12 @@ func (f Fleet) deleteUnnamedPages(ctx context.Context, p *plan) {
 }
 
 // openLost is openOld for a rollout that may have lost its plan. The ban comes first, so that the listing shows all that the ID ever creates.
-// There is none below its feature level, or if a shard is halted or has too many.
+// There is none if a shard is halted or has too many.
 func (f Fleet) openLost(ctx context.Context, id proof.ID, prefix string, toBan bool) (*plan, error) {
 	banned := false
 	if toBan && prefix != "" && f.Identity.CanWrite(prefix) {
-		level, err := call(ctx, f, f.Client.Level)
-		if err == nil && level >= pb.BanLevel {
-			err = f.withIdleTimeout(ctx, func(ctx context.Context, _ func()) error { return f.Client.Ban(ctx, prefix, id) })
-			banned = err == nil
-		}
+		err := f.withIdleTimeout(ctx, func(ctx context.Context, _ func()) error { return f.Client.Ban(ctx, prefix, id) })
+		banned = err == nil
 		if fatal(err) != nil && !errors.Is(err, link.ErrInvalid) {
 			return nil, err
 		}

@@ -16,7 +16,7 @@ import (
 // emptyCluster has no objects, and closes every ID that it is asked to resolve.
 type emptyCluster struct {
 	Client
-	lookupErr, levelErr error
+	lookupErr error
 }
 
 func (emptyCluster) List(context.Context, string) iter.Seq2[Head, error] {
@@ -31,11 +31,9 @@ func (c emptyCluster) Lookup(context.Context, string, proof.ID) (Answer, error) 
 	return Answer{State: Unknown}, c.lookupErr
 }
 
-func (c emptyCluster) Level(context.Context) (uint32, error) { return planLevel, c.levelErr }
-
 func TestAnAbortThatGetsNoAnswerDoesNotSayThatThereIsNoRollout(t *testing.T) {
 	silence := errors.New("no node answers")
-	for _, c := range []emptyCluster{{}, {lookupErr: silence}, {levelErr: silence}} {
+	for _, c := range []emptyCluster{{}, {lookupErr: silence}} {
 		f := Fleet{Client: c, Runtime: host.Real, Identity: pki.Identity{Role: pki.Admin}}
 		report, err := f.Abort(t.Context(), Query{ID: proof.NewID(time.Now())})
 		must.Equal(t, report.Aborted, c == emptyCluster{})

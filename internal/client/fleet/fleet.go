@@ -49,8 +49,6 @@ type Client interface {
 	ReadPair(ctx context.Context, object string, first proof.Version) Pair
 	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped. Version 0 means the head. That of a plan's root has its Author.
 	Receipt(ctx context.Context, object string, version proof.Version) (Receipt, error)
-	// Level returns the feature level that the cluster uses, or 0 if the node is too old to say.
-	Level(ctx context.Context) (uint32, error)
 	// MarkerContents returns what the marker of a report on an object holds, if a reader of that object has made it.
 	MarkerContents(ctx context.Context, report, object string) ([]byte, error)
 	// Contacts asks the nodes about agents.

@@ -22,8 +22,6 @@ import (
 // A mark is the ID's closure on an object beside the pages. Setting one needs neither quota nor disk space.
 
 const (
-	// planLevel is the feature level at which nodes know a plan's root.
-	planLevel = 2
 	// maxPages is room for about a hundred million objects.
 	maxPages = 10_000
 	// tidyPatience bounds how long a shard that does not answer can delay a run that is deleting unused pages.
@@ -34,7 +32,6 @@ var (
 	// errNoPlan means that the ID has no plan. If that is for good, the error also matches errAbortedFirst or link.ErrTooOld.
 	errNoPlan       = errors.New("the ID has no plan")
 	errAbortedFirst = errors.New("an abort has closed it")
-	errNoLevel      = errors.New(`a rollout needs feature level 2: upgrade every machine, run "ledgerlock finish-upgrade", and take a new ID`)
 )
 
 // brokenPlan is the error for a plan whose root is there, but not all of its pages.
@@ -64,9 +61,6 @@ func (f Fleet) loadPlan(ctx context.Context, id proof.ID, how idCall) (*plan, er
 		return nil, err
 	}
 	a, err := f.ask(ctx, how, proof.PlanRoot(id), id)
-	if errors.Is(err, link.ErrDenied) && f.checkLevel(ctx) == errNoLevel { //nolint:errorlint // An older node knows no roots.
-		return nil, errNoPlan
-	}
 	return f.planAt(ctx, id, a, err)
 }
 
@@ -137,14 +131,6 @@ func readPage[T any](ctx context.Context, client Client, p *plan, number int) (p
 		return nil, body, &brokenPlan{p.prefix, p.name, fmt.Errorf("page %d: %w", number, err)}
 	}
 	return packed, body, nil
-}
-
-func (f Fleet) checkLevel(ctx context.Context) error {
-	level, err := call(ctx, f, f.Client.Level)
-	if err == nil && level < planLevel {
-		return errNoLevel
-	}
-	return err
 }
 
 // storePlan returns the ID's one plan. That is the draft, unless another has been stored first.

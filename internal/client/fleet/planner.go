@@ -37,9 +37,6 @@ func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
 	if err := f.checkWrite(spec.Prefix); err != nil {
 		return nil, fmt.Errorf("%w, so it may make no plan there", err)
 	}
-	if err := f.checkLevel(ctx); err != nil {
-		return nil, err
-	}
 	p := planner{f, spec, slices.Sorted(slices.Values(spec.Objects)), slices.Sorted(slices.Values(spec.Include))}
 	entries, err := p.listEntries(ctx)
 	if err == nil && f.Client.MayHaveLost() {

@@ -13,8 +13,8 @@ import (
 )
 
 // A revert's plan only names the rollout that it undoes. Each of its commits expects the version that the rollout made,
-// which is a fact that no later run can see differently. So a revert is safe even where its plan can't be stored:
-// over a quota, which the revert itself may mend, and before an upgrade has been finished.
+// which is a fact that no later run can see differently. So a revert is safe even where its plan can't be stored,
+// as over a quota, which the revert itself may mend.
 
 // ErrIDInUse means that a revert's own ID belongs to another change.
 var ErrIDInUse = errors.New("the ID belongs to another rollout")
@@ -99,7 +99,7 @@ func (r *revert) adopt(stored *plan, err error) error {
 	switch {
 	case errors.Is(err, errAbortedFirst):
 		r.plan.aborted = true
-	case errors.Is(err, errNoLevel), errors.Is(err, link.ErrTooOld):
+	case errors.Is(err, link.ErrTooOld):
 		r.unstorable = true
 	case errors.Is(err, errNoPlan), errors.Is(err, link.ErrOverQuota):
 	case err != nil:
@@ -116,9 +116,6 @@ func (r *revert) adopt(stored *plan, err error) error {
 func (r *revert) store(ctx context.Context) error {
 	if r.plan.name != "" || r.plan.aborted || r.unstorable {
 		return nil
-	}
-	if err := r.checkLevel(ctx); err != nil {
-		return r.adopt(nil, err)
 	}
 	return r.adopt(r.storePlan(ctx, r.plan))
 }

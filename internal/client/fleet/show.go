@@ -107,10 +107,6 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, toAbort
 	var broken *brokenPlan
 	switch {
 	case errors.Is(err, errNoPlan):
-		belowLevel := f.checkLevel(ctx) // This comes first, since only a later listing is sure to show every old record.
-		if belowLevel != nil && !errors.Is(belowLevel, errNoLevel) {
-			return nil, belowLevel
-		}
 		p, unplanned := f.openLost(ctx, id, prefix, toAbort && errors.Is(err, link.ErrTooOld))
 		if errors.Is(unplanned, ErrNoRollout) && errors.Is(err, errAbortedFirst) {
 			if certain, err := f.needsPlan(ctx, id); err != nil {
@@ -119,11 +115,7 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, toAbort
 				return nil, fmt.Errorf("%w has begun with the ID %s, and %w", ErrNoRollout, id, errAbortedFirst)
 			}
 		}
-		switch {
-		case unplanned != nil:
-		case belowLevel != nil:
-			p.partial = errUpgradeUnfinished
-		case errors.Is(err, link.ErrTooOld) && !p.old.isRecorded():
+		if unplanned == nil && errors.Is(err, link.ErrTooOld) && !p.old.isRecorded() {
 			p.noteLost()
 		}
 		return p, unplanned
@@ -158,11 +150,6 @@ func (f Fleet) openPlan(ctx context.Context, id proof.ID, prefix string, toAbort
 // needsPlan reports whether it is certain that nothing runs under an ID without a plan.
 // It returns an error if the cluster has not answered.
 func (f Fleet) needsPlan(ctx context.Context, id proof.ID) (bool, error) {
-	if err := f.checkLevel(ctx); errors.Is(err, errNoLevel) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
 	a, err := f.ask(ctx, f.Client.Lookup, proof.PlanRoot(id)+proof.UnplannedMark, id)
 	if errors.Is(err, link.ErrTooOld) {
 		return false, nil

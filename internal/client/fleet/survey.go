@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
@@ -59,11 +58,6 @@ type sighted struct {
 // Survey passes on the appliances in the order of their objects. It lists once, and then reads each report.
 func (f Fleet) Survey(ctx context.Context, q Survey) error {
 	if err := cmp.Or(checkPrefix(q.Prefix), checkMatch(q.Match)); err != nil {
-		return err
-	}
-	if err := f.checkLevel(ctx); errors.Is(err, errNoLevel) {
-		return errors.New(`the fleet's status needs feature level 2: upgrade every machine, and run "ledgerlock finish-upgrade"`)
-	} else if err != nil {
 		return err
 	}
 	var heads [][]wanted

@@ -144,9 +144,8 @@ func (f *largeFleet) Contacts(_ context.Context, call *pb.ContactsCall) (*pb.Con
 
 func (*largeFleet) MarkerContents(context.Context, string, string) ([]byte, error) { return nil, nil }
 
-func (*largeFleet) MayHaveLost() bool                     { return false }
-func (*largeFleet) Level(context.Context) (uint32, error) { return planLevel, nil }
-func (*largeFleet) Settle(string, proof.ID)               {}
+func (*largeFleet) MayHaveLost() bool       { return false }
+func (*largeFleet) Settle(string, proof.ID) {}
 
 func (f *largeFleet) rollOut(t *testing.T) string {
 	n := must.Get(Fleet{Client: f, Runtime: host.Real, Identity: pki.Identity{Role: pki.Admin}}.Run(t.Context(), Rollout{
