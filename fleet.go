@@ -29,8 +29,9 @@ type FleetQuery struct {
 // Appliance is one agent that reports on an Object, or an object that has no such agent.
 //
 // Wanted is the object's head, and Applied the last version that the agent has applied or gone back to, or 0.
-// State is ApplianceCurrent, ApplianceBehind, ApplianceUnreported or ApplianceConfirming, or else RolloutFailed, RolloutHeld or,
-// if the report can't be read or a loss leaves it in doubt, RolloutUnknown. Presence is ApplianceOnline, RolloutOff or RolloutUnknown.
+// State is ApplianceCurrent, ApplianceBehind, ApplianceWaiting, ApplianceUnreported or ApplianceConfirming, or else RolloutFailed or RolloutHeld.
+// It is RolloutUnknown if the report can't be read, if a loss leaves it in doubt, or if another name than the agent's wrote it,
+// which is then the ReportAuthor. Presence is ApplianceOnline, RolloutOff or RolloutUnknown.
 // LastContact is zero if it is not known, and Detail then says why. An appliance is Cloned if it runs in two places at once.
 type Appliance = fleet.Appliance
 
@@ -40,6 +41,8 @@ const (
 	ApplianceCurrent = fleet.Current
 	// ApplianceBehind means that it has reported only on other versions.
 	ApplianceBehind = fleet.Behind
+	// ApplianceWaiting means that its object has no version yet.
+	ApplianceWaiting = fleet.Waiting
 	// ApplianceUnreported means that the profile can read no report on the object.
 	ApplianceUnreported = fleet.Unreported
 	// ApplianceConfirming means that it is trying the head, and will go back unless it then reaches the cluster.
@@ -116,20 +119,36 @@ func (f fleetClient) Ban(ctx context.Context, prefix string, id ID) error {
 
 func (f fleetClient) Read(ctx context.Context, object string, version Version) ([]byte, error) {
 	value, err := f.client.GetVersion(ctx, object, version)
-	switch {
-	case errors.Is(err, ErrDeleted):
-		err = fleet.ErrDeleted
-	case errors.Is(err, ErrNotFound):
-		err = fleet.ErrNotFound
-	case errors.Is(err, ErrDropped):
-		err = fleet.ErrDropped
-	}
-	return value.Contents, err
+	return value.Contents, fleetReadError(err)
 }
 
-func (f fleetClient) ReadHead(ctx context.Context, object string) ([]byte, Head, error) {
-	value, err := f.client.Get(ctx, object)
-	return value.Contents, value.Head(), err
+func fleetReadError(err error) error {
+	switch {
+	case errors.Is(err, ErrDeleted):
+		return fleet.ErrDeleted
+	case errors.Is(err, ErrNotFound):
+		return fleet.ErrNotFound
+	case errors.Is(err, ErrDropped):
+		return fleet.ErrDropped
+	}
+	return err
+}
+
+func (f fleetClient) ReadAuthored(ctx context.Context, object string, version Version) (fleet.Authored, error) {
+	k, err := f.client.begin(ctx, object)
+	if err != nil {
+		return fleet.Authored{}, err
+	}
+	p, err := k.read(ctx, &pb.Read{From: uint64(version), Limit: 1, Contents: true, Authors: true})
+	if err != nil {
+		return fleet.Authored{}, fleetReadError(err)
+	}
+	value, err := k.firstValue(p, version)
+	if err != nil {
+		return fleet.Authored{}, fleetReadError(err)
+	}
+	receipt := &p.receipts[0]
+	return fleet.Authored{Contents: value.Contents, Head: receipt.Head, Author: receipt.Author, Time: time.UnixMilli(receipt.TimeMillis).UTC()}, nil
 }
 
 func (f fleetClient) ReadPair(ctx context.Context, object string, first Version) fleet.Pair {
@@ -154,8 +173,7 @@ func (f fleetClient) Receipt(ctx context.Context, object string, version Version
 	if err != nil {
 		return fleet.Receipt{}, err
 	}
-	_, isRoot := proof.IsPlanRoot(object)
-	switch p, err := k.read(ctx, &pb.Read{From: uint64(version), Limit: 1, Authors: isRoot}); {
+	switch p, err := k.read(ctx, &pb.Read{From: uint64(version), Limit: 1, Authors: true}); {
 	case err != nil:
 		return fleet.Receipt{}, err
 	case p.horizon != nil:
@@ -262,7 +280,7 @@ func (f fleetClient) MarkerContents(ctx context.Context, report, object string) 
 	if err != nil {
 		return nil, err
 	}
-	return fmt.Appendf(nil, "%s\n%s", object, k.view.keys.Secret.Salt(object, ID{}).Digest([]byte(report))), nil
+	return fleet.MarkerContents(object, k.view.keys.Secret.Salt(object, ID{}).Digest([]byte(report))), nil
 }
 
 // answerOf adds the head that the call's last reply has given.

@@ -23,6 +23,9 @@ type Rollout struct {
 	// SkipUnchanged has the plan leave out the objects that hold their contents from ContentsOf already.
 	// It keeps those whose heads are from before a loss, since their agents may have a lost version.
 	SkipUnchanged bool
+	// Overwrite has the plan replace hotfixes with their contents from ContentsOf. A hotfix is a head with other contents, which another
+	// name than the plan's author made outside any rollout. Otherwise every run leaves those objects alone, and closes the ID there.
+	Overwrite bool
 	// Message is stored in the plan, for people to read.
 	Message string
 
@@ -40,8 +43,9 @@ type Rollout struct {
 
 	// Waves, if set, takes the objects in their order, and after each wave waits for the agents' reports on all that have
 	// committed. The last wave is 100%. If Patience passes with no new report, the silent objects count as failed.
+	// An agent that is confirming the change adds twice the length of its trial to that.
 	// Those whose agents were off before their wave, or are held, don't. A wave passes only if one of its objects has been applied.
-	// A run without Waves takes those of the plan, and its MaxFailed.
+	// A run without Waves takes those of the plan, and its MaxFailed. A run of Objects stores none there, and a later run then needs its own.
 	Waves []RolloutWave
 	// MaxFailed is how many objects may fail, in all waves together, before the rollout stops.
 	MaxFailed int
@@ -61,6 +65,8 @@ type Rollout struct {
 	Each func(Verdict)
 	// Moved, if set, gets the name of every object that counts as moved, just before Each gets its verdict.
 	Moved func(object string)
+	// Hotfix, if set, does the same for every object whose hotfix is left alone, with the name that made it.
+	Hotfix func(object, author string)
 	// Reported, if set, gets the last known report on each committed object, when a rollout in waves ends.
 	Reported func(RolloutStatus)
 	// Compare, if set with DryRun or PlanOnly, gets each object that would change, in order. Before is nil for one that would be created.
@@ -100,6 +106,8 @@ type RolloutCounts struct {
 	Unsent int `json:"unsent"`
 	// Moved is those of Closed that had changed since the plan was made. A dry run adds those that it would close for that.
 	Moved int `json:"moved"`
+	// Hotfixes is those of Closed whose hotfixes the plan leaves alone. A dry run adds to it in the same way.
+	Hotfixes int `json:"hotfixes"`
 	// Reverted is those of Earlier that a revert has undone since. They can take the change again only under a new ID.
 	Reverted int `json:"reverted"`
 	// TooOld is those of Unknown on which the ID can't commit, since it is older than the history that is kept.
@@ -180,11 +188,16 @@ func runRollout(ctx context.Context, f fleet.Fleet, plan Rollout) (RolloutCounts
 	counts, err := f.Run(ctx, fleet.Rollout{
 		ID: plan.ID, Prefix: plan.Prefix, Match: plan.Match, Message: plan.Message, Objects: plan.Objects, All: plan.All, Include: plan.Include,
 		Contents: plan.Contents, ContentsOf: plan.ContentsOf, SkipUnchanged: plan.SkipUnchanged, OnlyExisting: plan.OnlyExisting,
-		Rate: plan.Rate, DryRun: plan.DryRun, PlanOnly: plan.PlanOnly, Compare: plan.Compare,
+		Overwrite: plan.Overwrite, Rate: plan.Rate, DryRun: plan.DryRun, PlanOnly: plan.PlanOnly, Compare: plan.Compare,
 		Waves: plan.Waves, MaxFailed: plan.MaxFailed, Watch: plan.Watch, IncludeReports: plan.IncludeReports, IncludeDeleted: plan.IncludeDeleted,
 		Reported: func(status RolloutStatus) {
 			if plan.Reported != nil {
 				plan.Reported(status)
+			}
+		},
+		Hotfix: func(object, author string) {
+			if plan.Hotfix != nil {
+				plan.Hotfix(object, author)
 			}
 		},
 		Progress: func(counts fleet.Counts) {
@@ -221,12 +234,17 @@ type RolloutQuery struct {
 
 type (
 	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted, or has NoPlan.
-	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Waves, MaxFailed and Watch.
+	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Waves, MaxFailed, Watch and Overwrite,
+	// and the Runs.
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report
+	// RolloutRun is the Author of some runs, when the first Began, how many Objects they took, and their Waves, MaxFailed and Watch.
+	RolloutRun = fleet.Run
 	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.
+	// RevertRollout sets MayHoldChange on a moved object, unless that is deleted or has its earlier contents again.
 	// ShowRollout adds the Report of a committed object's agent, with its ReportObject, any Error, whether it has RolledBack,
-	// and any kind of Silence: "unconfirmed", "after_applying", "after_hold", "maybe_off", "cloned" or "unreadable".
+	// and any kind of Silence: "unconfirmed", "after_applying", "after_hold", "maybe_off", "cloned", "unreadable" or "foreign_report",
+	// which comes with the ReportAuthor.
 	RolloutStatus = fleet.Status
 	// RolloutState is what has become of a rollout, or of its revert, on one object.
 	RolloutState = fleet.State

@@ -131,7 +131,7 @@ func TestALargePlanIsRunShownAndRevertedWhole(t *testing.T) {
 	sh.run(closed, rollout...).reports(map[string]any{"committed": sites - 1, "earlier": 2, "moved_objects": []string{last}})
 	c.commitAll(map[string]string{site(1): "hotfix"})
 	sh.run(ok, "rollouts", "show", id, "--json").reports(map[string]any{"objects": sites, "silent": sites - 1, "moved": 1})
-	sh.run(ok, "rollouts", "revert", id, "--id", sh.newID(), "--json").reports(map[string]any{"reverted": sites - 2, "moved": 1}).says(site(1))
+	sh.run(closed, "rollouts", "revert", id, "--id", sh.newID(), "--json").reports(map[string]any{"reverted": sites - 2, "moved": 1, "may_hold_change": 1}).says(site(1))
 	if n := c.sitesAt(c.client(), 3); n != sites-1 {
 		t.Errorf("%d sites are at version 3", n)
 	}

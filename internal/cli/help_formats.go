@@ -12,6 +12,7 @@ With --json the result has id, prefix, dry_run, aborted and these:
   unsent            those of unknown for which this run sent no commit; in a dry run, those that would change
   too_old           those of unknown on which a retention or a loss keeps the ID from committing
   moved             those of closed that had changed since the plan, whose names are in moved_objects
+  hotfixes          those of closed that --from leaves alone, each with its object and author in hotfix_objects
   unchanged         the objects that --from skips, which are not among objects
   contents_changed  whether the ID belongs to another plan, and difference says how
   waves             wave, of, the counts, up to five failed_objects, and why it stopped: failed, silent,
@@ -24,23 +25,27 @@ An object may also be reused (the ID belongs to other contents), too_old (to tel
 
 With --json, a line of --list has object, state, report, and any version, report_object, error, rolled_back and silence.
 A silence is unconfirmed, after_applying or after_hold (it then lost contact), maybe_off (the nodes can't vouch that it
-has been off since before its wave), cloned (two copies keep its report) or unreadable.
+has been off since before its wave), cloned (two copies keep its report), unreadable, or foreign_report (report_author
+wrote it, and not the agent).
 The last line has id, prefix, aborted, no_plan, objects, a count for each state, and the plan's author, message, match,
-waves, max_failed and watch_seconds. rollouts abort and rollouts revert print the states and counts in the same form.`
+overwrite, waves, max_failed and watch_seconds. Each of its runs has author, began, objects and those last three.
+rollouts abort and rollouts revert print the states and counts in the same form.`
 
 	RevertFormat = `
 
 It counts only the objects where the rollout committed, and changes only those that it counts as reverted. The others have
 moved on, were created by the rollout, or have earlier contents that are dropped or damaged, or else NEW is closed, reused,
 too_old or unknown there. An object also counts, as lost, if a loss may have taken the rollout's version, which its
-appliance then keeps until you commit a new one. With --json, reverts in the last line is the rollout's ID.`
+appliance then keeps until you commit a new one. One that has moved on may still hold the change, unless it is deleted or
+has its earlier contents again. With --json that is may_hold_change, and reverts in the last line is the rollout's ID.`
 
 	FleetFormat = `
 
 With --json, the last line has the counts, and the others have these:
   object, report_object
   wanted, applied        the head, and the last version that the agent applied or went back to, or 0
-  state                  as above, with any error and rolled_back; unknown means that the report is damaged
+  state                  as above, with any error and rolled_back; with unknown, the error says why
+  report_author          the name that wrote the report, if that is not the agent's
   contact                online, off or unknown
   last_contact           when a node last heard from it, with its name and address; or contact_detail says why that is not known
   cloned, clones         whether two processes keep its report, or two Linux machines use its name, and where

@@ -46,9 +46,10 @@ func fleetStatusCommand() *cobra.Command {
 		Long: `Print a line for each agent --report on an object under PREFIX, and for each object that has none. The counts
 come last. It covers the objects and reports that this profile may read, and changes nothing.
 
-An appliance is current, behind, failed, held, confirming, unreported or unknown. One that has failed may be rolled_back.
-It is also online, off or contact_unknown, and cloned if it runs in two places at once. The nodes keep the last contact
-in memory, so it may not be known while one does not answer, or after one has restarted.
+An appliance is current, behind, failed, held, confirming, waiting (for its first version), unreported or unknown.
+One that has failed may be rolled_back. It is also online, off or contact_unknown, and cloned if it runs in two places
+at once. The nodes keep the last contact in memory, so it may not be known while one does not answer, or after one has
+restarted.
 
 It exits 0 once it has covered every object, whatever their states are.` + cli.FleetFormat,
 		Args: cobra.MaximumNArgs(1),
@@ -144,14 +145,17 @@ func labelCounts(labels []fleet.State, counts map[fleet.State]int) string {
 }
 
 func applianceLine(a ledgerlock.Appliance) string {
-	applied, heard := "-", "not known"
+	wanted, applied, heard := "-", "-", "not known"
+	if a.Wanted > 0 {
+		wanted = fmt.Sprint(a.Wanted)
+	}
 	if a.Applied > 0 {
 		applied = fmt.Sprint(a.Applied)
 	}
 	if !a.LastContact.IsZero() {
 		heard = fleet.Ago(time.Since(a.LastContact))
 	}
-	line := fmt.Sprintf(applianceColumns, a.State, a.Wanted, applied, a.Presence, heard, cli.Quote(a.Object))
+	line := fmt.Sprintf(applianceColumns, a.State, wanted, applied, a.Presence, heard, cli.Quote(a.Object))
 	if a.Name != "" {
 		line += " (" + cli.Quote(a.Name) + ")"
 	}

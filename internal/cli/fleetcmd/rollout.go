@@ -46,13 +46,16 @@ The first run stores a plan in the cluster, with the head of each object under -
 deleted objects and agents' reports, and with --from the objects that hold their file already. --objects and --list
 narrow only this run. Running it again with the same ID, from any machine, finishes the job and repeats nothing.
 An object that has changed since the plan is left alone: the ID is closed there, and the object is listed.
+So is a hotfix under --from, unless --overwrite is given: a head that another name made outside any rollout.
 It gives up once no object has answered for the length of --timeout.
 
 With --waves it takes the objects in the order of their names, or of their list. After each wave it waits for the
 reports of agent --report, and stops if more than --max-failed have failed in all. If no report comes for the
-length of --timeout, the silent count as failed. Appliances that were off before their wave, or that a technician
-holds, don't count, but a wave passes only once one of its appliances has applied the change. The same command
-carries a stopped rollout on, from any machine. A run without --waves or --watch takes those of the plan.
+length of --timeout, plus twice the --confirm-within of any agent that is confirming, the silent count as failed.
+Appliances that were off before their wave, or that a technician holds, don't count, but a wave passes only once one
+of its appliances has applied the change. The same command carries a stopped rollout on, from any machine.
+A run without --waves or --watch takes those of the plan. A run with --objects or --list stores no waves in the plan,
+so if it has any, each later run needs its own.
 
 Exit codes: 0 every object committed. Otherwise the first that applies: 6 a wave did not pass,
 5 the ID belongs to another plan or other contents, 4 some object has no proof yet, 3 the ID is closed on
@@ -153,10 +156,17 @@ type rolloutResult struct {
 	Prefix  string        `json:"prefix"`
 	DryRun  bool          `json:"dry_run"`
 	ledgerlock.RolloutCounts
-	MovedObjects []string     `json:"moved_objects"`
-	WaveResult   *wavesResult `json:"waves,omitzero"`
+	MovedObjects  []string     `json:"moved_objects"`
+	HotfixObjects []hotfix     `json:"hotfix_objects"`
+	WaveResult    *wavesResult `json:"waves,omitzero"`
 
 	named map[ledgerlock.Outcome][]ledgerlock.Verdict // This holds the first few verdicts of each outcome.
+}
+
+// hotfix is an object that a run leaves alone, and the name that made its head.
+type hotfix struct {
+	Object string `json:"object"`
+	Author string `json:"author"`
 }
 
 func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
@@ -165,11 +175,18 @@ func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	bar := cli.NewProgressBar(c.Cmd)
-	result := rolloutResult{ID: plan.ID, Prefix: r.prefix, DryRun: r.dryRun, MovedObjects: []string{}, named: map[ledgerlock.Outcome][]ledgerlock.Verdict{}}
-	plan.Moved = func(object string) { result.MovedObjects = append(result.MovedObjects, object) }
+	result := rolloutResult{
+		ID: plan.ID, Prefix: r.prefix, DryRun: r.dryRun,
+		MovedObjects: []string{}, HotfixObjects: []hotfix{}, named: map[ledgerlock.Outcome][]ledgerlock.Verdict{},
+	}
+	var listed string // This is the last object that has a line of its own.
+	plan.Moved = func(object string) { result.MovedObjects, listed = append(result.MovedObjects, object), object }
+	plan.Hotfix = func(object, author string) {
+		result.HotfixObjects, listed = append(result.HotfixObjects, hotfix{object, author}), object
+	}
 	plan.Each = func(v ledgerlock.Verdict) {
 		record(v)
-		if moved := len(result.MovedObjects); len(result.named[v.Outcome]) < maxNamed && (moved == 0 || result.MovedObjects[moved-1] != v.Object) {
+		if len(result.named[v.Outcome]) < maxNamed && v.Object != listed {
 			result.named[v.Outcome] = append(result.named[v.Outcome], v)
 		}
 	}
@@ -214,6 +231,7 @@ func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
 		noteWaves(c.Cmd, plan.Waves, result.Objects)
 	}
 	slices.Sort(result.MovedObjects)
+	slices.SortFunc(result.HotfixObjects, func(a, b hotfix) int { return cmp.Compare(a.Object, b.Object) })
 	r.print(c, result)
 	return r.advise(c, result)
 }
@@ -282,6 +300,9 @@ func (r *rolloutFlags) print(c *cli.Invocation, n rolloutResult) {
 	for _, object := range n.MovedObjects[:min(n.Moved, maxNamedMoved)] {
 		cli.Note(c.Cmd, "moved: %q has changed since the plan was made, and is left alone", object)
 	}
+	for _, h := range n.HotfixObjects[:min(n.Hotfixes, maxNamedMoved)] {
+		cli.Note(c.Cmd, "hotfix: %q was last changed by %q outside a rollout, and is left alone", h.Object, h.Author)
+	}
 	stopped := n.Outcome == outcomeStopped // The objects that it has not reached need no mention.
 	for _, v := range slices.Concat(n.named[ledgerlock.Reused], n.named[ledgerlock.Closed], n.named[ledgerlock.Unknown]) {
 		if r.rehearses() && errors.Is(v.Cause, ledgerlock.ErrNoVerdict) {
@@ -291,7 +312,7 @@ func (r *rolloutFlags) print(c *cli.Invocation, n rolloutResult) {
 		}
 	}
 	switch {
-	case r.verdicts != "" || stopped || n.ContentsChanged || max(n.Reused, n.Closed-n.Moved, n.Unknown) <= maxNamed && n.Moved <= maxNamedMoved:
+	case r.verdicts != "" || stopped || n.ContentsChanged || max(n.Reused, n.Closed-n.Moved-n.Hotfixes, n.Unknown) <= maxNamed && max(n.Moved, n.Hotfixes) <= maxNamedMoved:
 	case r.planOnly:
 		cli.Note(c.Cmd, "and more: rollouts show --list lists every object")
 	default:
@@ -314,6 +335,9 @@ func (r *rolloutFlags) advise(c *cli.Invocation, n rolloutResult) error {
 	}
 	if n.Reverted > 0 {
 		cli.Note(c.Cmd, "the rollout has been reverted on %s, which can take the change again only under a new ID", cli.Plural(n.Reverted, "object"))
+	}
+	if n.Hotfixes > 0 {
+		cli.Note(c.Cmd, "to keep a hotfix, copy it to its file under %s. To replace it, use a new ID and --overwrite", cli.Quote(r.from))
 	}
 	if n.Reused > 0 && len(n.named[ledgerlock.Reused]) == 0 {
 		cli.Note(c.Cmd, "the ID has committed outside the plan on %s, which rollouts show --list calls reused", cli.Plural(n.Reused, "object"))
@@ -339,7 +363,7 @@ func (r *rolloutFlags) advise(c *cli.Invocation, n rolloutResult) error {
 		return cli.ExitUnknown
 	case n.Aborted:
 		cli.Note(c.Cmd, "the rollout has been aborted, so no run will commit: the change needs a new ID")
-	case n.Closed+n.Reused > 0:
+	case n.Closed+n.Reused > n.Hotfixes:
 		cli.Note(c.Cmd, "the closed and reused objects can only take this change under a new ID: name them with --objects")
 	}
 	return cli.ExitFor(n.RolloutCounts.Outcome())

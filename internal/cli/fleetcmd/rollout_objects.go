@@ -21,11 +21,11 @@ import (
 
 // objectChoice is the flags that choose a rollout's objects and their contents.
 type objectChoice struct {
-	prefix, match, objects, from string
-	list                         cli.ListFlags
-	template                     string
-	create, openPrefix           bool
-	contents                     *cli.ContentsFlags
+	prefix, match, objects, from  string
+	list                          cli.ListFlags
+	template                      string
+	create, openPrefix, overwrite bool
+	contents                      *cli.ContentsFlags
 
 	objectsText string // This is the file of --objects, once it has been read.
 }
@@ -42,6 +42,7 @@ func (o *objectChoice) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&o.template, "template", "", "the object of each name in --list: a `pattern` such as 'fleet/{name}/config'")
 	flags.BoolVar(&o.create, "create", false, "create the objects of --objects, --list or --from that don't exist, or are deleted")
 	flags.StringVar(&o.from, "from", "", "in place of FILE, give each object the file of its name under this `directory`")
+	flags.BoolVar(&o.overwrite, "overwrite", false, "with --from, also replace hotfixes: heads that another name made outside a rollout")
 	o.contents = cli.AddContentsFlags(cmd)
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if flags.Changed("from") {
@@ -71,6 +72,8 @@ func (o *objectChoice) check(cmd *cobra.Command, args []string) error {
 		return cli.UsageErrorf("--template %s: only %s is filled in", cli.Quote(o.template), enrolment.NamePlace)
 	case o.create && !o.namesObjects() && o.from == "":
 		return cli.UsageErrorf("--create needs --objects, --list or --from")
+	case o.overwrite && o.from == "":
+		return cli.UsageErrorf("--overwrite goes with --from")
 	case !o.create && o.objects != "" && o.list.Path != "":
 		return cli.UsageErrorf("beside --objects, --list only names objects to create, and so needs --create")
 	case len(fromInput) > 1:
@@ -91,6 +94,9 @@ func (o *objectChoice) given(cmd *cobra.Command) []string {
 	if o.openPrefix {
 		flags = append(flags, "--open-prefix")
 	}
+	if o.overwrite {
+		flags = append(flags, "--overwrite")
+	}
 	if o.contents.AllowEmpty {
 		flags = append(flags, "--allow-empty")
 	}
@@ -104,7 +110,7 @@ func (o *objectChoice) read(cmd *cobra.Command, args []string, r *ledgerlock.Rol
 	if o.from == "" {
 		r.Contents, err = o.contents.Read(cmd, args[0])
 	} else {
-		r.ContentsOf, r.SkipUnchanged = o.contentsOf(cmd), true
+		r.ContentsOf, r.SkipUnchanged, r.Overwrite = o.contentsOf(cmd), true, o.overwrite
 		if r.Include, err = o.addFiles(nil, ""); err == nil && len(r.Include) == 0 {
 			err = cli.CodeNotFound.Errorf("%s has no file for this rollout: each must have its object's whole name, which starts with %s", cli.Quote(o.from), cli.Quote(o.prefix))
 		}

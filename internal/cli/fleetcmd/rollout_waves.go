@@ -152,6 +152,8 @@ func remark(o ledgerlock.RolloutStatus) string {
 	switch {
 	case o.RolledBack:
 		return " (rolled back)"
+	case o.MayHoldChange:
+		return " (it may still hold the change)"
 	case o.Silence == fleet.Unconfirmed:
 		return " (it took the change, and has not confirmed it)"
 	case o.Silence == fleet.AfterApplying:
@@ -162,6 +164,8 @@ func remark(o ledgerlock.RolloutStatus) string {
 		return " (it was held, and then lost contact)"
 	case o.Silence == fleet.SharedReport:
 		return " (it is cloned, and its report speaks for only one copy)"
+	case o.Silence == fleet.ForeignReport:
+		return fmt.Sprintf(" (its report was written by %q, and not by its agent)", o.ReportAuthor)
 	case o.Silence == fleet.Unreadable:
 		return " (its report can't be read, or its agent can't write it)"
 	}

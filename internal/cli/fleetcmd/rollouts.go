@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -78,7 +79,8 @@ came first), and that are pending. It changes nothing.
 
 Each committed object is also applied, failed, held or silent, by what agent --report has said about its version,
 or off if a run in waves has recorded that its agent was off before the change.
-Reports are found under any name that this profile may read. --list prints each object, and why it failed.` + cli.ShowFormat,
+Reports are found under any name that this profile may read. --list prints each object, and why it failed.
+The counts are followed by each run's author and waves, which may differ from the plan's.` + cli.ShowFormat,
 	}
 	r := addReportFlags(cmd, rolloutStates)
 	r.countsReports = true
@@ -123,8 +125,8 @@ func revertRolloutCommand() *cobra.Command {
 		Long: `Abort the rollout. Then commit each object's own contents from before it, under the ID NEW, wherever the rollout's
 version is still the head. Running it again with the same IDs, from any machine, finishes the job and repeats nothing.
 
-Exit codes: 0 the rollout's version is the head nowhere. Otherwise the first that applies: 5 NEW belongs to other
-contents, 4 some object has no proof yet, 3 some object could not be put back, and is named, or the plan is lost.` + cli.RevertFormat,
+Exit codes: 0 the change has been undone everywhere. Otherwise the first that applies: 5 NEW belongs to other
+contents, 4 some object has no proof yet, 3 some object may still hold the change, and is named, or the plan is lost.` + cli.RevertFormat,
 	}
 	r := addReportFlags(cmd, revertStates)
 	r.NoIntents = true // A rollout that has been suspended may hold the state directory's lock.
@@ -162,6 +164,7 @@ type reportFlags struct {
 	prefix        string
 	list          bool
 	countsReports bool
+	mayHoldChange int          // This counts the objects that have moved on, and may still hold a change that is being reverted.
 	anyReport     bool         // Something is known of the agent of some object.
 	revertIDs     *cli.IDFlags // This is nil unless the command is a revert.
 }
@@ -222,6 +225,9 @@ func (r *reportFlags) run(idText string, call func(*cli.Invocation, ledgerlock.R
 		if r.countsReports && counts[ledgerlock.RolloutSilent] > 0 && !r.anyReport {
 			cli.Note(r.cmd, "%s", noReports)
 		}
+		if r.mayHoldChange > 0 {
+			cli.Note(r.cmd, "%s may still hold the change, under a later version: roll the right contents out to each", cli.Plural(r.mayHoldChange, "object"))
+		}
 		r.printSummary(id, report, objects, counts)
 		if err := out.Flush(); err != nil {
 			cli.Note(r.cmd, "%v", err) // The error changes no verdict, so it must not change the exit code.
@@ -234,6 +240,9 @@ func (r *reportFlags) run(idText string, call func(*cli.Invocation, ledgerlock.R
 func (r *reportFlags) take(o ledgerlock.RolloutStatus, counts map[ledgerlock.RolloutState]int, bar *cli.ProgressBar) {
 	if counts[o.State]++; o.RolledBack {
 		counts[fleet.RolledBack]++
+	}
+	if o.MayHoldChange {
+		r.mayHoldChange++
 	}
 	r.anyReport = r.anyReport || o.Report != "" && (o.Report != ledgerlock.RolloutSilent || o.Silence != "")
 	if counts[o.Report]++; counts[o.State] <= maxNamedMoved+1 {
@@ -249,6 +258,9 @@ func (r *reportFlags) take(o ledgerlock.RolloutStatus, counts map[ledgerlock.Rol
 // mention names the first few objects of each state that needs attention.
 func (r *reportFlags) mention(o ledgerlock.RolloutStatus, nth int) {
 	why, left := leftByRevert[o.State]
+	if o.MayHoldChange {
+		why += ", though it may still hold the change"
+	}
 	switch {
 	case o.State == ledgerlock.RolloutUnknown && nth <= maxNamed:
 		cli.Note(r.cmd, "unknown: %q: %v", o.Object, o.Cause)
@@ -285,7 +297,7 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 	}
 	title := fmt.Sprint("rollout ", id)
 	if r.reverts() {
-		summary["id"], summary["reverts"] = r.revertIDs.ID, id
+		summary["id"], summary["reverts"], summary["may_hold_change"] = r.revertIDs.ID, id, r.mayHoldChange
 		title = fmt.Sprintf("revert %s of %s", r.revertIDs.ID, title)
 	} else if report.Aborted {
 		title += " (aborted)"
@@ -297,19 +309,37 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 			text += "; --match " + cli.Quote(report.Match)
 		}
 		if len(report.Waves) > 0 {
-			waves := strings.ReplaceAll(strings.Trim(fmt.Sprint(report.Waves), "[]"), " ", ",")
-			summary["waves"], summary["max_failed"] = waves, report.MaxFailed
-			text += fmt.Sprintf("; --waves %s --max-failed %d", waves, report.MaxFailed)
+			terms := fleet.Terms{Waves: report.Waves, MaxFailed: report.MaxFailed, Watch: report.Watch}
+			addTerms(summary, terms)
+			text += fmt.Sprint("; ", terms)
 		}
-		if report.Watch > 0 {
-			summary["watch_seconds"] = report.Watch.Seconds()
-			text += fmt.Sprint(" --watch ", report.Watch)
+		if report.Overwrite {
+			summary["overwrite"] = true
+			text += "; --overwrite"
 		}
 		if text += "; planned by " + cli.Quote(report.Author); report.Message != "" {
 			text += fmt.Sprintf(": %q", report.Message)
 		}
 	}
+	runs := []map[string]any{}
+	for _, run := range report.Runs {
+		runs = append(runs, addTerms(map[string]any{"author": run.Author, "began": run.Began, "objects": run.Objects}, run.Terms))
+		text += fmt.Sprintf("\nrun by %s at %s, on %s: %s", cli.Quote(run.Author), run.Began.Format(time.RFC3339), cli.Plural(run.Objects, "object"), run.Terms)
+	}
+	if r.countsReports {
+		summary["runs"] = runs
+	}
 	_ = r.Print(r.cmd, summary, text)
+}
+
+func addTerms(fields map[string]any, t fleet.Terms) map[string]any {
+	if len(t.Waves) > 0 {
+		fields["waves"], fields["max_failed"] = fleet.FormatWaves(t.Waves), t.MaxFailed
+	}
+	if t.Watch > 0 {
+		fields["watch_seconds"] = t.Watch.Seconds()
+	}
+	return fields
 }
 
 func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, err error) error {
@@ -326,7 +356,7 @@ func (r *reportFlags) exit(counts map[ledgerlock.RolloutState]int, err error) er
 		return cli.ExitReused
 	case unfinished:
 		return cli.ExitUnknown
-	case partial, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutLost, ledgerlock.RolloutClosed, ledgerlock.RolloutTooOld):
+	case partial, r.mayHoldChange > 0, r.reverts() && has(ledgerlock.RolloutCreated, ledgerlock.RolloutDropped, ledgerlock.RolloutDamaged, ledgerlock.RolloutLost, ledgerlock.RolloutClosed, ledgerlock.RolloutTooOld):
 		return cli.ExitClosed
 	}
 	return nil

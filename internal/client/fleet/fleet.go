@@ -43,11 +43,11 @@ type Client interface {
 	Ban(ctx context.Context, prefix string, id proof.ID) error
 	// Read returns the contents of a version, or ErrNotFound, ErrDeleted or ErrDropped.
 	Read(ctx context.Context, object string, version proof.Version) ([]byte, error)
-	// ReadHead returns the contents of the newest version, and its head. It fails if that has none.
-	ReadHead(ctx context.Context, object string) ([]byte, proof.Head, error)
+	// ReadAuthored is Read with the version's head and author. Version 0 means the newest.
+	ReadAuthored(ctx context.Context, object string, version proof.Version) (Authored, error)
 	// ReadPair reads a version and the next in one call. It returns the zero Pair unless that brings the contents of both.
 	ReadPair(ctx context.Context, object string, first proof.Version) Pair
-	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped. Version 0 means the head. That of a plan's root has its Author.
+	// Receipt returns the receipt of a version, or ErrNotFound or ErrDropped. Version 0 means the head. It has its Author.
 	Receipt(ctx context.Context, object string, version proof.Version) (Receipt, error)
 	// MarkerContents returns what the marker of a report on an object holds, if a reader of that object has made it.
 	MarkerContents(ctx context.Context, report, object string) ([]byte, error)
@@ -84,6 +84,14 @@ type Head struct {
 	Version proof.Version
 	Hash    proof.Hash
 	Deleted bool
+}
+
+// Authored is a version's contents and head, and who committed it when, as the cluster attests.
+type Authored struct {
+	Contents []byte
+	Head     proof.Head
+	Author   string
+	Time     time.Time
 }
 
 // Pair is the contents of two versions in a row, and the ID that committed the second.

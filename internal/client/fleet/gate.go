@@ -1,6 +1,9 @@
 package fleet
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // The gate is the one rule by which a run in waves goes on or stops. It does no I/O. Its input covers the whole plan:
 // the commits of every run, the reports on them, and the objects of which the cluster can't say whether they have committed.
@@ -42,6 +45,8 @@ type gate struct {
 type standing struct {
 	// The objects that count against the limit have failed, owe a report, or have no verdict that can be had.
 	failed, awaited, unjudged int
+	// trial is the longest that any of the awaited appliances has announced.
+	trial time.Duration
 	// own counts the commits on the run's own objects.
 	own int
 	// last is the last wave that has a commit.
@@ -70,7 +75,14 @@ func (s *standing) add(status Status, wave int, own bool) {
 		in.applied++
 	case status.isAwaited():
 		s.awaited, in.awaited = s.awaited+1, in.awaited+1
+		s.trial = max(s.trial, status.trial)
 	}
+}
+
+// waitsAfter reports whether a run still waits for reports after so long with no news. A patience of 0 has no end.
+// An agent on trial has nothing to say until that is over, or for twice as long if the change cuts its link at the last moment.
+func (s standing) waitsAfter(silence, patience time.Duration) bool {
+	return patience == 0 || silence <= patience+2*s.trial
 }
 
 // isAwaited reports whether a report on the object is still to come. None is for a deleted object, or from an agent that has

@@ -20,6 +20,8 @@ type Status struct {
 	State  State  `json:"state"`
 	// Version is the one that the ID committed, if it did.
 	Version proof.Version `json:"version,omitzero"`
+	// MayHoldChange is set if a revert has found the object Moved, and neither deleted nor back at its contents from before the rollout.
+	MayHoldChange bool `json:"may_hold_change,omitzero"`
 	// Cause is why the state is unknown.
 	Cause error `json:"-"`
 	// Report is what the object's appliance says of that version: Applied, Failed, Held, Off or Silent. Only Show and waves set it.
@@ -27,13 +29,17 @@ type Status struct {
 	// ReportObject is where it says so, and Error why it failed. That is the appliance's own text.
 	ReportObject string `json:"report_object,omitzero"`
 	Error        string `json:"error,omitzero"`
+	// ReportAuthor is the name that wrote a ForeignReport.
+	ReportAuthor string `json:"report_author,omitzero"`
 	// RolledBack is set if an appliance that has failed has gone back to its last good version.
 	RolledBack bool    `json:"rolled_back,omitzero"`
 	Silence    Silence `json:"silence,omitzero"`
 
 	hash    proof.Hash    // This is that of the version.
 	head    proof.Version // This was the object's head when it was asked.
+	before  proof.Version // This is the version before the rollout's, if MayHoldChange is set.
 	deleted bool          // The object was deleted when the reports were counted.
+	trial   time.Duration // This is the longest trial that any of its agents has under way.
 	weight  weight        // This is the highest among its agents.
 }
 

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -41,13 +40,13 @@ type change struct {
 
 // header is what a plan says of all its objects. A revert's has no pages, since it shares those of the rollout that it undoes.
 type header struct {
-	Change    change        `json:"change"`
-	Match     string        `json:"match,omitzero"`
-	Waves     []Wave        `json:"waves,omitzero"`
-	MaxFailed int           `json:"max_failed,omitzero"`
-	Watch     time.Duration `json:"watch_ns,omitzero"`
-	Message   string        `json:"message,omitzero"`
-	Pages     int           `json:"pages"`
+	Change change `json:"change"`
+	Match  string `json:"match,omitzero"`
+	Terms
+	// Overwrite means that the plan has its hotfixes among its targets.
+	Overwrite bool   `json:"overwrite,omitzero"`
+	Message   string `json:"message,omitzero"`
+	Pages     int    `json:"pages"`
 }
 
 // entry is what a plan says about one object.
@@ -58,6 +57,8 @@ type entry struct {
 	// Digest is the SHA-256 of the object's own contents, if the change is PerObject.
 	Digest proof.Hash `json:"digest,omitzero"`
 	Skip   skip       `json:"skip,omitzero"`
+	// Author is the name that made a hotfix.
+	Author string `json:"author,omitzero"`
 }
 
 // skip is why a rollout never commits to an object. It is empty for a target.
@@ -68,14 +69,18 @@ const (
 	skipDeleted    skip = "deleted"
 	skipReport     skip = "report"
 	skipNoContents skip = "no_contents"
+	// skipHotfix is for a head that another name than the plan's author made, outside any rollout.
+	skipHotfix skip = "hotfix"
 	// skipLater is never stored. A run has named an object that was made after the plan.
 	skipLater skip = "later"
 	// skipChanged is never stored either. The plan skips the object as unchanged, and it has changed since.
 	skipChanged skip = "changed"
 )
 
-// onlyCloses reports whether a run takes the object only to close the ID there, and to list it as moved.
-func (e entry) onlyCloses() bool { return e.Skip == skipLater || e.Skip == skipChanged }
+// onlyCloses reports whether a run takes the object only to close the ID there, and to list it.
+func (e entry) onlyCloses() bool {
+	return e.Skip == skipLater || e.Skip == skipChanged || e.Skip == skipHotfix
+}
 
 // owns reports whether a version that has the rollout's ID and contents is the rollout's. It follows the planned head,
 // or is that head, if the change was tried on the object before the plan was made. Runs, reverts and reports all go by this.

@@ -30,6 +30,7 @@ type planner struct {
 	Fleet
 	Rollout
 	named, included []string // These are Objects and Include, sorted.
+	origins         *origins
 }
 
 // draft returns a plan that has not been stored.
@@ -37,7 +38,7 @@ func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
 	if err := f.checkWrite(spec.Prefix); err != nil {
 		return nil, fmt.Errorf("%w, so it may make no plan there", err)
 	}
-	p := planner{f, spec, slices.Sorted(slices.Values(spec.Objects)), slices.Sorted(slices.Values(spec.Include))}
+	p := planner{f, spec, slices.Sorted(slices.Values(spec.Objects)), slices.Sorted(slices.Values(spec.Include)), f.newOrigins()}
 	entries, err := p.listEntries(ctx)
 	if err == nil && f.Client.MayHaveLost() {
 		entries, err = p.amend(ctx, entries, p.skipUnmarkedReport)
@@ -45,7 +46,10 @@ func (f Fleet) draft(ctx context.Context, spec Rollout) (*plan, error) {
 	if err == nil && spec.ContentsOf != nil {
 		entries, err = p.amend(ctx, entries, p.addDigest)
 	}
-	h := header{Change: spec.change(), Match: spec.Match, Waves: spec.Waves, MaxFailed: spec.MaxFailed, Watch: spec.Watch, Message: spec.Message}
+	h := header{Change: spec.change(), Match: spec.Match, Overwrite: spec.Overwrite, Message: spec.Message}
+	if spec.All || spec.PlanOnly { // The waves of a run of some objects are measured by those, and say nothing of the rest.
+		h.Terms = Terms{spec.Waves, spec.MaxFailed, spec.Watch}
+	}
 	return &plan{header: h, id: spec.ID, prefix: spec.Prefix, pages: entries}, err
 }
 
@@ -182,8 +186,8 @@ func (p planner) skipUnmarkedReport(ctx context.Context, e *entry, s *sweep) err
 	if e.Skip != "" || e.Start == 0 {
 		return nil
 	}
-	contents, err := p.readIfKept(ctx, e.Object, e.Start, s)
-	if outcomes := ParseReport(contents, ReportedObject(contents)); len(outcomes) > 0 && !outcomes[0].Hash.IsZero() {
+	head, err := p.readIfKept(ctx, e.Object, e.Start, s)
+	if outcomes := ParseReport(head.Contents, ReportedObject(head.Contents)); len(outcomes) > 0 && !outcomes[0].Hash.IsZero() {
 		e.Skip = p.skipOf(Head{Object: e.Object}, true)
 	}
 	return fatal(err)
@@ -204,14 +208,27 @@ func (p planner) addDigest(ctx context.Context, e *entry, s *sweep) error {
 		return err
 	}
 	s.holds(contents)
-	if e.Digest = sha256.Sum256(contents); !p.SkipUnchanged || e.Start == 0 {
+	e.Digest = sha256.Sum256(contents)
+	if e.Start == 0 || p.Overwrite && !p.SkipUnchanged {
 		return nil
 	}
-	receipt, err := p.Client.Receipt(ctx, e.Object, e.Start)
-	if err == nil && receipt.Matches(contents) && !receipt.BeforeLoss && receipt.ID != p.ID {
-		e.Skip = skipUnchanged
-	} else if errors.Is(err, ErrDropped) { // The object has moved since the listing, as the run will find.
+	head, err := p.Client.Receipt(ctx, e.Object, e.Start)
+	switch {
+	case errors.Is(err, ErrDropped): // The object has moved since the listing, as the run will find.
 		return nil
+	case err != nil:
+		return err
+	case head.Matches(contents):
+		if p.SkipUnchanged && !head.BeforeLoss && head.ID != p.ID {
+			e.Skip = skipUnchanged
+		}
+		return nil
+	case p.Overwrite || head.Author == p.Identity.Name || head.Deletes():
+		return nil
+	}
+	planned, err := p.origins.isRollout(ctx, head.ID)
+	if !planned {
+		e.Skip, e.Author = skipHotfix, head.Author
 	}
 	return err
 }
@@ -221,13 +238,17 @@ func (p planner) addDigest(ctx context.Context, e *entry, s *sweep) error {
 func (f Fleet) DefaultPrefix(objects []string) string {
 	common := commonPrefix(objects)
 	common = common[:min(len(common), proof.MaxPlanPrefix)]
-	top := common[:strings.IndexByte(common, '/')+1]
-	for end := len(top); end <= len(common); end++ {
-		if f.Identity.CanWrite(common[:end]) {
-			return common[:end]
+	return f.widestWritable(common, strings.IndexByte(common, '/')+1)
+}
+
+// widestWritable returns the shortest prefix of a name, of at least some length, that the profile may write. Failing that, it has that length.
+func (f Fleet) widestWritable(name string, least int) string {
+	for end := least; end <= len(name); end++ {
+		if f.Identity.CanWrite(name[:end]) {
+			return name[:end]
 		}
 	}
-	return top
+	return name[:least]
 }
 
 func commonPrefix(names []string) string {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-	"unique"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
@@ -28,7 +27,7 @@ type readAhead struct {
 	reader   *host.Group
 	busy     atomic.Bool
 	sources  []source
-	readings []unique.Handle[reading] // One is zero unless its source has been read.
+	readings []interpretation // One is zero unless its source has been read.
 }
 
 func (w *waves) newReadAhead(ctx context.Context) *readAhead {
@@ -45,7 +44,7 @@ func (a *readAhead) advance() {
 	commits := a.committed[a.taken:min(a.taken+batchSize, len(a.committed))]
 	a.taken += len(commits)
 	a.sources = slices.AppendSeq(a.sources[:0], a.tally.sourcesOf(a.listed, commits))
-	a.readings = make([]unique.Handle[reading], len(a.sources))
+	a.readings = make([]interpretation, len(a.sources))
 	a.busy.Store(true)
 	a.reader.Go(func() {
 		defer a.busy.Store(false)
@@ -62,7 +61,7 @@ func (a *readAhead) stop() {
 
 func (a *readAhead) keep() {
 	for i, read := range a.readings {
-		if read != (unique.Handle[reading]{}) {
+		if read != (interpretation{}) {
 			a.sources[i].note(read)
 		}
 	}
@@ -87,20 +86,20 @@ func (a *readAhead) readOnceReported() {
 	sweep.width = maxCalls / 2
 	_ = sweep.run(a.ctx, len(a.sources), func(ctx context.Context, i int) error {
 		if read, err := a.tally.readHead(ctx, &a.sources[i], sweep); err == nil {
-			a.readings[i] = unique.Make(read)
+			a.readings[i] = read
 		}
 		return nil
 	})
 }
 
 // readHead is read for the report's newest version, which may be later than the listed one. It sets the source's heads to that.
-func (t *tally) readHead(ctx context.Context, s *source, sweep *sweep) (reading, error) {
-	contents, head, err := t.Client.ReadHead(ctx, s.report)
-	if sweep.holds(contents); err != nil {
-		return reading{}, err
+func (t *tally) readHead(ctx context.Context, s *source, sweep *sweep) (interpretation, error) {
+	report, err := t.Client.ReadAuthored(ctx, s.report, 0)
+	if sweep.holds(report.Contents); err != nil {
+		return interpretation{}, err
 	}
-	s.version, s.hash = head.Version, shortHash(head.Hash[:])
-	return t.interpret(ctx, *s, ParseReport(contents, s.object), sweep)
+	s.version, s.hash = report.Head.Version, shortHash(report.Head.Hash[:])
+	return t.interpret(ctx, *s, report, sweep)
 }
 
 // unchanged returns those of the reports that are not found to have a later version than the listed one. A patience of 0 has no limit.
@@ -108,9 +107,9 @@ func (f Fleet) unchanged(ctx context.Context, reports []source, patience time.Du
 	changed, sweep := make([]bool, len(reports)), f.contentsSweep(nil)
 	sweep.idleTimeout = patience
 	_ = sweep.run(ctx, len(reports), func(ctx context.Context, i int) error {
-		contents, head, err := f.Client.ReadHead(ctx, reports[i].report)
-		sweep.holds(contents)
-		changed[i] = err == nil && head.Version > reports[i].version
+		report, err := f.Client.ReadAuthored(ctx, reports[i].report, 0)
+		sweep.holds(report.Contents)
+		changed[i] = err == nil && report.Head.Version > reports[i].version
 		return nil
 	})
 	for i, s := range reports {

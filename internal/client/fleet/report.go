@@ -1,12 +1,15 @@
 package fleet
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -15,6 +18,8 @@ import (
 // name is the report's, then reportMark, then a digest of the configuration's name. The rights to the report cover the
 // marker, ordinary listings pass it by, and in a full listing it comes right after its report.
 // Its contents prove that its maker may read the configuration, and no report counts without that proof.
+// The author of the marker's head owns the report, and a version of the report that another name wrote counts for nothing.
+// An agent writes the marker again when it starts under another name, so the report outlasts a replaced appliance.
 
 const (
 	reportFormat = 1
@@ -69,6 +74,17 @@ type Outcome struct {
 	KeepsLost bool `json:"keeps_lost,omitzero"`
 	// NamesWatches means that the agent names itself in each watch, so that it gets no version unseen. Only a report's own Outcome has it.
 	NamesWatches bool `json:"names_watches,omitzero"`
+}
+
+// maxTrial bounds the trial that a report can make a wave wait for.
+const maxTrial = 24 * time.Hour
+
+// trial returns how long the agent tests a version that it is confirming, and otherwise 0.
+func (o Outcome) trial() time.Duration {
+	if o.Status != Confirming {
+		return 0
+	}
+	return time.Duration(min(max(o.ConfirmWithin, 0), int(maxTrial.Seconds()))) * time.Second
 }
 
 func (o Outcome) repeats(earlier Outcome) bool {
@@ -203,6 +219,16 @@ func ReportMarker(report, object string) string { return report + reportMark + r
 func reportKey(object string) string {
 	sum := sha256.Sum256([]byte(object))
 	return hex.EncodeToString(sum[:keyBytes])
+}
+
+// MarkerContents returns what a marker holds, given the digest that only a reader of the object can make.
+func MarkerContents(object string, digest proof.Hash) []byte {
+	return fmt.Appendf(nil, "%s\n%s", object, digest)
+}
+
+// markedObject returns the object that a marker's contents name.
+func markedObject(contents []byte) string {
+	return string(contents[:max(bytes.LastIndexByte(contents, '\n'), 0)])
 }
 
 // cutMarker takes a marker's name apart.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -58,6 +59,7 @@ type listedReport struct {
 	// read is what a tally has last read there. Most readings are alike, so a million take little room.
 	read   unique.Handle[reading]
 	readOf reportHeads
+	owner  nameKey // This is the author of that marker, if the reading is genuine.
 }
 
 // reportHeads are the heads of a report and of its marker.
@@ -71,6 +73,10 @@ func aboutOf(object string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+func (r listedReport) markerName() string {
+	return fmt.Sprintf("%s%s%016x", r.name, reportMark, r.about)
+}
+
 // key is reportOn.key, without the work of making the marker's name.
 func (r listedReport) key() nameKey {
 	name := append(append(make([]byte, 0, proof.MaxObjectName), r.name...), reportMark...)
@@ -79,8 +85,9 @@ func (r listedReport) key() nameKey {
 }
 
 // listReports lists all that the profile may read, since a report may have any name. It passes on each ordinary object that is no report, in order.
+// If hidden is set, it gets the hidden objects that are no markers.
 // It brings an earlier index up to date in place, so that a large one is not held twice. After an error it has done only some of that.
-func (f Fleet) listReports(ctx context.Context, index reportIndex, other func(Head)) (reportIndex, error) {
+func (f Fleet) listReports(ctx context.Context, index reportIndex, other, hidden func(Head)) (reportIndex, error) {
 	var added []listedReport
 	known, seen := index.reports, make([]bool, len(index.reports))
 	note := func(about uint64, name string, heads reportHeads) {
@@ -105,6 +112,8 @@ func (f Fleet) listReports(ctx context.Context, index reportIndex, other func(He
 		}
 		report, key, _ := cutMarker(head.Object)
 		switch about, err := strconv.ParseUint(key, 16, 64); {
+		case err != nil && hidden != nil:
+			hidden(head)
 		case err != nil:
 		case report != last.Object:
 			note(about, strings.Clone(report), reportHeads{marker: head.Version})

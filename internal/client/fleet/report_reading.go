@@ -5,53 +5,74 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"unique"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // This file finds out what one report says about one version, and whether to believe it.
 
-func (t *tally) read(ctx context.Context, s source, sweep *sweep) (reading, error) {
+// interpretation is a reading, and what the report's marker said. A reading has no owner, so that many reports can share one.
+type interpretation struct {
+	reading unique.Handle[reading]
+	owner   nameKey
+}
+
+func (t *tally) read(ctx context.Context, s source, sweep *sweep) (interpretation, error) {
 	if s.version == 0 {
-		return t.interpret(ctx, s, nil, sweep)
+		return t.interpret(ctx, s, Authored{}, sweep)
 	}
-	contents, err := t.Client.Read(ctx, s.report, s.version)
-	if sweep.holds(contents); err != nil {
-		return reading{}, err
+	report, err := t.Client.ReadAuthored(ctx, s.report, s.version)
+	if sweep.holds(report.Contents); err != nil {
+		return interpretation{}, err
 	}
-	return t.interpret(ctx, s, ParseReport(contents, s.object), sweep)
+	return t.interpret(ctx, s, report, sweep)
 }
 
 // interpret takes whatever is not a report on the very version for silence, so no appliance can stop the count.
 // A version's hash proves no right to report on it, since a client that may only follow the object knows that too. The marker does.
-func (t *tally) interpret(ctx context.Context, s source, outcomes []Outcome, sweep *sweep) (reading, error) {
+func (t *tally) interpret(ctx context.Context, s source, report Authored, sweep *sweep) (interpretation, error) {
+	nothing := interpretation{reading: unique.Make(reading{})}
+	outcomes := ParseReport(report.Contents, s.object)
 	if s.version > 0 && (len(outcomes) == 0 || outcomes[0].Version == 0) {
-		return reading{}, nil
+		return nothing, nil
 	}
+	owner := s.listed.owner
 	if !s.said().genuine || s.listed.readOf.marker != s.marker {
-		if genuine, err := t.hasGenuineMarker(ctx, s.reportOn, s.marker, sweep); !genuine {
-			return reading{}, err
+		name, genuine, err := t.readMarker(ctx, s.reportOn, s.marker, sweep)
+		if !genuine {
+			return nothing, err
 		}
+		owner = keyOfName(name)
 	}
-	read, err := t.interpretGenuine(ctx, s, outcomes, sweep)
+	read, err := foreignReading(report.Author), error(nil)
+	if s.version == 0 || keyOfName(report.Author) == owner {
+		read, err = t.interpretGenuine(ctx, s, outcomes, owner, sweep)
+	}
 	read.genuine = true
-	return read, err
+	return interpretation{unique.Make(read), owner}, err
 }
 
-func (t *tally) interpretGenuine(ctx context.Context, s source, outcomes []Outcome, sweep *sweep) (reading, error) {
+func foreignReading(author string) reading { return reading{foreign: true, author: author} }
+
+func (t *tally) interpretGenuine(ctx context.Context, s source, outcomes []Outcome, owner nameKey, sweep *sweep) (reading, error) {
 	if len(outcomes) == 0 {
 		return reading{lagging: true}, nil
 	}
 	o, newest := s.about.outcomeIn(outcomes), outcomes[0]
 	if s.about.mayHaveLeft(outcomes) {
-		var err error
-		if o, err = t.findLastOutcome(ctx, s, sweep); err != nil {
+		last, err := t.findLastMention(ctx, s, sweep)
+		if err != nil {
 			return reading{}, err
+		}
+		o = s.about.outcomeIn(ParseReport(last.Contents, s.object))
+		if o.Status != "" && keyOfName(last.Author) != owner {
+			return foreignReading(last.Author), nil
 		}
 	}
 	// A later version may have overtaken one that was never confirmed, or whose hold has ended.
 	if overtaken := o.Status == Confirming && o != newest || o.Status == Held && newest.Status != Held; o.Status != "" && !overtaken {
-		return reading{status: State(Clip(string(o.Status))), failure: Clip(o.Error), rolledBack: o.RolledBack && o.Status == Failed}, nil
+		return reading{status: State(Clip(string(o.Status))), failure: Clip(o.Error), rolledBack: o.RolledBack && o.Status == Failed, trial: o.trial()}, nil
 	}
 	for _, later := range outcomes { // The newest may be of versions that a loss has taken.
 		if later.Version <= s.about.version {
@@ -78,52 +99,46 @@ func (c *commit) mayHaveLeft(outcomes []Outcome) bool {
 		outcomes[maxOutcomes-2].Version > c.version // The last may be older, since news stays whatever its version is.
 }
 
-// findLastOutcome searches a report's history for what it said of the version just before later ones filled it.
-func (t *tally) findLastOutcome(ctx context.Context, s source, sweep *sweep) (last Outcome, gone error) {
+// findLastMention searches a report's history for what it said just before later versions filled it.
+func (t *tally) findLastMention(ctx context.Context, s source, sweep *sweep) (last Authored, gone error) {
 	for before, filled := proof.Version(0), s.version; before+1 < filled; {
 		middle := before + (filled-before)/2
-		contents, err := t.Client.Read(ctx, s.report, middle)
-		if sweep.holds(contents); errors.Is(err, ErrDeleted) {
+		report, err := t.Client.ReadAuthored(ctx, s.report, middle)
+		if sweep.holds(report.Contents); errors.Is(err, ErrDeleted) {
 			err = nil
 		} else if unlessGone(err) != nil {
-			return Outcome{}, err
+			return Authored{}, err
 		}
-		if outcomes := ParseReport(contents, s.object); s.about.mayHaveLeft(outcomes) {
+		if s.about.mayHaveLeft(ParseReport(report.Contents, s.object)) {
 			filled = middle
 		} else {
-			before, last, gone = middle, s.about.outcomeIn(outcomes), err
+			before, last, gone = middle, report, err
 		}
 	}
 	return last, gone
 }
 
-// readOutcomes returns what a version of a report says, newest first. Version 0 says nothing.
-func (f Fleet) readOutcomes(ctx context.Context, agent reportOn, version proof.Version, sweep *sweep) ([]Outcome, error) {
-	if version == 0 {
-		return nil, nil
-	}
-	contents, err := f.readIfKept(ctx, agent.report, version, sweep)
-	return ParseReport(contents, agent.object), err
-}
-
-// hasGenuineMarker finds out whether a report's marker was made by a reader of the object.
-func (f Fleet) hasGenuineMarker(ctx context.Context, agent reportOn, version proof.Version, sweep *sweep) (bool, error) {
-	contents, err := f.readIfKept(ctx, agent.markerName(), version, sweep)
+// readMarker returns the name that owns a report, and whether its marker was made by a reader of the object.
+func (f Fleet) readMarker(ctx context.Context, agent reportOn, version proof.Version, sweep *sweep) (owner string, genuine bool, _ error) {
+	marker, err := f.readIfKept(ctx, agent.markerName(), version, sweep)
 	if err != nil {
-		return false, err
+		return "", false, err
 	}
-	genuine, err := f.Client.MarkerContents(ctx, agent.report, agent.object)
-	return err == nil && bytes.Equal(contents, genuine), err
+	proven, err := f.Client.MarkerContents(ctx, agent.report, agent.object)
+	return marker.Author, err == nil && bytes.Equal(marker.Contents, proven), err
 }
 
-// readIfKept returns nil for a version that has no contents.
-func (f Fleet) readIfKept(ctx context.Context, object string, version proof.Version, sweep *sweep) ([]byte, error) {
-	contents, err := f.Client.Read(ctx, object, version)
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDeleted) || errors.Is(err, ErrDropped) {
-		err = nil
+// readIfKept returns nothing for version 0, and for one that has no contents.
+func (f Fleet) readIfKept(ctx context.Context, object string, version proof.Version, sweep *sweep) (Authored, error) {
+	if version == 0 {
+		return Authored{}, nil
 	}
-	sweep.holds(contents)
-	return contents, err
+	read, err := f.Client.ReadAuthored(ctx, object, version)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDeleted) || errors.Is(err, ErrDropped) {
+		return Authored{}, nil
+	}
+	sweep.holds(read.Contents)
+	return read, err
 }
 
 // isGenuine reports whether an outcome has the hash of a version in the object's history.

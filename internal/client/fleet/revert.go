@@ -195,18 +195,66 @@ func (r *revert) revertAll(ctx context.Context, rate float64, report *Report) er
 	}
 	defer func() { slices.Sort(report.Others) }()
 	paced := pacing{rate, func(ctx context.Context, i int, e entry) bool { return r.mayCommit(ctx, e.Object, steps[i]) }}
-	return r.sweepEntries(ctx, entries, paced, r.ticker("reverting", len(steps)), each, func(ctx context.Context, i int, e entry, s *sweep, done func(Status)) {
+	tick := r.ticker("reverting", len(steps))
+	var batch []Status
+	// A commit's answer comes where nothing may wait, so the objects that have moved are looked at afterwards, a batch at a time.
+	var unjudged error
+	release := func() {
+		unjudged = cmp.Or(unjudged, r.judgeMoved(ctx, batch))
+		for _, s := range batch {
+			each(s)
+		}
+		batch = batch[:0]
+	}
+	hold := func(s Status) {
+		batch = append(batch, s)
+		if len(batch) == batchSize {
+			release()
+		}
+	}
+	err := r.sweepEntries(ctx, entries, paced, tick, hold, func(ctx context.Context, i int, e entry, s *sweep, done func(Status)) {
 		switch cause, unknown := r.unknown[e.Object]; {
 		case unknown:
 			done(Status{Object: e.Object, State: Unknown, Cause: cause})
 		case steps[i].tooOld:
-			done(r.checkForLoss(ctx, e.Object))
+			done(r.checkTooOld(ctx, e))
 		case steps[i] == step{}:
 			r.revertAdvanced(ctx, e, s, done)
 		default:
 			r.revert(ctx, e.Object, steps[i], s, done)
 		}
 	})
+	release()
+	return cmp.Or(err, unjudged)
+}
+
+// judgeMoved clears MayHoldChange where an object is deleted, or has its contents from before the rollout again.
+// Nothing else shows that a later version lacks the change.
+func (r *revert) judgeMoved(ctx context.Context, statuses []Status) error {
+	var moved []*Status
+	for i := range statuses {
+		if statuses[i].MayHoldChange {
+			moved = append(moved, &statuses[i])
+		}
+	}
+	if len(moved) == 0 {
+		return nil
+	}
+	s := r.contentsSweep(nil)
+	return s.run(ctx, len(moved), func(ctx context.Context, i int) error {
+		head, err := r.Client.Receipt(ctx, moved[i].Object, 0)
+		if err != nil {
+			return fatal(err)
+		}
+		before, err := r.readIfKept(ctx, moved[i].Object, moved[i].before, s)
+		moved[i].MayHoldChange = !head.Deletes() && (before.Head.Version == 0 || !head.Matches(before.Contents))
+		return fatal(err)
+	})
+}
+
+// movedOn is the state of an object that has changed since the rollout, which found it at some version.
+func movedOn(object string, before proof.Version) Status {
+	return Status{Object: object, State: Moved, MayHoldChange: true, before: before}
 }
 
 // mayCommit reports whether the revert may have a commit to make on an object. Only those count against its rate.
@@ -232,16 +280,20 @@ func (r *revert) putBack(ctx context.Context, object string, at step, earlier []
 	}
 }
 
-// checkForLoss is for an object where the rollout's ID is too old to tell. A head keeps its receipt for good, so the rollout's version
-// is not the head. But if a loss has taken that version, the appliance keeps it until another is committed.
-func (r *revert) checkForLoss(ctx context.Context, object string) Status {
-	switch head, err := r.Client.Receipt(ctx, object, 0); {
+// checkTooOld is for an object where the rollout's ID is too old to tell. A head keeps its receipt for good, so the rollout's version
+// is not the head. But it may be below the head, and if a loss has taken it, the appliance keeps it until another is committed.
+func (r *revert) checkTooOld(ctx context.Context, e entry) Status {
+	switch head, err := r.Client.Receipt(ctx, e.Object, 0); {
 	case err != nil && !errors.Is(err, ErrNotFound):
-		return Status{Object: object, State: Unknown, Cause: err}
+		return Status{Object: e.Object, State: Unknown, Cause: err}
 	case head.BeforeLoss:
-		return Status{Object: object, State: Lost}
+		return Status{Object: e.Object, State: Lost}
+	case r.undone.old != nil && head.Head.Version > 1: // Without a plan, nothing says where the rollout began.
+		return movedOn(e.Object, 0)
+	case head.Head.Version > e.Start+1:
+		return movedOn(e.Object, e.Start)
 	}
-	return Status{Object: object, State: outside}
+	return Status{Object: e.Object, State: outside}
 }
 
 // revert takes the revert's ID to its verdict on one object.
@@ -279,7 +331,7 @@ func (r *revert) revert(ctx context.Context, object string, at step, s *sweep, d
 func revertStatus(object string, at step, obstacle State, a Answer, err error) Status {
 	switch cause := cmp.Or(err, a.Cause); {
 	case errors.Is(cause, link.ErrTooOld) && at.head > at.version: // A head keeps its receipt, so that head is not the revert's.
-		return Status{Object: object, State: Moved}
+		return movedOn(object, at.version-1)
 	case errors.Is(cause, link.ErrTooOld):
 		return Status{Object: object, State: TooOld}
 	case cause != nil:
@@ -289,7 +341,7 @@ func revertStatus(object string, at step, obstacle State, a Answer, err error) S
 	case a.State != Closed:
 		return Status{Object: object, State: Reused}
 	case max(a.Version, at.head) > at.version:
-		return Status{Object: object, State: Moved}
+		return movedOn(object, at.version-1)
 	}
 	return Status{Object: object, State: cmp.Or(obstacle, Closed)}
 }

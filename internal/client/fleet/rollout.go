@@ -12,7 +12,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // errWouldClose is the cause of a dry run's answer for an object on which a real run would close the ID.
@@ -26,15 +25,17 @@ type run struct {
 	aborts  *abortWatch
 	targets iter.Seq[entry]
 	changed map[string]bool // These are the run's objects that count as skipChanged.
-	due     time.Duration   // This is the earliest start of the next commit, by the rate.
+	// hotfixes counts the run's objects that count as skipHotfix.
+	hotfixes int
+	origins  *origins
+	due      time.Duration // This is the earliest start of the next commit, by the rate.
 
 	mu        sync.Mutex
 	counts    Counts
-	reported  []bool            // There is one for each target.
-	left      int               // This counts the targets that have not been reported.
-	committed []commit          // Only a run in waves keeps these.
-	reverts   map[proof.ID]bool // This says of each ID that has followed the rollout's whether it is a revert's.
-	sent      bool              // Some commit may have been sent.
+	reported  []bool   // There is one for each target.
+	left      int      // This counts the targets that have not been reported.
+	committed []commit // Only a run in waves keeps these.
+	sent      bool     // Some commit may have been sent.
 }
 
 // target is an entry, and its place among the run's targets.
@@ -47,7 +48,7 @@ type target struct {
 // It returns an error only if it sent no commit to any of them.
 func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	spec.Objects = distinct(spec.Objects)
-	r := &run{Fleet: f, Rollout: spec, changed: map[string]bool{}, reverts: map[proof.ID]bool{}}
+	r := &run{Fleet: f, Rollout: spec, changed: map[string]bool{}, origins: f.newOrigins()}
 	if err := spec.check(); err != nil || !spec.All && len(spec.Objects) == 0 {
 		return r.unsent(), err
 	}
@@ -57,13 +58,17 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	} else if err != nil {
 		return r.unsent(), err
 	}
-	if r.begin(); r.plan.isNew {
-		r.counts.Asked = r.counts.Objects
-	} else if err := r.askAll(ctx, r.rest()); err != nil {
+	r.begin()
+	if err := r.askFirst(ctx); err != nil {
 		return r.counts, err
 	}
 	if err := r.checkWavesKept(ctx); err != nil {
 		return r.counts, err
+	}
+	if r.left > 0 && !r.DryRun && !r.PlanOnly && !r.plan.aborted {
+		if err := r.record(ctx); err != nil {
+			return r.counts, err
+		}
 	}
 	var stopped error
 	switch {
@@ -77,7 +82,7 @@ func (f Fleet) Run(ctx context.Context, spec Rollout) (Counts, error) {
 	default:
 		stopped = r.commitNext(ctx, r.left)
 	}
-	if stopped == nil && r.sent && r.counts.Closed > r.counts.Moved {
+	if stopped == nil && r.sent && r.counts.Closed > r.counts.Moved+r.counts.Hotfixes {
 		_ = r.aborts.look(ctx) // This only explains the closures, so an error changes nothing.
 	}
 	r.counts.Aborted = r.aborts.aborted.Load()
@@ -168,6 +173,18 @@ func (r *run) rest() iter.Seq[target] {
 			place++
 		}
 	}
+}
+
+// askFirst asks the targets that may have a verdict, or are to be closed. Under a new plan, those are only the hotfixes.
+func (r *run) askFirst(ctx context.Context) error {
+	if !r.plan.isNew {
+		return r.askAll(ctx, r.rest())
+	}
+	r.counts.Asked = r.counts.Objects - r.hotfixes
+	if r.hotfixes == 0 {
+		return nil
+	}
+	return r.askAll(ctx, filter(r.rest(), target.onlyCloses))
 }
 
 // askAll looks the ID up on some targets, since other runs may have brought verdicts about. It closes the ID where it can't commit.
@@ -337,7 +354,8 @@ func (r *run) report(t target, a Answer, sent bool) {
 		a.State = Reused
 	}
 	wouldClose := errors.Is(a.Cause, errWouldClose)
-	moved := (a.State == Closed || wouldClose) && a.Version > t.Start
+	hotfix := (a.State == Closed || wouldClose) && t.Skip == skipHotfix
+	moved := (a.State == Closed || wouldClose) && a.Version > t.Start && !hotfix
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c := &r.counts
@@ -353,6 +371,10 @@ func (r *run) report(t target, a Answer, sent bool) {
 	}
 	if moved {
 		c.Moved++
+	}
+	if hotfix {
+		c.Hotfixes++
+		r.Hotfix(t.Object, t.Author)
 	}
 	switch a.State {
 	case Committed:

@@ -35,11 +35,14 @@ type Report struct {
 	Aborted bool
 	// NoPlan means that the rollout has lost its plan, or never had one, so that no new run goes on with it.
 	NoPlan bool
-	// Author, Message, Match, Waves, MaxFailed and Watch are the plan's. Only Show sets them.
+	// Author, Message, Match, Waves, MaxFailed, Watch and Overwrite are the plan's. Only Show sets them.
 	Author, Message, Match string
 	Waves                  []Wave
 	MaxFailed              int
 	Watch                  time.Duration
+	Overwrite              bool
+	// Runs are what the rollout's runs went by, oldest first. Show sets them once any object has committed.
+	Runs []Run
 	// Unstored means that a revert has worked without a plan of its own, which the cluster could not take.
 	Unstored bool
 	// Others are the objects that a revert leaves out, since the ID has committed other contents there than the rollout's.
@@ -165,7 +168,7 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	}
 	report := Report{
 		Prefix: p.under, Aborted: p.aborted, NoPlan: p.old != nil,
-		Message: p.Message, Match: p.Match, Waves: p.Waves, MaxFailed: p.MaxFailed, Watch: p.Watch,
+		Message: p.Message, Match: p.Match, Waves: p.Waves, MaxFailed: p.MaxFailed, Watch: p.Watch, Overwrite: p.Overwrite,
 	}
 	if p.old == nil {
 		if report.Author, err = call(ctx, f, func(ctx context.Context) (string, error) { return f.author(ctx, q.ID) }); err != nil {
@@ -185,7 +188,7 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 			}
 		}
 		if !hasListed && len(commits) > 0 {
-			listed, unread = f.listReports(ctx, reportIndex{}, func(Head) {})
+			listed, report.Runs, unread = f.listReportsAndRuns(ctx, p)
 			hasListed = true
 		}
 		if hasListed && unread == nil {
@@ -225,6 +228,20 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 		return report, fmt.Errorf("reading the reports: %w", unread)
 	}
 	return report, nil
+}
+
+func (f Fleet) listReportsAndRuns(ctx context.Context, p *part) (reportIndex, []Run, error) {
+	var records []string
+	listed, err := f.listReports(ctx, reportIndex{}, func(Head) {}, func(hidden Head) {
+		if _, id, ok := proof.CutRunRecord(hidden.Object); ok && id == p.id {
+			records = append(records, hidden.Object)
+		}
+	})
+	if err != nil {
+		return listed, nil, err
+	}
+	runs, err := f.readRuns(ctx, p, records)
+	return listed, runs, err
 }
 
 // author returns the name that stored a plan, as the cluster attests it.

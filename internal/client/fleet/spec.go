@@ -30,6 +30,8 @@ type Rollout struct {
 	Watch                          time.Duration
 	IncludeReports, IncludeDeleted bool
 	OnlyExisting, SkipUnchanged    bool
+	Overwrite                      bool
+	Hotfix                         func(object, author string)
 	Compare                        func(object string, before, after []byte)
 	Reported                       func(Status)
 	Progress                       func(Counts)
@@ -40,7 +42,7 @@ type Rollout struct {
 // Counts are a rollout's objects by outcome. The library's RolloutCounts describes them.
 type Counts struct {
 	Objects, Committed, Closed, Reused, Unknown, Earlier, Unsent, Moved int
-	Reverted, TooOld, Unchanged                                         int
+	Hotfixes, Reverted, TooOld, Unchanged                               int
 	ContentsChanged                                                     bool
 	Difference                                                          string
 	Aborted                                                             bool

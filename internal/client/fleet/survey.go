@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -15,6 +16,7 @@ const (
 	Current    State = "current"
 	Behind     State = "behind"
 	Unreported State = "unreported"
+	Waiting    State = "waiting"
 )
 
 // surveyBatch is how many objects a survey describes at a time.
@@ -27,6 +29,7 @@ type Appliance struct {
 	Wanted       proof.Version `json:"wanted"`
 	Applied      proof.Version `json:"applied"`
 	ReportObject string        `json:"report_object,omitzero"`
+	ReportAuthor string        `json:"report_author,omitzero"`
 	RolledBack   bool          `json:"rolled_back"`
 	Error        string        `json:"error,omitzero"`
 	Cloned       bool          `json:"cloned"`
@@ -61,9 +64,11 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 		return err
 	}
 	var heads [][]wanted
+	var existing []uint64 // This has the aboutOf of every object that has a version.
 	total := 0
 	listed, err := f.listReports(ctx, reportIndex{}, func(h Head) {
-		if h.Deleted || !strings.HasPrefix(h.Object, q.Prefix) || !Matches(q.Match, h.Object) {
+		existing = append(existing, aboutOf(h.Object))
+		if h.Deleted || !q.covers(h.Object) {
 			return
 		}
 		if total%surveyBatch == 0 {
@@ -71,13 +76,74 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 			q.Progress("listing", total, 0)
 		}
 		heads[len(heads)-1], total = append(heads[len(heads)-1], wanted{h.Object, h.Version, shortHash(h.Hash[:])}), total+1
-	})
-	nodes, afterLoss := &inquiry{Fleet: f}, f.Client.MayHaveLost()
+	}, nil)
+	if err != nil {
+		return err
+	}
+	awaited, err := f.findAwaited(ctx, q, listed, existing)
+	heads, total = mergeHeads(heads, awaited), total+len(awaited)
+	nodes, afterLoss, before := &inquiry{Fleet: f}, f.Client.MayHaveLost(), 0
 	for i := 0; i < len(heads) && err == nil; i++ {
-		err = nodes.describeAll(ctx, heads[i], listed, afterLoss, func(done int) { q.Progress("reading reports", min(i*surveyBatch+done, total), total) }, q.Each)
+		err = nodes.describeAll(ctx, heads[i], listed, afterLoss, func(done int) { q.Progress("reading reports", min(before+done, total), total) }, q.Each)
+		before += len(heads[i])
 		heads[i] = nil
 	}
 	return err
+}
+
+func (q Survey) covers(object string) bool {
+	return strings.HasPrefix(object, q.Prefix) && Matches(q.Match, object)
+}
+
+// findAwaited returns the objects that have an agent and no version, in order. No listing shows those, but their markers name them.
+func (f Fleet) findAwaited(ctx context.Context, q Survey, listed reportIndex, existing []uint64) ([]string, error) {
+	for _, r := range listed.reports {
+		if r.version > 0 {
+			existing = append(existing, aboutOf(r.name))
+		}
+	}
+	slices.Sort(existing)
+	var unmatched []listedReport
+	for _, r := range listed.reports {
+		if _, exists := slices.BinarySearch(existing, r.about); !exists {
+			unmatched = append(unmatched, r)
+		}
+	}
+	objects, s := make([]string, len(unmatched)), f.contentsSweep(nil)
+	err := s.run(ctx, len(unmatched), func(ctx context.Context, i int) error {
+		r := unmatched[i]
+		marker, err := f.readIfKept(ctx, r.markerName(), r.marker, s)
+		object := markedObject(marker.Contents)
+		if aboutOf(object) == r.about && proof.CheckObject(object) == nil && q.covers(object) && f.Identity.CanRead(object) {
+			objects[i] = object
+		}
+		return fatal(err)
+	})
+	slices.Sort(objects)
+	return slices.DeleteFunc(slices.Compact(objects), func(object string) bool { return object == "" }), err
+}
+
+// mergeHeads adds objects that have no version to batches of heads. Both are in order.
+func mergeHeads(heads [][]wanted, awaited []string) [][]wanted {
+	for i, batch := range heads {
+		n, _ := slices.BinarySearch(awaited, batch[len(batch)-1].object)
+		if n > 0 {
+			heads[i] = append(batch, withoutVersions(awaited[:n])...)
+			slices.SortFunc(heads[i], func(a, b wanted) int { return strings.Compare(a.object, b.object) })
+		}
+		awaited = awaited[n:]
+	}
+	for rest := range slices.Chunk(awaited, surveyBatch) {
+		heads = append(heads, withoutVersions(rest))
+	}
+	return heads
+}
+
+func withoutVersions(objects []string) (heads []wanted) {
+	for _, object := range objects {
+		heads = append(heads, wanted{object: object})
+	}
+	return heads
 }
 
 // describeAll reads the reports on some objects, and meanwhile asks the nodes about their agents.
@@ -121,7 +187,7 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 				each(row)
 			}
 		}
-		if !found {
+		if !found && head.version > 0 {
 			each(Appliance{Object: head.object, State: Unreported, Wanted: head.version, Contact: Contact{Presence: Unknown, Detail: "no agent reports on it"}})
 		}
 	}
@@ -165,14 +231,23 @@ func (c Contact) vouchesFor(report reportHeads) bool {
 // mayBeInstalled reports whether the outcome's version may have reached the file, and stayed there.
 func (o Outcome) mayBeInstalled() bool { return !o.RolledBack && o.Step != "check" }
 
-// describeAgent leaves the State empty unless the report's marker is from a reader of the object.
+// describeAgent leaves the State empty if there is no such agent, as when the report's marker is not from a reader of the object.
 func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appliance, error) {
 	agent, row := reportOn{s.report.name, s.object}, Appliance{Object: s.object, Wanted: s.version, ReportObject: s.report.name}
-	genuine, err := f.hasGenuineMarker(ctx, agent, s.report.marker, sweep)
+	owner, genuine, err := f.readMarker(ctx, agent, s.report.marker, sweep)
 	if !genuine || err != nil {
 		return row, err
 	}
-	outcomes, err := f.readOutcomes(ctx, agent, s.report.version, sweep)
+	report, err := f.readIfKept(ctx, agent.report, s.report.version, sweep)
+	if err != nil {
+		return row, err
+	}
+	outcomes := ParseReport(report.Contents, s.object)
+	if len(outcomes) > 0 && report.Author != owner {
+		row.State, row.ReportAuthor = Unknown, report.Author
+		row.Error = fmt.Sprintf("its report was written by %s, and not by its agent, %s", report.Author, owner)
+		return row, nil
+	}
 	onHead := slices.IndexFunc(outcomes, func(o Outcome) bool { return shortHash(o.Hash[:]) == s.hash })
 	if len(outcomes) > 0 && outcomes[0].Version > s.version {
 		var newest bool
@@ -184,15 +259,20 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appl
 		return row, err
 	}
 	switch row.Applied = LastApplied(outcomes); {
+	case s.version == 0 && s.report.version == 0:
+		row.State = Waiting
+	case s.version == 0 && len(outcomes) == 0: // The report has been put to another use.
 	case len(outcomes) == 0:
 		row.State = Unreported
+	case onHead < 0 && outcomes[0].KeepsLost:
+		row.State, row.Error = Behind, "it keeps a version that the cluster has lost, or may have"
 	case onHead < 0:
 		row.State = Behind
 	case outcomes[onHead].Status == Applied && row.Applied > row.Wanted: // An agent keeps a lost version until the next is committed.
 		row.State, row.Error = Behind, "it last applied a version that the cluster has lost: commit a new one"
 	case outcomes[onHead].Status == Applied && row.Applied < row.Wanted:
 		row.State, row.Error = Behind, "it had applied the head, but has since been restored, edited or cut off"
-	case outcomes[onHead].Status == Applied && slices.ContainsFunc(outcomes[:onHead], Outcome.mayBeInstalled):
+	case outcomes[onHead].Status == Applied && (outcomes[0].KeepsLost || slices.ContainsFunc(outcomes[:onHead], Outcome.mayBeInstalled)):
 		row.State, row.Error = Unknown, mayRunLost
 	case outcomes[onHead].Status == Applied:
 		row.State = Current

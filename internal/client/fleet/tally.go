@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"time"
 	"unique"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -25,6 +26,8 @@ const (
 	SharedReport Silence = "cloned"
 	// Unreadable means that its report can't be read, that its agent can't write its news there, or that a loss may have taken some.
 	Unreadable Silence = "unreadable"
+	// ForeignReport means that its report was written by another name than the one that owns it.
+	ForeignReport Silence = "foreign_report"
 )
 
 // contactState is what the nodes have last said of an agent.
@@ -70,10 +73,15 @@ func (r reportOn) key() nameKey       { return keyOfName(r.markerName()) }
 type reading struct {
 	// genuine is set if the marker proves that a reader of the object keeps the report. Otherwise the report says nothing.
 	genuine bool
+	// foreign is set if the report's owner did not write it, but author did. It then says nothing either.
+	foreign bool
+	author  string
 	// status is the agent's on that version. It is empty if the report does not mention it.
 	status     State
 	failure    string
 	rolledBack bool
+	// trial is how long the agent tests the version, if the status is Confirming.
+	trial time.Duration
 	// passed is set if the report proves instead that its agent has gone on to a later version.
 	passed bool
 	// lagging is set if the agent has yet to come to the version.
@@ -118,8 +126,9 @@ func (s source) said() reading {
 }
 
 // note keeps a reading of the source's heads.
-func (s source) note(read unique.Handle[reading]) {
-	if s.listed.read, s.listed.readOf = read, s.reportHeads; read.Value().unreadable {
+func (s source) note(f interpretation) {
+	s.listed.read, s.listed.owner, s.listed.readOf = f.reading, f.owner, s.reportHeads
+	if f.reading.Value().unreadable {
 		s.listed.readOf = reportHeads{}
 	}
 }
@@ -128,12 +137,13 @@ func (s source) note(read unique.Handle[reading]) {
 func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []commit, tick func(done int)) error {
 	changed := filter(t.sourcesOf(listed, commits), func(s source) bool { return s.listed.readOf != s.reportHeads })
 	for _, batch := range batches(changed, batchSize) {
-		readings, sweep := make([]reading, len(batch)), t.contentsSweep(tick)
+		readings, sweep := make([]interpretation, len(batch)), t.contentsSweep(tick)
 		err := sweep.run(ctx, len(batch), func(ctx context.Context, i int) (err error) {
 			if readings[i], err = t.read(ctx, batch[i], sweep); err == nil {
 				return nil
 			}
-			if readings[i] = (reading{unreadable: true}); errors.Is(err, ErrNotFound) || errors.Is(err, ErrDropped) {
+			readings[i] = interpretation{reading: unique.Make(reading{unreadable: true})}
+			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDropped) {
 				return nil // A loss or a retention has taken the version since it was listed.
 			}
 			return fatal(err)
@@ -142,7 +152,7 @@ func (t *tally) readChanged(ctx context.Context, listed reportIndex, commits []c
 			return err
 		}
 		for i, s := range batch {
-			s.note(unique.Make(readings[i]))
+			s.note(readings[i])
 		}
 	}
 	return nil
@@ -153,9 +163,11 @@ func (t *tally) statusOf(listed reportIndex, c commit) Status {
 	status := Status{Object: c.object, State: Committed, Version: c.version, Report: Silent}
 	for s := range t.sourcesOf(listed, []commit{c}) {
 		said := s.said()
+		status.trial = max(status.trial, said.trial)
 		if weight, report, silence := weigh(said, s.absence, s.contact); weight > status.weight {
 			status.weight, status.Report, status.Silence = weight, report, silence
-			status.ReportObject, status.Error, status.RolledBack = s.report, said.failure, said.rolledBack
+			status.ReportObject, status.ReportAuthor = s.report, said.author
+			status.Error, status.RolledBack = said.failure, said.rolledBack
 		}
 	}
 	return status
@@ -166,6 +178,8 @@ func weigh(said reading, absent absence, contact contactState) (weight, State, S
 	switch {
 	case said.status == Failed:
 		return agentFailed, Failed, ""
+	case said.foreign:
+		return agentAwaited, Silent, ForeignReport
 	case said.unreadable:
 		return agentAwaited, Silent, Unreadable
 	case contact == contactOwing && (said.status == Held || said.status == Applied):

@@ -24,17 +24,17 @@ func newOneSite() *oneSite {
 	return s
 }
 
-func (s *oneSite) Read(ctx context.Context, object string, version proof.Version) ([]byte, error) {
+func (s *oneSite) ReadAuthored(ctx context.Context, object string, version proof.Version) (Authored, error) {
 	if err := s.readErrs[object]; err != nil {
-		return nil, err
+		return Authored{}, err
 	}
-	return s.largeFleet.Read(ctx, object, version)
+	return s.largeFleet.ReadAuthored(ctx, object, version)
 }
 
 func (s *oneSite) count(t *testing.T) State {
 	f, hash := Fleet{Client: s, Runtime: host.Real}, sha256.Sum256([]byte("site"))
 	tally, c := f.newTally(f.newWaveLog(new(plan))), commit{"site", 2, shortHash(hash[:])}
-	s.listed = must.Get(f.listReports(t.Context(), s.listed, func(Head) {}))
+	s.listed = must.Get(f.listReports(t.Context(), s.listed, func(Head) {}, nil))
 	must.Do(tally.readChanged(t.Context(), s.listed, []commit{c}, nil))
 	return tally.statusOf(s.listed, c).Report
 }

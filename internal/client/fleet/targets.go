@@ -122,7 +122,7 @@ func (r *run) compareContents(ctx context.Context) error {
 
 // chooseTargets sets the run's targets and counts. They are those of the plan, or else the objects that the run names.
 func (r *run) chooseTargets(ctx context.Context) error {
-	r.counts = Counts{}
+	r.counts, r.hotfixes = Counts{}, 0
 	named, err := r.findNamed()
 	if err != nil {
 		return err
@@ -132,6 +132,9 @@ func (r *run) chooseTargets(ctx context.Context) error {
 		err = r.checkWrite(r.Prefix)
 	} else {
 		r.targets, err = r.chooseNamed(ctx, named)
+	}
+	if err == nil && r.Overwrite && r.hotfixes > 0 {
+		return differs("it leaves hotfixes alone, and a plan never changes")
 	}
 	if c := r.counts; err == nil && c.Objects+c.Unchanged == 0 {
 		err = fmt.Errorf("%w under %q is left to change: %d are deleted, %d are agents' reports, and %d have no contents in this rollout",
@@ -155,7 +158,7 @@ func (r *run) findNamed() ([]entry, error) {
 		}
 		for ; len(places) > 0 && r.Objects[places[0]] <= e.Object; places = places[1:] {
 			if n := &named[places[0]]; n.Object == e.Object {
-				n.Start, n.Digest, n.Skip = e.Start, e.Digest, e.Skip
+				*n = e
 			}
 		}
 		if len(included) > 0 && included[0] == e.Object && e.Skip != skipNoContents && (e.Skip != skipDeleted || !r.IncludeDeleted) {
@@ -182,6 +185,9 @@ func (r *run) countEntry(e entry) {
 		c.Reports++
 	case skipNoContents:
 		c.NoContents++
+	case skipHotfix:
+		c.Objects++
+		r.hotfixes++
 	case "", skipLater, skipChanged:
 		c.Objects++
 	}

@@ -30,6 +30,15 @@ func (w Wave) String() string {
 	return strconv.FormatFloat(w.Percent, 'f', -1, 64) + "%"
 }
 
+// FormatWaves writes waves as ParseWaves reads them.
+func FormatWaves(waves []Wave) string {
+	items := make([]string, len(waves))
+	for i, w := range waves {
+		items[i] = w.String()
+	}
+	return strings.Join(items, ",")
+}
+
 // ParseWaves reads a list such as "5,10%,100%".
 func ParseWaves(text string) ([]Wave, error) {
 	var waves []Wave

@@ -84,14 +84,18 @@ func (f *largeFleet) Read(_ context.Context, object string, version proof.Versio
 	return f.versions[object][version-1], nil
 }
 
-func (f *largeFleet) ReadHead(_ context.Context, object string) ([]byte, proof.Head, error) {
+func (f *largeFleet) ReadAuthored(ctx context.Context, object string, version proof.Version) (Authored, error) {
+	if version > 0 {
+		contents, err := f.Read(ctx, object, version)
+		return Authored{Contents: contents}, err
+	}
 	defer f.onReadHead(object)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if all := f.versions[object]; len(all) > 0 {
-		return all[len(all)-1], headOf(all), nil
+		return Authored{Contents: all[len(all)-1], Head: headOf(all)}, nil
 	}
-	return nil, proof.Head{}, ErrNotFound
+	return Authored{}, ErrNotFound
 }
 
 func (f *largeFleet) Lookup(_ context.Context, object string, _ proof.ID) (Answer, error) {
@@ -194,7 +198,7 @@ func TestALongPauseEndsOnceTheLastAgentsHaveReported(t *testing.T) {
 	f, late := newLargeFleet(), siteName(1)
 	r := &run{Fleet: Fleet{Client: f, Runtime: host.Real}, committed: []commit{{object: siteName(0)}, {object: late}}}
 	w := &waves{run: r, tally: r.newTally(r.newWaveLog(new(plan))), pollTook: 24 * time.Hour}
-	w.listed = must.Get(r.listReports(t.Context(), reportIndex{}, func(Head) {}))
+	w.listed = must.Get(r.listReports(t.Context(), reportIndex{}, func(Head) {}, nil))
 	f.report(siteName(0), Applied)
 	polls := 0
 	f.onReadHead = func(report string) {

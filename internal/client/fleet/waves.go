@@ -84,7 +84,7 @@ func (r *run) commitInWaves(ctx context.Context) error {
 	log := r.newWaveLog(r.plan)
 	w := &waves{run: r, log: log, tally: r.newTally(log), named: slices.Sorted(slices.Values(r.Objects)), unjudged: map[nameKey]bool{}}
 	for _, wave := range r.Waves {
-		w.sizes = append(w.sizes, wave.Size(r.counts.Objects-len(r.changed)))
+		w.sizes = append(w.sizes, wave.Size(r.counts.Objects-len(r.changed)-r.hotfixes))
 	}
 	r.committed = slices.Grow(r.committed, r.left)
 	err := w.commitAll(ctx)
@@ -192,7 +192,7 @@ func (w *waves) await(ctx context.Context, full bool) error {
 		if news := len(w.committed) - w.standing.awaited - 2*c.Off; news > most || len(w.committed) > commits {
 			heard, most, commits = now, news, len(w.committed)
 		}
-		switch d := w.gate(w.IdleTimeout == 0 || now-w.countTook-heard <= w.IdleTimeout).decide(w.standing); {
+		switch d := w.gate(w.standing.waitsAfter(now-w.countTook-heard, w.IdleTimeout)).decide(w.standing); {
 		case d == awaitReports:
 			full = false
 		case !full:
@@ -298,7 +298,7 @@ func (w *waves) count(ctx context.Context, everyAgent bool) error {
 		if head.Deleted {
 			deleted[head.Object] = true
 		}
-	})
+	}, nil)
 	if w.pollTook = w.Runtime.Elapsed() - began; err == nil {
 		w.listed, w.deleted = listed, deleted
 		err = w.tally.readChanged(ctx, w.listed, w.committed, nil)

@@ -22,7 +22,9 @@ const MaxList = 256 << 20
 var (
 	// listedName is safe as a file's name, and lets no stray cell, title or 1.2E+11 pass for a client.
 	listedName = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.:@-]*$`)
-	heading    = regexp.MustCompile(`(?i)^((host|appliance|client|device|machine)[-_]?)?(name|id|serial)?s?$`)
+	// totals is what spreadsheets, in their usual languages, call a row that sums the others up.
+	totals  = regexp.MustCompile(`(?i)^((grand|sub)[-_ ]?)?(totals?|totale|totaal|sum|summe|gesamt|(gesamt)?ergebnis|count|anzahl):?$`)
+	heading = regexp.MustCompile(`(?i)^((host|appliance|client|device|machine)[-_]?)?(name|id|serial)?s?$`)
 )
 
 // maxListedName leaves room for a suffix in a file's name.
@@ -60,6 +62,8 @@ func ParseNames(data []byte, column string) (names []string, repeated int, err e
 			err = errors.New("it has no name")
 		case column == "" && len(names) == 0 && len(name) > 1 && heading.MatchString(name):
 			err = fmt.Errorf("%q looks like a heading: remove it, or give it with --column", name)
+		case totals.MatchString(name), strings.Trim(name, "0123456789") == "" && totals.MatchString(trim(cells[0])):
+			err = errors.New("it looks like a row of totals: remove it, or start it with #")
 		case len(name) > maxListedName || !listedName.MatchString(name):
 			err = fmt.Errorf("%.60q is not a name: use up to %d bytes of letters, digits and . _ - : @", name, maxListedName)
 		case found && earlier != name:

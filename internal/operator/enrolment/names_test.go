@@ -16,6 +16,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		{"# the \"north\", all of it\n\"a1\",,\n,,\n  # later\nb2,,\n", ""},
 		{"name\na1\nb2\n", "name"},
 		{"Fleet \"north\", 2027\n\nsite;Host Name\n\"x;\ny\";a1\n;\nsite;Host Name\n;b2\n", "host name"},
+		{"site,name\nTotal,a1\nTotal,b2\n", "name"},
 		{"site\tname\n\ta1\nx, y\tb2\n", "name"},
 	} {
 		if names, _, err := ParseNames([]byte(c.text), c.column); err != nil || strings.Join(names, " ") != "a1 b2" {
@@ -44,6 +45,9 @@ func TestUnclearListNamesLineAndCause(t *testing.T) {
 		{"a1\nA1\n", "", `line 2: "A1" differs from "a1" only in case`},
 		{"a1\n\"b2\n", "", "line 2: "},
 		{"title\nsite,name\nx,a1\ny\n", "name", "line 4: it has no name"},
+		{"a1\nb2\nTotal\n", "", "line 3: it looks like a row of totals"},
+		{"name,ports\na1,4\nTOTAL:,4\n", "name", "line 3: it looks like a row of totals"},
+		{"site,name\nx,a1\nGrand Total,1\n", "name", "line 3: it looks like a row of totals"},
 		{"site,name\n", "host", `no line has the heading "host"`},
 	} {
 		_, _, err := ParseNames([]byte(c.text), c.column)

@@ -36,6 +36,7 @@ type rolloutView struct {
 	Shown    choice // Its ID is empty if there is no rollout to show.
 	Author   string
 	Message  string
+	Runs     []ledgerlock.RolloutRun
 	Aborted  bool
 	NoPlan   bool
 	Objects  int
@@ -63,7 +64,7 @@ func (v *rolloutView) count(ctx context.Context, cluster Cluster) (err error) {
 	}
 	report, err := cluster.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: id, Prefix: v.Shown.Prefix, Patience: callTimeout, Each: v.add})
 	v.Shown.Prefix, v.Author, v.Message = cmp.Or(report.Prefix, v.Shown.Prefix), report.Author, report.Message
-	v.Aborted, v.NoPlan = report.Aborted, report.NoPlan
+	v.Aborted, v.NoPlan, v.Runs = report.Aborted, report.NoPlan, report.Runs
 	return err
 }
 

@@ -14,6 +14,7 @@ const RolloutRecordMark = "\x1frollout/"
 const (
 	rootMark = RolloutRecordMark + "root/"
 	planMark = RolloutRecordMark + "plan/"
+	runMark  = RolloutRecordMark + "run/"
 	// planNonce is the number of random bytes that follow the ID in a plan's name.
 	planNonce = 8
 	// MaxPlanPrefix leaves room for the rest of a page's name: the mark, the ID and the nonce in base 64, a slash and the number.
@@ -67,6 +68,21 @@ func CutPlanPage(object string) (prefix string, id ID, page string, ok bool) {
 		return "", ID{}, "", false
 	}
 	return prefix, ID(name), page, true
+}
+
+// RunRecordName names the record of a rollout's run, under a prefix that the run may write. The key tells the ID's runs apart.
+func RunRecordName(prefix string, id ID, key [planNonce]byte) string {
+	return prefix + runMark + base64.RawURLEncoding.EncodeToString(append(id[:], key[:]...))
+}
+
+// CutRunRecord takes such a name apart.
+func CutRunRecord(object string) (prefix string, id ID, ok bool) {
+	prefix, encoded, _ := strings.Cut(object, runMark)
+	name, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil || len(name) != len(id)+planNonce {
+		return "", ID{}, false
+	}
+	return prefix, ID(name), true
 }
 
 // OldRecordName is what the names of a record's segments start with. Before feature level 2, a rollout had records in place of a plan.

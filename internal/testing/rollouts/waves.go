@@ -13,19 +13,24 @@ type Fate string
 
 // The fates. The late ones come soon after the appliance has reported the change as applied.
 const (
-	Applies       Fate = "applies"
-	IsOff         Fate = "is off"
-	IsHeld        Fate = "is held"
-	Fails         Fate = "fails"
-	RollsBack     Fate = "rolls back"
-	IsCutOff      Fate = "is cut off"
-	RollsBackLate Fate = "rolls back late"
-	IsCutOffLate  Fate = "is cut off late"
+	Applies         Fate = "applies"
+	Confirms        Fate = "confirms for a while, and applies"
+	IsCutOffOnTrial Fate = "is cut off while it confirms"
+	IsOff           Fate = "is off"
+	IsHeld          Fate = "is held"
+	Fails           Fate = "fails"
+	RollsBack       Fate = "rolls back"
+	IsCutOff        Fate = "is cut off"
+	RollsBackLate   Fate = "rolls back late"
+	IsCutOffLate    Fate = "is cut off late"
 )
+
+func (f Fate) succeeds() bool { return f == Applies || f == Confirms }
 
 // reports are what a rollout may say of an appliance that it has reached. A run that stops during a watch sees no late silence.
 var reports = map[Fate][]ledgerlock.RolloutState{
 	Applies: {ledgerlock.RolloutApplied}, IsOff: {ledgerlock.RolloutOff}, IsHeld: {ledgerlock.RolloutHeld},
+	Confirms: {ledgerlock.RolloutApplied}, IsCutOffOnTrial: {ledgerlock.RolloutSilent},
 	Fails: {ledgerlock.RolloutFailed}, RollsBack: {ledgerlock.RolloutFailed}, RollsBackLate: {ledgerlock.RolloutFailed},
 	IsCutOff: {ledgerlock.RolloutSilent}, IsCutOffLate: {ledgerlock.RolloutSilent, ledgerlock.RolloutApplied},
 }
@@ -46,7 +51,7 @@ func NewTrial(random *rand.Rand) Trial {
 		Waves:     []ledgerlock.RolloutWave{{Objects: first}, {Objects: first + 2 + random.IntN(2)}, {Percent: 100}},
 		MaxFailed: random.IntN(4), Watched: random.IntN(2) == 0,
 	}
-	mishaps := []Fate{IsOff, IsOff, IsOff, IsHeld, Fails, RollsBack, IsCutOff, IsCutOff}
+	mishaps := []Fate{IsOff, IsOff, IsOff, IsHeld, Fails, RollsBack, IsCutOff, IsCutOff, Confirms, IsCutOffOnTrial}
 	if trial.Watched {
 		mishaps = append(mishaps, RollsBackLate, IsCutOffLate, IsCutOffLate)
 	}
@@ -66,11 +71,11 @@ func (trial Trial) end() (from, to int, stops bool) {
 	for _, wave := range trial.Waves {
 		from, to = to, wave.Size(len(trial.Fates))
 		for _, fate := range trial.Fates[from:to] {
-			if fate != Applies && fate != IsOff && fate != IsHeld {
+			if !fate.succeeds() && fate != IsOff && fate != IsHeld {
 				harmed++
 			}
 		}
-		if harmed > trial.MaxFailed || !slices.Contains(trial.Fates[from:to], Applies) {
+		if harmed > trial.MaxFailed || !slices.ContainsFunc(trial.Fates[from:to], Fate.succeeds) {
 			return from, to, true
 		}
 	}

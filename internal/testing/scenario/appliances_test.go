@@ -118,14 +118,23 @@ func meet(fate rollouts.Fate, tell func(fleet.Outcome), cutOff, wait func()) {
 		tell(fleet.Outcome{Status: fleet.Applied})
 		wait()
 	}
+	if fate == rollouts.Confirms || fate == rollouts.IsCutOffOnTrial {
+		const trial = 7 // These seconds are more than a run's patience.
+		tell(fleet.Outcome{Status: fleet.Confirming, ConfirmWithin: trial})
+		for range trial {
+			wait()
+		}
+	}
 	switch fate {
+	case rollouts.Confirms:
+		tell(fleet.Outcome{Status: fleet.Applied})
 	case rollouts.IsHeld:
 		tell(fleet.Outcome{Status: fleet.Held})
 	case rollouts.Fails:
 		tell(fleet.Outcome{Status: fleet.Failed})
 	case rollouts.RollsBack, rollouts.RollsBackLate:
 		tell(fleet.Outcome{Status: fleet.Failed, RolledBack: true, BackTo: 1})
-	case rollouts.IsCutOff, rollouts.IsCutOffLate:
+	case rollouts.IsCutOff, rollouts.IsCutOffLate, rollouts.IsCutOffOnTrial:
 		cutOff()
 	case rollouts.Applies, rollouts.IsOff:
 	}

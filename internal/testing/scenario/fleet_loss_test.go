@@ -55,15 +55,18 @@ func TestAnApplianceThatMayHaveInstalledALostVersionIsNotCurrent(t *testing.T) {
 	f := newFleetRig(t, rollouts.Applies)
 	const report = "fleet/a0/status"
 	before := get(f.admin, func(ctx context.Context) (ledgerlock.Value, error) { return f.admin.Get(ctx, report) }).Contents
+	agent := f.writerNamed("a0", report)
 	stateAfter := func(lost fleet.Outcome) string {
 		lost.Version, lost.Hash, lost.ID = 2, ledgerlock.Hash{2}, f.plan.ID
-		f.admin.putTo(report, string(fleet.AddToReport(before, configOf(0), lost)))
+		agent.putTo(report, string(fleet.AddToReport(before, configOf(0), lost)))
 		return f.admin.applianceStates()
 	}
 	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Failed, Step: "check"}), "current")
 	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Failed, Step: "hook", RolledBack: true, BackTo: 1}), "current")
 	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Failed, Step: "hook"}), "unknown")
 	must.Equal(t, stateAfter(fleet.Outcome{Status: fleet.Confirming}), "unknown")
+	agent.putTo(report, string(fleet.SetStanding(before, configOf(0), fleet.Standing{Applied: 1, KeepsLost: true})))
+	must.Equal(t, f.admin.applianceStates(), "unknown")
 }
 
 func TestAnApplianceThatReturnsAfterALossIsNotCurrentBeforeItHasCheckedItsReport(t *testing.T) {

@@ -27,6 +27,9 @@ func (w *waveRig) stopAtAFailedCanary() {
 
 func TestARunWithoutWavesTakesThoseOfThePlan(t *testing.T) {
 	w := newWaveRig(t, 4)
+	planned := w.plan
+	planned.PlanOnly = true
+	must.Get(w.newClient().rollout(planned).wait())
 	w.stopAtAFailedCanary()
 	w.plan.Waves = nil
 	w.ends(w.newClient().rollout(w.plan), "1 committed, 0 applied, 1 failed, 0 silent, stopped: failed")

@@ -94,6 +94,6 @@ func TestAnAbortDeletesThePagesOfARunThatWasKilled(t *testing.T) {
 }
 
 func (r *regions) countPages() int {
-	list := &pb.List{Prefix: []byte("site/" + proof.RolloutRecordMark), Last: math.MaxUint64, RolloutRecords: true}
+	list := &pb.List{Prefix: []byte("site/" + proof.RolloutRecordMark + "plan/"), Last: math.MaxUint64, RolloutRecords: true}
 	return len(r.send(adminID, r.a, &pb.Request{Call: &pb.Request_List{List: list}}).wait().GetListing().GetEntries())
 }

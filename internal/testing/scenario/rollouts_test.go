@@ -97,7 +97,9 @@ func TestRevertOfARolloutThatIsOlderThanTheHistoryRetention(t *testing.T) {
 	must.Equal(t, must.Get(k.rollout(plan).wait()).Committed, 2)
 	k.putTo(plan.Objects[1], "hotfix")
 	c.RunFor(4 * keepHistory)
-	must.Equal(t, states(must.Get(k.revert(plan.ID, c.newID()).wait())), "dropped")
+	report := must.Get(k.revert(plan.ID, c.newID()).wait())
+	must.Equal(t, states(report), "dropped moved")
+	must.Equal(t, report.Objects[1].MayHoldChange, true)
 }
 
 // A client of the first release filters nothing, and would roll its file out over the plan.
@@ -109,5 +111,5 @@ func TestNodesListARolloutsPlanOnlyOnRequest(t *testing.T) {
 		return len(c.send(applianceID, c.a, &pb.Request{Call: &pb.Request_List{List: list}}).wait().GetListing().GetEntries())
 	}
 	must.Equal(t, listed(false), 2)
-	must.Equal(t, listed(true), 4) // The plan has a header and one page.
+	must.Equal(t, listed(true), 5) // The plan has a header and one page, and the run a record.
 }

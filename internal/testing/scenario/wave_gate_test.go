@@ -146,3 +146,8 @@ func TestMovedObjectsTakeNoRoundsOfASmallWave(t *testing.T) {
 	must.Equal(t, must.Get(w.newClient().rollout(w.plan).wait()).Moved, 60)
 	must.Equal(t, len(rounds) < 5, true)
 }
+
+func TestAWaveWaitsForTrialsThatAreLongerThanItsPatience(t *testing.T) {
+	newFleetRig(t, rollouts.Confirms, rollouts.Applies, rollouts.Confirms).runs("", "applied applied applied")
+	newFleetRig(t, rollouts.IsCutOffOnTrial, rollouts.Applies, rollouts.Applies).runs(ledgerlock.StoppedSilent, "silent:unconfirmed applied pending")
+}
