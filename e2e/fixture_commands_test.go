@@ -72,15 +72,13 @@ func (u *unfinished) finish(c cluster) {
 
 	rollout := []string{"rollout", "-", "--prefix", "fleet/", "--id", u.Rollout, "--json"}
 	c.admin().run(ok, "rollouts", "show", u.Rollout, "--list").says("committed fleet/1", "moved fleet/2", "pending fleet/3")
-	final := ok
 	if u.Planned {
 		c.admin().with("new").run(closed, rollout...).reports(map[string]any{"committed": 2, "earlier": 1, "moved_objects": []string{"fleet/2"}})
 	} else {
 		c.admin().with("new").run(failed, rollout...).says("new ID")
-		final = closed // That release could still run the ID under a wider prefix.
-		c.admin().run(final, "rollouts", "abort", u.Rollout).says("1 committed, 1 closed, 1 moved", "finish-upgrade")
+		c.admin().run(ok, "rollouts", "abort", u.Rollout).says("1 committed, 1 closed, 1 moved")
 	}
-	c.admin().run(final, "rollouts", "revert", u.Rollout, "--id", sh.newID())
+	c.admin().run(ok, "rollouts", "revert", u.Rollout, "--id", sh.newID())
 	for object, want := range map[string]string{"fleet/1": "old", "fleet/2": "hotfix", "fleet/3": "old"} {
 		if got := c.admin().run(ok, "get", object).stdout.String(); got != want {
 			c.t.Errorf("after the revert %s holds %q, want %q", object, got, want)

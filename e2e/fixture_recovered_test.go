@@ -134,16 +134,22 @@ func openRecoveredFixture(t *testing.T, archive string) {
 	admin.run(ok, "renew", dir, "--valid-for", "1d")
 	check(t, readStores(dir))
 	c := adopt(t, must(local.LaunchApart(dir, must(local.Binary()), ownMemory(t))))
+	restartWithKeys := func(node string) error { return c.Restart(node, append([]string{"env"}, kms.env()...)...) }
 	for _, node := range c.Nodes() { // They need the command that decrypts their keys.
 		eventually(t, "the node exits for lack of its key", func() bool { return !c.Running(node) })
 		check(t, os.Remove(c.LogPath(node)))
-		check(t, c.Restart(node, append([]string{"env"}, kms.env()...)...))
+		check(t, restartWithKeys(node))
 	}
 	c.allAnswer()
 	check(t, c.GiveWord(patient(t), &pb.Resume{Moved: true}))
 	check(t, c.WaitHealthy(patient(t)))
 	c.neverLogged("adopted a log|" + signsOfDamage)
 
+	admin.givesAnswers(dir, known.Answers)
+	admin.run(ok, "finish-upgrade", "--timeout", patience.String())
+	c.each(c.Nodes(), c.Kill)
+	c.each(c.Nodes(), restartWithKeys)
+	check(t, c.WaitHealthy(patient(t)))
 	admin.givesAnswers(dir, known.Answers)
 	admin.run(failed, "get", "aged", "--version", "1").says("dropped")
 	admin.run(failed, "get", "site/00").says("damaged in every copy")

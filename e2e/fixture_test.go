@@ -201,8 +201,7 @@ func TestAnUpgradedClusterIsRestoredFromItsArchive(t *testing.T) {
 	inOwnNetwork(t, func() {
 		c, known, _ := startFixture(t, filepath.Join(fixtures, "third-release.tar.gz"))
 		dest := t.TempDir()
-		c.admin().run(failed, "backup", "follow", dest).says("finish-upgrade")
-		c.admin().run(ok, "finish-upgrade", "--timeout", patience.String())
+		c.finishUpgrade()
 		follower := c.archiver().archiveTo(dest)
 		follower.catchesUp()
 		check(t, follower.Kill())
@@ -214,7 +213,35 @@ func TestAnUpgradedClusterIsRestoredFromItsArchive(t *testing.T) {
 	})
 }
 
+// A cluster may stay at the previous release's level for long, so that release's files must work there too.
+func TestThePreviousReleasesFixtureWorksBeforeItsUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	inOwnNetwork(t, func() { checkFixture(t, filepath.Join(fixtures, "fifth-release.tar.gz"), func(cluster, *facts) {}) })
+}
+
+// finishUpgrade also restarts every machine, which must then read what the migrations have written.
+func (c cluster) finishUpgrade() {
+	c.t.Helper()
+	c.admin().run(ok, "finish-upgrade", "--timeout", patience.String())
+	for _, name := range c.Anchors() { // One at a time, they need no admin even if they have no memory.
+		check(c.t, c.Stop(name))
+		check(c.t, c.Restart(name))
+		check(c.t, c.WaitHealthy(patient(c.t)))
+	}
+	c.each(c.Nodes(), c.Kill)
+	c.each(c.Nodes(), c.restart)
+	check(c.t, c.WaitHealthy(patient(c.t)))
+	c.admin().run(ok, "status", "--json").reports(map[string]any{"level": pb.Level})
+}
+
 func openFixture(t *testing.T, archive string) {
+	checkFixture(t, archive, func(c cluster, known *facts) {
+		known.checkAll(c)
+		c.finishUpgrade()
+	})
+}
+
+func checkFixture(t *testing.T, archive string, upgrade func(cluster, *facts)) {
 	c, known, launched := startFixture(t, archive)
 	defer func() { // as a failure, so that the machines' logs are shown
 		if cause := recover(); cause != nil {
@@ -226,6 +253,7 @@ func openFixture(t *testing.T, archive string) {
 	c.neverLogged("adopted a log|" + signsOfDamage)
 	made := must(os.Stat(c.Path(fixtureFacts))).ModTime()
 	known.checkKeys(c, launched, made)
+	upgrade(c, &known)
 	for _, down := range c.Nodes() { // so that more than one replica of each shard answers
 		check(t, c.Stop(down))
 		known.checkAll(c)

@@ -23,7 +23,7 @@ func install(t *testing.T, binary, path string) {
 	check(t, os.Rename(path+".new", path))
 }
 
-// This follows the steps of docs/upgrading.md on a cluster that the previous release made and runs.
+// This follows the steps of docs/upgrading.md on a cluster that the previous release made and runs, and goes back once before it finishes.
 // That release's clients, agent and command line are in use before, during and after the upgrade, and keys rotate throughout.
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	t.Parallel()
@@ -62,16 +62,37 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 
 	backup := filepath.Join(t.TempDir(), "before-upgrade")
 	oldAdmin.run(ok, "backup", "create", backup)
-	install(t, must(local.Binary()), installed)
-	newAdmin := oldAdmin.using(installed)
-	for _, name := range slices.Concat(c.Anchors(), c.Nodes()) {
-		check(t, c.Stop(name))
-		check(t, c.Restart(name))
-		newAdmin.run(ok, "status", "--wait", patience.String(), "--strict")
-		// A rotation is an entry in every log, which both builds must apply alike.
-		oldAdmin.run(ok, "keys", "rotate", "--timeout", patience.String())
-		inService()
+	current := must(local.Binary())
+	newAdmin := oldAdmin.using(current)
+	roll := func(binary string, machines ...string) {
+		t.Helper()
+		install(t, binary, installed)
+		for _, name := range machines {
+			check(t, c.Stop(name))
+			check(t, c.Restart(name))
+			newAdmin.run(ok, "status", "--wait", patience.String(), "--strict")
+			if slices.Contains(c.Nodes(), name) { // A rotation is an entry in every log, which both builds must apply alike.
+				oldAdmin.run(ok, "keys", "rotate", "--timeout", patience.String())
+			}
+			inService()
+		}
 	}
+	anchors, nodes := c.Anchors(), c.Nodes()
+	roll(current, slices.Concat(anchors, nodes)...)
+	newAdmin.run(ok, "keys", "rotate", "--timeout", patience.String())
+	newAdmin.enroll("meanwhile", "--write", "meanwhile/").commits("meanwhile/config")
+	newAdmin.run(ok, "revoke", "meanwhile", "--timeout", patience.String())
+	later := filepath.Join(t.TempDir(), "before-going-back")
+	newAdmin.run(ok, "backup", "create", later) // For that, this build writes checkpoints, which the previous release must then read.
+
+	roll(released, slices.Concat(nodes, anchors)...)
+	oldAdmin.run(ok, "revocations").says("meanwhile")
+	oldAdmin.run(ok, "backup", "verify", later)
+	oldAdmin.run(ok, "audit", "site/config").says("sound")
+
+	roll(current, slices.Concat(anchors[1:], nodes[1:])...)
+	newAdmin.run(failed, "finish-upgrade", "--timeout", patience.String()).says("upgrade " + anchors[0] + ", " + nodes[0])
+	roll(current, anchors[0], nodes[0])
 	unfinished := must(c.SaveData("node-3"))
 	newAdmin.run(ok, "finish-upgrade", "--timeout", patience.String())
 	inService()
@@ -79,7 +100,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 
 	check(t, endLoad.Close())
 	oldClients.exits(ok)
-	newClients.finish(len(c.Machines())) // A call that a restart holds up may meet two rotations.
+	newClients.finish(3 * len(c.Machines())) // A call that a restart holds up may meet two rotations.
 	agent.terminate()
 	report := must(history.Files([]string{record}, history.Options{Bound: patience}))
 	if t.Log(report); report.Err() != nil {
