@@ -13,9 +13,8 @@ import (
 )
 
 // These are an admin's calls on the register. No call's work grows with the names that it is not about.
-// Until an upgrade is finished the register is in the map, and the calls that read it take it from there.
 
-// AskAccess makes a call on the access log, which needs register.Level.
+// AskAccess makes a call on the access log.
 func (p *Pool) AskAccess(ctx context.Context, call *pb.AccessCall) (*pb.AccessReply, error) {
 	reply, err := p.Ask(ctx, &pb.Request{Call: &pb.Request_Access{Access: call}})
 	if err == nil && reply.Access == nil {
@@ -27,12 +26,6 @@ func (p *Pool) AskAccess(ctx context.Context, call *pb.AccessCall) (*pb.AccessRe
 // LookUp returns a table with what the register has on some names, at least. M is a map that the control group has just given.
 func (p *Pool) LookUp(ctx context.Context, m *pb.ClusterMap, names []string) (*register.Table, error) {
 	t := register.NewTable()
-	if m.LevelInUse() < register.Level {
-		for _, name := range names {
-			t.Add(register.InMap(m, name))
-		}
-		return t, nil
-	}
 	for len(names) > 0 {
 		count := 0
 		for size := 0; count < len(names) && size < register.MaxChange; count++ {
@@ -55,31 +48,24 @@ func (p *Pool) LookUp(ctx context.Context, m *pb.ClusterMap, names []string) (*r
 // Entries yields the register's entries whose names start with a prefix, in order, and asks for them a page at a time. It ends after an error.
 func (p *Pool) Entries(ctx context.Context, prefix string, onlyRevoked bool) iter.Seq2[register.Entry, error] {
 	return func(yield func(register.Entry, error) bool) {
-		yieldAll := func(t *register.Table) bool {
+		for after := ""; ; {
+			page := &pb.AccessCall_Page{Prefix: prefix, After: after, OnlyRevoked: onlyRevoked}
+			reply, err := p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Page_{Page: page}})
+			if err != nil {
+				yield(register.Entry{}, err)
+				return
+			}
+			t := register.NewTable()
+			t.Apply(reply.Entries)
 			for e := range t.Entries(prefix, "") {
 				if (e.Revoked != 0 || !onlyRevoked) && !yield(e, nil) {
-					return false
-				}
-			}
-			return true
-		}
-		m, err := p.ChangeMap(ctx, new(pb.MapChange))
-		if err == nil && m.LevelInUse() < register.Level {
-			yieldAll(register.TableOf(m))
-			return
-		}
-		for after := ""; err == nil; {
-			var reply *pb.AccessReply
-			page := &pb.AccessCall_Page{Prefix: prefix, After: after, OnlyRevoked: onlyRevoked}
-			if reply, err = p.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Page_{Page: page}}); err == nil {
-				t := register.NewTable()
-				t.Apply(reply.Entries)
-				if after = reply.MoreAfter; !yieldAll(t) || after == "" {
 					return
 				}
 			}
+			if after = reply.MoreAfter; after == "" {
+				return
+			}
 		}
-		yield(register.Entry{}, err)
 	}
 }
 

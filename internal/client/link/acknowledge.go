@@ -26,9 +26,6 @@ func (p *Pool) addAcknowledgement(request *pb.Request) {
 
 // LatestLoss returns the epoch of the last loss that can be acknowledged, or 0 if no name has to be told of any.
 func (p *Pool) LatestLoss(ctx context.Context) (uint32, error) {
-	if m, err := p.ChangeMap(ctx, nil); err != nil || m.LevelInUse() < 2 { // A node of the previous release would not know the call.
-		return 0, err
-	}
 	answer, err := p.Acknowledge(ctx, new(pb.Acknowledge))
 	return answer.GetLatest(), err
 }

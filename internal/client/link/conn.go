@@ -40,7 +40,6 @@ type conn struct {
 	direct    bool          // The node was dialed by its own address, so no load balancer or NAT stands between.
 	fastest   time.Duration // This is the shortest round trip seen.
 	standing  standing      // This says whether the connection leads to the node that answers most requests.
-	level     uint32        // This is the node's feature level.
 	owedSince time.Duration // This is the time of the first request since the node was last heard.
 	usedAt    time.Duration // This is the time of the last request.
 	servedAt  time.Duration // This is the time of the last reply that was OK, other than a pong.
@@ -178,8 +177,8 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c.greeted, c.direct, c.level = true, hello.Address == c.address, hello.Level
-	c.upload.reported, c.renews = hello.ReportsProgress, hello.Renews
+	c.greeted, c.direct = true, hello.Address == c.address
+	c.renews = hello.Renews
 	p.setClock(hello.TimeMs, p.rt.Elapsed())
 	p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))
 	if c == p.main {

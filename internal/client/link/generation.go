@@ -32,8 +32,8 @@ func (p *Pool) hearGeneration(c *conn, reply *pb.Reply, now time.Duration) {
 
 // CurrentGeneration returns the newest key generation, or 0 if a rotation may have passed unnoticed. A connection may have
 // died silently, so its word holds only for half a period, or until the next rotation is due if that is later.
-// It also reports whether a client that has only the announced key may seal with that. It may not if its node would leave
-// a second rotation unannounced, or if a loss may have moved the object's floor and fence.
+// It also reports whether a client that has only the announced key may seal with that. It may not if a loss
+// may have moved the object's floor and fence.
 func (p *Pool) CurrentGeneration(period time.Duration) (_ proof.KeyGeneration, provisional bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -41,5 +41,5 @@ func (p *Pool) CurrentGeneration(period time.Duration) (_ proof.KeyGeneration, p
 	if k.informant == nil || k.informant.doubt != nil || p.rt.Elapsed() >= max(k.informedAt+period/2, k.dueAt) {
 		return 0, false
 	}
-	return k.generation, k.informant.level > 0 && !k.afterLoss
+	return k.generation, !k.afterLoss
 }

@@ -33,12 +33,7 @@ func (p *Pool) UseLevel(ctx context.Context, level uint32) error {
 		if err := status.CheckLevel(level); err != nil {
 			return err
 		}
-		change := m.UseLevel(level)
-		if change == nil && m.RoomForNames() < 0 && status.Map.GetVersion() == m.Version {
-			// Revocations may have left no room to record the level as reached. Every node has just shown it, and using it makes room.
-			change = &pb.MapChange{IfVersion: new(m.Version), Values: pb.LevelValues(level)}
-		}
-		if change != nil {
+		if change := m.UseLevel(level); change != nil {
 			if m, err := p.ChangeMap(ctx, change); err == nil || m == nil { // A refusal without the map is for an anchor's sake.
 				return err
 			}

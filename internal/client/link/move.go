@@ -144,7 +144,7 @@ func (p *Pool) move(ctx context.Context, from *conn, address string, generation 
 	case p.main != from || p.closed:
 		c.wire.Close()
 	default:
-		c.direct, c.level, c.fastest, c.standing = hello.Address == address, hello.Level, from.fastest, atHome
+		c.direct, c.fastest, c.standing = hello.Address == address, from.fastest, atHome
 		p.rt.Go(func() { p.readAfter(c, hello, nil) })
 		p.keepHome(c)
 		p.handOver(ctx, from, c)

@@ -18,7 +18,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -44,9 +43,6 @@ func (r *Resizer) AddAnchors(ctx context.Context, dir, set string, addresses, zo
 
 // planAnchorSet names a new set's anchors, adds them to a map, and notes in dir that their folders are due. It returns no change if the map has them.
 func planAnchorSet(m *pb.ClusterMap, dir, set string, addresses, zones []string) (_ *pb.MapChange, anchors []topology.Machine, err error) {
-	if len(addresses) == 6 && m.LevelInUse() < pb.LivesLevel {
-		return nil, nil, fmt.Errorf("a set of six anchors needs feature level %d: run ledgerlock finish-upgrade first", pb.LivesLevel)
-	}
 	t := topology.Of(m)
 	if members := t.AnchorsIn(set); len(members) > 0 {
 		if err := t.CheckMachines(); err != nil { // This fills in their defaults.
@@ -95,7 +91,7 @@ func planAnchorSet(m *pb.ClusterMap, dir, set string, addresses, zones []string)
 // putInZone adds a machine's zone to a change of a map.
 func putInZone(change *pb.MapChange, m *pb.ClusterMap, name, zone string) error {
 	change.Zones = append(change.Zones, &pb.MapChange_Zone{Name: name, Zone: zone})
-	return cmp.Or(m.RequireLevel(pb.ZonesLevel), topology.Of(m).CheckZone(zone))
+	return topology.Of(m).CheckZone(zone)
 }
 
 // halfAddedSet returns a set's anchors if the same command was cut short before it had written all their folders in dir, and otherwise nil.
@@ -136,7 +132,7 @@ func (r *Resizer) ReplaceAnchor(ctx context.Context, dir string, a *topology.Mac
 		return err
 	}
 	m, err := r.Change(ctx, nil)
-	if err != nil || m.LevelInUse() < register.Level {
+	if err != nil {
 		return err
 	}
 	return r.pool.Report(ctx, pb.NewAct("replaced_anchor", a.Name, "address", a.Address, "map_version", m.Version))

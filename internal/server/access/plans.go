@@ -54,7 +54,7 @@ func checkPlanWrite(m *pb.ClusterMap, request *pb.Request) error {
 	id, isRoot := proof.IsPlanRoot(request.Object)
 	t := request.GetCommit()
 	switch _, _, _, isSegment := proof.CutOldSegment(request.Object); {
-	case isSegment && t != nil && m.LevelInUse() >= 2:
+	case isSegment && t != nil && m.LevelInUse() >= pb.Level2:
 		return errors.New("the cluster has been upgraded, so a rollout needs a newer release of this program")
 	case !isRoot:
 		return nil

@@ -34,15 +34,16 @@ type View struct {
 
 // Lookup returns what is known of a name.
 func (v *View) Lookup(name string) register.Entry {
-	if v.Map.LevelInUse() < register.Level {
+	if v.Map.LevelInUse() < pb.Level2 {
 		return register.InMap(v.Map, name).Join(v.Table.Lookup(name))
 	}
 	return v.Table.Lookup(name)
 }
 
 // Ends reports whether a certificate has been revoked, or has given way to one with fewer rights.
+// A map of feature level 1 has the revocations itself, and those must hold for the admins' calls that come before its raising.
 func (v *View) Ends(who *pki.Identity) bool {
-	return who.Revocable() && (v.Table.Ends(who) || v.Map.LevelInUse() < register.Level && register.InMap(v.Map, who.Name).Ends(who))
+	return who.Revocable() && (v.Table.Ends(who) || v.Map.LevelInUse() < pb.Level2 && register.InMap(v.Map, who.Name).Ends(who))
 }
 
 // Checked is what a request that has passed this view is marked with.

@@ -128,9 +128,9 @@ func Seed(logDir host.Dir, changes [][]byte) error {
 	return register.WriteFile(logDir, FileName, changes)
 }
 
-// CheckFirstMap refuses the folder that the previous release's restore makes of a cluster that has an access log. That drops every revocation.
+// CheckFirstMap refuses the folder that release 0.3's restore makes of a cluster that has an access log. That drops every revocation.
 func CheckFirstMap(m *pb.ClusterMap) error {
-	if m.Settings.GetFirstEpoch() != 0 && m.LevelInUse() >= register.Level && m.Access == nil {
+	if m.Settings.GetFirstEpoch() != 0 && m.LevelInUse() >= pb.Level2 && m.Access == nil {
 		return errors.New("this folder is from an earlier release's restore, which leaves the revocations out: restore again with this release")
 	}
 	return nil

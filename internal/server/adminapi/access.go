@@ -47,8 +47,6 @@ func (a *API) changeAccess(c *call.Call, change *pb.ControlCall, then func()) {
 			c.Busy(reply.Detail)
 		case reply.Status != pb.Reply_OK:
 			c.Answer(call.StatusOnly(reply))
-		case m.LevelInUse() < register.Level:
-			c.Fail(pb.Reply_INVALID, "the cluster has no access log until its upgrade is finished")
 		default:
 			a.Runtime.Go(func() {
 				if a.Await(func() bool { return a.Access.Number() >= m.Access.GetNumber() }) {

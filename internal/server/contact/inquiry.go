@@ -142,7 +142,7 @@ func (q *inquiry) gather(call *pb.SightingsCall, subjects int) ([][]*pb.Sighting
 		} else if answer.CompleteForMs < all.completeForMs {
 			all.completeForMs, all.shortest = answer.CompleteForMs, node.Name
 		}
-		all.stamp, all.unstamped = all.stamp+answer.GetRecordStamp(), all.unstamped || answer.GetRecordStamp() == 0
+		all.stamp += answer.GetRecordStamp()
 		for _, s := range answer.GetSightings() {
 			if int(s.Index) < subjects {
 				sightings[s.Index] = append(sightings[s.Index], s)

@@ -19,9 +19,8 @@ type coverage struct {
 	// completeForMs is how far back every record is complete, and shortest names the node whose record sets that.
 	completeForMs uint64
 	shortest      string
-	// stamp is the sum of the records' stamps. Unstamped means that a node gave none, as those of the previous release don't.
-	stamp     uint32
-	unstamped bool
+	// stamp is the sum of the records' stamps.
+	stamp uint32
 }
 
 // judge tells an agent's presence and last contact from all its sightings. One sighting can show that it is online.
@@ -56,9 +55,7 @@ func judge(sightings []*pb.Sighting, all coverage) *pb.Contact {
 	}
 	span := (time.Duration(all.completeForMs) * time.Millisecond).Truncate(time.Second)
 	c := &pb.Contact{Presence: pb.Contact_LEAVING, Detail: fmt.Sprintf("none in the %s that %s can answer for", span, all.shortest)}
-	if !all.unstamped {
-		c.RecordsStamp = all.stamp
-	}
+	c.RecordsStamp = all.stamp
 	if all.completeForMs > overdueMs {
 		c.Presence = pb.Contact_OFF
 	} else if all.completeForMs >= millis(moveTime) {

@@ -12,9 +12,6 @@ import (
 // if a later change may have given their neighbour away. The admin's command then repeats its call, which is judged again.
 // Joins don't count as such a change, since their token has been checked.
 
-// JudgedLevel is the feature level from which a call may have JudgedAt.
-const JudgedLevel = 3
-
 var errOvertaken = errors.New("another admin has changed the register meanwhile")
 
 // screenJudged returns a call without its record if that has been overtaken.

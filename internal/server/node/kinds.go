@@ -91,7 +91,7 @@ func kindOf(request *pb.Request) kind { return kinds[reflect.TypeOf(request.Call
 func (k kind) checkLevels(belowServed bool, inUse, ofClient uint32) *pb.Reply {
 	switch {
 	case k.purpose == service && belowServed:
-		return call.BusyReply("the cluster is raising its feature level, which needs every node: see `ledgerlock status`")
+		return call.BusyReply("the cluster has yet to raise its feature level, or this node to hear of that: see `ledgerlock status`")
 	case k.purpose == inspection && ofClient < pb.PreviousLevel, k.purpose == administration && ofClient < max(inUse, pb.PreviousLevel):
 		return &pb.Reply{Status: pb.Reply_INVALID, Detail: "this release is too old to administer the cluster: upgrade the ledgerlock command"}
 	}

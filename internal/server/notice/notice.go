@@ -30,8 +30,6 @@ const (
 	maxWaiting = 1 << 16
 	// maxCall is about the most bytes of names in one call. One question may bring as many by itself.
 	maxCall = 48 << 10
-	// machinesLevel is the feature level from which every node reads a machine's own acknowledgement.
-	machinesLevel = 3
 )
 
 // Names is what a node knows of acknowledgements.
@@ -151,15 +149,11 @@ func (n *Names) NoteRead(c *call.Call) {
 // Acknowledge takes over an Acknowledge that its caller may make.
 func (n *Names) Acknowledge(c *call.Call) {
 	call := c.Request.GetAcknowledge()
-	if n.Map().LevelInUse() < 2 { // The control group of the previous release would not know the call.
-		c.Answer(&pb.Reply{Acknowledged: new(pb.Acknowledged)})
-		return
-	}
 	names := call.Names
 	if len(names) == 0 {
 		names = []string{c.Caller.Name()}
 	}
-	recorded, forMachine := call.Epoch, call.ForMachine && len(call.Names) == 0 && n.Map().LevelInUse() >= machinesLevel
+	recorded, forMachine := call.Epoch, call.ForMachine && len(call.Names) == 0
 	if forMachine {
 		recorded = 0
 	}

@@ -8,9 +8,6 @@ import (
 	"strings"
 )
 
-// LivesLevel is the feature level from which only anchors that remember may vouch.
-const LivesLevel = 2
-
 // NewAnchorSet puts a set's anchors in the order of their places.
 func NewAnchorSet(anchors []*AnchorInfo, budget uint32) *AnchorSet {
 	byName := func(a, b *AnchorInfo) int { return cmp.Compare(a.Name, b.Name) }

@@ -2,9 +2,6 @@ package pb
 
 import "slices"
 
-// ZonesLevel is the feature level from which a running cluster's zones can be changed.
-const ZonesLevel = 2
-
 // Zones lists the zones of the map's nodes and anchors, in order.
 func (m *ClusterMap) Zones() (zones []string) {
 	for _, n := range m.GetNodes() {

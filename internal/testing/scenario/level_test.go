@@ -131,24 +131,56 @@ func TestNodeBelowTheLevelInUseIsShutOut(t *testing.T) {
 	officer := c.newClientOf([]string{"a"}, adminID, c.NewDisk("state")) // The stand-in for c answers every call alike.
 	must.Equal(t, get(officer, officer.Admin().Status).Nodes[2].Problem, "upgrade it: its release has feature level 3, and the cluster uses level 4")
 
-	for _, level := range []uint32{pb.PreviousLevel, pb.Level} {
-		served := false
-		c.NewMachine("caller").Do(c.c.identity, 2*patience, func(p *machine.Process) {
-			stream := must.Get(p.Dial(context.Background(), c.a.Name, pki.Node, patience))
-			for _, m := range []interface{ MarshalVT() ([]byte, error) }{
-				&pb.Hello{WireFormat: transport.Format, Level: level}, &pb.Request{Tag: 1, Call: &pb.Request_Ping{Ping: new(pb.Ping)}},
-			} {
-				frame := must.Get(m.MarshalVT())
-				must.Get(stream.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...)))
+	ping := &pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}}
+	must.Equal(t, c.askAtLevel(c.c.identity, pb.PreviousLevel, ping) == nil, true)
+	must.Equal(t, c.askAtLevel(c.c.identity, pb.Level, ping) != nil, true)
+}
+
+// askAtLevel makes a call on node a as a program of some feature level. It returns nil if the node closes the connection instead.
+func (c *cluster) askAtLevel(who pki.Identity, level uint32, request *pb.Request) (reply *pb.Reply) {
+	c.NewMachine("caller").Do(who, 2*patience, func(p *machine.Process) {
+		stream := must.Get(p.Dial(context.Background(), c.a.Name, pki.Node, patience))
+		request.Tag = 1
+		hello := transport.AppendFrame(nil, &pb.Hello{WireFormat: transport.Format, Level: level}, 0)
+		must.Get(stream.Write(transport.AppendFrame(hello, request, 0)))
+		var length uint32
+		for frames := 0; reply == nil && binary.Read(stream, binary.BigEndian, &length) == nil; frames++ {
+			frame := make([]byte, length)
+			must.Get(io.ReadFull(stream, frame))
+			if frames > 0 { // The first is the node's hello.
+				reply = new(pb.Reply)
+				must.Do(reply.UnmarshalVT(frame))
 			}
-			var length uint32
-			if binary.Read(stream, binary.BigEndian, &length) == nil { // the node's Hello
-				_, _ = io.CopyN(io.Discard, stream, int64(length))
-				served = binary.Read(stream, binary.BigEndian, &length) == nil
-			}
-		})
-		must.Equal(t, served, level == pb.Level)
+		}
+	})
+	return reply
+}
+
+// The protocol lets a client name no level, and the TypeScript client of release 0.5 names level 1.
+func TestOnlyMachinesAndAdminsAreRefusedByTheirLevel(t *testing.T) {
+	c := newCluster(t, atPreviousLevel)
+	c.fill(1, 1)
+	for level := range uint32(pb.PreviousLevel) {
+		for _, who := range []pki.Identity{applianceID, adminID} {
+			must.Equal(t, len(c.askAtLevel(who, level, readRequest()).GetProofs()), 1)
+		}
+		must.Fail(t, link.StatusError(c.askAtLevel(adminID, level, statusRequest())), "upgrade the ledgerlock command")
+		must.Fail(t, link.StatusError(c.askAtLevel(c.c.identity, level, readRequest())), "runs a release before 0.5")
 	}
+}
+
+func TestNoClientIsServedUntilAnOldLevelIsRaised(t *testing.T) {
+	c := newCluster(t, controlOnA, beingUpgraded)
+	c.fill(1, 1)
+	each(c.nodes, (*server).kill)
+	c.raisesLevel = true
+	each(c.nodes[1:], (*server).start) // They are a majority of the shard, and lack the control group.
+	c.RunFor(patience)
+	must.Fail(t, link.StatusError(c.send(applianceID, c.b, readRequest()).wait()), "raise its feature level")
+	must.Equal(t, len(c.send(adminID, c.b, statusRequest()).wait().ClusterStatus.GetNodes()), len(c.nodes))
+	c.a.start()
+	c.RunFor(patience)
+	c.holds(1)
 }
 
 func TestFinishingAnUpgradeWaitsUntilEveryShardHasStartedTheLevel(t *testing.T) {
