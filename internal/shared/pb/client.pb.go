@@ -189,6 +189,8 @@ type Hello struct {
 	Renews          bool                   `protobuf:"varint,660,opt,name=renews,proto3" json:"renews,omitempty"`                                          // the cluster has an online issuer
 	Unregistered    bool                   `protobuf:"varint,661,opt,name=unregistered,proto3" json:"unregistered,omitempty"`                              // with refusal: the register does not bear the client's certificate out
 	Renew           bool                   `protobuf:"varint,662,opt,name=renew,proto3" json:"renew,omitempty"`                                            // the client's certificate is from an issuer or a CA that has been replaced
+	Connection      *ConnectionID          `protobuf:"bytes,1020,opt,name=connection,proto3" json:"connection,omitempty"`                                  // a node's name for this connection, for a later Ping's replaces
+	PingsWhenAsked  bool                   `protobuf:"varint,1021,opt,name=pings_when_asked,json=pingsWhenAsked,proto3" json:"pings_when_asked,omitempty"` // a client answers each notice that has wants_ping
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -324,6 +326,20 @@ func (x *Hello) GetUnregistered() bool {
 func (x *Hello) GetRenew() bool {
 	if x != nil {
 		return x.Renew
+	}
+	return false
+}
+
+func (x *Hello) GetConnection() *ConnectionID {
+	if x != nil {
+		return x.Connection
+	}
+	return nil
+}
+
+func (x *Hello) GetPingsWhenAsked() bool {
+	if x != nil {
+		return x.PingsWhenAsked
 	}
 	return false
 }
@@ -1319,8 +1335,10 @@ func (*Request_Acknowledgements) isRequest_Call() {}
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These test whether large packets get through. Only a node gets padding.
-	Padding       []byte `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`
-	WantsPadding  bool   `protobuf:"varint,411,opt,name=wants_padding,json=wantsPadding,proto3" json:"wants_padding,omitempty"`
+	Padding      []byte `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`
+	WantsPadding bool   `protobuf:"varint,411,opt,name=wants_padding,json=wantsPadding,proto3" json:"wants_padding,omitempty"`
+	// The client has given up these connections, and their nodes may not have heard of that.
+	Replaces      []*ConnectionID `protobuf:"bytes,1020,rep,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1385,13 @@ func (x *Ping) GetWantsPadding() bool {
 		return x.WantsPadding
 	}
 	return false
+}
+
+func (x *Ping) GetReplaces() []*ConnectionID {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
 }
 
 // Probe is answered once the group has committed a new entry.
@@ -2053,6 +2078,7 @@ type Reply struct {
 	ClusterStatus        *ClusterStatus `protobuf:"bytes,20,opt,name=cluster_status,json=clusterStatus,proto3" json:"cluster_status,omitempty"`
 	NodeStatus           *NodeStatus    `protobuf:"bytes,21,opt,name=node_status,json=nodeStatus,proto3" json:"node_status,omitempty"`
 	WantsProofs          bool           `protobuf:"varint,330,opt,name=wants_proofs,json=wantsProofs,proto3" json:"wants_proofs,omitempty"` // in a notice: the node waits for an admin's word, and asks for the client's latest proof of each shard
+	WantsPing            bool           `protobuf:"varint,1020,opt,name=wants_ping,json=wantsPing,proto3" json:"wants_ping,omitempty"`      // in a notice: the node is short of room, and closes the connection unless it shows that it is alive
 	ResumePlan           *ResumePlan    `protobuf:"bytes,331,opt,name=resume_plan,json=resumePlan,proto3" json:"resume_plan,omitempty"`
 	NodeEvidence         *NodeEvidence  `protobuf:"bytes,332,opt,name=node_evidence,json=nodeEvidence,proto3" json:"node_evidence,omitempty"`
 	Control              *ControlState  `protobuf:"bytes,22,opt,name=control,proto3" json:"control,omitempty"`
@@ -2346,6 +2372,13 @@ func (x *Reply) GetNodeStatus() *NodeStatus {
 func (x *Reply) GetWantsProofs() bool {
 	if x != nil {
 		return x.WantsProofs
+	}
+	return false
+}
+
+func (x *Reply) GetWantsPing() bool {
+	if x != nil {
+		return x.WantsPing
 	}
 	return false
 }
@@ -2880,7 +2913,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\xa2\x05\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x88\x06\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -2898,7 +2931,11 @@ const file_client_proto_rawDesc = "" +
 	"\x10reports_progress\x18\xde\x01 \x01(\bR\x0freportsProgress\x12\x17\n" +
 	"\x06renews\x18\x94\x05 \x01(\bR\x06renews\x12#\n" +
 	"\funregistered\x18\x95\x05 \x01(\bR\funregistered\x12\x15\n" +
-	"\x05renew\x18\x96\x05 \x01(\bR\x05renew\"\xa9\x01\n" +
+	"\x05renew\x18\x96\x05 \x01(\bR\x05renew\x129\n" +
+	"\n" +
+	"connection\x18\xfc\a \x01(\v2\x18.ledgerlock.ConnectionIDR\n" +
+	"connection\x12)\n" +
+	"\x10pings_when_asked\x18\xfd\a \x01(\bR\x0epingsWhenAsked\"\xa9\x01\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
@@ -2992,10 +3029,11 @@ const file_client_proto_rawDesc = "" +
 	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\arelease\x120\n" +
 	"\arestate\x18\xf4\x03 \x01(\v2\x13.ledgerlock.RestateH\x00R\arestate\x12K\n" +
 	"\x10acknowledgements\x18\xf3\x02 \x01(\v2\x1c.ledgerlock.AcknowledgementsH\x00R\x10acknowledgementsB\x06\n" +
-	"\x04call\"G\n" +
+	"\x04call\"~\n" +
 	"\x04Ping\x12\x19\n" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12$\n" +
-	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\"!\n" +
+	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\x125\n" +
+	"\breplaces\x18\xfc\a \x03(\v2\x18.ledgerlock.ConnectionIDR\breplaces\"!\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aas_read\x18\x9c\x04 \x01(\bR\x06asRead\"~\n" +
 	"\x05Split\x12\x14\n" +
@@ -3050,7 +3088,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xef\x0f\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\x8f\x10\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3093,7 +3131,9 @@ const file_client_proto_rawDesc = "" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x19.ledgerlock.ClusterStatusR\rclusterStatus\x127\n" +
 	"\vnode_status\x18\x15 \x01(\v2\x16.ledgerlock.NodeStatusR\n" +
 	"nodeStatus\x12\"\n" +
-	"\fwants_proofs\x18\xca\x02 \x01(\bR\vwantsProofs\x128\n" +
+	"\fwants_proofs\x18\xca\x02 \x01(\bR\vwantsProofs\x12\x1e\n" +
+	"\n" +
+	"wants_ping\x18\xfc\a \x01(\bR\twantsPing\x128\n" +
 	"\vresume_plan\x18\xcb\x02 \x01(\v2\x16.ledgerlock.ResumePlanR\n" +
 	"resumePlan\x12>\n" +
 	"\rnode_evidence\x18\xcc\x02 \x01(\v2\x18.ledgerlock.NodeEvidenceR\fnodeEvidence\x122\n" +
@@ -3207,113 +3247,116 @@ var file_client_proto_goTypes = []any{
 	(*Route)(nil),              // 21: ledgerlock.Route
 	(*Growth)(nil),             // 22: ledgerlock.Growth
 	(*Place)(nil),              // 23: ledgerlock.Place
-	(*OwnAcknowledgement)(nil), // 24: ledgerlock.OwnAcknowledgement
-	(*List)(nil),               // 25: ledgerlock.List
-	(*Watch)(nil),              // 26: ledgerlock.Watch
-	(*Unwatch)(nil),            // 27: ledgerlock.Unwatch
-	(*ContactsCall)(nil),       // 28: ledgerlock.ContactsCall
-	(*Acknowledge)(nil),        // 29: ledgerlock.Acknowledge
-	(*Follow)(nil),             // 30: ledgerlock.Follow
-	(*ClusterStatusCall)(nil),  // 31: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),         // 32: ledgerlock.RotateKeys
-	(*MapChange)(nil),          // 33: ledgerlock.MapChange
-	(*UseRoot)(nil),            // 34: ledgerlock.UseRoot
-	(*Resume)(nil),             // 35: ledgerlock.Resume
-	(*AccessCall)(nil),         // 36: ledgerlock.AccessCall
-	(*ReadRecords)(nil),        // 37: ledgerlock.ReadRecords
-	(*ReadControl)(nil),        // 38: ledgerlock.ReadControl
-	(*NodeStatusCall)(nil),     // 39: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),       // 40: ledgerlock.EvidenceCall
-	(*Keyring)(nil),            // 41: ledgerlock.Keyring
-	(*ControlCall)(nil),        // 42: ledgerlock.ControlCall
-	(*Retention)(nil),          // 43: ledgerlock.Retention
-	(*Release)(nil),            // 44: ledgerlock.Release
-	(*Restate)(nil),            // 45: ledgerlock.Restate
-	(*Acknowledgements)(nil),   // 46: ledgerlock.Acknowledgements
-	(*Versions)(nil),           // 47: ledgerlock.Versions
-	(*Acknowledged)(nil),       // 48: ledgerlock.Acknowledged
-	(*Listing)(nil),            // 49: ledgerlock.Listing
-	(*Followed)(nil),           // 50: ledgerlock.Followed
-	(*Contacts)(nil),           // 51: ledgerlock.Contacts
-	(*ClusterStatus)(nil),      // 52: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),         // 53: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),         // 54: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),       // 55: ledgerlock.NodeEvidence
-	(*ControlState)(nil),       // 56: ledgerlock.ControlState
-	(*AccessReply)(nil),        // 57: ledgerlock.AccessReply
+	(*ConnectionID)(nil),       // 24: ledgerlock.ConnectionID
+	(*OwnAcknowledgement)(nil), // 25: ledgerlock.OwnAcknowledgement
+	(*List)(nil),               // 26: ledgerlock.List
+	(*Watch)(nil),              // 27: ledgerlock.Watch
+	(*Unwatch)(nil),            // 28: ledgerlock.Unwatch
+	(*ContactsCall)(nil),       // 29: ledgerlock.ContactsCall
+	(*Acknowledge)(nil),        // 30: ledgerlock.Acknowledge
+	(*Follow)(nil),             // 31: ledgerlock.Follow
+	(*ClusterStatusCall)(nil),  // 32: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),         // 33: ledgerlock.RotateKeys
+	(*MapChange)(nil),          // 34: ledgerlock.MapChange
+	(*UseRoot)(nil),            // 35: ledgerlock.UseRoot
+	(*Resume)(nil),             // 36: ledgerlock.Resume
+	(*AccessCall)(nil),         // 37: ledgerlock.AccessCall
+	(*ReadRecords)(nil),        // 38: ledgerlock.ReadRecords
+	(*ReadControl)(nil),        // 39: ledgerlock.ReadControl
+	(*NodeStatusCall)(nil),     // 40: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),       // 41: ledgerlock.EvidenceCall
+	(*Keyring)(nil),            // 42: ledgerlock.Keyring
+	(*ControlCall)(nil),        // 43: ledgerlock.ControlCall
+	(*Retention)(nil),          // 44: ledgerlock.Retention
+	(*Release)(nil),            // 45: ledgerlock.Release
+	(*Restate)(nil),            // 46: ledgerlock.Restate
+	(*Acknowledgements)(nil),   // 47: ledgerlock.Acknowledgements
+	(*Versions)(nil),           // 48: ledgerlock.Versions
+	(*Acknowledged)(nil),       // 49: ledgerlock.Acknowledged
+	(*Listing)(nil),            // 50: ledgerlock.Listing
+	(*Followed)(nil),           // 51: ledgerlock.Followed
+	(*Contacts)(nil),           // 52: ledgerlock.Contacts
+	(*ClusterStatus)(nil),      // 53: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),         // 54: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),         // 55: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),       // 56: ledgerlock.NodeEvidence
+	(*ControlState)(nil),       // 57: ledgerlock.ControlState
+	(*AccessReply)(nil),        // 58: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
 	3,  // 1: ledgerlock.Hello.nodes:type_name -> ledgerlock.NodeList
 	23, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
-	4,  // 3: ledgerlock.Request.seen:type_name -> ledgerlock.Head
-	24, // 4: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
-	22, // 5: ledgerlock.Request.growth:type_name -> ledgerlock.Growth
-	7,  // 6: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
-	10, // 7: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
-	11, // 8: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
-	13, // 9: ledgerlock.Request.open:type_name -> ledgerlock.Open
-	14, // 10: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
-	15, // 11: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
-	16, // 12: ledgerlock.Request.read:type_name -> ledgerlock.Read
-	18, // 13: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
-	25, // 14: ledgerlock.Request.list:type_name -> ledgerlock.List
-	26, // 15: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
-	27, // 16: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
-	28, // 17: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
-	18, // 18: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
-	29, // 19: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
-	30, // 20: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	31, // 21: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	32, // 22: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	33, // 23: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	34, // 24: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	35, // 25: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	36, // 26: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	37, // 27: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
-	38, // 28: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
-	39, // 29: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	40, // 30: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	41, // 31: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	42, // 32: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	8,  // 33: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	9,  // 34: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	43, // 35: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	44, // 36: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	45, // 37: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	46, // 38: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	4,  // 39: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 40: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 41: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 42: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 43: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 44: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	4,  // 45: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	1,  // 46: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 47: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 48: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 49: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	19, // 50: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 51: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 52: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	47, // 53: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	48, // 54: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	49, // 55: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	50, // 56: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	51, // 57: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	52, // 58: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	53, // 59: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	54, // 60: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	55, // 61: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	56, // 62: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	57, // 63: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 64: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 65: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	24, // 3: ledgerlock.Hello.connection:type_name -> ledgerlock.ConnectionID
+	4,  // 4: ledgerlock.Request.seen:type_name -> ledgerlock.Head
+	25, // 5: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
+	22, // 6: ledgerlock.Request.growth:type_name -> ledgerlock.Growth
+	7,  // 7: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
+	10, // 8: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
+	11, // 9: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
+	13, // 10: ledgerlock.Request.open:type_name -> ledgerlock.Open
+	14, // 11: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
+	15, // 12: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
+	16, // 13: ledgerlock.Request.read:type_name -> ledgerlock.Read
+	18, // 14: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
+	26, // 15: ledgerlock.Request.list:type_name -> ledgerlock.List
+	27, // 16: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
+	28, // 17: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
+	29, // 18: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
+	18, // 19: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
+	30, // 20: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
+	31, // 21: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	32, // 22: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	33, // 23: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	34, // 24: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	35, // 25: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	36, // 26: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	37, // 27: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	38, // 28: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
+	39, // 29: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
+	40, // 30: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	41, // 31: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	42, // 32: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	43, // 33: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 34: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 35: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	44, // 36: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	45, // 37: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	46, // 38: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	47, // 39: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	24, // 40: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
+	4,  // 41: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 42: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 43: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 44: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 45: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 46: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	4,  // 47: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	1,  // 48: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 49: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 50: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 51: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	19, // 52: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 53: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 54: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	48, // 55: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	49, // 56: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	50, // 57: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	51, // 58: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	52, // 59: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	53, // 60: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	54, // 61: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	55, // 62: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	56, // 63: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	57, // 64: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	58, // 65: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 66: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 67: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

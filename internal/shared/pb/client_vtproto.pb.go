@@ -41,6 +41,8 @@ func (m *Hello) CloneVT() *Hello {
 	r.Renews = m.Renews
 	r.Unregistered = m.Unregistered
 	r.Renew = m.Renew
+	r.Connection = m.Connection.CloneVT()
+	r.PingsWhenAsked = m.PingsWhenAsked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -472,6 +474,13 @@ func (m *Ping) CloneVT() *Ping {
 		copy(tmpBytes, rhs)
 		r.Padding = tmpBytes
 	}
+	if rhs := m.Replaces; rhs != nil {
+		tmpContainer := make([]*ConnectionID, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Replaces = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -755,6 +764,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.ClusterStatus = m.ClusterStatus.CloneVT()
 	r.NodeStatus = m.NodeStatus.CloneVT()
 	r.WantsProofs = m.WantsProofs
+	r.WantsPing = m.WantsPing
 	r.ResumePlan = m.ResumePlan.CloneVT()
 	r.NodeEvidence = m.NodeEvidence.CloneVT()
 	r.Control = m.Control.CloneVT()
@@ -1024,6 +1034,12 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if !this.Place.EqualVT(that.Place) {
+		return false
+	}
+	if !this.Connection.EqualVT(that.Connection) {
+		return false
+	}
+	if this.PingsWhenAsked != that.PingsWhenAsked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2052,6 +2068,23 @@ func (this *Ping) EqualVT(that *Ping) bool {
 	if this.WantsPadding != that.WantsPadding {
 		return false
 	}
+	if len(this.Replaces) != len(that.Replaces) {
+		return false
+	}
+	for i, vx := range this.Replaces {
+		vy := that.Replaces[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ConnectionID{}
+			}
+			if q == nil {
+				q = &ConnectionID{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2515,6 +2548,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if !this.Contacts.EqualVT(that.Contacts) {
 		return false
 	}
+	if this.WantsPing != that.WantsPing {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2733,6 +2769,30 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PingsWhenAsked {
+		i--
+		if m.PingsWhenAsked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Connection != nil {
+		size, err := m.Connection.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Place != nil {
 		size, err := m.Place.MarshalToSizedBufferVT(dAtA[:i])
@@ -4163,6 +4223,20 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Replaces) > 0 {
+		for iNdEx := len(m.Replaces) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Replaces[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3f
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.WantsPadding {
 		i--
 		if m.WantsPadding {
@@ -4815,6 +4889,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WantsPing {
+		i--
+		if m.WantsPing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Contacts != nil {
 		size, err := m.Contacts.MarshalToSizedBufferVT(dAtA[:i])
@@ -5711,6 +5797,13 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.Place.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Connection != nil {
+		l = m.Connection.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PingsWhenAsked {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6342,6 +6435,12 @@ func (m *Ping) SizeVT() (n int) {
 	if m.WantsPadding {
 		n += 3
 	}
+	if len(m.Replaces) > 0 {
+		for _, e := range m.Replaces {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6748,6 +6847,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Contacts != nil {
 		l = m.Contacts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WantsPing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7301,6 +7403,62 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1020:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Connection", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Connection == nil {
+				m.Connection = &ConnectionID{}
+			}
+			if err := m.Connection.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1021:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PingsWhenAsked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PingsWhenAsked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9694,6 +9852,40 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WantsPadding = bool(v != 0)
+		case 1020:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Replaces = append(m.Replaces, &ConnectionID{})
+			if err := m.Replaces[len(m.Replaces)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12468,6 +12660,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsPing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsPing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

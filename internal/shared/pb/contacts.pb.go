@@ -469,7 +469,8 @@ type SightingsCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Agents        []byte                 `protobuf:"bytes,1,opt,name=agents,proto3" json:"agents,omitempty"` // 16 bytes of the SHA-256 of each marker's name
 	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
-	Overlaps      []*Overlap             `protobuf:"bytes,3,rep,name=overlaps,proto3" json:"overlaps,omitempty"` // what the node is to remember, for as long as the connections are open
+	Overlaps      []*Overlap             `protobuf:"bytes,3,rep,name=overlaps,proto3" json:"overlaps,omitempty"`    // what the node is to remember, for as long as the connections are open
+	Replaced      []*Replaced            `protobuf:"bytes,1020,rep,name=replaced,proto3" json:"replaced,omitempty"` // what the node is to close
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +526,127 @@ func (x *SightingsCall) GetOverlaps() []*Overlap {
 	return nil
 }
 
+func (x *SightingsCall) GetReplaced() []*Replaced {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+// ConnectionID names one connection to a node.
+type ConnectionID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"` // drawn at random, and never 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConnectionID) Reset() {
+	*x = ConnectionID{}
+	mi := &file_contacts_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConnectionID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConnectionID) ProtoMessage() {}
+
+func (x *ConnectionID) ProtoReflect() protoreflect.Message {
+	mi := &file_contacts_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConnectionID.ProtoReflect.Descriptor instead.
+func (*ConnectionID) Descriptor() ([]byte, []int) {
+	return file_contacts_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ConnectionID) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *ConnectionID) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Replaced says that a client has given up one of its connections for another.
+type Replaced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Number        uint64                 `protobuf:"fixed64,3,opt,name=number,proto3" json:"number,omitempty"` // as in ConnectionID
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replaced) Reset() {
+	*x = Replaced{}
+	mi := &file_contacts_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replaced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replaced) ProtoMessage() {}
+
+func (x *Replaced) ProtoReflect() protoreflect.Message {
+	mi := &file_contacts_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replaced.ProtoReflect.Descriptor instead.
+func (*Replaced) Descriptor() ([]byte, []int) {
+	return file_contacts_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Replaced) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Replaced) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Replaced) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Overlap says that a name's connections from one place, which is a machine or a process, have been in use at once with another place.
 type Overlap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -537,7 +659,7 @@ type Overlap struct {
 
 func (x *Overlap) Reset() {
 	*x = Overlap{}
-	mi := &file_contacts_proto_msgTypes[6]
+	mi := &file_contacts_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +671,7 @@ func (x *Overlap) String() string {
 func (*Overlap) ProtoMessage() {}
 
 func (x *Overlap) ProtoReflect() protoreflect.Message {
-	mi := &file_contacts_proto_msgTypes[6]
+	mi := &file_contacts_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +684,7 @@ func (x *Overlap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overlap.ProtoReflect.Descriptor instead.
 func (*Overlap) Descriptor() ([]byte, []int) {
-	return file_contacts_proto_rawDescGZIP(), []int{6}
+	return file_contacts_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Overlap) GetName() string {
@@ -598,7 +720,7 @@ type Sightings struct {
 
 func (x *Sightings) Reset() {
 	*x = Sightings{}
-	mi := &file_contacts_proto_msgTypes[7]
+	mi := &file_contacts_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +732,7 @@ func (x *Sightings) String() string {
 func (*Sightings) ProtoMessage() {}
 
 func (x *Sightings) ProtoReflect() protoreflect.Message {
-	mi := &file_contacts_proto_msgTypes[7]
+	mi := &file_contacts_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +745,7 @@ func (x *Sightings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sightings.ProtoReflect.Descriptor instead.
 func (*Sightings) Descriptor() ([]byte, []int) {
-	return file_contacts_proto_rawDescGZIP(), []int{7}
+	return file_contacts_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sightings) GetSightings() []*Sighting {
@@ -694,11 +816,19 @@ const file_contacts_proto_rawDesc = "" +
 	"\boverlaps\x18\v \x03(\x06R\boverlaps\x12%\n" +
 	"\x0ewatched_report\x18\f \x01(\x06R\rwatchedReport\x12\x1f\n" +
 	"\vowes_report\x18\r \x01(\bR\n" +
-	"owesReport\"n\n" +
+	"owesReport\"\xa1\x01\n" +
 	"\rSightingsCall\x12\x16\n" +
 	"\x06agents\x18\x01 \x01(\fR\x06agents\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12/\n" +
-	"\boverlaps\x18\x03 \x03(\v2\x13.ledgerlock.OverlapR\boverlaps\"I\n" +
+	"\boverlaps\x18\x03 \x03(\v2\x13.ledgerlock.OverlapR\boverlaps\x121\n" +
+	"\breplaced\x18\xfc\a \x03(\v2\x14.ledgerlock.ReplacedR\breplaced\":\n" +
+	"\fConnectionID\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\"J\n" +
+	"\bReplaced\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x06R\x06number\"I\n" +
 	"\aOverlap\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\x06R\x05place\x12\x14\n" +
@@ -721,7 +851,7 @@ func file_contacts_proto_rawDescGZIP() []byte {
 }
 
 var file_contacts_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_contacts_proto_goTypes = []any{
 	(Contact_Presence)(0), // 0: ledgerlock.Contact.Presence
 	(*Place)(nil),         // 1: ledgerlock.Place
@@ -730,8 +860,10 @@ var file_contacts_proto_goTypes = []any{
 	(*Contact)(nil),       // 4: ledgerlock.Contact
 	(*Sighting)(nil),      // 5: ledgerlock.Sighting
 	(*SightingsCall)(nil), // 6: ledgerlock.SightingsCall
-	(*Overlap)(nil),       // 7: ledgerlock.Overlap
-	(*Sightings)(nil),     // 8: ledgerlock.Sightings
+	(*ConnectionID)(nil),  // 7: ledgerlock.ConnectionID
+	(*Replaced)(nil),      // 8: ledgerlock.Replaced
+	(*Overlap)(nil),       // 9: ledgerlock.Overlap
+	(*Sightings)(nil),     // 10: ledgerlock.Sightings
 }
 var file_contacts_proto_depIdxs = []int32{
 	4, // 0: ledgerlock.Contacts.agents:type_name -> ledgerlock.Contact
@@ -740,13 +872,14 @@ var file_contacts_proto_depIdxs = []int32{
 	5, // 3: ledgerlock.Contact.clones:type_name -> ledgerlock.Sighting
 	0, // 4: ledgerlock.Sighting.presence:type_name -> ledgerlock.Contact.Presence
 	1, // 5: ledgerlock.Sighting.place:type_name -> ledgerlock.Place
-	7, // 6: ledgerlock.SightingsCall.overlaps:type_name -> ledgerlock.Overlap
-	5, // 7: ledgerlock.Sightings.sightings:type_name -> ledgerlock.Sighting
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 6: ledgerlock.SightingsCall.overlaps:type_name -> ledgerlock.Overlap
+	8, // 7: ledgerlock.SightingsCall.replaced:type_name -> ledgerlock.Replaced
+	5, // 8: ledgerlock.Sightings.sightings:type_name -> ledgerlock.Sighting
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_contacts_proto_init() }
@@ -760,7 +893,7 @@ func file_contacts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_contacts_proto_rawDesc), len(file_contacts_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

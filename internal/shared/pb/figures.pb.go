@@ -147,6 +147,8 @@ type NodeFigures struct {
 	FullHandshakes    uint64                 `protobuf:"varint,460,opt,name=full_handshakes,json=fullHandshakes,proto3" json:"full_handshakes,omitempty"` // accepted
 	ResumedHandshakes uint64                 `protobuf:"varint,461,opt,name=resumed_handshakes,json=resumedHandshakes,proto3" json:"resumed_handshakes,omitempty"`
 	WaitingHandshakes uint32                 `protobuf:"varint,462,opt,name=waiting_handshakes,json=waitingHandshakes,proto3" json:"waiting_handshakes,omitempty"` // in the queue now
+	TurnedAway        uint64                 `protobuf:"varint,1020,opt,name=turned_away,json=turnedAway,proto3" json:"turned_away,omitempty"`                     // clients' connections for which it had no room
+	TurnsClientsAway  bool                   `protobuf:"varint,1021,opt,name=turns_clients_away,json=turnsClientsAway,proto3" json:"turns_clients_away,omitempty"` // it has no room for another, or has just turned one away
 	Joins             uint64                 `protobuf:"varint,660,opt,name=joins,proto3" json:"joins,omitempty"`                                                  // certificates that the node has issued
 	Renewals          uint64                 `protobuf:"varint,661,opt,name=renewals,proto3" json:"renewals,omitempty"`
 	AccessLogBytes    uint64                 `protobuf:"varint,662,opt,name=access_log_bytes,json=accessLogBytes,proto3" json:"access_log_bytes,omitempty"`
@@ -297,6 +299,20 @@ func (x *NodeFigures) GetWaitingHandshakes() uint32 {
 		return x.WaitingHandshakes
 	}
 	return 0
+}
+
+func (x *NodeFigures) GetTurnedAway() uint64 {
+	if x != nil {
+		return x.TurnedAway
+	}
+	return 0
+}
+
+func (x *NodeFigures) GetTurnsClientsAway() bool {
+	if x != nil {
+		return x.TurnsClientsAway
+	}
+	return false
 }
 
 func (x *NodeFigures) GetJoins() uint64 {
@@ -548,7 +564,7 @@ const file_figures_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"1\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xba\x06\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x8b\a\n" +
 	"\vNodeFigures\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x1d\n" +
@@ -567,7 +583,10 @@ const file_figures_proto_rawDesc = "" +
 	"\flapsed_turns\x18\r \x01(\x04R\vlapsedTurns\x12(\n" +
 	"\x0ffull_handshakes\x18\xcc\x03 \x01(\x04R\x0efullHandshakes\x12.\n" +
 	"\x12resumed_handshakes\x18\xcd\x03 \x01(\x04R\x11resumedHandshakes\x12.\n" +
-	"\x12waiting_handshakes\x18\xce\x03 \x01(\rR\x11waitingHandshakes\x12\x15\n" +
+	"\x12waiting_handshakes\x18\xce\x03 \x01(\rR\x11waitingHandshakes\x12 \n" +
+	"\vturned_away\x18\xfc\a \x01(\x04R\n" +
+	"turnedAway\x12-\n" +
+	"\x12turns_clients_away\x18\xfd\a \x01(\bR\x10turnsClientsAway\x12\x15\n" +
 	"\x05joins\x18\x94\x05 \x01(\x04R\x05joins\x12\x1b\n" +
 	"\brenewals\x18\x95\x05 \x01(\x04R\brenewals\x12)\n" +
 	"\x10access_log_bytes\x18\x96\x05 \x01(\x04R\x0eaccessLogBytes\x12\x18\n" +

@@ -99,6 +99,8 @@ func (m *NodeFigures) CloneVT() *NodeFigures {
 	r.FullHandshakes = m.FullHandshakes
 	r.ResumedHandshakes = m.ResumedHandshakes
 	r.WaitingHandshakes = m.WaitingHandshakes
+	r.TurnedAway = m.TurnedAway
+	r.TurnsClientsAway = m.TurnsClientsAway
 	r.Joins = m.Joins
 	r.Renewals = m.Renewals
 	r.AccessLogBytes = m.AccessLogBytes
@@ -339,6 +341,12 @@ func (this *NodeFigures) EqualVT(that *NodeFigures) bool {
 	if this.AccessLogBytes != that.AccessLogBytes {
 		return false
 	}
+	if this.TurnedAway != that.TurnedAway {
+		return false
+	}
+	if this.TurnsClientsAway != that.TurnsClientsAway {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -571,6 +579,25 @@ func (m *NodeFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TurnsClientsAway {
+		i--
+		if m.TurnsClientsAway {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.TurnedAway != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnedAway))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.AccessLogBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessLogBytes))
@@ -996,6 +1023,12 @@ func (m *NodeFigures) SizeVT() (n int) {
 	}
 	if m.AccessLogBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessLogBytes))
+	}
+	if m.TurnedAway != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnedAway))
+	}
+	if m.TurnsClientsAway {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1895,6 +1928,45 @@ func (m *NodeFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnedAway", wireType)
+			}
+			m.TurnedAway = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnedAway |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1021:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnsClientsAway", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TurnsClientsAway = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
