@@ -11,11 +11,13 @@ type BrokenLink struct {
 	From    string `json:"from"`
 	To      string `json:"to"`
 	Problem string `json:"problem"`
+	// Unknown is set if its test has not ended in time, so that it may work.
+	Unknown bool `json:"unknown,omitempty"`
 }
 
 func brokenLinks(m *pb.ClusterStatus) (links []BrokenLink) {
 	for _, l := range m.BrokenLinks() {
-		links = append(links, BrokenLink{l.From, l.To, link.Printable(l.Problem)})
+		links = append(links, BrokenLink{l.From, l.To, link.Printable(l.Problem), l.Unknown})
 	}
 	return links
 }

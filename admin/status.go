@@ -41,8 +41,9 @@ type NodeStatus struct {
 	Zone        string        `json:"zone,omitempty"`
 	Leaving     bool          `json:"leaving,omitempty"` // Leaving is set while the node is being removed.
 	Problem     string        `json:"problem,omitempty"`
-	Silent      bool          `json:"silent,omitempty"` // Silent is set if the node does not answer at all.
-	New         bool          `json:"new,omitempty"`    // New is set from the node's addition until its first start.
+	Silent      bool          `json:"silent,omitempty"`  // Silent is set if the node does not answer at all.
+	Unknown     bool          `json:"unknown,omitempty"` // Unknown is set if its Problem is only that it has not finished its tests in time.
+	New         bool          `json:"new,omitempty"`     // New is set from the node's addition until its first start.
 	AnchorSet   string        `json:"anchor_set,omitempty"`
 	Incarnation uint64        `json:"incarnation"`
 	Connections int           `json:"connections"`
@@ -74,7 +75,8 @@ type LatencyBucket struct {
 	Count uint64        `json:"count"`
 }
 
-// AnchorStatus is one anchor, as the nodes that use it see it. It has a Problem until all of them have written to it since it started.
+// AnchorStatus is one anchor, as the nodes that use it see it. It has a Problem unless it has synced its disk for each of them
+// since the status began. A node of release 0.5 tells only whether it has since the anchor started.
 type AnchorStatus struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
@@ -82,6 +84,8 @@ type AnchorStatus struct {
 	Set     string `json:"set,omitempty"`
 	Silent  bool   `json:"silent,omitempty"` // Silent is set if some of its nodes answer, and none of them reaches it.
 	Problem string `json:"problem,omitempty"`
+	// Unknown is set if its Problem is only that it has not synced in time. It may be stalled, or only slow.
+	Unknown bool `json:"unknown,omitempty"`
 	// Slow is set while it is much slower than the others of its set.
 	Slow *Slowness `json:"slow,omitempty"`
 }
@@ -129,34 +133,43 @@ func (s *Status) Healthy() bool {
 	})
 }
 
-// Problems lists all that is wrong.
-func (s *Status) Problems() (problems []string) {
-	add := func(wrong bool, who, problem string) {
-		if wrong {
+// Problems lists all that is wrong, and then the doubts.
+func (s *Status) Problems() []string { return slices.Concat(s.Faults(), s.Doubts()) }
+
+// Faults lists what is known to be wrong.
+func (s *Status) Faults() []string { return s.findings(false) }
+
+// Doubts lists what has not been shown to work in time. It may only be slow.
+func (s *Status) Doubts() []string { return s.findings(true) }
+
+func (s *Status) findings(doubts bool) (problems []string) {
+	addAs := func(doubt, wrong bool, who, problem string) {
+		if wrong && doubt == doubts {
 			problems = append(problems, who+": "+problem)
 		}
 	}
+	add := func(wrong bool, who, problem string) { addAs(false, wrong, who, problem) }
 	for _, n := range s.Nodes {
-		add(n.Problem != "", n.Name, n.Problem)
+		addAs(n.Unknown, n.Problem != "", n.Name, n.Problem)
 	}
 	for _, a := range s.Anchors {
-		add(a.Problem != "", a.Name, a.Problem)
+		addAs(a.Unknown, a.Problem != "", a.Name, a.Problem)
 	}
 	for _, r := range s.Removals {
 		add(true, r.Node, r.Problem)
 	}
 	for _, l := range s.BrokenLinks {
-		add(true, "the link from "+l.From+" to "+l.To, l.Problem)
+		addAs(l.Unknown, true, "the link from "+l.From+" to "+l.To, l.Problem)
 	}
 	for _, shard := range s.Shards {
 		name := shard.Name()
-		add(!shard.Serving || shard.Problem != "", name, cmp.Or(shard.Problem, "not serving"))
+		addAs(shard.Unknown, !shard.Serving || shard.Problem != "", name, cmp.Or(shard.Problem, "not serving"))
 		for _, r := range shard.Replicas {
 			add(!r.Joined, name+" on "+r.Node, cmp.Or(r.Problem, "not joined"))
 			add(r.Joined && r.Damage != "", name+" on "+r.Node, "its store is damaged, and waits to be rebuilt: "+r.Damage)
 			add(r.Joined && r.Seeking, name+" on "+r.Node, "it has damaged contents, and has yet to hear from a node that may have the last copy")
 			add(r.DamagedVersions > 0, name+" on "+r.Node, fmt.Sprintf("%d versions have damaged contents that no peer could supply: audit names them", r.DamagedVersions))
-			add(r.Unread, name+" on "+r.Node, "it has not finished reading its store for damage: wait longer")
+			addAs(true, r.Unread, name+" on "+r.Node, "it has not finished reading its store for damage: wait longer")
 		}
 	}
 	return problems
@@ -216,7 +229,7 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		Connections: int(n.GetConnections()), CPU: time.Duration(n.GetCpuUs()) * time.Microsecond, MemoryBytes: n.GetMemoryBytes(),
 		Release: link.Printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
 		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(), DiskReserveBytes: f.GetDiskReserveBytes(), ShortOfSpace: f.GetShortOfSpace(),
-		Slow: slowness(n.GetSlowness()), Silent: n.GetClockMs() == 0,
+		Slow: slowness(n.GetSlowness()), Silent: n.GetClockMs() == 0, Unknown: n.GetUnknown(),
 	}
 	if at := n.GetIdentity().GetExpiresMs(); at > 0 && at < n.GetClockMs()-n.GetClockSkewMs() && s.Problem == "" {
 		s.Problem = fmt.Sprintf("its certificate expired at %s, so no new connection can be made: renew it", time.UnixMilli(at).UTC().Format(time.RFC3339))
@@ -236,6 +249,7 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		}
 		s.Problem += fmt.Sprintf("it is short of disk space, with %d MiB free and a reserve of %d MiB: make room, or set a retention", s.DiskFreeBytes>>20, s.DiskReserveBytes>>20)
 	}
+	s.Unknown = s.Unknown && !s.ShortOfSpace
 	if first := n.GetIdentity(); first.GetClientExpiresMs() > 0 {
 		s.ExpiringClient, s.ClientExpires = first.Client, time.UnixMilli(first.ClientExpiresMs).UTC()
 	}
@@ -250,6 +264,7 @@ func anchorStatus(m *pb.ClusterStatus, info *pb.AnchorInfo) AnchorStatus {
 	return AnchorStatus{
 		Name: info.Name, Address: info.Address, Zone: info.Zone, Set: info.Set, Silent: review.Reported && !review.Answers,
 		Problem: anchorProblem(review, m.AnchorRisk(m.Map, info.Name)), Slow: anchorSlowness(m, info.Name),
+		Unknown: review.Problem == "" && len(review.Unproven) > 0,
 	}
 }
 
@@ -260,6 +275,8 @@ func anchorProblem(review pb.AnchorReview, risk string) string {
 		problem = risk
 	case !review.Reported:
 		problem = "no node that uses it answers"
+	case review.Problem == "":
+		problem = fmt.Sprintf("for %s: it has yet to sync its disk, and may be stalled or only slow", strings.Join(review.Unproven, ", "))
 	default:
 		problem = fmt.Sprintf("for %s: %s", strings.Join(review.Troubled, ", "), review.Problem)
 	}

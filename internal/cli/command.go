@@ -52,6 +52,9 @@ func Run(ctx context.Context, root *cobra.Command) ExitCode {
 		return code
 	}
 	exit, code := ExitError, CodeOf(err, context.Cause(ctx))
+	if code == CodeUnknown {
+		exit = ExitUnknown
+	}
 	misused := !parsed || errors.As(err, new(usageError))
 	err = errors.New(renewal.HideTokens(err.Error())) // A token may have been given in place of a file or a name.
 	if misused {

@@ -28,6 +28,7 @@ const (
 	CodeBadProof    errorCode = "bad_proof"
 	CodeUnavailable errorCode = "unavailable"
 	CodeUnhealthy   errorCode = "unhealthy"
+	CodeUnknown     errorCode = "unknown" // The command exits with ExitUnknown.
 	CodeUnconfirmed errorCode = "unconfirmed"
 	CodeRefused     errorCode = "refused"
 	CodeInterrupted errorCode = "interrupted"

@@ -1,6 +1,6 @@
-# If every disk is very slow, `status` doubts working shards and links
+# If every disk is very slow, `status` doubted working shards and links
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,18 +16,18 @@ A status waits at most 6 s for a shard's writes, and took silence for failure. A
 
 ## Fix
 
-It no longer states the failures as facts, but still reports a working cluster as unhealthy.
-A shard whose probe gets no answer in time is unknown, in the text, in the JSON and on the page. So is one for which the router gives up although a replica leads. `status` still fails. A longer wait was rejected, since a status must answer within its time-out.
+- A probe may take as many writes as the caller has time for, in place of 6 s. A caller that names no time still gets 6 s.
+- An anchor that is waiting for its disk repeats its last answer to a peer's greeting. A peer that is filling still waits for a real one, so no rule of safety reads a repeat.
+- `Status` keeps doubts apart from faults. If only doubts fail it, the command exits 4 with the code `unknown`. It says "not healthy" only if a shard or a replica has said so.
 
-An anchor now says only what it knows: that its last try to reach a peer failed or timed out.
-A first fix also kept quiet about a peer that took the connection and answered late. That was undone, since by reading `--strict` could then pass for a minute or two beside a link that lets no greeting through.
+Rejected: giving every probe the caller's whole time. A status of a shard that is down would then take that long, and its probes would pile up at the router. So the wait still follows the asked node's own writes. If that node is quick and the others slow, a shard is unknown.
+An earlier fix kept quiet about a peer that took the connection and answered late. That was undone, since `--strict` could then pass beside a link that lets no greeting through.
 
 ## Test
 
-`scenario.TestStatusFindsAWorkingClusterHealthyOnSlowDisks` is expected to fail. It was put back after a second reader found its replacement weaker.
-That one, `TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks`, shows what was fixed: no link is stated to be cut, and each shard serves or is unknown, unless a lead was vacant.
-Also `scenario.TestStatusHasNoDoubtOfAShardWithoutAMajority` and `page.TestHeadlineTellsSilenceFromRefusal`.
+`scenario.TestStatusFindsAWorkingClusterHealthyOnSlowDisks`, with syncs of 3 s. As an expected failure it gave each status 10 s, which is less than a commit takes there. It now requires that such a status finds no fault, and that one with two minutes finds the cluster healthy.
+Also `TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks`, `TestStatusHasNoDoubtOfAShardWithoutAMajority` and `clustercmd.TestAFailedStatusSaysOnlyWhatItKnows`.
 
 ## Cost
 
-None. On such disks `status` still fails, since doubt passes no gate.
+None.

@@ -1,6 +1,6 @@
-# `status --strict` passes for a moment after an anchor has stalled
+# `status --strict` passed for a moment after an anchor had stalled
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,16 +12,19 @@ It exited with 0 for 0.2 s after an anchor was paused, and for up to 1.4 s after
 
 ## Cause
 
-By reading, `pb.ReviewAnchor` goes by the nodes' standing reports. Nothing requires an answer that the anchor gave after the status began.
+`pb.ReviewAnchor` went by the nodes' standing reports. Nothing required an answer that the anchor gave after the status began.
 
 ## Fix
 
-None has been tried.
+When a node tests its links for a status, it also sends each of its anchors a trial (`anchor/trial.go`). An anchor that has not answered that is unknown.
+A trial is a claim, which an anchor of any release answers only after a sync. A new record would have done too, but its counter belongs to the log's writer.
+
+A node of release 0.5 makes no trials. So during an upgrade, an anchor is judged by standing reports until one of its nodes has been upgraded. Calling it unknown would have stopped every upgrade at its first machine.
 
 ## Test
 
-`scenario.TestStatusNoticesAnAnchorThatHasJustStalled` is expected to fail.
+`scenario.TestStatusNoticesAnAnchorThatHasJustStalled`, for each anchor, paused and with hung syncs.
 
 ## Cost
 
-None.
+Each status costs every anchor a sync, which it shares with the writes under way.

@@ -20,7 +20,7 @@ func StatusCommand() *cobra.Command {
 		Short: "Show nodes, anchors, shards and keys",
 		Long: `Show nodes, anchors, shards and keys, with the reason for anything unhealthy.
 With zones, it also says what the loss of each would leave, and how to replace machines that don't answer.
-It exits 0 only if every shard serves and every replica has joined.
+It exits 0 only if every shard serves and every replica has joined, and 4 if it can't tell in time.
 
 With --strict, every node also reads all of its stores, so that no unseen damage can make one disk the last copy.
 A large cluster needs --wait for that. Add --quick to leave it out, if you will only restart a machine and keep its disk.`,
@@ -67,13 +67,38 @@ A large cluster needs --wait for that. Add --quick to leave it out, if you will 
 			if err := f.Print(cmd, report, describeStatus(status)+cli.DescribeReplacements(status, f.Profile)); err != nil || good(status) {
 				return err
 			}
-			if report.Healthy {
-				return cli.CodeUnhealthy.Errorf("the cluster serves, but has problems")
-			}
-			return cli.CodeUnhealthy.Errorf("the cluster is not healthy")
+			return whyNot(status, *strict)
 		})
 	}
 	return cmd
+}
+
+// whyNot says why a status does not pass. It calls the cluster unhealthy only if a shard or a replica has said so.
+func whyNot(s *admin.Status, strict bool) error {
+	answers := map[string]bool{}
+	for _, n := range s.Nodes {
+		answers[n.Name] = !n.Silent
+	}
+	refuses, silent := len(s.Shards) == 0, false
+	for _, shard := range s.Shards {
+		refuses = refuses || !shard.Serving && !shard.Unknown
+		for _, r := range shard.Replicas {
+			refuses = refuses || !r.Joined && answers[r.Node]
+			silent = silent || !r.Joined && !answers[r.Node]
+		}
+	}
+	faulty := strict && (len(s.Faults()) > 0 || s.AccessUnconfirmed)
+	switch {
+	case refuses:
+		return cli.CodeUnhealthy.Errorf("the cluster is not healthy")
+	case silent:
+		return cli.CodeUnhealthy.Errorf("some nodes don't answer")
+	case faulty && s.Healthy():
+		return cli.CodeUnhealthy.Errorf("the cluster serves, but has problems")
+	case faulty:
+		return cli.CodeUnhealthy.Errorf("the cluster has problems")
+	}
+	return cli.CodeUnknown.Errorf("it is unknown whether the cluster is healthy, since some of it has not answered in time. Give it longer with --wait")
 }
 
 // noteAddresses lets a later restore look for the machines where they are now. The status stands even if they can't be noted.
@@ -93,7 +118,10 @@ func noteAddresses(f *cli.ClientFlags, s *admin.Status) {
 func describeStatus(s *admin.Status) string {
 	var machines, shards cli.Table
 	state := func(good bool) string { return map[bool]string{true: "ok", false: "PROBLEM"}[good] }
-	machineState := func(problem string, slow *admin.Slowness) string {
+	machineState := func(problem string, unknown bool, slow *admin.Slowness) string {
+		if unknown {
+			return "UNKNOWN"
+		}
 		if problem == "" && slow != nil && !slow.Recovering {
 			return "slow"
 		}
@@ -108,14 +136,14 @@ func describeStatus(s *admin.Status) string {
 	}
 	machine("MACHINE", "ADDRESS", "ZONE", "STATE")
 	for _, n := range s.Nodes {
-		shown := machineState(n.Problem, n.Slow)
+		shown := machineState(n.Problem, n.Unknown, n.Slow)
 		if n.Leaving && n.Problem == "" {
 			shown = "leaving"
 		}
 		machine(n.Name, n.Address, n.Zone, shown)
 	}
 	for _, a := range s.Anchors {
-		machine(a.Name, a.Address, a.Zone, machineState(a.Problem, a.Slow))
+		machine(a.Name, a.Address, a.Zone, machineState(a.Problem, a.Unknown, a.Slow))
 	}
 	shards.Row("SHARD", "LEADER", "JOINED", "KEY GENERATION", "STATE")
 	for _, shard := range s.Shards {
@@ -149,8 +177,11 @@ func describeStatus(s *admin.Status) string {
 	if slow := s.SlowMachines(); len(slow) > 0 {
 		text += "\n\nSlow:\n  " + strings.Join(slow, "\n  ")
 	}
-	if problems := s.Problems(); len(problems) > 0 {
-		text += "\n\nProblems:\n  " + strings.Join(problems, "\n  ")
+	if faults := s.Faults(); len(faults) > 0 {
+		text += "\n\nProblems:\n  " + strings.Join(faults, "\n  ")
+	}
+	if doubts := s.Doubts(); len(doubts) > 0 {
+		text += "\n\nUnknown:\n  " + strings.Join(doubts, "\n  ")
 	}
 	return text
 }

@@ -79,5 +79,5 @@ func (s *Set) confirm() {
 	s.callbacks = slices.Delete(s.callbacks, 0, due)
 }
 
-// writesOwed leaves out the confirmations, which must never hold up a record.
-func (l *link) writesOwed() int { return l.owed - l.confirming }
+// writesOwed leaves out the confirmations and trials, which must never hold up a record.
+func (l *link) writesOwed() int { return l.owed - l.confirming - l.trialsOwed() }

@@ -17,7 +17,7 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 			usable++
 		}
 		described := &pb.AnchorStatus{
-			Name: l.Name, Problem: s.describe(l), Moves: new(l.Moves), Life: l.life.GetState(), Retired: l.refusal == pb.AnchorReply_RETIRED,
+			Name: l.Name, Problem: s.describe(l), Unknown: s.describe(l) == unwritten, Moves: new(l.Moves), Life: l.life.GetState(), Retired: l.refusal == pb.AnchorReply_RETIRED,
 			Unreached: l.life.GetUnreached(), MemoryFailed: l.life.GetMemoryFailed(),
 		}
 		if l.conn != nil {
@@ -33,6 +33,8 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 	}
 }
 
+const unwritten = "it has yet to store the node's record"
+
 // describe says why the anchor does not store this node's writes, if it doesn't.
 func (s *Set) describe(l *link) string {
 	switch {
@@ -47,7 +49,7 @@ func (s *Set) describe(l *link) string {
 	case !l.listed():
 		return "it has started, and is not trusted until enough other anchors answer"
 	case !l.written:
-		return "it has yet to store the node's record"
+		return unwritten
 	}
 	return ""
 }

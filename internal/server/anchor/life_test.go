@@ -9,8 +9,10 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -334,4 +336,34 @@ func TestAnchorsThatAreEmptiedInTurnBesideARunningNodeKeepItsRecord(t *testing.T
 	}
 	n.crash()
 	r.start(0).joinsWith(1)
+}
+
+func TestAFillingAnchorWaitsForASlowPeersState(t *testing.T) {
+	r := newWarmRig(t, 3)
+	r.start().joinsWith(1)
+	slow := r.anchors[0]
+	r.as(pki.Identity{Role: pki.Anchor, Name: r.anchors[1].name}, func(p *machine.Process, _ anchoradmin.Caller) {
+		conn := must.Get(transport.DialMachine(p.Context(), p, p, slow.Name, pki.Identity{Role: pki.Anchor, Name: slow.name}, pb.Hello_ANCHOR_PEER, time.Second))
+		must.Get(conn.ReceiveHello())
+		greet := func(wantsNodes bool) *pb.AnchorGreeting {
+			conn.Send(&pb.AnchorGreeting{Set: slow.set, WantsNodes: wantsNodes})
+			answer := new(pb.AnchorGreeting)
+			must.Do(conn.Receive(answer, transport.MaxFrame))
+			return answer
+		}
+		greet(false)
+		release, released := slow.disk.Stall(), false
+		p.Go(func() {
+			host.Sleep(p.Context(), p, patience)
+			released = true
+			release()
+		})
+		host.Sleep(p.Context(), p, patience/2) // The node's next sign of life holds the anchor's loop up.
+		for range 3 {
+			must.Equal(t, greet(false).Life.State, warm)
+		}
+		must.Equal(t, released, false)
+		must.Equal(t, len(greet(true).Nodes), 1)
+		must.Equal(t, released, true)
+	})
 }

@@ -57,6 +57,7 @@ type link struct {
 	found   uint32 // This is the highest count of moves that has been passed to Found.
 	history health.Anchor
 	linkConfirmations
+	linkTrials
 }
 
 func (l *link) listed() bool { return l.roster != 0 && l.roster == l.boot }
@@ -68,6 +69,7 @@ func (l *link) disconnect(problem string) {
 	l.conn, l.problem, l.owed, l.sent = nil, problem, 0, 0
 	l.claim, l.stored, l.life, l.refusal, l.current = nil, 0, nil, 0, false
 	l.written, l.delay, l.trip, l.linkConfirmations = false, delay{}, roundTrip{}, linkConfirmations{}
+	l.linkTrials = linkTrials{}
 }
 
 func (s *Set) keepConnected(ctx context.Context, l *link) {
@@ -78,6 +80,7 @@ func (s *Set) keepConnected(ctx context.Context, l *link) {
 		l.disconnect(err.Error())
 		s.compareRanks()
 		s.measureDistances()
+		s.wakeTriers()
 		s.mu.Unlock()
 		if !host.Sleep(ctx, s.Runtime, host.Jitter(redialAfter)) {
 			return

@@ -61,10 +61,13 @@ type chore struct {
 
 // do runs a function in the loop, and waits until what it has changed is durable.
 // It reports false if the anchor stops first. The function may then still be running.
-func (s *server) do(run func()) bool {
+func (s *server) do(run func()) bool { return s.begin(run).done.Wait(s.ctx, host.Forever) }
+
+// begin is do, without the wait.
+func (s *server) begin(run func()) *chore {
 	c := &chore{run, s.Runtime.NewSignal()}
 	s.chores.Put(c)
-	return c.done.Wait(s.ctx, host.Forever)
+	return c
 }
 
 // accept exchanges the Hellos, in the stream's own goroutine. It hands a node's stream to the loop, and serves any other itself.

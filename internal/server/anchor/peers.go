@@ -155,21 +155,37 @@ func (s *server) takeAnswer(p *peer, greeting, answer *pb.AnchorGreeting) error 
 	return nil
 }
 
-// answerGreetings serves a peer's connection.
+// answerGreetings serves a peer's connection. While the loop waits for a slow disk, it repeats its last answer, so that the link
+// does not pass for a broken one. To a peer that wants no state, that is a message which has come twice, and tells only of ranks that were durable.
 func (s *server) answerGreetings(conn *transport.Conn) error {
 	progress, stop := transport.Watch(s.ctx, s.Runtime, conn, s.Timeout<<maxDoublings)
 	defer stop()
+	var last *pb.AnchorGreeting
+	var hearing *chore // The loop has yet to finish with this greeting. Any that come meanwhile are dropped, since the peer repeats them.
 	for {
 		greeting := new(pb.AnchorGreeting)
 		if err := conn.Receive(greeting, transport.MaxFrame); err != nil {
 			return err
 		}
 		progress(s.Timeout << maxDoublings)
+		patience := s.Timeout / 4
+		if last == nil || greeting.WantsNodes {
+			patience = host.Forever
+		}
 		var answer *pb.AnchorGreeting
-		if !s.do(func() { answer = s.answerGreeting(conn.Peer().Name, greeting) }) {
+		if hearing == nil || hearing.done.Wait(s.ctx, patience) {
+			hearing = s.begin(func() { answer = s.answerGreeting(conn.Peer().Name, greeting) })
+			if hearing.done.Wait(s.ctx, patience) {
+				conn.Send(answer)
+				hearing = nil
+				last = &pb.AnchorGreeting{Level: answer.Level, Set: answer.Set, Life: answer.Life, Retirement: answer.Retirement}
+				continue
+			}
+		}
+		if s.ctx.Err() != nil {
 			return nil
 		}
-		conn.Send(answer)
+		conn.Send(last)
 	}
 }
 

@@ -22,10 +22,7 @@ func (r Replacement) Plan(status *pb.ClusterStatus, m *pb.ClusterMap) (*pb.MapCh
 		return change, nil // No node uses this anchor's set.
 	}
 	set, address := m.Nodes[i].Anchors, m.Anchor(r.Name).GetAddress()
-	works := func(name string) bool {
-		review := status.ReviewAnchor(m, name)
-		return review.Reported && review.Problem == ""
-	}
+	works := func(name string) bool { return status.ReviewAnchor(m, name).OK() }
 	others := slices.DeleteFunc(slices.Clone(set), func(name string) bool { return name == r.Name })
 	if working := len(slices.DeleteFunc(slices.Clone(others), func(name string) bool { return !works(name) })); working <= len(set)/2 {
 		return nil, fmt.Errorf("only %d of the %d anchors of its set would be left working, so %s may hold what no other does: mend those first. "+

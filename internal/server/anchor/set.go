@@ -60,6 +60,7 @@ type Set struct {
 	set                *pb.AnchorSet // This has the addresses that the links dial.
 	spares
 	confirmations
+	trials
 	relays
 	distances
 }
@@ -163,7 +164,7 @@ func (s *Set) lacksRecord(l *link) bool {
 	return l.conn != nil && l.listed() && l.sent < s.record.Version.Counter
 }
 
-// write sends the newest record and confirmation, if they are due. A slow anchor skips those that come while it has no room.
+// write sends the newest record, confirmation and trial, if they are due. A slow anchor skips those that come while it has no room.
 func (s *Set) write(l *link) {
 	if s.lacksRecord(l) && s.hasRoom(l.writesOwed(), 2, l.sentAt) && s.due(l) {
 		relays := s.recordRelays.after(l.sent)
@@ -172,6 +173,7 @@ func (s *Set) write(l *link) {
 		s.send(l, l.sent, s.record, relays...)
 	}
 	s.sendConfirmation(l)
+	s.sendTrial(l)
 }
 
 func (s *Set) received(l *link, reply *pb.AnchorReply) {
@@ -192,6 +194,9 @@ func (s *Set) received(l *link, reply *pb.AnchorReply) {
 		s.raiseIncarnation(reply.Claimed + 1)
 	case reply.Tag&confirmTag == confirmTag:
 		s.countConfirmation(l, reply)
+	case reply.Tag&trialTag == trialTag:
+		l.trialPassed = reply.Tag &^ trialTag
+		s.wakeTriers()
 	case reply.Tag == s.round:
 		l.claim = reply
 		s.closeRound()

@@ -38,6 +38,8 @@ type Local interface {
 	Sightings(*pb.SightingsCall) *pb.Sightings
 	// BeginCheck has the node read all of its stores in the background, unless it has been asked for that check already.
 	BeginCheck(check uint64)
+	// TryAnchors has each of the node's anchors sync its disk, and names those that have not by the time-out.
+	TryAnchors(timeout time.Duration) (unproven []string)
 	// Usable reports whether the node can anchor its writes.
 	Usable() bool
 	Space() *pb.Space

@@ -39,22 +39,37 @@ func (i *inquiry) keep(l *statusLink) {
 func (c *Cluster) AnswerStatus(call *pb.NodeStatusCall) *pb.Reply {
 	switch p := c.member(call.GetOfNode()); {
 	case p != nil && p.Id != c.ID:
-		return p.ask(&pb.NodeStatusCall{TestLinks: call.TestLinks, Sightings: call.Sightings, Check: call.Check}, c.statusTimeout(call))
+		return p.ask(&pb.NodeStatusCall{TestLinks: call.TestLinks, Sightings: call.Sightings, Check: call.Check, WithinMs: call.WithinMs}, c.statusTimeout(call))
 	case call.GetSightings() != nil:
 		return &pb.Reply{NodeStatus: &pb.NodeStatus{Id: c.ID, Sightings: c.local.Sightings(call.Sightings)}}
 	case call.GetTestLinks():
 		if call.Check != 0 {
 			c.local.BeginCheck(call.Check)
 		}
-		return &pb.Reply{NodeStatus: &pb.NodeStatus{Id: c.ID, Links: c.local.Links().TestAll()}}
+		return &pb.Reply{NodeStatus: &pb.NodeStatus{Id: c.ID, Links: c.testLinks(call)}}
 	}
 	return &pb.Reply{NodeStatus: c.local.Status()}
+}
+
+// testLinks tests the node's links and its anchors, side by side.
+func (c *Cluster) testLinks(call *pb.NodeStatusCall) (report *pb.LinkReport) {
+	testing := host.NewGroup(c.Runtime)
+	testing.Go(func() { report = c.local.Links().TestAll() })
+	unproven := c.local.TryAnchors(c.testTime(call))
+	testing.Wait()
+	report.UnprovenAnchors = unproven
+	return report
+}
+
+// testTime is how long a node waits for its tests.
+func (c *Cluster) testTime(call *pb.NodeStatusCall) time.Duration {
+	return max(reach.TestTimeouts*c.Timeout(), time.Duration(call.GetWithinMs())*time.Millisecond)
 }
 
 // statusTimeout is how long a node may take over a call.
 func (c *Cluster) statusTimeout(call *pb.NodeStatusCall) time.Duration {
 	if call.GetTestLinks() {
-		return 2 * (reach.TestTimeouts + 1) * c.Timeout() // A connection that was kept gets half of it.
+		return 2 * (c.testTime(call) + c.Timeout()) // A connection that was kept gets half of it.
 	}
 	return 3 * c.Timeout()
 }

@@ -14,14 +14,17 @@ import (
 // Status asks every node about itself, and has every group commit an entry. The answer is fit for admins only.
 func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	timeout, roster := 3*c.Timeout(), c.roster.Load()
-	// Where every node is slow, a shard that serves may take several writes over its entry.
-	const writesPerEntry, maxWrites = 4, 6 * time.Second
+	const leastElections = 12 // A caller's haste must not pass for other nodes' silence.
+	within := time.Duration(call.GetWithinMs()) * time.Millisecond
+	end := c.Runtime.Elapsed() + max(cmp.Or(within, time.Hour), leastElections*c.Election)
+	// Where every node is slow, a shard that serves may take several writes over its entry. A caller that names no time gets a few seconds.
+	const writesPerEntry, defaultWithin = 6, 6 * time.Second
+	within = cmp.Or(within, defaultWithin)
 	var writes time.Duration
 	if own := c.Health.Own(); !own.Slow {
-		writes = min(writesPerEntry*min(own.Delay, 2*own.LastWrite), maxWrites)
+		writes = min(writesPerEntry*min(own.Delay, 2*own.LastWrite), within)
 	}
-	const leastElections = 12 // A caller's haste must not pass for other nodes' silence.
-	end := c.Runtime.Elapsed() + max(cmp.Or(time.Duration(call.GetWithinMs())*time.Millisecond, time.Hour), leastElections*c.Election)
+	anchorsEnd := c.Runtime.Elapsed() + min(within, timeout+writes)
 	nodes, groups := make([]*pb.Reply, len(roster.members)), make([]*pb.Reply, len(roster.Shards))
 	var mu sync.Mutex
 	missing, arrived := len(groups), c.Runtime.NewSignal()
@@ -52,7 +55,7 @@ func (c *Cluster) Status(call *pb.ClusterStatusCall) *pb.ClusterStatus {
 	limit, asking := timeout+writes+c.Election+min(c.Dialer.Allowance(), maxAllowance), host.NewGroup(c.Runtime)
 	for i, p := range roster.members {
 		pace(i)
-		asking.Go(func() { nodes[i] = p.describe(min(c.Runtime.Elapsed()+limit, end), end, call) })
+		asking.Go(func() { nodes[i] = p.describe(min(c.Runtime.Elapsed()+limit, end), anchorsEnd, end, call) })
 	}
 	arrived.Wait(c.Ctx, max(min(limit, end-c.Runtime.Elapsed()), 0))
 	asking.Wait()
@@ -94,17 +97,20 @@ func (c *Cluster) describeShard(id uint32, reply *pb.Reply, late bool, nodes []*
 	return shard
 }
 
-// describe gets a node's status by a deadline. It may then have the node test its links, which may take until the end.
-func (p *member) describe(deadline, end time.Duration, asked *pb.ClusterStatusCall) *pb.Reply {
+// describe gets a node's status by a deadline. It may then have the node test its links, which may take until the end,
+// and its anchors, which get until anchorsEnd.
+func (p *member) describe(deadline, anchorsEnd, end time.Duration, asked *pb.ClusterStatusCall) *pb.Reply {
 	c, a := p.cluster, p.askAnyWay(deadline, nil)
 	if !asked.GetTestLinks() || a.NodeStatus.GetLinks() == nil {
 		return a.Reply
 	}
 	call, replies := &pb.NodeStatusCall{OfNode: p.Id, TestLinks: true, Check: asked.Check}, host.NewMailbox[*pb.Reply](c.Runtime)
+	call.WithinMs = uint32(max(anchorsEnd-c.Runtime.Elapsed()-c.Timeout(), 0).Milliseconds())
 	c.Runtime.Go(func() { replies.Put(a.from.ask(call, c.statusTimeout(call))) })
 	replies.Wait(c.Ctx, max(end-c.Runtime.Elapsed(), 0))
 	switch tested := replies.Take(); {
 	case len(tested) == 0:
+		a.NodeStatus.Unknown = a.NodeStatus.Problem == ""
 		a.NodeStatus.Problem = cmp.Or(a.NodeStatus.Problem, "it has not tested its links in time")
 	case tested[0].NodeStatus.GetId() != p.Id:
 		return &pb.Reply{Detail: tested[0].Detail}

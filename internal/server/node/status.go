@@ -104,3 +104,6 @@ func (n *node) Sightings(call *pb.SightingsCall) *pb.Sightings { return n.agents
 
 // BeginCheck implements cluster.Local.
 func (n *node) BeginCheck(check uint64) { n.hosting.BeginCheck(check) }
+
+// TryAnchors implements cluster.Local.
+func (n *node) TryAnchors(timeout time.Duration) []string { return n.anchors.Try(n.Ctx, timeout) }

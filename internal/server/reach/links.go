@@ -130,7 +130,7 @@ func (s *Links) report(untested map[*Link]bool) *pb.LinkReport {
 		if l := s.byName[name]; l.problem != "" {
 			report.Broken = append(report.Broken, &pb.BrokenLink{To: name, Problem: l.problem})
 		} else if untested[l] {
-			report.Broken = append(report.Broken, &pb.BrokenLink{To: name, Problem: "it is too slow to be tested"})
+			report.Broken = append(report.Broken, &pb.BrokenLink{To: name, Problem: "it is too slow to be tested", Unknown: true})
 		}
 	}
 	return report

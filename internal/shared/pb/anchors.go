@@ -9,10 +9,12 @@ type AnchorReview struct {
 	// Problem is why the nodes in Troubled can't store their records on it.
 	Problem  string
 	Troubled []string
+	// Unproven has the nodes that know of no problem, but for which it has yet to store anything, or has not since the status began.
+	Unproven []string
 }
 
 // OK reports whether the anchor stores the writes of its running nodes.
-func (r AnchorReview) OK() bool { return r.Reported && r.Problem == "" }
+func (r AnchorReview) OK() bool { return r.Reported && r.Problem == "" && len(r.Unproven) == 0 }
 
 // ReviewAnchor judges an anchor at the address that m gives it. The map may be newer than the status.
 func (s *ClusterStatus) ReviewAnchor(m *ClusterMap, name string) (r AnchorReview) {
@@ -25,8 +27,10 @@ func (s *ClusterStatus) ReviewAnchor(m *ClusterMap, name string) (r AnchorReview
 			report = &AnchorStatus{Problem: "the node knows another address for it"}
 		}
 		r.Reported, r.Answers = true, r.Answers || report.Problem == "" || report.Life != AnchorLifeState_LIFE_NONE
-		if report.Problem != "" {
+		if report.Problem != "" && !report.Unknown {
 			r.Problem, r.Troubled = report.Problem, append(r.Troubled, node.Name)
+		} else if report.Unknown || slices.Contains(ByID(s.Nodes, node.Id).Links.GetUnprovenAnchors(), name) {
+			r.Unproven = append(r.Unproven, node.Name)
 		}
 	}
 	return r

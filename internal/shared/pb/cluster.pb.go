@@ -1789,6 +1789,7 @@ type NodeStatusCall struct {
 	OfNode        uint32                 `protobuf:"varint,410,opt,name=of_node,json=ofNode,proto3" json:"of_node,omitempty"`          // if this is another node, the call is passed on to it
 	TestLinks     bool                   `protobuf:"varint,411,opt,name=test_links,json=testLinks,proto3" json:"test_links,omitempty"` // the answer has only the ID and the links, once they have been tested
 	Check         uint64                 `protobuf:"fixed64,581,opt,name=check,proto3" json:"check,omitempty"`                         // with test_links, and unless 0, the node begins this check of its stores
+	WithinMs      uint32                 `protobuf:"varint,1120,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"`   // with test_links: the node may wait this long for its anchors
 	Sightings     *SightingsCall         `protobuf:"bytes,710,opt,name=sightings,proto3" json:"sightings,omitempty"`                   // the answer has only the ID and the sightings
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1841,6 +1842,13 @@ func (x *NodeStatusCall) GetTestLinks() bool {
 func (x *NodeStatusCall) GetCheck() uint64 {
 	if x != nil {
 		return x.Check
+	}
+	return 0
+}
+
+func (x *NodeStatusCall) GetWithinMs() uint32 {
+	if x != nil {
+		return x.WithinMs
 	}
 	return 0
 }
@@ -2041,7 +2049,8 @@ type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Sightings     *Sightings             `protobuf:"bytes,710,opt,name=sightings,proto3" json:"sightings,omitempty"`
-	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"` // empty if the node answers and can anchor its writes
+	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`     // empty if the node answers and can anchor its writes
+	Unknown       bool                   `protobuf:"varint,1120,opt,name=unknown,proto3" json:"unknown,omitempty"` // the problem is only that it has not finished its tests in time
 	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Anchors       []*AnchorStatus        `protobuf:"bytes,4,rep,name=anchors,proto3" json:"anchors,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -2112,6 +2121,13 @@ func (x *NodeStatus) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 func (x *NodeStatus) GetIncarnation() uint64 {
@@ -2237,6 +2253,7 @@ type AnchorStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Problem  string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`                              // empty if it stores this node's writes
+	Unknown  bool                   `protobuf:"varint,1120,opt,name=unknown,proto3" json:"unknown,omitempty"`                          // the problem is only that it has yet to answer the first write on this connection
 	Moves    *uint32                `protobuf:"varint,100,opt,name=moves,proto3,oneof" json:"moves,omitempty"`                         // of the anchor, as this node knows it
 	Slowness *Slowness              `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`                            // absent unless it is much slower than the node's other anchors
 	Life     AnchorLifeState        `protobuf:"varint,310,opt,name=life,proto3,enum=ledgerlock.AnchorLifeState" json:"life,omitempty"` // LIFE_NONE unless the node is connected to it
@@ -2291,6 +2308,13 @@ func (x *AnchorStatus) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *AnchorStatus) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 func (x *AnchorStatus) GetMoves() uint32 {
@@ -2857,12 +2881,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"test_links\x18\x9a\x03 \x01(\bR\ttestLinks\x12\x15\n" +
 	"\x05check\x18\xc5\x04 \x01(\x06R\x05check\x12\x1c\n" +
-	"\twithin_ms\x18\xc4\x04 \x01(\rR\bwithinMs\"\x9b\x01\n" +
+	"\twithin_ms\x18\xc4\x04 \x01(\rR\bwithinMs\"\xb9\x01\n" +
 	"\x0eNodeStatusCall\x12\x18\n" +
 	"\aof_node\x18\x9a\x03 \x01(\rR\x06ofNode\x12\x1e\n" +
 	"\n" +
 	"test_links\x18\x9b\x03 \x01(\bR\ttestLinks\x12\x15\n" +
-	"\x05check\x18\xc5\x04 \x01(\x06R\x05check\x128\n" +
+	"\x05check\x18\xc5\x04 \x01(\x06R\x05check\x12\x1c\n" +
+	"\twithin_ms\x18\xe0\b \x01(\rR\bwithinMs\x128\n" +
 	"\tsightings\x18\xc6\x05 \x01(\v2\x19.ledgerlock.SightingsCallR\tsightings\"\xe7\x02\n" +
 	"\rClusterStatus\x12(\n" +
 	"\x03map\x18\x01 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12,\n" +
@@ -2880,12 +2905,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
 	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\bR\aunknown\"\x96\x06\n" +
+	"\aunknown\x18\x06 \x01(\bR\aunknown\"\xb1\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x124\n" +
 	"\tsightings\x18\xc6\x05 \x01(\v2\x15.ledgerlock.SightingsR\tsightings\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\x12 \n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
+	"\aunknown\x18\xe0\b \x01(\bR\aunknown\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x122\n" +
 	"\aanchors\x18\x04 \x03(\v2\x18.ledgerlock.AnchorStatusR\aanchors\x125\n" +
 	"\breplicas\x18\x05 \x03(\v2\x19.ledgerlock.ReplicaStatusR\breplicas\x12 \n" +
@@ -2905,10 +2931,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x120\n" +
 	"\bslowness\x18\t \x01(\v2\x14.ledgerlock.SlownessR\bslownessB\f\n" +
 	"\n" +
-	"_known_map\"\xd2\x02\n" +
+	"_known_map\"\xed\x02\n" +
 	"\fAnchorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
+	"\aunknown\x18\xe0\b \x01(\bR\aunknown\x12\x19\n" +
 	"\x05moves\x18d \x01(\rH\x00R\x05moves\x88\x01\x01\x120\n" +
 	"\bslowness\x18\x03 \x01(\v2\x14.ledgerlock.SlownessR\bslowness\x120\n" +
 	"\x04life\x18\xb6\x02 \x01(\x0e2\x1b.ledgerlock.AnchorLifeStateR\x04life\x12\x19\n" +

@@ -667,6 +667,7 @@ func (m *NodeStatusCall) CloneVT() *NodeStatusCall {
 	r.OfNode = m.OfNode
 	r.TestLinks = m.TestLinks
 	r.Check = m.Check
+	r.WithinMs = m.WithinMs
 	r.Sightings = m.Sightings.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -751,6 +752,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Id = m.Id
 	r.Sightings = m.Sightings.CloneVT()
 	r.Problem = m.Problem
+	r.Unknown = m.Unknown
 	r.Incarnation = m.Incarnation
 	r.Connections = m.Connections
 	r.CpuUs = m.CpuUs
@@ -801,6 +803,7 @@ func (m *AnchorStatus) CloneVT() *AnchorStatus {
 	r := new(AnchorStatus)
 	r.Name = m.Name
 	r.Problem = m.Problem
+	r.Unknown = m.Unknown
 	r.Slowness = m.Slowness.CloneVT()
 	r.Life = m.Life
 	r.Retired = m.Retired
@@ -1857,6 +1860,9 @@ func (this *NodeStatusCall) EqualVT(that *NodeStatusCall) bool {
 	if !this.Sightings.EqualVT(that.Sightings) {
 		return false
 	}
+	if this.WithinMs != that.WithinMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2077,6 +2083,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if !this.Sightings.EqualVT(that.Sightings) {
 		return false
 	}
+	if this.Unknown != that.Unknown {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2124,6 +2133,9 @@ func (this *AnchorStatus) EqualVT(that *AnchorStatus) bool {
 		return false
 	}
 	if this.Level != that.Level {
+		return false
+	}
+	if this.Unknown != that.Unknown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4096,6 +4108,13 @@ func (m *NodeStatusCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithinMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithinMs))
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Sightings != nil {
 		size, err := m.Sightings.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4351,6 +4370,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unknown {
+		i--
+		if m.Unknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Sightings != nil {
 		size, err := m.Sightings.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4546,6 +4577,18 @@ func (m *AnchorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unknown {
+		i--
+		if m.Unknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Level != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
@@ -5495,6 +5538,9 @@ func (m *NodeStatusCall) SizeVT() (n int) {
 		l = m.Sightings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WithinMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithinMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5651,6 +5697,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 		l = m.Sightings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Unknown {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5693,6 +5742,9 @@ func (m *AnchorStatus) SizeVT() (n int) {
 	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
+	if m.Unknown {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10650,6 +10702,25 @@ func (m *NodeStatusCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithinMs", wireType)
+			}
+			m.WithinMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithinMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11680,6 +11751,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11973,6 +12064,26 @@ func (m *AnchorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

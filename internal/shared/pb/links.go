@@ -22,7 +22,10 @@ func (m *ClusterMap) GroupMates(id uint32) (mates []uint32) {
 }
 
 // Link is a broken link, from a node to another node or to an anchor.
-type Link struct{ From, To, Problem string }
+type Link struct {
+	From, To, Problem string
+	Unknown           bool // Its test has not ended in time.
+}
 
 // BrokenLinks lists the broken links between machines that run. A machine that is down has a problem of its own.
 func (s *ClusterStatus) BrokenLinks() (links []Link) {
@@ -41,13 +44,13 @@ func (s *ClusterStatus) BrokenLinks() (links []Link) {
 		name := s.Map.Node(n.Id).GetName()
 		for _, broken := range n.Links.GetBroken() {
 			if running[broken.To] {
-				links = append(links, Link{name, broken.To, broken.Problem})
+				links = append(links, Link{name, broken.To, broken.Problem, broken.Unknown})
 			}
 		}
 		// A node that nobody can ask tells of no links. Only the other end can name those.
 		for _, id := range n.Links.GetUnheard() {
 			if from := s.Map.Node(id).GetName(); running[from] && ByID(s.Nodes, id).GetLinks() == nil {
-				links = append(links, Link{from, name, "nothing arrives on it"})
+				links = append(links, Link{from, name, "nothing arrives on it", false})
 			}
 		}
 	}

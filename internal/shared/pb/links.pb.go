@@ -28,10 +28,12 @@ type LinkReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Broken []*BrokenLink          `protobuf:"bytes,1,rep,name=broken,proto3" json:"broken,omitempty"` // the links from this node whose latest test has failed
 	// These divide the nodes that share a group with this one, by whether their health reports arrive.
-	Heard         []uint32 `protobuf:"varint,2,rep,packed,name=heard,proto3" json:"heard,omitempty"`
-	Unheard       []uint32 `protobuf:"varint,3,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Heard   []uint32 `protobuf:"varint,2,rep,packed,name=heard,proto3" json:"heard,omitempty"`
+	Unheard []uint32 `protobuf:"varint,3,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	// After a test of the links: the node's anchors that have synced nothing for it since that began. Release 0.5 asks none.
+	UnprovenAnchors []string `protobuf:"bytes,1120,rep,name=unproven_anchors,json=unprovenAnchors,proto3" json:"unproven_anchors,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LinkReport) Reset() {
@@ -85,10 +87,18 @@ func (x *LinkReport) GetUnheard() []uint32 {
 	return nil
 }
 
+func (x *LinkReport) GetUnprovenAnchors() []string {
+	if x != nil {
+		return x.UnprovenAnchors
+	}
+	return nil
+}
+
 type BrokenLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"` // the name of a node or an anchor
 	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	Unknown       bool                   `protobuf:"varint,1120,opt,name=unknown,proto3" json:"unknown,omitempty"` // its test has not ended in time, so it may work
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,21 +147,30 @@ func (x *BrokenLink) GetProblem() string {
 	return ""
 }
 
+func (x *BrokenLink) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
+}
+
 var File_links_proto protoreflect.FileDescriptor
 
 const file_links_proto_rawDesc = "" +
 	"\n" +
 	"\vlinks.proto\x12\n" +
-	"ledgerlock\"l\n" +
+	"ledgerlock\"\x98\x01\n" +
 	"\n" +
 	"LinkReport\x12.\n" +
 	"\x06broken\x18\x01 \x03(\v2\x16.ledgerlock.BrokenLinkR\x06broken\x12\x14\n" +
 	"\x05heard\x18\x02 \x03(\rR\x05heard\x12\x18\n" +
-	"\aunheard\x18\x03 \x03(\rR\aunheard\"6\n" +
+	"\aunheard\x18\x03 \x03(\rR\aunheard\x12*\n" +
+	"\x10unproven_anchors\x18\xe0\b \x03(\tR\x0funprovenAnchors\"Q\n" +
 	"\n" +
 	"BrokenLink\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblemB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
+	"\aunknown\x18\xe0\b \x01(\bR\aunknownB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_links_proto_rawDescOnce sync.Once

@@ -19,7 +19,7 @@ func TestOnlyTheOtherEndNamesALinkOfAnOlderNode(t *testing.T) {
 	}
 	names("[]")
 	s.Nodes[0].Links = &LinkReport{Heard: []uint32{2}, Unheard: []uint32{3}}
-	names("[{c a nothing arrives on it}]")
+	names("[{c a nothing arrives on it false}]")
 	s.Nodes[2] = &NodeStatus{Id: 3, Problem: "unreachable"}
 	names("[]")
 }

@@ -42,6 +42,11 @@ func (m *LinkReport) CloneVT() *LinkReport {
 		copy(tmpContainer, rhs)
 		r.Unheard = tmpContainer
 	}
+	if rhs := m.UnprovenAnchors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnprovenAnchors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -60,6 +65,7 @@ func (m *BrokenLink) CloneVT() *BrokenLink {
 	r := new(BrokenLink)
 	r.To = m.To
 	r.Problem = m.Problem
+	r.Unknown = m.Unknown
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -112,6 +118,15 @@ func (this *LinkReport) EqualVT(that *LinkReport) bool {
 			return false
 		}
 	}
+	if len(this.UnprovenAnchors) != len(that.UnprovenAnchors) {
+		return false
+	}
+	for i, vx := range this.UnprovenAnchors {
+		vy := that.UnprovenAnchors[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -132,6 +147,9 @@ func (this *BrokenLink) EqualVT(that *BrokenLink) bool {
 		return false
 	}
 	if this.Problem != that.Problem {
+		return false
+	}
+	if this.Unknown != that.Unknown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -173,6 +191,17 @@ func (m *LinkReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnprovenAnchors) > 0 {
+		for iNdEx := len(m.UnprovenAnchors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnprovenAnchors[iNdEx])
+			copy(dAtA[i:], m.UnprovenAnchors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnprovenAnchors[iNdEx])))
+			i--
+			dAtA[i] = 0x46
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.Unheard) > 0 {
 		var pksize2 int
@@ -259,6 +288,18 @@ func (m *BrokenLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unknown {
+		i--
+		if m.Unknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Problem) > 0 {
 		i -= len(m.Problem)
 		copy(dAtA[i:], m.Problem)
@@ -302,6 +343,12 @@ func (m *LinkReport) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.UnprovenAnchors) > 0 {
+		for _, s := range m.UnprovenAnchors {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -319,6 +366,9 @@ func (m *BrokenLink) SizeVT() (n int) {
 	l = len(m.Problem)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unknown {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -539,6 +589,42 @@ func (m *LinkReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
 			}
+		case 1120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenAnchors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnprovenAnchors = append(m.UnprovenAnchors, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -662,6 +748,26 @@ func (m *BrokenLink) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Problem = stringValue
 			iNdEx = postIndex
+		case 1120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/admin"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -72,33 +70,65 @@ func TestStatusHasNoDoubtOfAShardWithoutAMajority(t *testing.T) {
 	}
 }
 
+func (k *client) statusWithin(timeout time.Duration) (status *admin.Status, err error) {
+	ended := false
+	k.process.Go(func() {
+		ctx, cancel := k.process.WithTimeout(timeout)
+		defer cancel()
+		status, err = k.Admin().Status(withDeadline{ctx, k.process.Now().Add(timeout)})
+		ended = true
+	})
+	must.Equal(k.cluster.t, k.cluster.RunUntil(2*timeout, func() bool { return ended }), true)
+	return status, err
+}
+
+// A commit takes longer than the shorter time-out, so no status could show in that time that a shard serves.
+// An uneven disk now and then takes many times as long over a sync, and the status may then say how long a write has waited.
 func TestStatusFindsAWorkingClusterHealthyOnSlowDisks(t *testing.T) {
-	c := newRoomyCluster(t)
-	each(c.servers(), func(s *server) { s.disk.SyncTime = 3 * time.Second })
-	l, k := c.startLoad(2, 100, 50*time.Millisecond), c.officer()
-	c.RunFor(time.Minute)
-	before := l.commits
-	var err error
-	for range 20 {
-		if status, failed := begin(k, k.Admin().Status).wait(); failed == nil && len(status.Problems()) > 0 {
-			err = fmt.Errorf("the status has the problems %q", status.Problems())
-		}
+	for name, steady := range map[string]bool{"steady": true, "uneven": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newRoomyCluster(t)
+			each(c.servers(), func(s *server) { s.disk.SyncTime, s.disk.Steady = 3*time.Second, steady })
+			l, k := c.startLoad(2, 100, 50*time.Millisecond), c.officer()
+			c.RunFor(time.Minute)
+			before := l.commits
+			for range 20 {
+				hasty, patient := must.Get(k.statusWithin(patience)), must.Get(k.statusWithin(2*time.Minute))
+				for _, fault := range append(hasty.Faults(), patient.Faults()...) {
+					if steady || !strings.Contains(fault, "a write has waited") {
+						t.Error(fault)
+					}
+				}
+				if !patient.Healthy() || steady && len(patient.Problems()) > 0 {
+					t.Errorf("a patient status has the problems %q", patient.Problems())
+				}
+			}
+			if l.commits == before {
+				t.Fatal("nothing was committed")
+			}
+		})
 	}
-	if l.commits == before {
-		t.Fatal("nothing was committed")
-	}
-	known.Issue(t, "status-takes-slowness-for-failure", err)
 }
 
 func TestStatusNoticesAnAnchorThatHasJustStalled(t *testing.T) {
-	c := newRoomyCluster(t)
-	k := c.officer()
-	c.RunFor(patience)
-	must.Equal(t, fmt.Sprint(get(k, k.Admin().Status).Problems()), "[]")
-	c.anchors[0].disk.SyncTime = time.Minute
-	var err error
-	if len(get(k, k.Admin().Status).Problems()) == 0 {
-		err = errors.New("the status has no problem")
+	for i := range 3 {
+		for name, stall := range map[string]func(*server){
+			"its syncs hang": func(s *server) { s.disk.SyncTime = time.Minute },
+			"it is paused":   func(s *server) { s.process.Pause() },
+		} {
+			t.Run(fmt.Sprint(i, " ", name), func(t *testing.T) {
+				c := newRoomyCluster(t)
+				k := c.officer()
+				c.RunFor(patience)
+				must.Equal(t, fmt.Sprint(get(k, k.Admin().Status).Problems()), "[]")
+				stall(c.anchors[i])
+				status := get(k, k.Admin().Status)
+				must.Equal(t, status.Healthy(), true)
+				must.Equal(t, len(status.Problems()) > 0, true)
+				for j, a := range status.Anchors {
+					must.Equal(t, a.Problem != "", j == i)
+				}
+			})
+		}
 	}
-	known.Issue(t, "strict-passes-beside-fresh-anchor-stall", err)
 }

@@ -1,0 +1,43 @@
+package clustercmd
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestAFailedStatusSaysOnlyWhatItKnows(t *testing.T) {
+	silentShard := func(s *admin.Status) { s.Shards[0].Serving, s.Shards[0].Unknown = false, true }
+	for name, c := range map[string]struct {
+		strict bool
+		change func(*admin.Status)
+		want   string
+	}{
+		"a silent shard":   {false, silentShard, "unknown: it is unknown"},
+		"a refusing shard": {false, func(s *admin.Status) { s.Shards[0].Serving = false }, "unhealthy: the cluster is not healthy"},
+		"a stale replica":  {false, func(s *admin.Status) { s.Shards[0].Replicas[0].Joined = false }, "unhealthy: the cluster is not healthy"},
+		"a silent node": {false, func(s *admin.Status) {
+			s.Nodes[0].Silent, s.Shards[0].Replicas[0].Joined = true, false
+		}, "unhealthy: some nodes don't answer"},
+		"a silent anchor": {true, func(s *admin.Status) { s.Anchors[0].Problem, s.Anchors[0].Unknown = "slow", true }, "unknown: it is unknown"},
+		"an unread store": {true, func(s *admin.Status) { s.Shards[0].Replicas[0].Unread = true }, "unknown: it is unknown"},
+		"a lost anchor":   {true, func(s *admin.Status) { s.Anchors[0].Problem = "down" }, "unhealthy: the cluster serves, but has problems"},
+		"a lost anchor, and a silent shard": {true, func(s *admin.Status) {
+			silentShard(s)
+			s.Anchors[0].Problem = "down"
+		}, "unhealthy: the cluster has problems"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &admin.Status{
+				Nodes: []admin.NodeStatus{{Name: "node-1"}}, Anchors: []admin.AnchorStatus{{Name: "anchor-1"}},
+				Shards: []admin.ShardStatus{{ID: 1, Serving: true, Replicas: []admin.ReplicaStatus{{Node: "node-1", Joined: true}}}},
+			}
+			c.change(s)
+			err := whyNot(s, c.strict)
+			must.Fail(t, fmt.Errorf("%s: %w", cli.CodeOf(err, nil), err), c.want)
+		})
+	}
+}
