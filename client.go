@@ -134,7 +134,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 func (c *Client) DefaultStateDir() (string, error) { return setup.DefaultStateDir(c.credentials) }
 
 // Admin returns the calls that look after the cluster. They need an admin's profile.
-func (c *Client) Admin() *admin.Client { return admin.On(c.rt, c.cluster, c.pool) }
+func (c *Client) Admin() *admin.Client { return admin.On(c.rt, c.cluster, c.pool, nil) }
 
 // Renew makes one try to get a new certificate now, with the rights that the register has for the client's name, and returns its expiry.
 // A client renews by itself in good time, so this is needed only to take up wider rights at once.

@@ -1,5 +1,6 @@
 // Package admin looks after a running cluster: its status, keys, revocations and retention.
 // Every call needs an admin's profile, and keeps trying until its context ends.
+// A call that changes access also writes the admins' record, in a directory or a bucket: see [ErrNotRecorded].
 //
 //	status, err := client.Admin().Status(ctx)
 package admin
@@ -23,14 +24,18 @@ type KeyGeneration = proof.KeyGeneration
 // Client makes an admin's calls, on the connections of the ledgerlock.Client whose Admin method returned it.
 // It is safe for concurrent use, and needs no closing.
 type Client struct {
-	rt      host.Runtime
-	cluster pki.ClusterID
-	pool    *link.Pool
+	rt       host.Runtime
+	cluster  pki.ClusterID
+	pool     *link.Pool
+	recorder Recorder
 }
 
-// On is for package ledgerlock. Others call its Client.Admin.
-func On(rt host.Runtime, cluster pki.ClusterID, pool *link.Pool) *Client {
-	return &Client{rt, cluster, pool}
+// On is for package ledgerlock. Others call its Client.Admin. The recorder is nil in the simulator.
+func On(rt host.Runtime, cluster pki.ClusterID, pool *link.Pool, recorder Recorder) *Client {
+	if recorder == nil {
+		recorder = noRecord{}
+	}
+	return &Client{rt, cluster, pool, recorder}
 }
 
 // awaitCluster asks for the cluster's status until lacks has nothing to report.

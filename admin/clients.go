@@ -144,5 +144,5 @@ func (c *Client) ConfirmAccess(ctx context.Context, number uint64) error {
 	if m, err = c.pool.ChangeMap(ctx, new(pb.MapChange)); err != nil {
 		return err
 	}
-	return c.awaitRevocations(ctx, m)
+	return c.recorded(ctx, c.awaitRevocations(ctx, m))
 }

@@ -45,20 +45,20 @@ func newestKey(reply *pb.AccessReply) []byte {
 
 // Issuer returns the state of the online issuer.
 func (c *Client) Issuer(ctx context.Context) (Issuer, error) {
-	reply, err := c.askIssuer(ctx, new(pb.AccessCall))
+	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
 	return issuerOf(reply), err
 }
 
 // SetGrace lets a client renew for so long after its certificate has expired, even if that was before this call.
 // It starts the online issuer if there is none.
 func (c *Client) SetGrace(ctx context.Context, grace time.Duration) (Issuer, error) {
-	reply, err := c.askIssuer(ctx, new(pb.AccessCall))
+	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
 	// The revision keeps a copy of the request that arrives late from undoing a later call.
 	for err == nil && (reply.Issuer.GetGrace().GetMs() != grace.Milliseconds() || newestKey(reply) == nil) {
 		next := &pb.Grace{Ms: grace.Milliseconds(), Revision: reply.Issuer.GetGrace().GetRevision() + 1}
 		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Grace{Grace: next}})
 	}
-	return issuerOf(reply), err
+	return issuerOf(reply), c.recorded(ctx, err)
 }
 
 // AllowRenewal lets the enrolled clients whose names match some patterns renew by themselves, and no other enrolled ones.
@@ -67,27 +67,27 @@ func (c *Client) AllowRenewal(ctx context.Context, patterns []string) (Issuer, e
 	if err := register.CheckRenewers(patterns); err != nil {
 		return Issuer{}, fmt.Errorf("%w: %w", link.ErrInvalid, err)
 	}
-	reply, err := c.askIssuer(ctx, new(pb.AccessCall))
+	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
 	for err == nil && !slices.Equal(reply.Issuer.GetRenewers().GetPatterns(), patterns) {
 		next := &pb.Renewers{Patterns: patterns, Revision: reply.Issuer.GetRenewers().GetRevision() + 1}
 		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Renewers{Renewers: next}})
 	}
-	return issuerOf(reply), err
+	return issuerOf(reply), c.recorded(ctx, err)
 }
 
 // ReplaceIssuer gives the online issuer a new key. The certificates of earlier keys still count, and their holders are asked to renew.
 func (c *Client) ReplaceIssuer(ctx context.Context) (Issuer, error) {
-	reply, err := c.askIssuer(ctx, new(pb.AccessCall))
+	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
 	for old := newestKey(reply); err == nil && slices.Equal(newestKey(reply), old); {
 		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_ReplaceIssuer{ReplaceIssuer: old}})
 	}
-	return issuerOf(reply), err
+	return issuerOf(reply), c.recorded(ctx, err)
 }
 
 // RetireIssuers ends the certificates of all the online issuer's keys but the newest, as a revocation would. Their holders may still renew,
 // but since their dates may be forged, the grace counts from the expiry of the last certificate that the register has recorded.
 func (c *Client) RetireIssuers(ctx context.Context) (Issuer, error) {
-	reply, err := c.askIssuer(ctx, new(pb.AccessCall))
+	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
 	if err == nil {
 		reply, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RetireIssuersBefore{RetireIssuersBefore: newestKey(reply)}})
 	}
@@ -99,7 +99,7 @@ func (c *Client) RetireIssuers(ctx context.Context) (Issuer, error) {
 		err = c.awaitRevocations(ctx, m)
 	}
 	if err != nil {
-		return Issuer{}, fmt.Errorf("the retirement is recorded, and spreads by itself, but %w", err)
+		return Issuer{}, fmt.Errorf("the retirement is made, and spreads by itself, but %w", err)
 	}
-	return issuerOf(reply), nil
+	return issuerOf(reply), c.recorded(ctx, nil)
 }

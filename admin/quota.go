@@ -87,5 +87,5 @@ func (c *Client) SetQuota(ctx context.Context, name string, change func(*Quota))
 		status = quotasOf(s)
 		return nil
 	})
-	return status, err
+	return status, c.recorded(ctx, err)
 }

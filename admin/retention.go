@@ -117,7 +117,7 @@ func (c *Client) SetRetention(ctx context.Context, change func(*Retention)) (sta
 		}
 		return nil
 	})
-	return status, err
+	return status, c.recorded(ctx, err)
 }
 
 // furthestReplica returns the status of the replica in a shard's group that has applied most, or nil.

@@ -29,7 +29,7 @@ func (c *Client) Revocations(ctx context.Context) (Revocations, error) {
 
 // Revoke shuts out every certificate that has been enrolled under these names: clients, named admins and operators. Once it has returned,
 // no shard takes a new request from them, through any node. It decides nothing about the requests that they
-// have made already. After an error it may be in force in part, and can be repeated.
+// have made already. After an error it may be in force in part, and can be repeated. See also [ErrNotRecorded].
 //
 // It refuses the first admin's name and those of machines, whose certificates no revocation ends, and then revokes nothing.
 func (c *Client) Revoke(ctx context.Context, names ...string) error {
@@ -68,21 +68,19 @@ var ErrNotRevocable = errors.New("can't be revoked")
 // RevokeNamesakes is Revoke for clients that were given the name of the first admin or of a machine. Those are not shut out.
 func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
-	for err == nil && len(names) > 0 {
-		if m.LevelInUse() < register.Level {
-			m, names, err = c.revokeInMap(ctx, m, names)
-		} else if err = c.revokeInLog(ctx, m, names); err == nil {
-			m, err = c.pool.ChangeMap(ctx, new(pb.MapChange))
-			break
-		}
+	if err == nil {
+		err = c.revokeInLog(ctx, m, names)
+	}
+	if err == nil {
+		m, err = c.pool.ChangeMap(ctx, new(pb.MapChange))
 	}
 	if err != nil {
 		return err
 	}
 	if err := c.awaitRevocations(ctx, m); err != nil {
-		return fmt.Errorf("the revocation is recorded, and spreads by itself, but %w", err)
+		return fmt.Errorf("the revocation is made, and spreads by itself, but %w", err)
 	}
-	return nil
+	return c.recorded(ctx, nil)
 }
 
 // revokeInLog gives each revocation its number here, so a copy of the request that arrives late ends no later certificate.
@@ -100,29 +98,6 @@ func (c *Client) revokeInLog(ctx context.Context, m *pb.ClusterMap, names []stri
 		}
 	})
 	return err
-}
-
-// revokeInMap tries one change of a map from before register.Level. It returns the next map, and the names that are left.
-func (c *Client) revokeInMap(ctx context.Context, m *pb.ClusterMap, names []string) (next *pb.ClusterMap, left []string, err error) {
-	// The change names the map that it is for, so a copy that arrives late can't undo a later revocation.
-	now, change := c.pool.Clock(), &pb.MapChange{IfVersion: new(m.Version)}
-	for size, room := 0, m.RoomForNames(); len(change.Values) < len(names) && size < register.MaxChange; {
-		name := names[len(change.Values)]
-		v := m.Revocation(name, now.Unix())
-		change.Values, size = append(change.Values, v), size+v.SizeVT()+4
-		if m.Revoked(name) == 0 {
-			if room -= v.SizeVT() + 4; room < 0 {
-				return nil, nil, errors.New(`the cluster's map has no room for more revocations: upgrade every machine and run "ledgerlock finish-upgrade", which ends that limit`)
-			}
-		}
-	}
-	if next, err = c.pool.ChangeMap(ctx, change); err == nil {
-		return next, names[len(change.Values):], nil
-	}
-	if next, _ = c.pool.ChangeMap(ctx, new(pb.MapChange)); next.GetVersion() > m.Version {
-		return next, names, nil // Another change got in first, or the first copy of this one did.
-	}
-	return nil, nil, err
 }
 
 // awaitRevocations waits until every shard turns back a request that was not checked against a map's revocations,

@@ -70,8 +70,8 @@ func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 // arrive late and bring in a key that has been given up.
 func (c *Client) UseRootKey(ctx context.Context, id string) error {
 	var first *pb.KeyringStatus
-	var begun bool
-	var overtaken error
+	var begun, asked bool
+	var overtaken, unrecorded error
 	err := c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
 		if s.Keyring == nil {
 			return errNoControl
@@ -92,6 +92,12 @@ func (c *Client) UseRootKey(ctx context.Context, id string) error {
 				return fmt.Errorf("%s: %s", n.Name, n.Problem)
 			}
 		}
+		if !begun && !asked {
+			unrecorded, asked = c.recorder.AskRootKey(ctx, id), true
+			if unrecorded != nil {
+				return nil
+			}
+		}
 		switch {
 		case !begun:
 			_, err := c.pool.Ask(ctx, &pb.Request{Call: &pb.Request_UseRoot{UseRoot: &pb.UseRoot{Root: id, Revision: s.Keyring.Revision}}})
@@ -101,8 +107,11 @@ func (c *Client) UseRootKey(ctx context.Context, id string) error {
 		}
 		return nil
 	})
+	if unrecorded != nil {
+		return fmt.Errorf("the root key has not been changed, since a restore must first be able to learn of that: %w", unrecorded)
+	}
 	if err = cmp.Or(err, overtaken); err != nil {
 		return fmt.Errorf("keep all root keys for now: %w", err)
 	}
-	return nil
+	return c.recorded(ctx, nil)
 }

@@ -51,14 +51,6 @@ type Token struct {
 // ErrNoToken means that the cluster has no token with an ID.
 var ErrNoToken = errors.New("no such token")
 
-// askIssuer makes a call that needs the access log.
-func (c *Client) askIssuer(ctx context.Context, call *pb.AccessCall) (*pb.AccessReply, error) {
-	if err := c.pool.RequireLevel(ctx, register.Level); err != nil {
-		return nil, err
-	}
-	return c.pool.AskAccess(ctx, call)
-}
-
 // CreateToken makes a token with which appliances join. Its secret is made here, and nobody else has it.
 // The first token also starts the online issuer, by which those that join renew their certificates.
 func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret string, _ Token, _ error) {
@@ -66,7 +58,7 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	if terms.ExpiresIn < 0 {
 		return "", Token{}, fmt.Errorf("%w: the token would have expired already", link.ErrInvalid)
 	}
-	before, err := c.askIssuer(ctx, new(pb.AccessCall))
+	before, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
 	if err != nil {
 		return "", Token{}, err
 	}
@@ -86,6 +78,9 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	}
 	if _, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}, KeepApart: !terms.OpenPrefix}); err != nil {
 		return "", Token{}, err
+	}
+	if err := c.Record(ctx); err != nil { // The token may have started the issuer, whose key a restore must know.
+		return "", Token{}, fmt.Errorf("token %s is of no use, and its secret is dropped: %w", pki.KeyID(token.Key), err)
 	}
 	return made.Text(), c.tokenOf(&pb.TokenState{Token: token}, before.Ca), nil
 }
@@ -130,7 +125,7 @@ func (c *Client) tokenOf(state *pb.TokenState, ca []byte) Token {
 // Tokens returns every token that has been made, in the order of their IDs.
 func (c *Client) Tokens(ctx context.Context) (all []Token, _ error) {
 	for after := ""; ; after = all[len(all)-1].ID {
-		reply, err := c.askIssuer(ctx, &pb.AccessCall{Call: &pb.AccessCall_TokensAfter{TokensAfter: after}})
+		reply, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_TokensAfter{TokensAfter: after}})
 		if err != nil {
 			return nil, err
 		} else if len(reply.Tokens) == 0 {
@@ -147,11 +142,11 @@ func (c *Client) RevokeToken(ctx context.Context, id string) (Token, error) {
 	if len(id) > len(pki.KeyID(nil)) { // It may be most of a secret, so it is neither sent nor quoted.
 		return Token{}, fmt.Errorf("%w: an ID has %d hexadecimal digits", ErrNoToken, len(pki.KeyID(nil)))
 	}
-	reply, err := c.askIssuer(ctx, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}})
+	reply, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}})
 	if err != nil {
 		return Token{}, err
 	} else if len(reply.Tokens) == 0 {
 		return Token{}, fmt.Errorf("%w: %q", ErrNoToken, id)
 	}
-	return c.tokenOf(reply.Tokens[0], reply.Ca), nil
+	return c.tokenOf(reply.Tokens[0], reply.Ca), c.recorded(ctx, nil)
 }

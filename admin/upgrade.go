@@ -10,8 +10,15 @@ import (
 // FinishUpgrade puts this release's feature level in use, and returns it once every shard has started it.
 // No machine can then go back to an earlier release. The error names any that still runs one.
 // If it is interrupted, call it again.
+//
+// A cluster of release 0.5 gets its admins' record now, in the place that $LEDGERLOCK_RECORD names. Only a development cluster has a default.
 func (c *Client) FinishUpgrade(ctx context.Context) (level uint32, err error) {
-	if err := c.pool.UseLevel(ctx, pb.Level); err != nil {
+	return c.FinishUpgradeWithRecord(ctx, "")
+}
+
+// FinishUpgradeWithRecord is FinishUpgrade with the record's place: a shared directory, or s3://bucket/prefix.
+func (c *Client) FinishUpgradeWithRecord(ctx context.Context, place string) (level uint32, err error) {
+	if err := c.recorder.Upgrade(ctx, place, func() error { return c.pool.UseLevel(ctx, pb.Level) }); err != nil {
 		return 0, err
 	}
 	return pb.Level, c.awaitShardsLevel(ctx)

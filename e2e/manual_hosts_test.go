@@ -14,7 +14,8 @@ export LEDGERLOCK_MEMORY_DIR=$PWD/memory
 mkdir memory
 mount -t tmpfs -o mode=700 tmpfs memory
 zones=(- a b c a b)
-for i in 1 2 3; do printf '[[node]]\naddress = "10.0.0.%d:7400"\nzone = "%s"\n' $i ${zones[i]}; done >topology.toml
+echo 'record = "shared/record"' >topology.toml
+for i in 1 2 3; do printf '[[node]]\naddress = "10.0.0.%d:7400"\nzone = "%s"\n' $i ${zones[i]}; done >>topology.toml
 for i in 1 2 3 4 5; do printf '[[anchor]]\naddress = "10.0.1.%d:7401"\nzone = "%s"\n' $i ${zones[i]}; done >>topology.toml
 
 declare -A pids

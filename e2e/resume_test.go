@@ -330,6 +330,7 @@ func initOnLoopback(t *testing.T, development bool) (dir string) {
 	t.Cleanup(ports.Release)
 	layout := topology.Loopback(ports.Addresses, 3)
 	layout.Development, layout.SharesHosts, dir = development, true, t.TempDir()
+	layout.Record = t.TempDir()
 	must(deploy.Init(dir, layout))
 	return dir
 }

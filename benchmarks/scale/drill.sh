@@ -71,7 +71,7 @@ outage() {
 prepare() {
 	(($# >= 3)) || usage
 	"$(dirname "$0")/topology.sh" "$1" 'rotate_every = "1m"' "${@:4}" >"$dir/topology.toml"
-	"$dir/ledgerlock" init --dir "$dir/cluster" --topology "$dir/topology.toml" >/dev/null
+	"$dir/ledgerlock" init --dir "$dir/cluster" --record "$dir/record" --topology "$dir/topology.toml" >/dev/null
 	tr -d '\r' <"$1" >"$dir/hosts"
 	echo "--appliances $2 --rate $3" >"$dir/size"
 	# Every machine gets all the folders, and a map in each would grow with the square of their number.

@@ -51,7 +51,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 		}
 	}
 	group("Running a cluster:", clustercmd.DemoCommand(), clustercmd.InitCommand(), clustercmd.ServeCommand(), clustercmd.UpCommand(), clustercmd.ResumeCommand())
-	group("Administration:", clustercmd.StatusCommand(), clustercmd.PageCommand(), identitycmd.KeysCommand(), clustercmd.FinishUpgradeCommand())
+	group("Administration:", clustercmd.StatusCommand(), clustercmd.PageCommand(), identitycmd.KeysCommand(), identitycmd.RecordCommand(), clustercmd.FinishUpgradeCommand())
 	group("Storage and disasters:", clustercmd.RetentionCommand(), clustercmd.QuotaCommand(), recoverycmd.BackupCommand(), recoverycmd.AcceptLossCommand(), recoverycmd.RestoreCommand(), recoverycmd.AcknowledgeCommand())
 	group("Identity:", identitycmd.TokenCommand(), identitycmd.JoinCommand(), identitycmd.IssuerCommand(), identitycmd.EnrollCommand(), identitycmd.RequestCommand(), identitycmd.RenewCommand(), identitycmd.RevokeCommand(), identitycmd.ClientsCommand(), identitycmd.RevocationsCommand())
 	group("Growing and shrinking:", clustercmd.NodeCommand(), clustercmd.ShardCommand(), clustercmd.AnchorCommand(), clustercmd.ZoneCommand(), clustercmd.MoveCommand())

@@ -15,6 +15,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // ClientFlags are the flags that every client and admin command takes.
@@ -27,6 +29,8 @@ type ClientFlags struct {
 	ServesPrograms       bool                // The client is told of a loss as a program is, even if another process has acknowledged it.
 	NoIntents            bool                // The command can be repeated without intents, so it need not wait for the state directory.
 	Piped                *ledgerlock.Profile // This is the profile, once it has been read from something other than a plain file.
+
+	keeper *adminrecord.Keeper // This goes with the last client that was made.
 }
 
 func AddClientFlags(cmd *cobra.Command) *ClientFlags {
@@ -139,6 +143,9 @@ func (f *ClientFlags) newClient(profile *ledgerlock.Profile) (client *ledgerlock
 		s.DeletesOnce, s.Compressed = f.DeletesOnce, f.Compresses()
 		if f.NoIntents {
 			s.Intents = intent.None{}
+		}
+		s.OnPool = func(pool *link.Pool, _ *proof.Verifier) {
+			f.keeper = &adminrecord.Keeper{Admin: profile, Pool: pool, Timeout: f.Timeout}
 		}
 		s.OnState = func(d *intent.Directory) {
 			if directory = d; !f.ServesPrograms {

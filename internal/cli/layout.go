@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 )
@@ -17,7 +19,7 @@ const maxLoopback = 1000
 
 // LayoutFlags are the flags of init and up.
 type LayoutFlags struct {
-	Dir, Topology                                     string
+	Dir, Topology, record                             string
 	nodes, anchors, zones, shards, replicas, basePort int
 	rotateEvery                                       time.Duration
 	KeepContents, KeepHistory                         Period
@@ -25,6 +27,7 @@ type LayoutFlags struct {
 
 func AddLayoutFlags(cmd *cobra.Command) *LayoutFlags {
 	f, flags := AddMachineFlags(cmd), cmd.Flags()
+	flags.StringVar(&f.record, "record", "", RecordUsage+" (default: the topology's, or $"+adminrecord.Variable+", or DIR/record for development)")
 	flags.IntVar(&f.shards, "shards", 0, "shards (default: one for each node)")
 	flags.DurationVar(&f.rotateEvery, "rotate-every", 10*time.Minute, "time between key rotations")
 	flags.Var(&f.KeepContents, "contents-retention", "how long replaced contents stay (default: for ever)")
@@ -89,6 +92,7 @@ func (f *LayoutFlags) Machines(cmd *cobra.Command) (t *topology.Topology, err er
 		t = topology.Loopback(ports.Addresses, f.nodes)
 	}
 	t.DealZones(f.zones)
+	t.Record = cmp.Or(f.record, t.Record)
 	if given("shards") {
 		t.Shards = f.shards
 	}

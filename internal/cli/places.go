@@ -19,6 +19,8 @@ import (
 const PlacesHelp = `A backup or an archive is in a directory, or at s3://bucket/prefix. The endpoint, the region and the credentials come from
 AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from the files in ~/.aws.`
 
+const RecordUsage = "the `place` of the admins' record: a shared directory, or s3://bucket/prefix"
+
 const FromUsage = "the `backup` or archive: a directory, or s3://bucket/prefix"
 
 // BackupAt returns the place of a backup that is only to be read. The time-out is for each wait for a bucket.

@@ -13,9 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -25,6 +28,18 @@ func OpenRegistrar(cmd *cobra.Command, admin *ledgerlock.Profile) (*enrolment.Re
 			ErrPiped, profile.RegisterDir)
 	}
 	return enrolment.OpenRegistrar(admin, func(format string, args ...any) { Note(cmd, format, args...) })
+}
+
+// Keeper keeps the admins' record. The time-out starts afresh at each step of a long job.
+func (c *Invocation) Keeper() *adminrecord.Keeper {
+	k := *c.keeper
+	k.Progress = func() { c.Timer.Reset(c.Timeout) }
+	return &k
+}
+
+// Admin is the client's, with the command's own Keeper.
+func (c *Invocation) Admin() *admin.Client {
+	return admin.On(host.Real, c.keeper.Admin.Credentials.CA.Cluster, c.keeper.Pool, c.Keeper())
 }
 
 // SyncRegister brings the first admin's copy of the register and the cluster's up to date with each other, with a time-out of its own.

@@ -14,7 +14,8 @@ func InitCommand() *cobra.Command {
 Neither that key nor that profile can be revoked, so keep both safe, and off the nodes.
 Give people profiles of their own, with enroll --role.
 
-Without --topology it is a development cluster on loopback. Any other starts only once you have run resume.`,
+Without --topology it is a development cluster on loopback. Any other starts only once you have run resume,
+and needs a place for the admins' record. See: ledgerlock record --help`,
 		Args: cli.Arguments(),
 	}
 	f, output := cli.AddLayoutFlags(cmd), cli.AddJSONFlag(cmd)

@@ -21,6 +21,9 @@ const (
 	// DevelopmentDir is a development cluster's default place, beside its first admin's profile.
 	DevelopmentDir = "record"
 	maxPlace       = 4096
+	// HowToName ends the error for a cluster that needs a place.
+	HowToName = "Name a bucket or a shared directory that all admins can write and that outlasts the cluster, " +
+		"with --record s3://bucket/prefix or " + Variable
 )
 
 // For opens the record that a cluster's or a backup's map names, and requires that map's mark. A place that the admin has given

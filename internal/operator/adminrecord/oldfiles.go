@@ -6,13 +6,16 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -39,10 +42,12 @@ type OldFiles struct {
 	// LogCut is set if the copy of the access log is damaged or cut short. The changes before the damage count.
 	LogCut bool
 
-	dir       string
-	log       [][]byte
-	entry     *pb.RecordEntry
+	dir   string
+	log   [][]byte
+	entry *pb.RecordEntry
+	// rootKeyAt is the time of the newest note of a root key. With onlyAsked, that was written before its change was sent.
 	rootKeyAt time.Time
+	onlyAsked bool
 }
 
 // ReadOldFiles reads them, and changes nothing.
@@ -126,14 +131,15 @@ func (o *OldFiles) takeRootNote(fields []string, tag string) (own bool, _ error)
 		return false, err
 	}
 	if !at.Before(o.rootKeyAt) {
-		o.entry.AskedRootKey, o.rootKeyAt = fields[1], at
+		_, notATime := time.Parse(time.RFC3339Nano, fields[len(fields)-1]) // Such a note ends with its command's deadline.
+		o.entry.AskedRootKey, o.rootKeyAt, o.onlyAsked = fields[1], at, len(fields) > 3 && notATime == nil
 	}
 	return true, nil
 }
 
 // Entry returns the entry that adds the files to a state, or nil if there are none or the state has them.
 // Their copy of the access log becomes the record's if it continues that. Otherwise what it adds counts as State.Outside.
-// The noted root key counts as asked for, unless the log has heard of it, and so knows better.
+// The noted root key counts as asked for, unless the log knows better: it has that key, or else any key, and the note is of a finished change.
 func (o *OldFiles) Entry(s *State) *pb.RecordEntry {
 	if len(o.Paths) == 0 || s.imported[string(o.entry.OldFiles.Digest)] {
 		return nil
@@ -147,7 +153,7 @@ func (o *OldFiles) Entry(s *State) *pb.RecordEntry {
 	}
 	if slices.ContainsFunc(log, func(encoded []byte) bool {
 		change := new(pb.AccessChange)
-		return change.UnmarshalVTUnsafe(encoded) == nil && change.RootKey == e.AskedRootKey
+		return change.UnmarshalVTUnsafe(encoded) == nil && (change.RootKey == e.AskedRootKey || change.RootKey != "" && !o.onlyAsked)
 	}) {
 		e.AskedRootKey = ""
 	}
@@ -186,4 +192,69 @@ func (o *OldFiles) putAside() error {
 		}
 	}
 	return nil
+}
+
+// importOldFiles gives the cluster and the record what this admin's old files have, and then puts those aside.
+// It reports whether there were any. The record must have the cluster's access log, which knows the root key better than any note.
+func (k *Keeper) importOldFiles(ctx context.Context, r *Record) (found bool, _ error) {
+	o, err := ReadOldFiles(k.Admin)
+	if err != nil || len(o.Paths) == 0 {
+		return false, err
+	}
+	o.entry.AskedRootKey = ""
+	s, err := r.Read(ctx)
+	if err != nil {
+		return true, err
+	}
+	if err := k.sendLacking(ctx, slices.Concat(o.entry.OldFiles.OtherChanges, o.log[shared(o.log, s.Log):])); err != nil {
+		return true, err
+	}
+	if _, err := r.Import(ctx, o); err != nil {
+		return true, err
+	}
+	_ = o.putAside() // Files that stay are known by their digest.
+	return true, nil
+}
+
+// keepOldFiles stands in for the record until an upgrade is finished, since the cluster may go back to release 0.5 until then.
+// It gives the cluster the enrolments that were made offline, and brings the first admin's copy of the access log up to date.
+func (k *Keeper) keepOldFiles(ctx context.Context) error {
+	if k.Admin.Path == "" || !k.Admin.Credentials.Identity.FirstAdmin() {
+		return nil
+	}
+	dir, lock, err := LockRegisterDir(ctx, k.Admin)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) { // Release 0.5 did without the copy then, too.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer lock.Close()
+	o, err := ReadOldFiles(k.Admin)
+	if err == nil {
+		err = k.sendLacking(ctx, o.entry.OldFiles.OtherChanges)
+	}
+	if err != nil {
+		return err
+	}
+	log, err := k.readLog(ctx, o.log)
+	if errors.Is(err, link.ErrOtherLog) {
+		log, err = k.takeOver(ctx, o.log)
+	}
+	if err != nil {
+		return err
+	}
+	return register.WriteFile(dir, k.Admin.Credentials.CA.FileTag()+oldLog, log)
+}
+
+// LockRegisterDir waits for the lock of ca.register/ beside a profile, and makes that if need be.
+func LockRegisterDir(ctx context.Context, admin *profile.Profile) (host.Dir, io.Closer, error) {
+	dir, err := host.OpenUsersDir(filepath.Join(filepath.Dir(admin.Path), profile.RegisterDir))
+	if err != nil {
+		return nil, nil, err
+	}
+	lock, err := dir.Lock()
+	for errors.Is(err, host.ErrLocked) && host.Sleep(ctx, host.Real, 5*time.Millisecond) {
+		lock, err = dir.Lock()
+	}
+	return dir, lock, err
 }

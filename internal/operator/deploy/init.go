@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
@@ -25,7 +27,7 @@ import (
 )
 
 // Init makes a new cluster in dir: a folder for each machine, the CA's certificate and key,
-// and the first admin's profile. It fills in t's defaults. It replaces nothing, and leaves nothing if it fails.
+// and the first admin's profile. It begins the admins' record, and fills in t's defaults. It replaces nothing, and leaves nothing if it fails.
 func Init(dir string, t *topology.Topology) (*profile.Profile, error) {
 	if err := t.Complete(); err != nil {
 		return nil, err
@@ -33,10 +35,29 @@ func Init(dir string, t *topology.Topology) (*profile.Profile, error) {
 	if err := t.CheckAliases(slices.Concat(t.Nodes, t.Anchors)...); err != nil {
 		return nil, err
 	}
-	return create(dir, t, func(string) (newCluster, error) {
-		issuer, err := pki.NewIssuer(time.Now())
-		return newCluster{issuer: issuer, clusterMap: t.ClusterMap(), rootKeys: seal.RootKeys{seal.NewRootKey()}}, err
+	where, err := adminrecord.Choose(t.Record, t.Development, dir)
+	if errors.Is(err, adminrecord.ErrUnnamed) {
+		return nil, fmt.Errorf(`a production cluster needs a place for its admins' record, from which a restore learns of every revocation and every other restore. `+
+			`%s, or with this line at the top of the topology: record = "s3://bucket/prefix"`, adminrecord.HowToName)
+	} else if err != nil {
+		return nil, err
+	}
+	var undo func()
+	admin, err := create(dir, t, func(string) (c newCluster, err error) {
+		c = newCluster{clusterMap: t.ClusterMap(), rootKeys: seal.RootKeys{seal.NewRootKey()}}
+		if c.issuer, err = pki.NewIssuer(time.Now()); err != nil {
+			return c, err
+		}
+		author, err := c.issue(pki.Admin, pki.FirstAdminName)
+		if err == nil {
+			undo, err = adminrecord.Init(context.Background(), where, author, c.clusterMap)
+		}
+		return c, err
 	})
+	if err != nil && undo != nil {
+		undo()
+	}
+	return admin, err
 }
 
 // unfinishedDir holds a cluster until it is whole, so that a command that is killed leaves no machine that could be started.

@@ -59,6 +59,7 @@ func (r *Restore) loggedRootKey(noted, file string) string {
 // writeAccess gives the new cluster's map its access, and writes the log into each node's folder and beside the profile.
 func (r *Restore) writeAccess(ctx context.Context, m *pb.ClusterMap, dir, adminPath string) error {
 	rehearsal := r.issuer.CA.Rehearsal() != ""
+	m.SetRecord("", nil)
 	log := r.Access.Restore(m, r.Backup.RootKey, pki.FirstAdminName, time.Now(), rehearsal)
 	for _, node := range m.Nodes {
 		logDir, err := host.OpenDir(filepath.Join(dir, node.Name, folder.DataDir, folder.LogDir))

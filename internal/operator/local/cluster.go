@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -101,7 +102,7 @@ func (c *Cluster) create(o Options) (err error) {
 		return err
 	}
 	t := topology.Loopback(c.ports.Addresses, nodes)
-	t.Development, t.SharesHosts = !o.Production, true
+	t.Development, t.SharesHosts, t.Record = !o.Production, true, c.Path(adminrecord.DevelopmentDir)
 	t.Shards, t.Replicas, t.RotateEvery.Duration, t.ElectionTimeout.Duration = o.Shards, o.Replicas, o.RotateEvery, o.ElectionTimeout
 	t.DealZones(o.Zones)
 	t.LeaderZone, c.zones = o.LeaderZone, map[string]string{}

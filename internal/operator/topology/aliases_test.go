@@ -24,13 +24,13 @@ func resolveOnly(t *testing.T, hosts map[string][]string) {
 }
 
 // onHosts returns three nodes, and then anchors.
-func onHosts(hosts string) *topology.Topology {
+func onHosts(tb testing.TB, hosts string) *topology.Topology {
 	var addresses []string
 	for i, host := range strings.Fields(hosts) {
 		addresses = append(addresses, fmt.Sprintf("%s:%d", host, 7400+i))
 	}
 	t := topology.Loopback(addresses, 3)
-	t.Development = false
+	t.Development, t.Record = false, tb.TempDir()
 	return t
 }
 
@@ -48,12 +48,12 @@ func TestInitSeesTwoNamesForOneHost(t *testing.T) {
 		"n1 n2 here a1 a2 127.0.0.1":  "anchor-3 shares the host localhost with node-3",
 		"n1 n1.example n3 a1 a2 here": "", // nodes may share a host, and names need not resolve yet
 	} {
-		_, err := deploy.Init(t.TempDir(), onHosts(hosts))
+		_, err := deploy.Init(t.TempDir(), onHosts(t, hosts))
 		if (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%s: got %v, want %q", hosts, err, want)
 		}
 	}
-	development := onHosts("n1 n2 n3 a1 a2 n1.example")
+	development := onHosts(t, "n1 n2 n3 a1 a2 n1.example")
 	development.Development = true
 	if _, err := deploy.Init(t.TempDir(), development); err != nil {
 		t.Error(err)
@@ -62,7 +62,7 @@ func TestInitSeesTwoNamesForOneHost(t *testing.T) {
 
 func TestOnlyANewMachineIsRefusedForAnotherNameOfItsHost(t *testing.T) {
 	resolveOnly(t, twoNames)
-	running := onHosts("n1 n2 n3 a1 a2 n1.example")
+	running := onHosts(t, "n1 n2 n3 a1 a2 n1.example")
 	if err := running.Complete(); err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ func move(t *testing.T, home, table, name, address string) error {
 func TestMoveSeesTwoNamesForOneHost(t *testing.T) {
 	resolveOnly(t, twoNames)
 	dir := t.TempDir()
-	must.Get(deploy.Init(dir, onHosts("n1 n2 n3 a1 a2 a3")))
+	must.Get(deploy.Init(dir, onHosts(t, "n1 n2 n3 a1 a2 a3")))
 	must.Fail(t, move(t, dir, "anchor", "anchor-3", "n1.example:7500"), "anchor-3 shares the host 192.0.2.1 with node-1")
 	must.Fail(t, move(t, dir, "node", "node-3", "a1.example:7500"), "anchor-1 shares the host 192.0.2.11 with node-3")
 	must.Do(move(t, dir, "anchor", "anchor-3", "a4:7500"))
@@ -30,7 +30,7 @@ func TestMoveSeesTwoNamesForOneHost(t *testing.T) {
 func TestEachMoveOfANodeWithAnEmptyDiskIsNews(t *testing.T) {
 	resolveOnly(t, nil)
 	dir := t.TempDir()
-	must.Get(deploy.Init(dir, onHosts("n1 n2 n3 a1 a2 a3")))
+	must.Get(deploy.Init(dir, onHosts(t, "n1 n2 n3 a1 a2 a3")))
 	home := filepath.Join(dir, "node-3")
 	recorded := must.Get(folder.Read(home)).Map
 	for _, address := range []string{"x:1", "y:1", "y:1", "z:1"} {

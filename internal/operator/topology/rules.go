@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -65,7 +66,7 @@ func (t *Topology) machines(yield func(entry, *Machine) bool) {
 }
 
 func (t *Topology) completeMachines() error {
-	names := map[string]bool{profile.AdminFile: true, profile.CAFile: true, profile.CAKeyFile: true, profile.RegisterDir: true}
+	names := map[string]bool{profile.AdminFile: true, profile.CAFile: true, profile.CAKeyFile: true, profile.RegisterDir: true, adminrecord.DevelopmentDir: true}
 	owners := map[string]string{}
 	for at, m := range t.machines {
 		m.unnamed = m.unnamed || m.Name == ""

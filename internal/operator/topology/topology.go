@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +18,9 @@ import (
 // Topology describes a cluster that is yet to be made. Zero values mean the defaults.
 type Topology struct {
 	// Development allows machines that share a host, a single replica and a single anchor.
-	Development       bool     `toml:"development"`
+	Development bool `toml:"development"`
+	// Record is the directory or the bucket for the admins' record. In a file, a relative path starts beside that file.
+	Record            string   `toml:"record"`
 	Shards            int      `toml:"shards"`
 	Replicas          int      `toml:"replicas"`
 	RotateEvery       Duration `toml:"rotate_every"`
@@ -108,6 +111,9 @@ func loadWith(path string, complete func(*Topology) error) (*Topology, error) {
 	t := new(Topology)
 	if err = profile.DecodeTOML(data, t); err == nil {
 		err = complete(t)
+	}
+	if t.Record != "" && !filepath.IsAbs(t.Record) && !strings.Contains(t.Record, ":") {
+		t.Record = filepath.Dir(path) + string(filepath.Separator) + t.Record
 	}
 	if fault, ok := errors.AsType[*fieldError](err); ok {
 		if line := fault.line(data); line > 0 {

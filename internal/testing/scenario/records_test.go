@@ -57,7 +57,7 @@ func (c *cluster) asAdmin(call func(context.Context, *admin.Client)) {
 		defer cancel()
 		pool := link.New(p, p, []string{c.a.Name, c.b.Name}, proof.NewVerifier(c.issuer.CA))
 		defer pool.Close()
-		call(ctx, admin.On(p, c.issuer.CA.Cluster, pool))
+		call(ctx, admin.On(p, c.issuer.CA.Cluster, pool, nil))
 	})
 }
 

@@ -1,0 +1,253 @@
+package adminrecord
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// Whatever changes access is a change in the cluster's access log. So recording it is copying that log's new changes,
+// whoever made them, and a command that was interrupted is finished by any later one.
+
+// DefaultTimeout is for a caller that has no time-out of its own for a wait for a bucket.
+const DefaultTimeout = 30 * time.Second
+
+// Keeper keeps a running cluster and its record in step, for one admin. Any goroutine may use it.
+type Keeper struct {
+	Admin *profile.Profile
+	Pool  *link.Pool
+	// Timeout is for each wait for a bucket.
+	Timeout time.Duration
+	// Progress, unless it is nil, is called after each step of a job that grows with the register.
+	Progress func()
+}
+
+// Connect returns a Keeper with connections of its own, which the caller closes with Pool.Close.
+func Connect(admin *profile.Profile, timeout time.Duration) *Keeper {
+	pool := link.New(host.Real, transport.ClientTLS(admin.Credentials), admin.Addresses, proof.NewVerifier(admin.Credentials.CA))
+	return &Keeper{Admin: admin, Pool: pool, Timeout: timeout}
+}
+
+func (k *Keeper) progress() {
+	if k.Progress != nil {
+		k.Progress()
+	}
+}
+
+// Sync returns once the record has every change that the cluster had made when it was called.
+func (k *Keeper) Sync(ctx context.Context) error { return k.Add(ctx, nil) }
+
+// AskRootKey records that the admin is about to put a root key in use, since that change may finish without the admin.
+func (k *Keeper) AskRootKey(ctx context.Context, id string) error {
+	return k.Add(ctx, &pb.RecordEntry{AskedRootKey: id})
+}
+
+// NoteMachines is Sync if a map that the cluster has shown has other machines than the record. Otherwise it does no I/O.
+func (k *Keeper) NoteMachines(ctx context.Context, m *pb.ClusterMap) error {
+	if m.RecordPlace() == "" || m.RecordMark().GetAddresses() == m.AddressesHash() {
+		return nil
+	}
+	return k.Sync(ctx)
+}
+
+// Add is Sync that also appends an entry, which may be nil. A rehearsal records nothing.
+func (k *Keeper) Add(ctx context.Context, e *pb.RecordEntry) error {
+	if k.Admin.Credentials.CA.Rehearsal() != "" {
+		return nil
+	}
+	m, err := k.Pool.ChangeMap(ctx, new(pb.MapChange))
+	switch {
+	case err != nil:
+		return err
+	case m.RecordPlace() == "":
+		return k.keepOldFiles(ctx)
+	}
+	r, err := For(k.Admin, m, "", k.Timeout)
+	if err != nil {
+		return err
+	}
+	return k.syncTo(ctx, r, m, e, false)
+}
+
+// syncTo is Add with a record that is open. With isNew, the map is to name its place.
+func (k *Keeper) syncTo(ctx context.Context, r *Record, m *pb.ClusterMap, e *pb.RecordEntry, isNew bool) error {
+	opened := r.Place()
+	head, err := k.copyLog(ctx, r, m, e)
+	if err != nil {
+		return err
+	}
+	mark, where := head.Mark(), ""
+	mark.Addresses = m.AddressesHash()
+	if isNew || r.Place() != opened {
+		where = r.Place()
+	}
+	if where != "" || mark.Compare(m.RecordMark()) > 0 {
+		_, err = k.Pool.ChangeMap(ctx, m.MarkRecord(where, mark))
+	}
+	return err
+}
+
+// copyLog appends the access log's changes up to a map's at least, and then an entry, which may be nil.
+// It returns the last entry that it knows of, which is durable.
+func (k *Keeper) copyLog(ctx context.Context, r *Record, m *pb.ClusterMap, more *pb.RecordEntry) (*Entry, error) {
+	for {
+		head, err := k.head(ctx, r, m)
+		if err != nil {
+			return nil, err
+		}
+		changes, end, err := k.Pool.AccessChanges(ctx, head.Access)
+		if errors.Is(err, link.ErrOtherLog) {
+			err = k.followCluster(ctx, r, head)
+			if err == nil || errors.Is(err, ErrChanged) {
+				continue
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		// A new CA's first entry is what shuts the former one out of the record.
+		if head.Access.GetNumber() >= m.Access.GetNumber() && more == nil && head.CA().Equal(r.admin.CA.Key()) {
+			if head.Mark().Compare(m.RecordMark()) > 0 { // Its writer may have been killed before it synced.
+				err = r.storeEntry(ctx, head)
+			}
+			return head, err
+		}
+		e, done := new(pb.RecordEntry), end.GetNumber() >= m.Access.GetNumber()
+		if done && more != nil {
+			e = more.CloneVT()
+		}
+		e.AccessChanges, e.Access = changes, &pb.AccessState{Number: end.GetNumber(), Hash: end.GetHash()}
+		added, err := r.Claim(ctx, head, e)
+		if err != nil && !errors.Is(err, ErrChanged) || err == nil && done {
+			return added, err
+		}
+		k.progress()
+	}
+}
+
+// head returns the entry after which this admin may write for a map's cluster.
+func (k *Keeper) head(ctx context.Context, r *Record, m *pb.ClusterMap) (*Entry, error) {
+	head, err := r.Head(ctx)
+	if err == nil {
+		err = r.checkServing(head, m.RestoreTag())
+	}
+	if self := r.admin.Identity; err == nil && self.Revocable() {
+		// The cluster had any revocation before the record did, and is quicker to ask.
+		var known *register.Table
+		known, err = k.Pool.LookUp(ctx, m, []string{self.Name})
+		if err == nil && known.Ends(&self) {
+			err = r.fail(ErrRevoked, "use another admin's profile")
+		}
+	}
+	return head, err
+}
+
+// followCluster mends a record whose access log is not the start of the cluster's, as after a rollback that an admin has accepted.
+// The cluster gets back the enrolments and revocations that it has lost, and the record then takes the cluster's log.
+func (k *Keeper) followCluster(ctx context.Context, r *Record, head *Entry) error {
+	s, err := r.Read(ctx)
+	if err != nil || s.Head.Number != head.Number {
+		return err
+	}
+	log, err := k.takeOver(ctx, s.Log)
+	if err != nil {
+		return err
+	}
+	e := new(pb.RecordEntry)
+	s.SetLog(e, log)
+	_, err = r.Claim(ctx, head, e)
+	return err
+}
+
+// takeOver gives the cluster what another access log has and its own lacks, and returns its own.
+func (k *Keeper) takeOver(ctx context.Context, other [][]byte) ([][]byte, error) {
+	log, err := k.readLog(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := k.sendLacking(ctx, other[shared(other, log):]); err != nil {
+		return nil, err
+	}
+	return k.readLog(ctx, log)
+}
+
+// ReadLog returns the cluster's whole access log.
+func (k *Keeper) ReadLog(ctx context.Context) ([][]byte, error) { return k.readLog(ctx, nil) }
+
+// readLog continues a start of the access log, up to the last change as of the call. Others may go on for ever.
+func (k *Keeper) readLog(ctx context.Context, log [][]byte) ([][]byte, error) {
+	m, err := k.Pool.ChangeMap(ctx, new(pb.MapChange))
+	if err != nil {
+		return nil, err
+	}
+	for {
+		changes, end, err := k.Pool.AccessChanges(ctx, endOf(log))
+		if err != nil {
+			return nil, err
+		}
+		log = append(log, changes...)
+		if end.GetNumber() >= m.Access.GetNumber() || len(changes) == 0 {
+			return log, nil
+		}
+		k.progress()
+	}
+}
+
+// namesAtOnce is how many names are looked up and sent in one step.
+const namesAtOnce = 5000
+
+// sendLacking gives the cluster those enrolments, revocations and ends of tokens in some changes that it lacks.
+func (k *Keeper) sendLacking(ctx context.Context, changes [][]byte) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	m, err := k.Pool.ChangeMap(ctx, new(pb.MapChange))
+	if err != nil {
+		return err
+	}
+	all, tokens := register.NewTable(), []string(nil)
+	for _, encoded := range changes {
+		change := new(pb.AccessChange)
+		if err := change.UnmarshalVT(encoded); err != nil {
+			return fmt.Errorf("a change of the access log is malformed: %w", err)
+		}
+		all.Apply(change)
+		tokens = append(tokens, change.RevokedTokens...)
+	}
+	for token := range all.Tokens("") {
+		if token.Revoked {
+			tokens = append(tokens, pki.KeyID(token.Token.Key))
+		}
+	}
+	for some := range slices.Chunk(slices.Collect(all.WithoutJoins().Entries("", "")), namesAtOnce) {
+		names := make([]string, len(some))
+		for i, e := range some {
+			names[i] = e.Name
+		}
+		known, err := k.Pool.LookUp(ctx, m, names)
+		if err == nil {
+			_, err = k.Pool.Record(ctx, known.Lacking(slices.Values(some)))
+		}
+		if err != nil {
+			return err
+		}
+		k.progress()
+	}
+	for _, id := range tokens {
+		if _, err := k.Pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_RevokeToken{RevokeToken: id}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
