@@ -1,6 +1,6 @@
 # Deleting objects does not free a full node while its peers run release 0.4
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,13 +16,14 @@ A full replica takes no entries, so it gains from deletions only by replacing it
 
 ## Fix
 
-Not tried. A whole copy from a peer can't stand in for the check, since it may have come from a cache that hides damage. The replica could then delete the last copy of something.
-Upgrade the peers.
+Release 0.6 runs beside no machine of 0.4: such a peer is refused at its hello, and a cluster of 0.4 is upgraded with every machine stopped. So every peer can do the check.
+
+We did not make it work beside 0.4. A whole copy from a peer can't stand in for the check, since it may have come from a cache that hides damage. The replica could then delete the last copy of something.
 
 ## Test
 
-`replica.TestWholePeersOfRelease04LetAFullReplicaReplaceItsStore` is expected to fail. It covers only the check, and runs no node of 0.4.
+`scenario.TestOnlyMachinesAndAdminsAreRefusedByTheirLevel`
 
 ## Cost
 
-None yet.
+A cluster of 0.4 has no rolling upgrade to 0.6, but by way of 0.5.

@@ -16,11 +16,11 @@ A full replica deletes its store only after most of its peers have passed a chec
 
 ## Fix
 
-A peer of 0.4 fails the check at once. That the replica stays full until its peers are upgraded is [an open bug of its own](full-node-needs-upgraded-peers.md).
+A peer of 0.4 fails the check at once. Release 0.6 [refuses such a peer](full-node-needs-upgraded-peers.md), and has dropped that rule.
 
 ## Test
 
-`replica.TestAFullReplicaDoesNotWaitForACheckByARelease04Peer`
+`scenario.TestOnlyMachinesAndAdminsAreRefusedByTheirLevel`
 
 ## Cost
 
