@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
@@ -31,6 +30,7 @@ type Client struct {
 	credentials *pki.Credentials
 	rights      atomic.Pointer[pki.Identity]
 
+	profile  *Profile
 	verifier *proof.Verifier
 	pool     *link.Pool
 	renewer  *renewal.Renewer // This is nil unless the client renews its certificate.
@@ -89,7 +89,7 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	}
 	ca := first.CA
 	verifier := s.Verifier(ca)
-	c := &Client{rt: s.Runtime, cluster: ca.Cluster, identity: first.Identity, verifier: verifier, intents: s.Intents}
+	c := &Client{rt: s.Runtime, profile: p, cluster: ca.Cluster, identity: first.Identity, verifier: verifier, intents: s.Intents}
 	c.deletesOnce = s.DeletesOnce
 	c.credentials, c.told = credentials, s.Told
 	c.compressed, c.uncompressed, c.plainReads = s.Compressed, s.Uncompressed, s.PlainReads
@@ -132,9 +132,6 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 // DefaultStateDir is the state directory that the client uses if none is named.
 // A restored cluster's admins, and all clients of a rehearsal, have directories of their own.
 func (c *Client) DefaultStateDir() (string, error) { return setup.DefaultStateDir(c.credentials) }
-
-// Admin returns the calls that look after the cluster. They need an admin's profile.
-func (c *Client) Admin() *admin.Client { return admin.On(c.rt, c.cluster, c.pool, nil) }
 
 // Renew makes one try to get a new certificate now, with the rights that the register has for the client's name, and returns its expiry.
 // A client renews by itself in good time, so this is needed only to take up wider rights at once.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/client/errcode"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 )
@@ -50,6 +51,9 @@ func (c errorCode) Errorf(format string, args ...any) error {
 
 // CodeOf classifies the error with which a command has ended. Signal is what has interrupted it, or nil.
 func CodeOf(err, signal error) errorCode {
+	if errors.Is(err, admin.ErrNotRecorded) {
+		return CodeUnknown
+	}
 	if coded, ok := errors.AsType[codedError](err); ok {
 		return coded.code
 	}

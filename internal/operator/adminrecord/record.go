@@ -24,7 +24,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -56,9 +56,9 @@ type Record struct {
 	// AnyCA makes this admin take, and vouch for, entries of a CA other than its own. Only an admin's explicit choice may set it.
 	AnyCA bool
 
-	store backup.Store
+	store blob.Store
 	// open opens the place to which the record has moved.
-	open  func(where string) (backup.Store, error)
+	open  func(where string) (blob.Store, error)
 	admin *pki.Credentials
 	seen  []*pb.RecordMark
 	// timeout bounds each write. It is 0 if only the context does.
@@ -70,7 +70,7 @@ func Open(where string, admin *pki.Credentials, timeout time.Duration) (*Record,
 	if where == "" {
 		return nil, ErrUnnamed
 	}
-	r, err := In(func(where string) (backup.Store, error) { return place.OpenForUploads(where, timeout) }, where, admin)
+	r, err := In(func(where string) (blob.Store, error) { return place.OpenForUploads(where, timeout) }, where, admin)
 	if err == nil {
 		r.timeout = timeout
 	}
@@ -78,7 +78,7 @@ func Open(where string, admin *pki.Credentials, timeout time.Duration) (*Record,
 }
 
 // In is Open with the caller's own stores.
-func In(open func(where string) (backup.Store, error), where string, admin *pki.Credentials) (*Record, error) {
+func In(open func(where string) (blob.Store, error), where string, admin *pki.Credentials) (*Record, error) {
 	store, err := open(where)
 	if err != nil {
 		return nil, fmt.Errorf("the record at %s %w: %w", where, ErrUnreachable, err)
@@ -365,7 +365,7 @@ func (r *Record) storeEntry(ctx context.Context, e *Entry) error {
 		ctx, cancel = context.WithTimeoutCause(ctx, r.timeout, link.Timeoutf("timed out after %s", r.timeout))
 		defer cancel()
 	}
-	err := backup.Put(ctx, r.store, r.objectName(e.Series, e.Number), e.object)
+	err := blob.Put(ctx, r.store, r.objectName(e.Series, e.Number), e.object)
 	if err == nil {
 		return nil
 	} else if !errors.Is(err, fs.ErrExist) {

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -55,7 +55,7 @@ func Init(ctx context.Context, where string, admin *pki.Credentials, first *pb.C
 // checkWritable makes and deletes an object, so that a step that can't be undone does not rest on a place that takes none.
 func (r *Record) checkWritable(ctx context.Context) error {
 	name := r.admin.CA.FileTag() + "/test-" + rand.Text()
-	if err := backup.Put(ctx, r.store, name, nil); err != nil {
+	if err := blob.Put(ctx, r.store, name, nil); err != nil {
 		return r.fail(ErrUnreachable, "%v", err)
 	}
 	_ = r.store.Delete(ctx, name) // A bucket may well forbid that, and readers pass over the object.

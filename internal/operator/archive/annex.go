@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -59,7 +59,7 @@ func (s *stint) uploadBody() {
 		var data []byte
 		data, a.digest = storeBody(body)
 		a.err = s.persist(s.ctx, a.name, len(data), func(ctx context.Context) error {
-			if err := backup.Put(ctx, s.Store, a.name, data); !errors.Is(err, fs.ErrExist) { // Only an earlier try can have used its name.
+			if err := blob.Put(ctx, s.Store, a.name, data); !errors.Is(err, fs.ErrExist) { // Only an earlier try can have used its name.
 				return err
 			}
 			return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/testing/memstore"
@@ -108,11 +109,11 @@ func (s *countingStore) List(ctx context.Context, prefix, after string) iter.Seq
 func TestTheLastSegmentIsFoundWithoutListingAll(t *testing.T) {
 	s, base, made := &countingStore{Store: memstore.New()}, baseID{7, 2}, uint64(0)
 	for _, name := range []string{baseID{7, 1}.segment(5), baseID{8, 1}.segment(1), base.prefix() + "notes", "epoch-x"} {
-		must.Do(backup.Put(t.Context(), s, name, nil))
+		must.Do(blob.Put(t.Context(), s, name, nil))
 	}
 	for _, count := range []uint64{1, 999, 1000, 1001, 2003, 20000} {
 		for ; made < count; made++ {
-			must.Do(backup.Put(t.Context(), s, base.segment(made+1), nil))
+			must.Do(blob.Put(t.Context(), s, base.segment(made+1), nil))
 		}
 		s.names = 0
 		must.Equal(t, must.Get(lastSegment(t.Context(), s, base)), count)

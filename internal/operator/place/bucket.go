@@ -17,7 +17,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 )
 
 // bucket is a Store under a prefix of an S3 bucket. Its client repeats a failed request for some seconds.
@@ -112,25 +112,25 @@ func (d *download) Close() error { return d.body.Close() }
 
 var errUnsorted = errors.New("the server does not list names in order. Use a server that does, or a directory")
 
-func (b *bucket) List(ctx context.Context, prefix, after string) iter.Seq2[backup.Object, error] {
-	return func(yield func(backup.Object, error) bool) {
+func (b *bucket) List(ctx context.Context, prefix, after string) iter.Seq2[blob.Object, error] {
+	return func(yield func(blob.Object, error) bool) {
 		previous := ""
 		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, StartAfter: b.prefix + after, Recursive: true}) {
 			if object.Err == nil && object.Key <= previous {
 				object.Err = errUnsorted
 			}
 			if previous = object.Key; object.Err != nil {
-				yield(backup.Object{}, b.explain(prefix, object.Err))
+				yield(blob.Object{}, b.explain(prefix, object.Err))
 				return
 			}
 			// A console makes an empty object whose name ends with a slash, and shows it as a folder. A server may ignore StartAfter.
 			name := strings.TrimPrefix(object.Key, b.prefix)
-			if name > after && !isHidden(name) && !strings.HasSuffix(object.Key, "/") && !yield(backup.Object{Name: name, Size: object.Size}, nil) {
+			if name > after && !isHidden(name) && !strings.HasSuffix(object.Key, "/") && !yield(blob.Object{Name: name, Size: object.Size}, nil) {
 				return
 			}
 		}
 		if ctx.Err() != nil { // The client may end a cancelled list as if it were whole.
-			yield(backup.Object{}, context.Cause(ctx))
+			yield(blob.Object{}, context.Cause(ctx))
 		}
 	}
 }

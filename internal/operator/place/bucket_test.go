@@ -21,6 +21,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
@@ -47,8 +48,8 @@ func TestEveryRequestMayFailOnce(t *testing.T) {
 			server.Inject(once(fault))
 			for name, size := range map[string]int{"small": 100, "large": severalParts} {
 				data := random(size)
-				must.Do(backup.Put(t.Context(), s, name, data))
-				wantError(t, backup.Put(t.Context(), s, name, data), fs.ErrExist)
+				must.Do(blob.Put(t.Context(), s, name, data))
+				wantError(t, blob.Put(t.Context(), s, name, data), fs.ErrExist)
 				must.Equal(t, bytes.Equal(read(t, s, name), data), true)
 			}
 			must.Do(s.Delete(t.Context(), "large"))
@@ -61,7 +62,7 @@ func TestADownloadGoesOnFromWhereItBroke(t *testing.T) {
 	t.Parallel()
 	server, data := objects.S3For(t), random(1<<20)
 	s := must.Get(server.Open(""))
-	must.Do(backup.Put(t.Context(), s, "x", data))
+	must.Do(blob.Put(t.Context(), s, "x", data))
 	server.Inject(once(objects.CutReply))
 	must.Equal(t, bytes.Equal(read(t, s, "x"), data), true)
 	must.Equal(t, server.Struck(), 1)
@@ -82,10 +83,10 @@ func TestOnlyTheBucketsOwnAnswersCount(t *testing.T) {
 			t.Parallel()
 			server := objects.S3For(t)
 			s := must.Get(server.Open("p"))
-			must.Do(backup.Put(t.Context(), s, "x", []byte("contents")))
+			must.Do(blob.Put(t.Context(), s, "x", []byte("contents")))
 			server.Inject(once(fault))
 			must.Equal(t, listed(t, s, "", ""), "x")
-			must.Do(backup.Put(t.Context(), s, "y", nil))
+			must.Do(blob.Put(t.Context(), s, "y", nil))
 			must.Do(s.Delete(t.Context(), "x"))
 			must.Equal(t, listed(t, s, "", ""), "y")
 
@@ -100,7 +101,7 @@ func TestADownloadTakesNoOtherRangeThanItAskedFor(t *testing.T) {
 	t.Parallel()
 	server, data := objects.S3For(t), random(1<<20)
 	s := must.Get(server.Open(""))
-	must.Do(backup.Put(t.Context(), s, "x", data))
+	must.Do(blob.Put(t.Context(), s, "x", data))
 	dropRange := once(objects.NoRange)
 	server.Inject(func(r *http.Request) objects.Fault {
 		if r.Header.Get("Range") == "" {
@@ -133,7 +134,7 @@ func TestAServerThatIgnoresTheConditionIsRefused(t *testing.T) {
 			return objects.None
 		})
 		s := must.Get(server.Open(method))
-		wantError(t, backup.Put(t.Context(), s, "x", nil), place.ErrUnconditional)
+		wantError(t, blob.Put(t.Context(), s, "x", nil), place.ErrUnconditional)
 		must.Equal(t, listed(t, s, "", ""), "")
 	}
 }
@@ -147,7 +148,7 @@ func TestOnlyItsCABundleMakesAServerTrusted(t *testing.T) {
 	front := httptest.NewTLSServer(httputil.NewSingleHostReverseProxy(must.Get(url.Parse(os.Getenv("AWS_ENDPOINT_URL_S3")))))
 	defer front.Close()
 	t.Setenv("AWS_ENDPOINT_URL_S3", front.URL)
-	must.Fail(t, backup.Put(t.Context(), must.Get(place.Open(objects.Bucket)), "x", nil), "certificate")
+	must.Fail(t, blob.Put(t.Context(), must.Get(place.Open(objects.Bucket)), "x", nil), "certificate")
 
 	bundle := filepath.Join(t.TempDir(), "bundle.pem")
 	t.Setenv("AWS_CA_BUNDLE", bundle)
@@ -159,7 +160,7 @@ func TestOnlyItsCABundleMakesAServerTrusted(t *testing.T) {
 	s := must.Get(place.Open(objects.Bucket))
 	for name, size := range map[string]int{"small": 100, "large": severalParts} {
 		data := random(size)
-		must.Do(backup.Put(t.Context(), s, name, data))
+		must.Do(blob.Put(t.Context(), s, name, data))
 		must.Equal(t, bytes.Equal(read(t, s, name), data), true)
 	}
 }
@@ -170,7 +171,7 @@ func TestATimeoutBoundsEachWaitAndOutlastsOneSilentConnection(t *testing.T) {
 		name, value, _ := strings.Cut(setting, "=")
 		t.Setenv(name, value)
 	}
-	must.Do(backup.Put(t.Context(), must.Get(server.Open("")), "x", data))
+	must.Do(blob.Put(t.Context(), must.Get(server.Open("")), "x", data))
 	stallThen := func(fault objects.Fault) {
 		server.Inject(func(r *http.Request) objects.Fault {
 			if r.Header.Get("Range") == "" {
@@ -202,7 +203,7 @@ func TestAListStartsWhereItShouldThoughTheServerIgnoresThat(t *testing.T) {
 	server := objects.S3For(t)
 	s := must.Get(server.Open("p"))
 	for _, name := range []string{"a", "b", "c"} {
-		must.Do(backup.Put(t.Context(), s, name, nil))
+		must.Do(blob.Put(t.Context(), s, name, nil))
 	}
 	server.Inject(func(*http.Request) objects.Fault { return objects.NoStartAfter })
 	must.Equal(t, listed(t, s, "", "b"), "c")
@@ -213,7 +214,7 @@ func TestAWrongClockIsNoRefusalOfTheCredentials(t *testing.T) {
 	server := objects.S3For(t)
 	s := must.Get(server.Open("p"))
 	server.Inject(func(*http.Request) objects.Fault { return objects.Skewed })
-	err := backup.Put(t.Context(), s, "x", nil)
+	err := blob.Put(t.Context(), s, "x", nil)
 	must.Equal(t, err != nil && !errors.Is(err, fs.ErrPermission), true)
 }
 
@@ -229,7 +230,7 @@ func TestAWriteThatMeetsAConflictIsRepeated(t *testing.T) {
 	})
 	for name, size := range map[string]int{"small": 100, "large": severalParts} {
 		data := random(size)
-		must.Do(backup.Put(t.Context(), s, name, data))
+		must.Do(blob.Put(t.Context(), s, name, data))
 		must.Equal(t, bytes.Equal(read(t, s, name), data), true)
 	}
 }
@@ -249,7 +250,7 @@ func TestAnUploadInPartsThatAConflictHasEndedIsBegunAgain(t *testing.T) {
 		return objects.None
 	})
 	data := random(severalParts)
-	must.Do(backup.Put(t.Context(), s, "large", data))
+	must.Do(blob.Put(t.Context(), s, "large", data))
 	must.Equal(t, bytes.Equal(read(t, s, "large"), data), true)
 }
 

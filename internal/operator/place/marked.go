@@ -13,7 +13,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -37,7 +37,7 @@ type markedTree struct {
 }
 
 // OpenArchive is Open for an archiver. If anew is set, it takes a directory that lacks the mark.
-func OpenArchive(where string, findStateDir func() (string, error), anew bool) (backup.Store, error) {
+func OpenArchive(where string, findStateDir func() (string, error), anew bool) (blob.Store, error) {
 	if IsBucket(where) {
 		return Open(where)
 	}
@@ -115,9 +115,9 @@ func (t *markedTree) Open(ctx context.Context, name string) (io.ReadCloser, erro
 	return t.tree.Open(ctx, name)
 }
 
-func (t *markedTree) List(ctx context.Context, prefix, after string) iter.Seq2[backup.Object, error] {
+func (t *markedTree) List(ctx context.Context, prefix, after string) iter.Seq2[blob.Object, error] {
 	if err := t.check(); err != nil {
-		return func(yield func(backup.Object, error) bool) { yield(backup.Object{}, err) }
+		return func(yield func(blob.Object, error) bool) { yield(blob.Object{}, err) }
 	}
 	return t.tree.List(ctx, prefix, after)
 }

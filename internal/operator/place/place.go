@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"strings"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 )
 
 const scheme = "s3://"
@@ -15,7 +15,7 @@ const scheme = "s3://"
 func IsBucket(where string) bool { return strings.HasPrefix(where, scheme) }
 
 // Open returns the store in a directory or a bucket. It makes nothing until an object is created, and uses no network.
-func Open(where string) (backup.Store, error) {
+func Open(where string) (blob.Store, error) {
 	if !IsBucket(where) {
 		return tree(where), nil
 	}

@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"gopkg.in/ini.v1"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 )
 
 // Service is a server that speaks S3.
@@ -76,7 +76,7 @@ func nestedEndpoint(services *ini.Section) string {
 }
 
 // Open returns the store at s3://bucket/prefix.
-func (s Service) Open(where string) (backup.Store, error) {
+func (s Service) Open(where string) (blob.Store, error) {
 	name, prefix, _ := strings.Cut(strings.TrimRight(strings.TrimPrefix(where, scheme), "/")+"/", "/")
 	if s3utils.CheckValidBucketName(name) != nil || !fs.ValidPath(prefix+"object") {
 		return nil, fmt.Errorf("%q is not of the form s3://bucket/prefix", where)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/memstore"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
@@ -20,20 +21,20 @@ import (
 )
 
 // eachStore runs a test on an empty store of each kind.
-func eachStore(t *testing.T, test func(*testing.T, backup.Store)) {
+func eachStore(t *testing.T, test func(*testing.T, blob.Store)) {
 	t.Parallel()
 	t.Run("memory", func(t *testing.T) { test(t, memstore.New()) })
 	t.Run("directory", func(t *testing.T) { test(t, must.Get(place.Open(t.TempDir()+"/new"))) })
 	t.Run("bucket", func(t *testing.T) { test(t, must.Get(objects.S3For(t).Open("some/prefix/"))) })
 }
 
-func read(t *testing.T, s backup.Store, name string) []byte {
+func read(t *testing.T, s blob.Store, name string) []byte {
 	file := must.Get(s.Open(t.Context(), name))
 	defer file.Close()
 	return must.Get(io.ReadAll(file))
 }
 
-func listed(t *testing.T, s backup.Store, prefix, after string) string {
+func listed(t *testing.T, s blob.Store, prefix, after string) string {
 	var names []string
 	for object, err := range s.List(t.Context(), prefix, after) {
 		must.Do(err)
@@ -59,14 +60,14 @@ func wantError(t *testing.T, got, want error) {
 const severalParts = 17 << 20
 
 func TestOneOfManyWritersCreatesAnObject(t *testing.T) {
-	eachStore(t, func(t *testing.T, s backup.Store) {
+	eachStore(t, func(t *testing.T, s blob.Store) {
 		for _, size := range []int{0, 100, severalParts} {
 			name := fmt.Sprint("a/b/", size)
 			var writers sync.WaitGroup
 			data, errs := make([][]byte, 3), make([]error, 3)
 			for i := range data {
 				data[i] = random(size)
-				writers.Go(func() { errs[i] = backup.Put(t.Context(), s, name, data[i]) })
+				writers.Go(func() { errs[i] = blob.Put(t.Context(), s, name, data[i]) })
 			}
 			writers.Wait()
 			winners := 0
@@ -83,7 +84,7 @@ func TestOneOfManyWritersCreatesAnObject(t *testing.T) {
 }
 
 func TestAFailedFillCreatesNothing(t *testing.T) {
-	eachStore(t, func(t *testing.T, s backup.Store) {
+	eachStore(t, func(t *testing.T, s blob.Store) {
 		for _, size := range []int{100, severalParts} {
 			wantError(t, s.Create(t.Context(), "a/b", func(w io.Writer) error {
 				must.Get(w.Write(make([]byte, size)))
@@ -97,10 +98,10 @@ func TestAFailedFillCreatesNothing(t *testing.T) {
 }
 
 func TestObjectsAreListedInTheOrderOfTheirBytes(t *testing.T) {
-	eachStore(t, func(t *testing.T, s backup.Store) {
+	eachStore(t, func(t *testing.T, s blob.Store) {
 		must.Equal(t, listed(t, s, "", ""), "")
 		for _, name := range []string{"b", "a/2", "a0", "a/1/x", "a-1", "a/3"} {
-			must.Do(backup.Put(t.Context(), s, name, []byte(name)))
+			must.Do(blob.Put(t.Context(), s, name, []byte(name)))
 		}
 		must.Equal(t, listed(t, s, "", ""), "a-1 a/1/x a/2 a/3 a0 b")
 		must.Equal(t, listed(t, s, "a", "a/2"), "a/3 a0")
@@ -108,7 +109,7 @@ func TestObjectsAreListedInTheOrderOfTheirBytes(t *testing.T) {
 		must.Equal(t, listed(t, s, "c/", ""), "")
 		for object, err := range s.List(t.Context(), "a/", "") {
 			must.Do(err)
-			must.Equal(t, object, backup.Object{Name: "a/1/x", Size: 5})
+			must.Equal(t, object, blob.Object{Name: "a/1/x", Size: 5})
 			break
 		}
 		must.Do(s.Delete(t.Context(), "a/1/x"))
@@ -120,14 +121,14 @@ func TestObjectsAreListedInTheOrderOfTheirBytes(t *testing.T) {
 func TestANameCannotLeadOutOfADirectory(t *testing.T) {
 	s := must.Get(place.Open(t.TempDir() + "/inner"))
 	for _, name := range []string{"../x", "a/../../x", "/x", "", ".hidden"} {
-		if backup.Put(t.Context(), s, name, nil) == nil {
+		if blob.Put(t.Context(), s, name, nil) == nil {
 			t.Errorf("%q was created", name)
 		}
 	}
 }
 
 func TestAPlaceInAStoreReplacesOnlyItsOwnFiles(t *testing.T) {
-	eachStore(t, func(t *testing.T, s backup.Store) {
+	eachStore(t, func(t *testing.T, s blob.Store) {
 		first, second := backup.InStore(t.Context(), s, "p/"), backup.InStore(t.Context(), s, "p/")
 		text := func(text string, failure error) func(io.Writer) error {
 			return func(w io.Writer) error { must.Get(io.WriteString(w, text)); return failure }

@@ -8,21 +8,21 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 )
 
 // OpenWithTimeout is Open for a command that gives up on a read or a list once a bucket has left it waiting for so long.
 // A connection that is silent for half of that is replaced, so that one alone fails nothing.
-func OpenWithTimeout(where string, timeout time.Duration) (backup.Store, error) {
+func OpenWithTimeout(where string, timeout time.Duration) (blob.Store, error) {
 	return openTimed(where, timeout, min(timeout/2, maxSilence))
 }
 
 // OpenForUploads is OpenWithTimeout for a command that writes. It replaces no connection early, since a bucket is silent while it stores an upload.
-func OpenForUploads(where string, timeout time.Duration) (backup.Store, error) {
+func OpenForUploads(where string, timeout time.Duration) (blob.Store, error) {
 	return openTimed(where, timeout, maxSilence)
 }
 
-func openTimed(where string, timeout, silenceLimit time.Duration) (backup.Store, error) {
+func openTimed(where string, timeout, silenceLimit time.Duration) (blob.Store, error) {
 	if !IsBucket(where) {
 		return Open(where)
 	}
@@ -40,7 +40,7 @@ func openTimed(where string, timeout, silenceLimit time.Duration) (backup.Store,
 
 // timedStore bounds each wait of a reader. The time that the reader itself takes does not count.
 type timedStore struct {
-	backup.Store
+	blob.Store
 	timeout time.Duration
 }
 
@@ -95,8 +95,8 @@ func (f timedFile) Close() error {
 	return f.file.Close()
 }
 
-func (s timedStore) List(ctx context.Context, prefix, after string) iter.Seq2[backup.Object, error] {
-	return func(yield func(backup.Object, error) bool) {
+func (s timedStore) List(ctx context.Context, prefix, after string) iter.Seq2[blob.Object, error] {
+	return func(yield func(blob.Object, error) bool) {
 		w := s.newWaiter(ctx)
 		defer w.cancel(nil)
 		defer w.timer.Stop()

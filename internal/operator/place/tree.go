@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -47,7 +47,7 @@ func (t tree) Create(ctx context.Context, name string, fill func(io.Writer) erro
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }()
-	if err = fill(backup.Syncing(file)); err == nil {
+	if err = fill(blob.Syncing(file)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
@@ -105,16 +105,16 @@ func (t tree) removeIfEmpty(name string) bool {
 	return syscall.Rmdir(t.path(name)) == nil // A link to a directory stays.
 }
 
-func (t tree) List(ctx context.Context, prefix, after string) iter.Seq2[backup.Object, error] {
-	return func(yield func(backup.Object, error) bool) {
+func (t tree) List(ctx context.Context, prefix, after string) iter.Seq2[blob.Object, error] {
+	return func(yield func(blob.Object, error) bool) {
 		if err := t.walk(ctx, "", prefix, after, yield); err != nil && !errors.Is(err, fs.SkipAll) {
-			yield(backup.Object{}, err)
+			yield(blob.Object{}, err)
 		}
 	}
 }
 
 // walk lists a directory, whose name is empty or ends with a slash. It returns fs.SkipAll once the caller has had enough.
-func (t tree) walk(ctx context.Context, dir, prefix, after string, yield func(backup.Object, error) bool) error {
+func (t tree) walk(ctx context.Context, dir, prefix, after string, yield func(blob.Object, error) bool) error {
 	entries, err := os.ReadDir(t.path(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return checkNoLink(t.path(dir))
@@ -141,7 +141,7 @@ func (t tree) walk(ctx context.Context, dir, prefix, after string, yield func(ba
 		var info fs.FileInfo
 		if strings.HasSuffix(name, "/") {
 			err = t.walk(ctx, name, prefix, after, yield)
-		} else if info, err = os.Stat(t.path(name)); err == nil && !yield(backup.Object{Name: name, Size: info.Size()}, nil) {
+		} else if info, err = os.Stat(t.path(name)); err == nil && !yield(blob.Object{Name: name, Size: info.Size()}, nil) {
 			err = fs.SkipAll
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -17,7 +17,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -45,7 +45,7 @@ func (b *bucket) Create(ctx context.Context, name string, fill func(io.Writer) e
 	if err := checkName(name); err != nil {
 		return err
 	}
-	if err := backup.PastConflicts(func() error { return b.testCondition(ctx) }); err != nil {
+	if err := blob.PastConflicts(func() error { return b.testCondition(ctx) }); err != nil {
 		return b.explain("", err)
 	}
 	u := b.newUpload(ctx, name)
@@ -180,7 +180,7 @@ func (u *upload) finish() error {
 			if minio.ToErrorResponse(unknown).StatusCode != http.StatusNotFound {
 				return unknown
 			} else if conflicted && u.id != "" {
-				return fmt.Errorf("%w: %w", backup.ErrConflict, err)
+				return fmt.Errorf("%w: %w", blob.ErrConflict, err)
 			}
 			return err
 		}

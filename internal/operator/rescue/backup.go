@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/clock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -45,7 +46,7 @@ func (a *Admin) Backup(ctx context.Context, dir backup.Place, scope Scope) (*pb.
 	a.splits, a.anchored = map[uint32]split{}, nil
 	for sameMap, version := 0, uint64(0); ; {
 		b := &pb.Backup{Rehearsal: a.CA.Rehearsal() != ""}
-		err := backup.PastConflicts(func() error { return a.copyAll(ctx, dir, scope, b) })
+		err := blob.PastConflicts(func() error { return a.copyAll(ctx, dir, scope, b) })
 		if errors.Is(err, errUselessLogs) || errors.Is(err, errUnmappedSplit) {
 			continue
 		} else if !errors.Is(err, errReshaped) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
@@ -22,7 +23,7 @@ type loaded struct {
 // A restore takes one backup, and a salvage may lack a shard that an earlier backup has.
 // The root keys are needed only to fill a hole from the entries with which a part ends.
 func Combine(dir, one, other backup.Place, roots ...seal.RootKey) error {
-	return backup.PastConflicts(func() error { return combine(dir, one, other, roots) })
+	return blob.PastConflicts(func() error { return combine(dir, one, other, roots) })
 }
 
 func combine(dir, one, other backup.Place, roots seal.RootKeys) (err error) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -41,36 +42,11 @@ func (d directory) Read(name string) (io.ReadCloser, error) {
 }
 
 func (d directory) Write(name string, fill func(io.Writer) error) error {
-	return host.Replace(d.Dir, name, name+".tmp", func(f host.File) error { return fill(Syncing(f)) })
+	return host.Replace(d.Dir, name, name+".tmp", func(f host.File) error { return fill(blob.Syncing(f)) })
 }
 
 // List leaves out the file by which Windows locks a directory.
 func (d directory) List() ([]string, error) {
 	names, err := d.Dir.List()
 	return slices.DeleteFunc(names, func(name string) bool { return name == ".lock" }), err
-}
-
-// syncEvery is in bytes. A log on the same disk would wait for a whole file that was synced at once.
-const syncEvery = 4 << 20
-
-// syncable is a file of the real machine or of a simulated one.
-type syncable interface {
-	io.WriterAt
-	Sync() error
-}
-
-// Syncing returns a writer that fills a new file, and syncs it now and then.
-func Syncing(file syncable) io.Writer { return &syncingWriter{file: file} }
-
-type syncingWriter struct {
-	file syncable
-	size int64
-}
-
-func (w *syncingWriter) Write(b []byte) (int, error) {
-	n, err := w.file.WriteAt(b, w.size)
-	if w.size += int64(n); err == nil && w.size/syncEvery > (w.size-int64(n))/syncEvery {
-		err = w.file.Sync()
-	}
-	return n, err
 }

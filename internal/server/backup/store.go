@@ -6,63 +6,19 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"iter"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// Store holds objects that are created whole and never changed: a tree of directories, or a prefix in a bucket.
-// A name is a path with slashes, of which no element starts with a dot. Any goroutine may use a Store.
-// Any call may fail for a while, so a caller that must outlast an outage tries again.
-type Store interface {
-	// Create makes an object, which has its name only once it is whole and durable. It calls fill at most once, and holds a bounded part of the bytes.
-	// It fails with fs.ErrExist if any other call has made the object, and makes nothing if fill fails.
-	// After any other error the object may exist, or may yet appear.
-	Create(ctx context.Context, name string, fill func(io.Writer) error) error
-	// Open reads an object, or fails with fs.ErrNotExist.
-	Open(ctx context.Context, name string) (io.ReadCloser, error)
-	// List yields the objects at any depth whose names start with a prefix and come after a name, in the order of their bytes.
-	// It has all that were created before the call and are not deleted. An error is the last that it yields.
-	List(ctx context.Context, prefix, after string) iter.Seq2[Object, error]
-	// Delete removes an object. It succeeds if there is none.
-	Delete(ctx context.Context, name string) error
-	// MayBeDeleted reports whether a request of an earlier Delete may still be on its way, and so would remove a new object of that name.
-	MayBeDeleted(name string) bool
-	// String names the store in messages.
-	String() string
-}
-
-// Object is one of a Store's.
-type Object struct {
-	Name string
-	Size int64
-}
-
-// Put creates an object with the given bytes.
-func Put(ctx context.Context, s Store, name string, data []byte) error {
-	return PastConflicts(func() error {
-		return s.Create(ctx, name, func(w io.Writer) error {
-			_, err := w.Write(data)
-			return err
-		})
-	})
-}
-
-// ErrConflict means that a passing conflict has ended an upload whose bytes the store no longer has. It has made no object.
-var ErrConflict = errors.New("the upload has to be begun again")
-
-// PastConflicts does some work again, a few times, while it fails with ErrConflict. The work must leave nothing behind when it fails.
-func PastConflicts(work func() error) (err error) {
-	for range 3 {
-		if err = work(); !errors.Is(err, ErrConflict) {
-			break
-		}
-	}
-	return err
-}
+// Store and Object are where a backup or an archive is kept.
+type (
+	Store  = blob.Store
+	Object = blob.Object
+)
 
 // lockName is the object that keeps other writers away from a Place in a Store. A writer that is killed leaves it behind.
 const lockName = "lock"
@@ -144,7 +100,7 @@ func (p *storePlace) List() (names []string, _ error) {
 }
 
 func (p *storePlace) Lock() (io.Closer, error) {
-	err := Put(p.ctx, p.store, p.prefix+lockName, nil)
+	err := blob.Put(p.ctx, p.store, p.prefix+lockName, nil)
 	if errors.Is(err, fs.ErrExist) {
 		err = host.ErrLocked
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -65,11 +66,11 @@ func (u unreliable) Create(ctx context.Context, name string, fill func(io.Writer
 	} else if u.Refuses {
 		return fs.ErrPermission
 	} else if !lostReply {
-		return backup.Put(ctx, u.Store, name, data.Bytes())
+		return blob.Put(ctx, u.Store, name, data.Bytes())
 	}
 	u.rt.Go(func() {
 		host.Sleep(context.Background(), u.rt, time.Duration(host.Random()%2)*host.Jitter(time.Second))
-		_ = backup.Put(context.Background(), u.Store, name, data.Bytes()) // Nobody hears the answer.
+		_ = blob.Put(context.Background(), u.Store, name, data.Bytes()) // Nobody hears the answer.
 	})
 	return errInjected
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -102,7 +103,7 @@ func (v *vault) decompressed(name string) []byte {
 // replace deletes the object if data is nil.
 func (v *vault) replace(name string, data []byte) {
 	if must.Do(v.store.Delete(context.Background(), name)); data != nil {
-		must.Do(backup.Put(context.Background(), v.store, name, data))
+		must.Do(blob.Put(context.Background(), v.store, name, data))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"slices"
@@ -17,7 +18,7 @@ const module = "github.com/ledgerlock/ledgerlock"
 // layers are the packages that run in the simulator, from the bottom. Each may import only those of
 // lower rows, and only its own side's or the shared ones. So the library pulls in no server code.
 var (
-	shared = under("shared", [][]string{{"compression", "host", "keycommand", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}, {"adminlog"}})
+	shared = under("shared", [][]string{{"blob", "compression", "host", "keycommand", "pb", "pki"}, {"clock", "meter", "proof", "transport"}, {"register", "seal"}, {"adminlog"}})
 	server = under("server", [][]string{
 		{"anchor/quorum", "anchoradmin", "health"}, {"accesslog", "anchor", "background", "backup", "quota", "store/pebblefs", "wal"}, {"anchoredlog", "store"}, {"scrub"}, {"control", "ledger", "replica"}, {"nodeenv"}, {"access"}, {"call"}, {"frontend"},
 		{"reach"}, {"cluster", "notice", "peer", "watch"}, {"session"}, {"adminapi", "contact", "issuer", "resume", "route", "turns"}, {"shard"}, {"hosting"}, {"node"},
@@ -117,6 +118,7 @@ func TestImportsPointDownward(t *testing.T) {
 						own := strings.HasPrefix(imported, module)
 						heavy := strings.Contains(imported, "/pebble") || strings.Contains(imported, "/raft")
 						relative, _ := filepath.Rel(module+"/internal", imported)
+						own = own && (file != "../admin_record.go" || relative != "operator/adminrecord") // A simulated client has no record.
 						if own && !slices.Contains(below, relative) || heavy && !isServer {
 							t.Errorf("%s imports %s, which is not below it", file, imported)
 						}
@@ -124,6 +126,18 @@ func TestImportsPointDownward(t *testing.T) {
 				})
 			}
 			below = append(below, names...)
+		}
+	}
+}
+
+func TestTheLibraryPullsInNoServerCode(t *testing.T) {
+	list, err := exec.Command("go", "list", "-deps", module).Output()
+	if err != nil || !strings.Contains(string(list), module+"/admin") {
+		t.Fatalf("cannot list the library's packages: %v", err)
+	}
+	for name := range strings.Lines(string(list)) {
+		if strings.HasPrefix(name, module+"/internal/server/") {
+			t.Errorf("the library imports %s", name)
 		}
 	}
 }
