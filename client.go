@@ -110,6 +110,9 @@ func New(p *Profile, opts ...Option) (*Client, error) {
 	if s.OnRights != nil {
 		s.OnRights(c.seekRights)
 	}
+	if s.OnFences != nil {
+		s.OnFences(c.fenceOf)
+	}
 	if s.OnMarkers != nil {
 		s.OnMarkers(c.fleetCalls().MarkerContents)
 	}

@@ -33,6 +33,7 @@ const (
 //   - Once one may have been sent, there is no error, only Unknown, until a proof says more.
 //   - The ID never changes. A new attempt is made only with proof that the last can never commit.
 //   - Once this client has opened the object, a write that began earlier sends nothing new (intent/opens.go).
+//     The shard turns back what it sends unaware of that.
 //
 // It is a state machine that does no I/O. Each step returns an action, which names the step that gets its result.
 // The driver (op_driver.go) carries the actions out, for a blocking call and a Pipeline alike.
@@ -81,6 +82,7 @@ type op struct {
 	cause   error         // This is why the application has given the change up.
 
 	underWay    intent.Write
+	askedFence  proof.Writer  // Its first request replaces this fence. For a rollout, its latest does.
 	begunEarly  *intent.Write // This is nil unless the write has waited for its rights.
 	provisional provisional
 	reuse       reuse
@@ -145,7 +147,10 @@ func (w *op) enter(ctx context.Context) {
 		if w.begunEarly != nil {
 			ctx = w.begunEarly.Within(ctx)
 		}
-		w.underWay = w.known.heads.BeginWrite(ctx)
+		w.underWay = w.known.heads.BeginWrite(ctx, w.view.fence)
+		if w.kind == kindPutAt { // It commits only on its planned head, and can't be made again under another ID.
+			w.underWay.PassOtherDirectories()
+		}
 	}
 }
 
@@ -296,6 +301,12 @@ func (w *op) seal(r result) action {
 // send makes a request durable, and then sends it.
 // One that came from the store is saved again, since whoever wrote it may have died before the sync.
 func (w *op) send(r *Request) action {
+	if w.sent == nil && w.underWay.IsCallerGone() {
+		return w.fail(intent.ErrCallerGone)
+	}
+	if w.sent == nil || w.kind == kindPutAt {
+		w.askedFence = r.replaces
+	}
 	if w.sending = r; r.attempt > 0 {
 		w.chooseTurnForAttempt(len(r.saved))
 	} else if w.kind == kindCommit || w.kind == kindSession {
@@ -339,6 +350,9 @@ func (w *op) durable(r result) action {
 
 // answered takes the proven answer to the request that was sent.
 func (w *op) answered(r result) action {
+	if open := r.reply.GetLastOpen(); open != nil && r.err == nil {
+		return w.overtaken(proof.WriterOf(open))
+	}
 	if t := w.turnedBack(r); t != nil {
 		return w.rewrap(t)
 	}
@@ -355,6 +369,9 @@ func (w *op) answered(r result) action {
 	if w.last, w.mine = f, w.sent.contents; w.made == 0 { // The store's request may have other contents than this call.
 		w.mine = w.identify(f.secret)
 	}
+	if f.Kind == proof.Receipt && !w.hinted {
+		w.underWay.Took(f.Fence)
+	}
 	w.reuse.kept = r.reply.CiphertextKept
 	switch {
 	case settles(f, w.sent.contents):
@@ -367,6 +384,15 @@ func (w *op) answered(r result) action {
 		return action{do: doPause, pause: host.Jitter(min(took<<min(w.made/attemptsPerPause, 12), max(maxPause, 8*took))), then: (*op).next}
 	}
 	return w.next(result{})
+}
+
+// overtaken ends a write that the shard has turned back, since its name has made an Open that it did not know of when it began.
+func (w *op) overtaken(open proof.Writer) action {
+	w.known.heads.LearnOpen(open)
+	if w.underWay.IsRelayed() {
+		return w.fail(intent.ErrMayPrecedeOpen)
+	}
+	return w.giveUp()
 }
 
 // overQuota ends a write that a quota has turned away, unless its ID has a verdict after all.

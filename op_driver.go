@@ -181,8 +181,8 @@ func (d *driver) save() (result, time.Duration) {
 		return result{err: context.Cause(d.ctx)}, 0
 	}
 	d.fitTurn(d.ctx)
-	d.link = d.pool.NewCall(d.ctx, d.complete(&pb.Request{WouldReseal: d.wouldReseal()}), d.sending.transaction(), d.wake)
-	d.underWay = d.underWay.WithFences(d.sending.replaces, d.sending.writer)
+	request := &pb.Request{WouldReseal: d.wouldReseal(), Beginning: d.underWay.Beginning(d.askedFence, d.sending.replaces)}
+	d.link = d.pool.NewCall(d.ctx, d.complete(request), d.sending.transaction(), d.wake)
 	if !d.usesDirectory() {
 		return d.block(func() result {
 			err := d.intents.Save(d.ctx, d.object, d.id, slices.Clone(d.sending.saved))

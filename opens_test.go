@@ -2,14 +2,14 @@ package ledgerlock
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	knownissue "github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -58,17 +58,25 @@ func TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt(t *testing.T) {
 		restored, wiped bool
 		ownStore        bool
 		erased          bool // The state is restored after the Open.
+		elsewhere       bool // The Open has another state directory.
+		unknown         bool // The writer's state directory has never met the object.
 	}
 	scenes := map[string]scene{
-		"unsent":                        {holds: anyRequest},
-		"unsent, with an own store":     {holds: anyRequest, ownStore: true},
-		"unsent, and the state wiped":   {holds: anyRequest, wiped: true},
-		"unsent, and the mark erased":   {holds: anyRequest, erased: true},
-		"sent, and the mark erased":     {holds: isCommit, erased: true},
-		"an own store, the mark erased": {holds: anyRequest, ownStore: true, erased: true},
-		"sent":                          {holds: isCommit},
-		"sent, and the state restored":  {holds: isCommit, restored: true},
-		"sent, and the state wiped":     {holds: isCommit, wiped: true},
+		"unsent":                                {holds: anyRequest},
+		"unsent, with an own store":             {holds: anyRequest, ownStore: true},
+		"unsent, and the state wiped":           {holds: anyRequest, wiped: true},
+		"unsent, and the mark erased":           {holds: anyRequest, erased: true},
+		"sent, and the mark erased":             {holds: isCommit, erased: true},
+		"an own store, the mark erased":         {holds: anyRequest, ownStore: true, erased: true},
+		"unsent, and the Open elsewhere":        {holds: anyRequest, elsewhere: true},
+		"sent, and the Open elsewhere":          {holds: isCommit, elsewhere: true},
+		"a new state, unsent":                   {holds: anyRequest, unknown: true},
+		"a new state, unsent, the mark erased":  {holds: anyRequest, unknown: true, erased: true},
+		"a new state, sent, the mark erased":    {holds: isCommit, unknown: true, erased: true},
+		"a new state, sent, the Open elsewhere": {holds: isCommit, unknown: true, elsewhere: true},
+		"sent":                                  {holds: isCommit},
+		"sent, and the state restored":          {holds: isCommit, restored: true},
+		"sent, and the state wiped":             {holds: isCommit, wiped: true},
 	}
 	for kind, write := range writes {
 		for name, scene := range scenes {
@@ -78,6 +86,12 @@ func TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt(t *testing.T) {
 					first := s.clientOn(disk)
 					s.put(first, "first")
 					s.is(first.Close(), nil)
+					if scene.unknown {
+						disk = s.NewDisk("new state")
+						other := s.clientOn(disk)
+						s.expect(Committed)(other.Put(s.ctx, "site/9", nil))
+						s.is(other.Close(), nil)
+					}
 					snapshot := disk.Copy()
 					writer := s.clientWith([]string{"node-1"}, func(c *setup.Client) {
 						if c.Dir = s.app.Dir(disk); scene.ownStore {
@@ -93,6 +107,9 @@ func TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt(t *testing.T) {
 					}
 
 					recovered := s.clientOn(disk, "node-2")
+					if scene.elsewhere {
+						recovered = s.client("node-2")
+					}
 					s.equal("the head", must.Get(recovered.Open(s.ctx, object)).Head().Version, 1)
 					s.put(recovered, "newer")
 					if scene.erased {
@@ -110,7 +127,7 @@ func TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt(t *testing.T) {
 }
 
 func TestAnOpenStopsAWriteThatBeganWhileItsFenceWasOnItsWay(t *testing.T) {
-	play(t, func(s *stage) {
+	playAt(t, pb.PreviousLevel, func(s *stage) {
 		disk, held := s.NewDisk("state"), map[string]bool{"node-1": true, "node-2": true}
 		s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
 			for held[node] && request.GetPing() == nil {
@@ -133,6 +150,7 @@ func TestAnOpenStopsAWriteThatBeganWhileItsFenceWasOnItsWay(t *testing.T) {
 func TestAnOpenLeavesWritesToOtherObjectsAndOfOtherClients(t *testing.T) {
 	play(t, func(s *stage) {
 		disk, release := s.NewDisk("state"), s.holdAt("node-1", isCommit)
+		s.callerAt = map[string]string{"node-1": "another"}
 		elsewhere := s.background(func() (Verdict, error) { return s.clientOn(disk, "node-1").Put(s.ctx, "site/8", nil) })
 		anothers := s.background(func() (Verdict, error) { return s.client("node-1").Put(s.ctx, object, nil) })
 		must.Get(s.clientOn(disk, "node-2").Open(s.ctx, object))
@@ -162,6 +180,7 @@ func TestAnOpenOnAFullDiskSucceedsOnlyIfNoWriteIsUnderWay(t *testing.T) {
 func TestASessionsHeadIsNotBelowAVersionThatItHasSettled(t *testing.T) {
 	play(t, func(s *stage) {
 		disk, held := s.NewDisk("state"), true
+		s.callerAt = map[string]string{"node-1": "another"} // The shard would turn back a write of the Open's own name.
 		s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
 			reply := decide()
 			for request.GetOpen() != nil && held {
@@ -174,10 +193,10 @@ func TestASessionsHeadIsNotBelowAVersionThatItHasSettled(t *testing.T) {
 		}
 		var session *Session
 		open := s.background(func() (_ Verdict, err error) {
-			session, err = s.clientOn(disk).Open(s.ctx, object)
+			session, err = s.clientOn(disk, "node-2").Open(s.ctx, object)
 			return Verdict{}, err
 		})
-		s.expect(Unknown)(s.clientOn(disk).Put(s.within(time.Second), object, nil))
+		s.expect(Unknown)(s.clientOn(disk, "node-1").Put(s.within(time.Second), object, nil))
 		held = false
 		must.Get(open())
 		s.equal("the head", session.Head(), session.Settled()[0].Receipt.Head())
@@ -185,17 +204,127 @@ func TestASessionsHeadIsNotBelowAVersionThatItHasSettled(t *testing.T) {
 }
 
 func TestAnOpenStopsARunningWriteWithAnotherStateDirectory(t *testing.T) {
-	var broken error
 	play(t, func(s *stage) {
-		release := s.holdAt("node-1", isCommit)
-		stale := s.background(func() (Verdict, error) { return s.client("node-1").Put(s.ctx, object, []byte("stale")) })
-		must.Get(s.client("node-2").Open(s.ctx, object))
+		writer, release := s.client("node-1"), s.holdAt("node-1", isCommit)
+		stale := s.background(func() (Verdict, error) { return writer.Put(s.ctx, object, []byte("stale")) })
+		s.equal("recorded", must.Get(s.client("node-2").Open(s.ctx, object)).Recorded(), true)
 		release()
-		if v := must.Get(stale()); v.Outcome != Closed {
-			broken = fmt.Errorf("the write has ended as %s", v)
-		}
+		s.expect(Closed)(stale())
+		s.put(writer, "later")
 	})
-	knownissue.Issue(t, "write-of-another-directory-passes-reconcile", broken)
+}
+
+func TestBelowLevel4TheStateDirectoryAloneStopsARunningWrite(t *testing.T) {
+	playAt(t, pb.PreviousLevel, func(s *stage) {
+		disk, release := s.NewDisk("state"), s.holdAt("node-1", anyRequest)
+		stale := s.background(func() (Verdict, error) { return s.clientOn(disk, "node-1").Put(s.ctx, object, nil) })
+		s.equal("recorded", must.Get(s.clientOn(disk, "node-2").Open(s.ctx, object)).Recorded(), false)
+		release()
+		s.expect(Closed)(stale())
+	})
+}
+
+func TestAWriteThatKnowsOfTheLastOpenCommits(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		beside, reader := s.clientOn(disk), s.client()
+		s.put(beside, "first")
+		s.put(reader, "second")
+		must.Get(s.clientOn(disk).Open(s.ctx, object))
+		s.put(beside, "with the Open's directory")
+		must.Get(reader.Head(s.ctx, object))
+		s.put(reader, "after a read")
+		s.put(s.client(), "with a new directory")
+	})
+}
+
+// The shard can't tell such a write from one that began before the Open.
+func TestAnOpenThatADirectoryHasMissedClosesOnlyItsNextWrite(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		run := func(outcome Outcome) {
+			c := s.clientOn(disk)
+			s.expect(outcome)(c.Put(s.ctx, object, nil))
+			s.is(c.Close(), nil)
+		}
+		run(Committed)
+		must.Get(s.client().Open(s.ctx, object))
+		run(Closed)
+		run(Committed)
+	})
+}
+
+func TestARestoreWithoutAnOpenClosesNoWrite(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		first := s.clientOn(disk)
+		must.Get(first.Open(s.ctx, object))
+		s.is(first.Close(), nil)
+		snapshot := disk.Copy()
+		s.put(s.client(), "another directory's")
+		release := s.holdAt("node-1", anyRequest)
+		write := s.background(func() (Verdict, error) { return s.clientOn(disk, "node-1").Put(s.ctx, object, nil) })
+		snapshot.CopyFile("intents.log", disk)
+		release()
+		s.expect(Committed)(write())
+	})
+}
+
+func TestTheUsualCommitAsksTheShardNothingAboutOpens(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		first := s.clientOn(disk)
+		must.Get(first.Open(s.ctx, object))
+		s.requests = nil
+		s.put(first, "first")
+		s.put(first, "second")
+		s.is(first.Close(), nil)
+		s.put(s.clientOn(disk), "after a restart")
+		s.equal("a request has a beginning", slices.ContainsFunc(s.requests, func(r *pb.Request) bool { return r.Beginning != nil }), false)
+		s.equal("the calls", s.calls(), []string{"Commit", "Commit", "Prepare", "Commit"})
+	})
+}
+
+// relay begins a write as the gateway does.
+func (s *stage) relay(c *Client, caller context.Context) context.Context {
+	s.is(c.state.Refresh(s.ctx), nil)
+	begun := c.state.Heads(object).BeginWrite(s.ctx, c.knownOf(object).get().fence)
+	s.Cleanup(begun.End)
+	begun.Relay(caller)
+	return begun.Within(s.ctx)
+}
+
+func TestARelayedWriteIsLeftToItsCallerAfterAnUnknownOpen(t *testing.T) {
+	play(t, func(s *stage) {
+		gateway := s.client()
+		s.put(gateway, "first")
+		must.Get(s.client().Open(s.ctx, object))
+		must.Get(gateway.Head(s.ctx, object)) // The write may have waited in its socket during this read.
+		v := s.expect(Unknown)(gateway.Put(s.relay(gateway, s.ctx), object, nil))
+		s.is(v.Cause, intent.ErrMayPrecedeOpen)
+		s.expect(Committed)(gateway.Put(s.relay(gateway, s.ctx), object, nil, WithID(v.ID)))
+		s.requests = nil
+		s.expect(Committed)(gateway.Put(s.relay(gateway, s.ctx), object, nil))
+		s.equal("the next one has a beginning", s.requests[0].Beginning != nil, false)
+	})
+}
+
+func TestARelayedWriteIsDroppedOnlyIfItsCallerLeavesBeforeItIsSent(t *testing.T) {
+	for _, sent := range []bool{false, true} {
+		play(t, func(s *stage) {
+			gateway := s.client("node-1")
+			release := s.holdAt("node-1", func(r *pb.Request) bool { return isCommit(r) == sent })
+			write := s.background(func() (Verdict, error) { return gateway.Put(s.relay(gateway, s.within(time.Second/2)), object, nil) })
+			s.put(s.client("node-2"), "makes it try again")
+			release()
+			if sent {
+				s.expect(Committed)(write())
+			} else {
+				_, err := write()
+				s.is(err, intent.ErrCallerGone)
+			}
+		})
+	}
 }
 
 func TestAnOpenOnAFullDiskIsRefusedWhileAGatewayRuns(t *testing.T) {
@@ -210,20 +339,5 @@ func TestAnOpenOnAFullDiskIsRefusedWhileAGatewayRuns(t *testing.T) {
 		gateway.Close()
 		must.Get(s.clientOn(disk).Open(s.within(time.Second), object))
 		disk.Full = false
-	})
-}
-
-func TestAPausedGatewaySeesAnOpenThatARestoreHasErased(t *testing.T) {
-	play(t, func(s *stage) {
-		disk := s.NewDisk("state")
-		first, reconciler := s.clientOn(disk), s.clientOn(disk)
-		s.put(first, "first")
-		s.is(first.Close(), nil)
-		snapshot, gateway := disk.Copy(), s.clientOn(disk).state.WatchOpens()
-		before := gateway.Look(s.ctx)
-		must.Get(reconciler.Open(s.ctx, object))
-		s.is(reconciler.Close(), nil)
-		snapshot.CopyFile("intents.log", disk)
-		s.equal("the count has risen", gateway.Look(s.ctx) > before, true)
 	})
 }

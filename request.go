@@ -32,7 +32,6 @@ type Request struct {
 	attempt  uint32
 	contents contents
 	replaces proof.Writer
-	writer   proof.Writer
 	saved    []byte // all of it, in that layout. It never changes.
 }
 
@@ -47,7 +46,7 @@ func newRequest(buffer []byte, cluster pki.ClusterID, object string, t *pb.Trans
 	_, _ = t.MarshalToSizedBufferVT(b[len(b) : len(b)+size]) // The buffer has room, so this can't fail.
 	b = b[:len(b)+size]
 	return &Request{
-		cluster, object, ID(t.Id), t.Attempt, contents{proof.HashOf(t.Digest), proof.HashOf(t.Change)}, proof.WriterOf(t.Replaces), proof.WriterOf(t.Writer),
+		cluster, object, ID(t.Id), t.Attempt, contents{proof.HashOf(t.Digest), proof.HashOf(t.Change)}, proof.WriterOf(t.Replaces),
 		binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)),
 	}
 }

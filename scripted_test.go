@@ -1,6 +1,7 @@
 package ledgerlock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ type stage struct {
 	script func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply
 	// requests are all that the nodes have received, pings included.
 	requests  []*pb.Request
+	callerAt  map[string]string // A node takes its callers for this name, or else for "app".
 	dials     int
 	advertise []string
 	network   transport.Network // of new clients
@@ -57,13 +59,17 @@ type stage struct {
 }
 
 // play runs a test as a task of the simulated application.
-func play(t *testing.T, test func(s *stage)) {
+func play(t *testing.T, test func(s *stage)) { playAt(t, pb.Level, test) }
+
+// playAt is play with the shard at a feature level.
+func playAt(t *testing.T, level uint32, test func(s *stage)) {
 	s := &stage{T: t, World: machine.NewWorld(t, 1), nodes: map[string]*machine.Process{}, roots: seal.RootKeys{seal.NewRootKey()}}
 	s.Latency, s.SlowChance = 250*time.Microsecond, 0
 	s.OnConnect = func(*machine.Pipe) { s.dials++ }
 	s.issuer = must.Get(pki.NewIssuer(machine.Epoch))
 	s.signer = s.issue(pki.Identity{Role: pki.Signer, Name: "node-1"})
 	s.keyring = control.Rotation(nil, s.roots, false).Rotate.To
+	s.keyring.Level = level
 	s.wipe()
 	for _, name := range []string{"node-1", "node-2", "node-3"} {
 		s.nodes[name] = s.NewMachine(name).Start(pki.Identity{Role: pki.Node, Name: name}, func(p *machine.Process) {
@@ -122,6 +128,7 @@ func (s *stage) serve(p *machine.Process, stream transport.Stream) {
 		if err = c.Receive(request, transport.MaxRequest); err != nil {
 			break
 		}
+		request.Caller = cmp.Or(s.callerAt[p.Identity.Name], "app")
 		s.requests = append(s.requests, request)
 		p.Go(func() {
 			var reply *pb.Reply
@@ -167,6 +174,9 @@ func (s *stage) decide(request *pb.Request) *pb.Reply {
 	}
 	if !result.Committed {
 		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()
+	}
+	if result.LastOpen.Number != 0 {
+		reply.LastOpen = result.LastOpen.Message()
 	}
 	if result.Statement.Kind == 0 {
 		return reply

@@ -1,7 +1,6 @@
 package ledgerlock
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,11 +18,12 @@ import (
 // Session is an object's only writer, until another takes the fence. It never opens again by itself.
 // It is safe for concurrent use, and needs no closing.
 type Session struct {
-	client  *Client
-	object  string
-	known   known
-	writer  proof.Writer
-	settled []Verdict
+	client   *Client
+	object   string
+	known    known
+	writer   proof.Writer
+	settled  []Verdict
+	recorded bool
 
 	mu     sync.Mutex
 	head   Head
@@ -31,7 +31,7 @@ type Session struct {
 }
 
 // Open fences every earlier writer of the object, so that its history is final up to the session's Head.
-// A write that is still running, in any process with this state directory, closes its ID unless it has committed.
+// A write that is still running, with this state directory or this profile's name, closes its ID unless it has committed.
 // Open also resolves the intents that it finds. See Settled and MissedSince for what the application may not know.
 // After an error the fence may have moved all the same, and opening again is safe.
 func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
@@ -39,12 +39,13 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := k.known.heads.MarkOpened(ctx); err != nil {
+	directory := c.state.Identity()
+	if err := k.known.heads.MarkOpened(ctx, proof.Writer{}); err != nil {
 		return nil, err
 	}
-	state, err := k.takeFence(ctx)
+	state, recorded, err := k.takeFence(ctx, directory)
 	if err == nil { // More writes may have begun while the fence was on its way.
-		err = k.known.heads.MarkOpened(ctx)
+		err = k.known.heads.MarkOpened(ctx, state.Fence)
 	}
 	var settled []Verdict
 	if err == nil {
@@ -52,7 +53,9 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	}
 	// One of those may even have passed the fence before it was stopped.
 	if err == nil && slices.ContainsFunc(settled, func(v Verdict) bool { return v.Receipt.Head().Version > state.Head.Version }) {
-		state, err = k.takeFence(ctx)
+		if state, recorded, err = k.takeFence(ctx, directory); err == nil {
+			err = k.known.heads.MarkOpened(ctx, state.Fence)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -60,14 +63,14 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	for _, v := range settled { // No intent is dropped until all can be reported.
 		k.intents.Settle(object, v.ID)
 	}
-	return &Session{client: c, object: object, known: k.known, writer: state.Fence, head: state.Head, settled: settled}, nil
+	return &Session{client: c, object: object, known: k.known, writer: state.Fence, head: state.Head, settled: settled, recorded: recorded}, nil
 }
 
-// takeFence returns the state that names a new writer generation as the fence.
-func (k *call) takeFence(ctx context.Context) (*fact, error) {
+// takeFence returns the state that names a new writer generation as the fence, and whether the shard has recorded that as this name's Open.
+func (k *call) takeFence(ctx context.Context, directory uint64) (_ *fact, recorded bool, _ error) {
 	if k.view.keys.Active == 0 || k.hasDisplaced() {
 		if err := k.prepare(ctx); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
 	for try := 0; ; try++ {
@@ -75,14 +78,14 @@ func (k *call) takeFence(ctx context.Context) (*fact, error) {
 			k.turn.AskForOpen(k.rt, k.pool, k.known.getRace())
 		}
 		writer := successor(k.view.fence)
-		open := &pb.Open{Replaces: k.view.fence.Message(), Writer: writer.Message(), Nonce: newNonce()}
-		_, facts, err := k.ask(ctx, &pb.Request{Call: &pb.Request_Open{Open: open}})
+		open := &pb.Open{Replaces: k.view.fence.Message(), Writer: writer.Message(), Nonce: newNonce(), Directory: directory}
+		reply, facts, err := k.ask(ctx, &pb.Request{Call: &pb.Request_Open{Open: open}})
 		if err != nil {
 			k.abandon(ctx, ID{})
-			return nil, err
+			return nil, false, err
 		}
 		if state, err := k.current(ctx, facts, open.Nonce); err != nil || state.Fence == writer {
-			return state, err
+			return state, proof.WriterOf(reply.LastOpen).Compare(writer) == 0, err
 		}
 		if (try+1)%attemptsPerPause == 0 {
 			host.Sleep(ctx, k.rt, link.Backoff((try+1)/attemptsPerPause))
@@ -136,6 +139,10 @@ func (k *call) settleIntent(ctx context.Context, id ID) (Verdict, error) {
 // Generation is the session's writer generation.
 func (s *Session) Generation() WriterGeneration { return WriterGeneration(s.writer.Number) }
 
+// Recorded reports whether the shard has recorded the Open, as it does once an upgrade from release 0.5 has been finished.
+// If not, a running write is stopped only through this state directory, and a restore of that can let it go on.
+func (s *Session) Recorded() bool { return s.recorded }
+
 // Head is the newest head that the session has proof of.
 func (s *Session) Head() Head {
 	s.mu.Lock()
@@ -187,7 +194,7 @@ func (s *Session) observe(f *fact) {
 	if f.Head.Version > s.head.Version {
 		s.head = f.Head
 	}
-	if f.Fence != s.writer && cmp.Or(cmp.Compare(f.Fence.Epoch, s.writer.Epoch), cmp.Compare(f.Fence.Number, s.writer.Number)) >= 0 {
+	if f.Fence != s.writer && f.Fence.Compare(s.writer) >= 0 {
 		s.fenced = fmt.Errorf("%w: writer generation %d of %q has replaced %d", ErrFenced, f.Fence.Number, s.object, s.writer.Number)
 	}
 }

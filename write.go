@@ -44,7 +44,8 @@ func (c *Client) newWrite(ctx context.Context, object string, contents []byte, o
 func (w *op) begin(ctx context.Context, c *Client, object string, contents []byte, opts []WriteOption) {
 	if w.err = w.configure(contents, opts); w.err == nil {
 		if c.renewer != nil && !c.rights.Load().CanWrite(object) && c.state.Refresh(ctx) == nil { // It is about to wait for new rights.
-			begun := c.state.Heads(object).BeginWrite(ctx)
+			known := c.knownOf(object)
+			begun := known.heads.BeginWrite(ctx, known.get().fence)
 			defer begun.End()
 			w.begunEarly = new(begun)
 		}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -56,6 +57,42 @@ func TestReconcileStopsACommitWhoseInputIsStillOnItsWay(t *testing.T) {
 		t.Fatalf("the earlier commit has exited %d", code)
 	}
 	sh.isAt("a", 1)
+}
+
+func TestReconcileStopsACommitWhateverBecomesOfItsStateDirectory(t *testing.T) {
+	t.Parallel()
+	sh, state := start(t, local.Options{Nodes: 1}).admin(), filepath.Join(t.TempDir(), "state")
+	sh.with("first").run(ok, "commit", "a", "-", "--state", state)
+	waiting := func() (finish func() int) {
+		input, render, err := os.Pipe()
+		check(t, err)
+		t.Cleanup(func() { _ = input.Close() })
+		piped := sh
+		piped.stdin = input
+		commit := piped.spawn("commit", "a", "-", "--state", state)
+		must(render.Write(make([]byte, 512<<10))) // This is more than a pipe holds, so the command has begun to read.
+		return func() int {
+			check(t, render.Close())
+			return commit.code()
+		}
+	}
+
+	finish := waiting()
+	check(t, os.Rename(state, state+".kept"))
+	check(t, os.CopyFS(state, os.DirFS(state+".kept")))
+	sh.run(ok, "reconcile", "a", "--state", state).says("at version 1")
+	check(t, errors.Join(os.RemoveAll(state), os.Rename(state+".kept", state)))
+	if code := finish(); code != closed {
+		t.Fatalf("the commit that began before the reconcile has exited %d", code)
+	}
+
+	finish = waiting()
+	check(t, os.Chmod(filepath.Join(state, "intents.log.lock"), 0o640))
+	check(t, os.Link(filepath.Join(state, "intents.log.lock"), state+".link"))
+	if code := finish(); code != ok {
+		t.Fatalf("a commit has exited %d after a chmod and a hard link", code)
+	}
+	sh.isAt("a", 2)
 }
 
 func TestVerifyTakesContentsOnlyWhereASignatureProvesTheirOutcome(t *testing.T) {

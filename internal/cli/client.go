@@ -106,6 +106,7 @@ type Invocation struct {
 	Timer      *time.Timer
 	firstAdmin bool // The profile is that of the first admin.
 	Directory  *intent.Directory
+	FenceOf    setup.FenceOf
 }
 
 // WithClient runs talk with a client, within the time-out.
@@ -120,11 +121,12 @@ func (f *ClientFlags) WithClient(cmd *cobra.Command, talk func(*Invocation) erro
 	if err := checkOperator(cmd, profile); err != nil {
 		return err
 	}
-	client, directory, err := f.newClient(profile)
+	var fenceOf setup.FenceOf
+	client, directory, err := f.newClient(profile, func(s *setup.Client) { s.OnFences = func(ask setup.FenceOf) { fenceOf = ask } })
 	if err != nil {
 		return err
 	}
-	c := &Invocation{Client: client, ClientFlags: f, Cmd: cmd, Directory: directory, firstAdmin: profile.Credentials.Identity.FirstAdmin()}
+	c := &Invocation{Client: client, ClientFlags: f, Cmd: cmd, Directory: directory, FenceOf: fenceOf, firstAdmin: profile.Credentials.Identity.FirstAdmin()}
 	defer func() {
 		if err := client.Close(); err != nil {
 			Note(cmd, "%v", err)
@@ -138,8 +140,8 @@ func (f *ClientFlags) WithClient(cmd *cobra.Command, talk func(*Invocation) erro
 	return talk(c)
 }
 
-func (f *ClientFlags) newClient(profile *ledgerlock.Profile) (client *ledgerlock.Client, directory *intent.Directory, err error) {
-	client, err = ledgerlock.New(profile, ledgerlock.WithStateDir(f.State), func(s *setup.Client) {
+func (f *ClientFlags) newClient(profile *ledgerlock.Profile, more ...ledgerlock.Option) (client *ledgerlock.Client, directory *intent.Directory, err error) {
+	client, err = ledgerlock.New(profile, append(more, ledgerlock.WithStateDir(f.State), func(s *setup.Client) {
 		s.DeletesOnce, s.Compressed = f.DeletesOnce, f.Compresses()
 		if f.NoIntents {
 			s.Intents = intent.None{}
@@ -152,7 +154,7 @@ func (f *ClientFlags) newClient(profile *ledgerlock.Profile) (client *ledgerlock
 				d.UseForCommand()
 			}
 		}
-	})
+	})...)
 	return client, directory, err
 }
 

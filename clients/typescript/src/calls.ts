@@ -42,6 +42,7 @@ export interface TurnedBack {
 /** It lasts for one of the client's operations. */
 export class Calls {
   #keys: Keys | undefined;
+  #firstFence: Transaction["replaces"];
 
   constructor(
     readonly cluster: Cluster,
@@ -79,14 +80,20 @@ export class Calls {
   }
 
   /** A provisional transaction may be turned back. With `wouldReseal`, so may one whose keys are retired. */
-  async commit(transaction: Transaction, wouldReseal: boolean): Promise<Answer | TurnedBack> {
+  async commit(transaction: Transaction, wouldReseal: boolean): Promise<Answer | TurnedBack | "overtaken"> {
+    // A later attempt replaces a later fence, so it names the first. The shard turns it back if this name has opened the object since.
+    const beginning = this.#firstFence && { known: this.#firstFence };
+    this.#firstFence ??= transaction.replaces;
     const ownKey = this.#keys && firstKeyOf(transaction, this.#keys);
     const [{ races }, expected, began] = [this.cluster, transaction.expected?.version ?? 0n, performance.now()];
     const turn = transaction.attempt === 0 ? races.turnFor(this.object, expected) : {};
-    const answer = await this.#call<Answer | TurnedBack>(() => ({ case: "commit", value: transaction }), (reply, seen) =>
-      reply.proofs.length === 0 && (isProvisional(transaction) || (wouldReseal && isRetired(transaction, this.keys)))
+    const answer = await this.#call<Answer | TurnedBack | "overtaken">(() => ({ case: "commit", value: transaction }), (reply, seen) => {
+      if (reply.lastOpen) return "overtaken";
+      return reply.proofs.length === 0 && (isProvisional(transaction) || (wouldReseal && isRetired(transaction, this.keys)))
         ? { oldKey: reply.contents[0]?.key ?? ownKey }
-        : this.#decision(reply, seen, transaction.id, ["receipt", "closure", "refusal"]), { wouldReseal, ...turn });
+        : this.#decision(reply, seen, transaction.id, ["receipt", "closure", "refusal"]);
+    }, { wouldReseal, beginning, ...turn });
+    if (answer === "overtaken") return answer;
     if (transaction.attempt === 0 && "statement" in answer) races.noteVerdict(answer.statement, expected, performance.now() - began);
     return answer;
   }
@@ -161,7 +168,7 @@ export class Calls {
   }
 
   /** `accept` takes an OK reply, and returns nothing if that contradicts the request's seen head. */
-  async #call<T>(next: () => Call, accept: (reply: Reply, seen: Proven | undefined) => T | undefined, fields: Turn & { wouldReseal?: boolean } = {}): Promise<T> {
+  async #call<T>(next: () => Call, accept: (reply: Reply, seen: Proven | undefined) => T | undefined, fields: Turn & Pick<RequestInit, "wouldReseal" | "beginning"> = {}): Promise<T> {
     const { object, deadline } = this;
     const { nodes, heads } = this.cluster;
     let vouched: { head: Head; epoch: number } | undefined;

@@ -74,6 +74,7 @@ export async function commit(calls: Calls, intents: Intents, change: Change, vie
  */
 async function send(calls: Calls, intents: Intents, transaction: Transaction, contents: Contents, resealable: boolean): Promise<Answer> {
   const answer = await calls.commit(transaction, resealable);
+  if (answer === "overtaken") return calls.resolve(transaction.id);
   if ("statement" in answer) return answer;
   const { object } = calls;
   const subject = { object, id: transaction.id };

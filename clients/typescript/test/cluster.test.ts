@@ -709,3 +709,13 @@ test("reads work where the state directory can't be made, and a commit sends not
   assert.deepEqual(head.status === "found" && head.contents, ONE);
   assert.match((await cluster.run(["lookup", object, id], 4)).toString(), /^unknown/);
 });
+
+test("a commit is closed if its name has opened the object since the fence that it began with", async (t) => {
+  const client = await openClient(t, cluster.profile);
+  expectOutcome(await client.commit("app/opened", ONE), "committed");
+  await cluster.run(["reconcile", "app/opened"]); // The admin is another name.
+  expectOutcome(await client.commit("app/opened", TWO), "committed");
+  await cluster.run(["reconcile", "app/opened", "--profile", cluster.profile]);
+  assert.equal(expectOutcome(await client.commit("app/opened", ONE), "closed").closure.reason, "resolved");
+  expectOutcome(await client.commit("app/opened", ONE), "committed");
+});

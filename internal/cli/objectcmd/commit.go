@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/intent"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 func CommitCommand() *cobra.Command {
@@ -41,17 +44,7 @@ object in the state directory, this one sends nothing, exits 4, and says how to 
 			return err
 		}
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
-			if c.Directory.Refresh(c.Ctx) == nil { // The change begins before its input has come. makeChange meets any error again.
-				begun := c.Directory.Heads(ch.object).BeginWrite(c.Ctx)
-				defer begun.End()
-				c.Ctx = begun.Within(c.Ctx)
-			}
-			c.Timer.Stop()
-			if ch.contents, err = input.Read(cmd, args[1]); err != nil {
-				return err
-			}
-			c.Timer.Reset(c.Timeout)
-			return makeChange(c, ch)
+			return makeChange(c, ch, func() ([]byte, error) { return input.Read(cmd, args[1]) })
 		})
 	}
 	return cmd
@@ -86,19 +79,42 @@ type change struct {
 	expect       *ledgerlock.Version // This is nil if any head will do.
 }
 
-// change makes a change, and prints its verdict.
-func makeChange(c *cli.Invocation, ch change) error {
+// askTimeout is how long a command waits for the object's fence before it reads its input.
+const askTimeout = time.Second
+
+// beginChange makes a change known to later Opens. It asks the shard, so that an earlier Open which the state directory
+// does not know of leaves the change alone. Without a prompt answer, the change knows what the directory does.
+func beginChange(c *cli.Invocation, object string) (intent.Write, error) {
+	if err := c.Directory.Refresh(c.Ctx); err != nil {
+		return intent.Write{}, err
+	}
+	begun := c.Directory.Heads(object).BeginWrite(c.Ctx, proof.Writer{})
+	deadline := time.Now().Add(min(askTimeout, c.Timeout/2))
+	ctx, cancel := context.WithDeadline(c.Ctx, deadline)
+	defer cancel()
+	if fence, err := c.FenceOf(ctx, object); err == nil && time.Now().Before(deadline) { // The change meets any error again.
+		begun.Know(fence)
+	}
+	return begun, nil
+}
+
+// makeChange makes a change with the contents that read returns, and prints its verdict. The time-out stands still during read.
+func makeChange(c *cli.Invocation, ch change, read func() ([]byte, error)) (err error) {
+	start := time.Now()
+	begun, unready := beginChange(c, ch.object)
+	defer begun.End()
+	c.Timer.Stop()
+	left := c.Timeout - time.Since(start)
+	if ch.contents, err = read(); err != nil {
+		return err
+	} else if unready != nil {
+		return concludeUnsent(c, ch, unready)
+	}
+	c.Timer.Reset(left)
 	// The leader gives turns by a call's deadline, which the invocation's timer does not show.
 	var cancel context.CancelFunc
-	c.Ctx, cancel = context.WithTimeoutCause(c.Ctx, c.Timeout, link.Timeoutf("timed out after %s", c.Timeout))
+	c.Ctx, cancel = context.WithTimeoutCause(begun.Within(c.Ctx), left, link.Timeoutf("timed out after %s", c.Timeout))
 	defer cancel()
-	// The change begins here, before it waits for an ID or for a look at the head.
-	if err := c.Directory.Refresh(c.Ctx); err != nil {
-		return concludeUnsent(c, ch, err)
-	}
-	begun := c.Directory.Heads(ch.object).BeginWrite(c.Ctx)
-	defer begun.End()
-	c.Ctx = begun.Within(c.Ctx)
 	id, err := c.LoadID(ch.IDFlags)
 	if err != nil && isInDoubt(c, ch, err) {
 		return concludeUnsent(c, ch, err)

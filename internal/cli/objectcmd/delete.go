@@ -29,7 +29,9 @@ or is deleted already, it commits nothing and exits 1.`,
 			return err
 		}
 		ch.deletion, f.DeletesOnce = true, true
-		return f.WithClient(cmd, func(c *cli.Invocation) error { return makeChange(c, ch) })
+		return f.WithClient(cmd, func(c *cli.Invocation) error {
+			return makeChange(c, ch, func() ([]byte, error) { return nil, nil })
+		})
 	}
 	return cmd
 }

@@ -19,7 +19,8 @@ func ReconcileCommand() *cobra.Command {
 		Short: "Fence older writers, settle intents, and list what this client missed",
 		Long: `Fence every older writer of the object, settle the intents in the state directory, and list
 the versions after those that it has printed before. Run it after a crash, or a restore from a snapshot.
-A write that a command, program or gateway with this state directory has begun is closed, unless it has committed.
+A write that a command, program or gateway with this state directory, or this profile's name, has begun is stopped,
+unless it has committed.
 With --acknowledge-loss, a profile that may only read the object acknowledges the loss, and does nothing else.`,
 		Args: cli.Arguments("OBJECT"),
 	}
@@ -61,6 +62,10 @@ func reconcile(c *cli.Invocation, object string) error {
 		return err
 	}
 	c.Directory.AwaitWatchers(c.Ctx)
+	if !session.Recorded() {
+		cli.Note(c.Cmd, "until the cluster's upgrade is finished, a write that is still running can make a new request, "+
+			"if it has another state directory or this one is restored")
+	}
 	if !c.JSON {
 		err = cli.PrintLine(c.Cmd, "%q is at version %d. No earlier request can commit any more.", object, session.Head().Version)
 	}

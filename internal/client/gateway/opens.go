@@ -19,6 +19,7 @@ import (
 //   - No connection was waiting to be accepted at some time after that Open, and the request's connection came later.
 //   - This gateway made the request's ID after that Open.
 //
+// The gateway learns of an Open from the state directory, or else from the shard, which turns the write back.
 // Any other write is answered as unknown. A caller that still wants it sends it again, on a new connection.
 
 // maxAccepted bounds the connections that wait in the gateway. It is above the usual size of a backlog.
@@ -26,8 +27,6 @@ const maxAccepted = 8192
 
 // maxRecentIDs is how many of its latest IDs a gateway remembers at least.
 const maxRecentIDs = 4096
-
-var errMayPrecedeOpen = errors.New("the request may be older than the object's last reconcile. If it is still wanted, send it again")
 
 // socketListener is a TCP or Unix listener.
 type socketListener interface {

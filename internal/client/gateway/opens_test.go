@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -122,7 +123,7 @@ func TestAConnectionFollowsAnOpenThoughOthersHaveAlwaysBeenWaiting(t *testing.T)
 	}
 	dial()
 	dial()
-	must.Do(state.Heads("a").MarkOpened(t.Context()))
+	must.Do(state.Heads("a").MarkOpened(t.Context(), proof.Writer{}))
 	accept()
 	dial()
 	accept()

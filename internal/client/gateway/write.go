@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/intent"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 var errTooLarge = refusal{http.StatusRequestEntityTooLarge, "too_large", fmt.Sprintf("contents have at most %d bytes", ledgerlock.MaxContents)}
@@ -36,18 +38,17 @@ func (g *gateway) write(r *request, call func(id ledgerlock.WriteOption, expecte
 		err = g.state.Refresh(r.ctx)
 	}
 	if err == nil { // The write begins here, before it waits for room or for its body.
-		begun := g.state.Heads(r.object).BeginWrite(r.ctx)
+		begun := g.state.Heads(r.object).BeginWrite(r.ctx, proof.Writer{})
 		defer begun.End()
-		begun.SentAfter(g.opensBefore(r, id))
-		if r.ctx, err = begun.Within(r.ctx), errMayPrecedeOpen; begun.LastOpen() <= g.opensBefore(r, id) {
+		begun.Relay(r.Context())
+		if r.ctx, err = begun.Within(r.ctx), intent.ErrMayPrecedeOpen; begun.LastOpen() <= g.opensBefore(r, id) {
 			v, err = call(ledgerlock.WithID(id), expected)
 		} else {
 			_, _ = io.CopyN(io.Discard, r.Body, ledgerlock.MaxContents) // Otherwise the caller might get a reset in place of the answer.
-			r.w.Header().Set("Connection", "close")
 		}
 	}
-	if errors.Is(v.Cause, intent.ErrMayBeOvertaken) {
-		v.Cause = intent.ErrMayBeOvertaken
+	if errors.Is(cmp.Or(err, v.Cause), intent.ErrMayPrecedeOpen) {
+		g.state.AwaitWatchers(r.ctx) // The caller's next connection then counts as later than the Open.
 		r.w.Header().Set("Connection", "close")
 	}
 	v.Object, v.ID = r.object, id

@@ -1,6 +1,10 @@
 package intent
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
 
 // change is an intent that was saved or, without a request, settled.
 type change struct {
@@ -8,11 +12,10 @@ type change struct {
 	saved
 	// record stands in for both if the change is the acknowledgement of a loss.
 	record []byte
-	// opened and mark stand in for them if it is the mark of an Open.
+	// opened, mark and fence stand in for them if it is news of an Open. The mark or the fence may be zero.
 	opened *Heads
 	mark   uint64
-	// stamp stands in for them if it is the stamp that follows a mark.
-	stamp *loggedStamp
+	fence  proof.Writer
 }
 
 // senderSize is that of a sender's field: two bytes that are not read, and the number.
@@ -24,7 +27,7 @@ func (c change) withdrawn() bool { return c.by != nil && c.by.withdrawn }
 // owed reports whether the change must be written though nobody waits for it: it is a drop, or an acknowledgement.
 func (c change) owed() bool { return c.request == nil && c.needsSync() }
 
-func (c change) needsSync() bool { return c.opened == nil && c.stamp == nil }
+func (c change) needsSync() bool { return c.opened == nil }
 
 // appendTo appends the change's records. The sender comes first, so that no reader finds the intent without it.
 func (c change) appendTo(b []byte) []byte {
@@ -32,9 +35,7 @@ func (c change) appendTo(b []byte) []byte {
 	case c.record != nil:
 		return append(b, c.record...)
 	case c.opened != nil:
-		return appendMark(b, c.opened.object, c.mark)
-	case c.stamp != nil:
-		return c.stamp.appendTo(b)
+		return appendOpen(b, c.opened.object, c.mark, c.fence)
 	case c.request == nil:
 		return appendRecord(b, kindSettled, c.object, c.id[:])
 	case c.sender != 0:
@@ -51,7 +52,7 @@ func (s *state) make(c change) (found bool) {
 	case c.record != nil:
 		return true
 	case c.opened != nil:
-		s.mark(c.opened, c.mark)
+		s.noteOpen(c.opened, c.mark, c.fence)
 		return true
 	case c.request == nil:
 		return s.settle(c.key)

@@ -23,9 +23,7 @@ type Heads struct {
 	directory *Directory
 	object    string
 	size      int         // This was the size of the record when it was last read or written. The directory's lock guards it.
-	opened    uint64      // This is the mark of the latest Open (opens.go). The directory's lock guards it.
-	openedAt  OpenCount   // That mark brought the directory's count to this.
-	ownFence  ownFence    // The directory's lock guards this too.
+	opens     opens       // The directory's lock guards these too.
 	stored    atomic.Bool // This is set if size is not 0.
 	used      atomic.Bool // The heads have been used since trim last looked at them.
 

@@ -45,11 +45,12 @@ const (
 	kindAcknowledgement                 // a pb.OwnAcknowledgement; the client's name stands in the object's place
 )
 
-// kindDecision is a pb.Proof of the latest closure or fence of a shard; no object.
-const kindDecision kind = 32
-
-// kindStamp is the stamp that an Open has left, the one before, and the first of their lineage (8 bytes each); no object.
-const kindStamp kind = 33
+const (
+	kindDecision  kind = iota + 32 // a pb.Proof of the latest closure or fence of a shard; no object
+	_                              // Release 0.5 wrote this kind, which is not read.
+	kindOpenFence                  // the epoch (4 bytes) and number (8) of the newest fence that an Open is known to have taken
+	kindIdentity                   // the directory's random number (8 bytes); no object
+)
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

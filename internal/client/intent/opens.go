@@ -9,21 +9,27 @@ import (
 	"io/fs"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A fence stops the requests that were made before it, but a write that is still running can fetch the new fence, and make another.
-// So each Open also leaves a random mark on its object in the log. A write notes the mark when it begins,
-// and a request is sent only if the mark is still the same once that request has been saved.
+// So a write notes the newest fence that was known when it began, and its requests name that. The shard turns them back
+// if their name has opened the object since (ledger/opens.go). That holds whatever becomes of the directory meanwhile.
 //
-// Only running processes need the marks, so they are not synced. They are random, since a count would go back with a restored log.
+// Each Open also leaves a random mark on its object in the log, and a write sends a request only if the mark is still the one that it began with.
+// That stops the writes which the shard can't judge: those of another name or of release 0.5, and all below feature level 4.
+//
+// Neither the marks nor the fences are synced. Losing a fence costs one write its ID.
 
 // ErrOvertaken means that an Open has come since a write began, so its request must not be sent.
 var ErrOvertaken = errors.New("this client has opened the object since the write began")
 
-// ErrMayBeOvertaken means that a restore may have erased the mark of such an Open. It is for a write that has been given [Write.SentAfter].
-// Any other gets ErrOvertaken then.
-var ErrMayBeOvertaken = errors.New("the state directory has been restored or lost, so the request may be older than a reconcile. If it is still wanted, send it again")
+// ErrMayPrecedeOpen is the answer to a relayed write that an Open may have overtaken. Only its caller knows whether it has.
+var ErrMayPrecedeOpen = errors.New("the request may be older than the object's last reconcile. If it is still wanted, send it again")
+
+// ErrCallerGone ends a relayed write that has sent nothing when its caller hangs up.
+var ErrCallerGone = errors.New("the caller has hung up")
 
 // A process that has a write under way locks one of these numbers. An Open that can't store its mark waits until none is locked.
 const firstWriting, lastWriting = 1 << 32, 1<<33 - 1
@@ -34,36 +40,24 @@ type writes struct {
 	lock  io.Closer
 }
 
+// opens is what a directory knows of one object's Opens. The directory's lock guards it.
+type opens struct {
+	mark    uint64       // The latest Open with this directory has left this.
+	last    proof.Writer // This is the newest fence that an Open is known to have taken.
+	counted OpenCount    // The last change of those two brought the directory's count to this.
+	relayed proof.Writer // A relayed write of this process has taken this fence, so no Open up to it is unknown.
+}
+
 // Write is a write that is under way. The zero Write is one that no Open overtakes.
 type Write struct {
 	heads *Heads
-	mark  uint64
-	last  OpenCount
-	since OpenCount // So many Opens are known to have come before the write.
-	doubt error     // This is its error if a later one may have been erased.
-	err   error     // This says why other processes can't see the write. It may then save nothing.
+	opens opens // These are the object's, as they stood when the write began.
+	err   error // This says why other processes can't see the write. It may then save nothing.
 
-	replaces, takes proof.Writer // These are the fences in its request.
-}
-
-// ownFence is the fence that this process's last request on an object takes. Any Open that was erased after the count
-// had reached a value comes later than that request, so it stops the next one that replaces this fence.
-type ownFence struct {
-	nonce uint64
-	after OpenCount
-}
-
-// SentAfter is for a write whose caller may have sent it long before it began, at any time since a count.
-func (w *Write) SentAfter(count OpenCount) {
-	w.since, w.doubt = count, errSavedInDoubt
-}
-
-var errSavedInDoubt = fmt.Errorf("%w (%w)", ErrMayBeOvertaken, ErrMayBeSaved)
-
-// WithFences returns the write for a request that replaces one fence with another.
-func (w Write) WithFences(replaces, takes proof.Writer) Write {
-	w.replaces, w.takes = replaces, takes
-	return w
+	known proof.Writer // This fence had been taken by then.
+	// directory is not 0 if the write also takes the first fence that it hears of as known, but for this directory's own Opens.
+	directory uint64
+	caller    context.Context // This is nil unless the write is relayed.
 }
 
 type writeKey struct{}
@@ -73,30 +67,95 @@ func (w Write) Within(ctx context.Context) context.Context {
 	return context.WithValue(ctx, writeKey{}, w)
 }
 
-// BeginWrite follows a Refresh. The write must be ended.
-func (h *Heads) BeginWrite(ctx context.Context) Write {
+// BeginWrite follows a Refresh. Heard is the last fence that this process has heard of, or zero. The write must be ended.
+func (h *Heads) BeginWrite(ctx context.Context, heard proof.Writer) Write {
+	if heard == (proof.Writer{}) {
+		heard = h.provenFence()
+	}
 	d := h.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	w := Write{heads: h, mark: h.opened, last: h.openedAt, doubt: ErrOvertaken}
-	if d.writes.count++; (d.writes.lock == nil || d.state.lineages.current.first == 0) && d.open != nil {
+	w := Write{heads: h, opens: h.opens, known: newer(heard, h.opens.last)}
+	if outer, ok := ctx.Value(writeKey{}).(Write); ok && outer.heads == h {
+		w = outer
+	} else if w.known.Number == 0 { // A directory that is new to the object can't have forgotten what other directories have done.
+		w.directory = d.identify()
+	}
+	d.writes.count++
+	if w.err = nil; d.writes.lock == nil && d.open != nil {
 		w.err = d.lockWrites()
 	}
-	if d.current || d.state.lineages.current.first == 0 { // Otherwise the Refresh has read the stamp.
-		d.readStamp()
-	}
-	w.since, d.state.lineages.reliedOn = d.state.opens, true
-	if outer, ok := ctx.Value(writeKey{}).(Write); ok && outer.heads == h {
-		w.mark = outer.mark
-		w.since, w.doubt = outer.since, outer.doubt
-	}
 	return w
+}
+
+func newer(a, b proof.Writer) proof.Writer {
+	if b.Compare(a) > 0 {
+		return b
+	}
+	return a
+}
+
+// provenFence returns the fence in the proof of the newest head, or zero.
+func (h *Heads) provenFence() proof.Writer {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.proof) == 0 {
+		return proof.Writer{}
+	}
+	return h.statementOf(h.proof).Fence
+}
+
+// Know is for a write that has asked the shard for the fence, and has yet to read its input.
+func (w *Write) Know(fence proof.Writer) { w.known, w.directory = newer(w.known, fence), 0 }
+
+// PassOtherDirectories lets a write go on past the Opens that other directories have made. See Beginning.
+func (w *Write) PassOtherDirectories() {
+	if w.heads != nil {
+		w.directory = w.heads.directory.Identity()
+	}
+}
+
+// Relay is for a write that a caller may have sent long before it began. The context ends when that caller hangs up.
+// Any fence that was heard of may be newer than such a write, so it knows only of the Opens that LastOpen has counted.
+func (w *Write) Relay(caller context.Context) {
+	w.known, w.directory, w.caller = newer(w.opens.last, w.opens.relayed), 0, caller
+}
+
+// IsRelayed reports whether Relay has been called.
+func (w *Write) IsRelayed() bool { return w.caller != nil }
+
+// IsCallerGone reports whether the caller of a relayed write has hung up.
+func (w *Write) IsCallerGone() bool { return w.caller != nil && w.caller.Err() != nil }
+
+// Beginning returns what a request that replaces a fence must tell the shard, or nil. A write that passes
+// other directories' Opens does so up to the fence asked.
+func (w *Write) Beginning(asked, replaces proof.Writer) *pb.Beginning {
+	if w.heads == nil || replaces.Compare(w.known) <= 0 || replaces.Number == 0 {
+		return nil
+	}
+	b := &pb.Beginning{Known: &pb.Writer{Epoch: w.known.Epoch, Number: w.known.Number}}
+	if w.directory != 0 {
+		asked = newer(asked, w.known)
+		b.Asked, b.Directory = &pb.Writer{Epoch: asked.Epoch, Number: asked.Number}, w.directory
+	}
+	return b
+}
+
+// Took notes the fence that the write's request has just taken by committing.
+func (w *Write) Took(fence proof.Writer) {
+	if !w.IsRelayed() {
+		return
+	}
+	d := w.heads.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	w.heads.opens.relayed = newer(w.heads.opens.relayed, fence)
 }
 
 // lockWrites fails only where an Open could not store its mark either. The save meets any other error.
 func (d *Directory) lockWrites() error {
 	err := d.log.unmade
-	if d.writes.unlock(); d.log.dir != nil {
+	if d.log.dir != nil {
 		number := firstWriting | host.Random()&lastWriting
 		if d.writes.lock, err = d.log.dir.LockNumber(fileName, number); errors.Is(err, fs.ErrNotExist) {
 			d.state.sender.closeLock() // It has gone with the directory, which must be there again before the write begins.
@@ -133,7 +192,7 @@ func (w *writes) unlock() {
 	}
 }
 
-// OpenCount counts the marks, of any object, and the lineages that this process has met.
+// OpenCount counts the Opens, of any object, that this process has learned of.
 type OpenCount uint64
 
 // Opens returns that count, after taking in what other processes have written.
@@ -145,7 +204,7 @@ func (d *Directory) Opens(ctx context.Context) OpenCount {
 }
 
 // LastOpen returns the count that included the object's last Open before the write began, or 0.
-func (w Write) LastOpen() OpenCount { return w.last }
+func (w Write) LastOpen() OpenCount { return w.opens.counted }
 
 // Check says why a request that another store has saved must not be sent, or returns nil.
 func (w Write) Check(ctx context.Context) error {
@@ -158,39 +217,25 @@ func (w Write) Check(ctx context.Context) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if w.since < d.state.lineages.current.at && !d.closed { // Under the lock, no Open is between its stamp and the record of that.
-		if err := d.await(ctx, &d.savers); err != nil {
-			return err
-		}
-	}
 	return w.overtaken()
 }
 
 // overtaken needs the directory's mutex.
-func (w Write) overtaken() error {
-	if w.heads != nil && w.heads.opened != w.mark {
+func (w *Write) overtaken() error {
+	if w.heads != nil && w.heads.opens.mark != w.opens.mark {
 		return ErrOvertaken
-	} else if w.heads == nil {
-		return nil
-	}
-	switch own, met := &w.heads.ownFence, w.heads.directory.state.lineages.current.at; {
-	case met <= w.since:
-		*own = ownFence{w.takes.Nonce, met}
-	case w.replaces == proof.Writer{}, own.nonce != 0 && w.replaces.Nonce == own.nonce && own.after <= w.since: // Any Open has moved that fence.
-		*own = ownFence{w.takes.Nonce, w.since}
-	default:
-		return w.doubt
 	}
 	return nil
 }
 
 // MarkOpened returns once no write to the object that any process has begun will send a request that it has yet to save.
-func (h *Heads) MarkOpened(ctx context.Context) error {
+// Taken is the fence that the Open has taken, or zero if it has yet to take one.
+func (h *Heads) MarkOpened(ctx context.Context, taken proof.Writer) error {
 	d := h.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for pause := lockPoll; ; pause = min(2*pause, hintLockTimeout) {
-		err := d.storeMark(ctx, h)
+		err := d.storeMark(ctx, change{opened: h, mark: host.Random() | 1, fence: taken})
 		if !isUnwritable(err) {
 			return err
 		} else if d.log.dir == nil { // There is no directory, so no write has been able to lock a number.
@@ -208,11 +253,10 @@ func (h *Heads) MarkOpened(ctx context.Context) error {
 	}
 }
 
-func (d *Directory) storeMark(ctx context.Context, h *Heads) error {
+func (d *Directory) storeMark(ctx context.Context, c change) error {
 	if d.closed {
 		return d.refusal
 	}
-	c := change{opened: h, mark: host.Random() | 1}
 	if d.state.make(c); d.open == nil {
 		return nil
 	}
@@ -220,21 +264,85 @@ func (d *Directory) storeMark(ctx context.Context, h *Heads) error {
 	return d.await(ctx, &d.savers)
 }
 
-// mark also has the heads stored, even if there is no version, so that a rewrite keeps the mark.
-func (s *state) mark(h *Heads, mark uint64) {
-	if mark != h.opened {
-		s.opens++
-		h.openedAt, s.lastMark = s.opens, mark
+// LearnOpen keeps the fence of an Open that the shard has told of, so that the writes which begin from now on know it.
+func (h *Heads) LearnOpen(fence proof.Writer) {
+	d := h.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c := (change{opened: h, fence: fence}); d.open == nil {
+		d.state.make(c)
+	} else {
+		d.note(c)
 	}
-	if h.opened = mark; h.size == 0 {
+}
+
+// noteOpen takes in a mark and a fence, either of which may be zero. It also has the heads stored, even if there is no version, so that a rewrite keeps both.
+func (s *state) noteOpen(h *Heads, mark uint64, fence proof.Writer) {
+	o := &h.opens
+	if fence.Compare(o.last) > 0 {
+		s.opens++
+		o.last, o.counted, s.lastMark = fence, s.opens, s.lastMark+1
+	}
+	if mark != 0 && mark != o.mark {
+		s.opens++
+		o.mark, o.counted, s.lastMark = mark, s.opens, mark
+	}
+	if h.size == 0 {
 		s.count(h, recordOverhead+len(h.object)+headsSize)
 		h.directory.trim()
 	}
 }
 
-func appendMark(b []byte, object string, mark uint64) []byte {
-	if mark == 0 {
+const fenceSize = 4 + 8
+
+// appendOpen appends the records of a mark and a fence, either of which may be zero.
+func appendOpen(b []byte, object string, mark uint64, fence proof.Writer) []byte {
+	if fence.Number != 0 {
+		b = appendRecord(b, kindOpenFence, object, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, fence.Epoch), fence.Number))
+	}
+	if mark != 0 {
+		b = appendRecord(b, kindOpened, object, binary.BigEndian.AppendUint64(nil, mark))
+	}
+	return b
+}
+
+func parseFence(fields []byte) proof.Writer {
+	return proof.Writer{Epoch: binary.BigEndian.Uint32(fields), Number: binary.BigEndian.Uint64(fields[4:])}
+}
+
+// identity is a random number that tells a directory, and its copies, from other directories. The shard keeps it with an Open.
+type identity struct {
+	number   uint64 // This is 0 until one is needed.
+	unlogged bool
+}
+
+// Identity returns that number. It follows a Refresh.
+func (d *Directory) Identity() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.identify()
+}
+
+func (d *Directory) identify() uint64 {
+	if d.state.identity.number == 0 {
+		d.state.identity = identity{host.Random() | 1, true}
+		d.changed()
+	}
+	return d.state.identity.number
+}
+
+// apply takes in a record, unless this process has one to write.
+func (i *identity) apply(fields []byte) {
+	if !i.unlogged {
+		i.number = binary.BigEndian.Uint64(fields)
+	}
+}
+
+// appendTo appends the identity's record, if the log lacks it.
+func (i *identity) appendTo(b []byte) []byte {
+	if !i.unlogged {
 		return b
 	}
-	return appendRecord(b, kindOpened, object, binary.BigEndian.AppendUint64(nil, mark))
+	i.unlogged = false
+	return appendRecord(b, kindIdentity, "", binary.BigEndian.AppendUint64(nil, i.number))
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 func openAt(t *testing.T, path string, wrap func(host.Dir) host.Dir) *Directory {
@@ -64,7 +65,7 @@ func TestAWriterThatHoldsTheLockOfARestoredDirectorySeesAnOpenInTheNewOne(t *tes
 	})
 	check(t, d.Save(ctx, object, id(1), request(1, 10)))
 	check(t, os.CopyFS(snapshot, os.DirFS(path)))
-	write := d.Heads(object).BeginWrite(ctx)
+	write := d.Heads(object).BeginWrite(ctx, proof.Writer{})
 	defer write.End()
 	pauses.Store(true)
 	_, err := d.StartSave(object, id(2), request(2, 10), host.Real.NewSignal(), nil)
@@ -72,7 +73,7 @@ func TestAWriterThatHoldsTheLockOfARestoredDirectorySeesAnOpenInTheNewOne(t *tes
 	<-paused
 
 	check(t, errors.Join(os.RemoveAll(path), os.Rename(snapshot, path)))
-	check(t, openAt(t, path, asItIs).Heads(object).MarkOpened(ctx))
+	check(t, openAt(t, path, asItIs).Heads(object).MarkOpened(ctx, proof.Writer{}))
 	signal := host.Real.NewSignal()
 	saving, err := d.StartSaveFor(write, object, id(3), request(3, 10), signal, nil)
 	close(resumed)

@@ -31,7 +31,7 @@ type OpensWatcher struct {
 	// The directory's lock guards these.
 	seen, confirmed uint64
 	lock            io.Closer
-	lockedIn        uint64 // The directory had this lineage then. A restore may have replaced the lock's file.
+	lockedIn        uint32 // Directory.logs had this value then. A restore may have replaced the lock's file with the log.
 	closed          bool
 }
 
@@ -45,9 +45,6 @@ func (w *OpensWatcher) Look(ctx context.Context) OpenCount {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	w.seen = d.state.lastMark
-	if l := &d.state.lineages; l.current.first != 0 {
-		l.reliedOn = true
-	}
 	return d.state.opens
 }
 
@@ -56,15 +53,13 @@ func (w *OpensWatcher) Confirm() {
 	d := w.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	lineage := d.state.lineages.current.first
-	if w.closed || d.log.dir == nil || w.lock != nil && w.confirmed == w.seen && (lineage == w.lockedIn || lineage == 0) {
+	log := d.logs.Load()
+	if w.closed || d.log.dir == nil || w.lock != nil && w.confirmed == w.seen && log == w.lockedIn {
 		return
 	}
 	next, _ := d.log.dir.LockNumber(fileName, firstWatcherOf(w.seen)+host.Random()%watchersOfMark) // Without it, nobody waits for this watcher.
 	w.unlock()
-	w.lock, w.confirmed, w.lockedIn = next, w.seen, lineage
-	d.readStamp() // The first lock gives a new directory its stamp.
-	d.state.lineages.reliedOn = true
+	w.lock, w.confirmed, w.lockedIn = next, w.seen, log
 }
 
 // Close lets Opens go on without this watcher.
@@ -84,12 +79,6 @@ func (w *OpensWatcher) unlock() {
 
 // AwaitWatchers waits a short while for every watcher to confirm the latest Open.
 func (d *Directory) AwaitWatchers(ctx context.Context) {
-	d.mu.Lock()
-	isNew := d.state.lineages.begun
-	d.mu.Unlock()
-	if isNew { // A watcher has no lock in a directory that has just been replaced.
-		host.Sleep(ctx, d.rt, 2*WatcherPoll)
-	}
 	for end := d.rt.Elapsed() + maxWatcherWait; d.hasLaggingWatcher() && d.rt.Elapsed() < end && host.Sleep(ctx, d.rt, 10*time.Millisecond); {
 		d.Opens(ctx) // A watcher may have gone on to a later Open.
 	}

@@ -47,14 +47,12 @@ func (d *Directory) read() error {
 	}
 	if l.reads++; replaced {
 		d.logs.Add(1)
-		d.state.lineages.logged = loggedStamp{}
 	}
 	apply := d.apply
 	if l.edition == 0 {
 		apply = d.recovering
 	}
 	intact := scan(tail, apply)
-	d.readStamp()
 	d.trim()
 	if replaced || intact > 0 {
 		d.sweep()

@@ -108,7 +108,7 @@ func (d *Directory) replaceLog(r *rewrite) error {
 			due -= headsAfter
 		}
 		d.state.forgetShared()
-		b = d.state.lineages.logged.appendTo(d.state.appendDirty(d.state.appendIntents(b), due))
+		b = d.state.appendDirty(d.state.appendIntents(b), due)
 		err := flush()
 		r.filled = err == nil
 		return err

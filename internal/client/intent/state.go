@@ -27,8 +27,8 @@ type state struct {
 	home        home
 	decisions   decisions
 	opens       OpenCount
-	lastMark    uint64 // This mark was the last to raise that count.
-	lineages    lineages
+	lastMark    uint64 // This changes with that count. Processes that have read the same mark last agree on it.
+	identity    identity
 
 	acknowledgements acknowledgements
 }
@@ -134,9 +134,11 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 	case k == kindDisplaced && len(fields) >= headSize+4:
 		d.Heads(object).applyDisplaced(fields)
 	case k == kindOpened && len(fields) == 8:
-		s.mark(d.Heads(object), binary.BigEndian.Uint64(fields))
-	case k == kindStamp && len(fields) == 24:
-		s.lineages.apply(loggedStamp{binary.BigEndian.Uint64(fields), binary.BigEndian.Uint64(fields[8:]), binary.BigEndian.Uint64(fields[16:])})
+		s.noteOpen(d.Heads(object), binary.BigEndian.Uint64(fields), proof.Writer{})
+	case k == kindOpenFence && len(fields) == fenceSize:
+		s.noteOpen(d.Heads(object), 0, parseFence(fields))
+	case k == kindIdentity && len(fields) == 8:
+		s.identity.apply(fields)
 	case k == kindVouched && len(fields) == headSize+4:
 		d.Heads(object).applyVouched(fields)
 	case k == kindCertificate:
@@ -161,6 +163,7 @@ func (s *state) forgetLog() {
 // forgetShared notes that the log lacks the records that belong to no object.
 func (s *state) forgetShared() {
 	s.nodes.unlogged, s.home.unlogged = s.nodes.list != nil, s.home.address != ""
+	s.identity.unlogged = s.identity.number != 0
 	s.decisions.forgetLog()
 	s.acknowledgements.forgetLog()
 	for i := range s.signers {
@@ -175,7 +178,7 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 			b, signer.logged = appendRecord(b, kindCertificate, "", signer.certificate), true
 		}
 	}
-	b = s.acknowledgements.appendTo(s.decisions.appendTo(s.home.appendTo(s.nodes.appendTo(b))))
+	b = s.acknowledgements.appendTo(s.decisions.appendTo(s.home.appendTo(s.nodes.appendTo(s.identity.appendTo(b)))))
 	for len(s.dirty) > 0 && s.dirty[0].since <= by {
 		if h := shift(&s.dirty).Heads; h.isDirty() { // A rewrite may have copied it.
 			b = s.appendHeads(b, h)
@@ -185,7 +188,7 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 }
 
 func (s *state) appendHeads(b []byte, h *Heads) []byte {
-	longer := appendMark(h.appendTo(b), h.object, h.opened)
+	longer := appendOpen(h.appendTo(b), h.object, h.opens.mark, h.opens.last)
 	s.count(h, len(longer)-len(b))
 	return longer
 }

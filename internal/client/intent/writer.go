@@ -60,7 +60,7 @@ func (d *Directory) startWriter() {
 }
 
 func (d *Directory) unwritten() bool {
-	return len(d.queue) > 0 || len(d.state.dirty) > 0 || (d.state.nodes.unlogged || d.state.home.unlogged || d.state.decisions.unlogged || d.state.acknowledgements.unlogged()) && d.loaded.Load()
+	return len(d.queue) > 0 || len(d.state.dirty) > 0 || (d.state.identity.unlogged || d.state.nodes.unlogged || d.state.home.unlogged || d.state.decisions.unlogged || d.state.acknowledgements.unlogged()) && d.loaded.Load()
 }
 
 // owes reports whether the queue has a drop or an acknowledgement.
@@ -193,7 +193,6 @@ func (d *Directory) flush(withHeads bool) error {
 	if err = d.describe(err); d.closed && len(savers) > 0 && errors.Is(err, host.ErrLocked) {
 		err = fmt.Errorf("%w: %w", d.refusal, err)
 	}
-	d.readStamp()
 	for _, w := range savers {
 		w.refusal = w.write.overtaken()
 	}
@@ -213,9 +212,6 @@ func (d *Directory) writeQueue(withHeads bool) (savers []*waiter, batch []change
 	d.queue = d.log.spare[:0]
 	if d.log.spare = batch; err == nil {
 		err = d.write(batch, withHeads)
-	}
-	if err == nil && slices.ContainsFunc(batch, func(c change) bool { return c.opened != nil }) {
-		err = d.restamp()
 	}
 	return savers, batch, err
 }

@@ -56,6 +56,8 @@ type Client struct {
 	OnPool func(*link.Pool, *proof.Verifier)
 	// OnRights is given the client's way to learn its rights.
 	OnRights func(SeekRights)
+	// OnFences is given the client's way to ask for a fence.
+	OnFences func(FenceOf)
 	// OnMarkers is given the client's way to make a report's marker.
 	OnMarkers func(MarkerContents)
 	// Told returns the epoch up to which calls on an object need no notice of a loss. It is for a program that can answer
@@ -66,6 +68,9 @@ type Client struct {
 	// EagerMoves has the client ask to move to its leader after very few calls, so that a short simulation sees moves.
 	EagerMoves bool
 }
+
+// FenceOf asks the shard for an object's fence.
+type FenceOf func(ctx context.Context, object string) (proof.Writer, error)
 
 // MarkerContents returns what the marker of a report on an object holds, if a reader of that object has made it.
 type MarkerContents func(ctx context.Context, report, object string) ([]byte, error)

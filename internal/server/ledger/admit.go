@@ -59,6 +59,7 @@ func (l *Ledger) AdmitWith(scratch *Scratch, request *pb.Request, env *AdmitEnv)
 		}
 		return logged, l.checkID(request.Object, call.Resolve.GetId(), env)
 	case *pb.Request_Open:
+		logAuthor(logged, request.Caller)
 		return logged, errors.Join(checkNonce(call.Open.GetNonce()), checkSuccessor(call.Open.GetReplaces(), call.Open.GetWriter()))
 	case *pb.Request_Evidence:
 		s, verified, err := l.checkEvidence(call.Evidence, env)
@@ -126,6 +127,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	a.binding = proof.Binding(env.Cluster, object, admitted)
 	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
 	logAuthor(&a.request, request.Caller)
+	a.request.Beginning = loggedBeginning(request.Beginning)
 	a.request.WouldReseal = request.WouldReseal && s.Level >= resealLevel
 	switch seen := proof.HeadOf(request.Seen); {
 	case seen == proof.Head{}:

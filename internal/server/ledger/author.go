@@ -15,14 +15,14 @@ import (
 //
 // Entries from before feature level 1 leave the author in the request alone. See journal/authors.md.
 
-// logAuthor gives the logged form of a commit its author.
+// logAuthor gives the logged form of a commit or an Open its author.
 func logAuthor(logged *pb.Request, author string) {
 	if logged.AuthorSpan = uint32(proof.SpanOf(logged.Object, author)); logged.AuthorSpan == 0 {
 		logged.Caller = author
 	}
 }
 
-// loggedAuthor is the author in the logged form of a commit, or empty.
+// loggedAuthor is the author in the logged form of a commit or an Open, or empty.
 func loggedAuthor(logged *pb.Request) string {
 	return cmp.Or(logged.Caller, proof.Span(logged.AuthorSpan).In(logged.Object))
 }

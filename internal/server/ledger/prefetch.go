@@ -16,6 +16,9 @@ func (l *Ledger) NeedsDisk(request *pb.Request) bool {
 	if request.Object == "" || request.GetEvidence() != nil {
 		return request.GetProbe() == nil
 	}
+	if opener := openerRead(request); opener != "" && !l.store.InMemory(opener) {
+		return true
+	}
 	object, cached := l.store.Cached(request.Object)
 	seen := proof.Version(request.Seen.GetVersion())
 	id, hasID := idIn(request)
@@ -75,11 +78,14 @@ func (p *Prefetch) Add(request *pb.Request) {
 		return
 	}
 	id, hasID := idIn(request)
-	s := p.ledger.store
+	s, opener := p.ledger.store, openerRead(request)
 	p.Reads = append(p.Reads, func() {
 		object, _ := s.Object(name)
 		if second || seen < object.Head.Version {
 			_, _ = s.ByVersion(name, seen)
+		}
+		if opener != "" {
+			_, _ = s.Object(opener)
 		}
 		if hasID {
 			_, _ = s.ByID(name, id)

@@ -97,6 +97,7 @@ func (l *Ledger) fill(page *pb.RecordPage, start, end uint64, lost func(error) b
 		}
 		switch at := proof.Locate(r.Object); {
 		case at < next.First || at > next.Last:
+		case proof.IsOpener(r.Object) && call.Archive == nil: // It only repeats the record of its Open.
 		case r.Kind == store.Missing:
 			missing = append(missing, *r)
 		case r.Kind == proof.Receipt || !call.VersionsOnly:

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -41,6 +42,9 @@ func (d decision) commit(request *pb.Request, encoded []byte) (err error) {
 	case recorded && t.Attempt <= record.Attempt:
 		d.Statement = record.Statement // The request is refused again, with the highest attempt that was refused.
 		return nil
+	}
+	if overtaken, err := d.overtaken(request); overtaken || err != nil {
+		return err // Nothing is decided. The client closes the ID, or asks its own caller.
 	}
 
 	active := d.shard.generation()
@@ -128,19 +132,22 @@ func (d decision) tooOld(id proof.ID) bool {
 
 // open is a compare-and-swap on the fence, so a dead session's late Open can't fence its successor,
 // and repeating one changes nothing.
-func (d decision) open(o *pb.Open) error {
+func (d decision) open(o *pb.Open, author string) (err error) {
 	moves := d.Object.Fence == proof.WriterOf(o.Replaces)
 	if moves {
 		d.Object.Fence = proof.WriterOf(o.Writer)
 	}
 	switch s := d.state(proof.State, proof.ID(o.Nonce)); {
 	case !moves:
-		return nil
 	case d.shard.Level < 2:
-		return d.ledger.store.SetFence(d.object, d.Object.Fence)
+		err = d.ledger.store.SetFence(d.object, d.Object.Fence)
 	default:
-		return d.ledger.store.RecordState(*s, d.Object.Deleted)
+		err = cmp.Or(d.ledger.store.RecordState(*s, d.Object.Deleted), d.keepOpen(author, o.Directory))
 	}
+	if err == nil {
+		d.LastOpen, _, err = d.lastOpen(author)
+	}
+	return err
 }
 
 // state starts the result's statement, with the object as it stands.

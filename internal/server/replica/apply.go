@@ -348,4 +348,4 @@ func (a *applier) reviewApplying() {
 }
 
 // An entry has a position for a record of each of its calls, beside those of one step of restating. Otherwise this does not compile.
-const _ = uint(store.MaxRecords - store.RestateStep - maxCalls)
+const _ = uint(store.MaxRecords - store.RestateStep - 2*maxCalls) // An Open makes two.

@@ -227,7 +227,6 @@ func (g *Shard) prepare(c *call.Call, rewrap bool) {
 			if g.set.replyTo(c); rewrap && c.Reply.Status == pb.Reply_OK {
 				c.Reply.Contents = l.KeyForRewrap(c.Request)
 			}
-			c.Reply.TakesDeletions = c.Request.GetPrepare().GetDeletion()
 			c.Answer(c.Reply)
 		}
 	}

@@ -34,6 +34,9 @@ func (s *Set) replyTo(c *call.Call) {
 	if !result.Committed {
 		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()
 	}
+	if result.LastOpen.Number != 0 {
+		reply.LastOpen = result.LastOpen.Message()
+	}
 	reply.Turn = (result.Statement.Kind == proof.Refusal || request.TurnToken != 0) && s.turns.HasLine(request.Object)
 	if lacksKeys {
 		reply.Keys = result.Shard.Keys(request.Object, s.Clock.Now())

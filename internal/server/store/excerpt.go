@@ -38,11 +38,11 @@ func (e *Excerpt) Store() *Store { return e.store }
 func (e *Excerpt) Add(rows []*pb.Transfer_Row, contents func(index uint64, request []byte)) (err error) {
 	var kept []*pb.Transfer_Row
 	for _, row := range rows {
-		keep := !IsOfObject(row) || row.Key[0] == objectRow && e.objects[string(row.Key[1:])]
+		keep := !IsOfObject(row) || row.Key[0] == objectRow && e.objects[proof.ObjectOf(string(row.Key[1:]))]
 		if isPositioned(row, contentsRow) && !isPlaceholder(row.Value) {
 			contents(positionIn(row.Key).index(), row.Value)
 		} else if isPositioned(row, recordsRow) {
-			keep, err = keepRecords(row, func(r *Found) bool { return e.objects[r.Object] })
+			keep, err = keepRecords(row, func(r *Found) bool { return e.objects[proof.ObjectOf(r.Object)] })
 		}
 		if err != nil {
 			return err

@@ -20,6 +20,7 @@ import (
 //	g segment                    the first and last positions with pointers into that segment of the log
 //	h name                       modified, then an object's head, fence, head's position and highest ID, and a 1 if it is deleted,
 //	                             or else its part of its author's live bytes, if it has one (live.go)
+//	                             A name that starts with 0xff is an opener's (proof/opener.go). Only feature level 4 has those.
 //	i slot position              a list that finds records by their IDs (index.go)
 //	m position                   the age at which the store first held all before that position, then perhaps the term of the entry before it
 //	n name                       the same as the s row, in other files (values.go)

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Named is an object with its name.
@@ -14,7 +16,7 @@ type Named struct {
 }
 
 // List returns the first objects, by name, that have a prefix and are above a name. It has fewer than limit
-// only if there are no more. Each is at least as new as it was at the call.
+// only if there are no more. Each is at least as new as it was at the call. It leaves out the openers.
 func (s *objectSet) List(prefix, after string, limit int) ([]Named, error) {
 	// Memory comes first: what a checkpoint takes out of it meanwhile is in Pebble by then.
 	changed := s.listChanged(prefix, after, limit)
@@ -55,7 +57,7 @@ func (s *objectSet) listChanged(prefix, after string, limit int) []Named {
 	}
 	for _, r := range all {
 		o := objects.at(r)
-		if name := objects.names.of(o); name > after && (bound == "" || name < bound) && strings.HasPrefix(name, prefix) {
+		if name := objects.names.of(o); name > after && (bound == "" || name < bound) && strings.HasPrefix(name, prefix) && !proof.IsOpener(name) {
 			if first = append(first, head{name, o}); len(first) > 2*limit {
 				trim()
 			}
@@ -73,7 +75,7 @@ func (s *objectSet) listChanged(prefix, after string, limit int) []Named {
 }
 
 func (s *objectSet) listStored(prefix, after string, limit int) (page []Named, err error) {
-	start, end := max(prefix, after+"\x00"), prefix+"\xff" // No name contains the byte 0xff.
+	start, end := max(prefix, after+"\x00"), prefix+"\xff" // Only the name of an opener contains the byte 0xff.
 	if start >= end {
 		return nil, nil
 	}

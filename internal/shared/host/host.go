@@ -74,10 +74,6 @@ type Dir interface {
 	IsNumberLocked(beside string, n uint64) (bool, error)
 	// IsAnyNumberLocked is IsNumberLocked for the numbers from first to last.
 	IsAnyNumberLocked(beside string, first, last uint64) (bool, error)
-	// Stamp returns a value that goes with those locks, or 0 if none has ever been taken here. No restore of files brings an earlier one back.
-	Stamp(beside string) uint64
-	// Restamp changes a stamp that is not 0.
-	Restamp(beside string) error
 	// String names the directory in messages.
 	String() string
 }

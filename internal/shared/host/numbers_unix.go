@@ -26,12 +26,3 @@ func (f osFile) lockBytes(offset, length int64, exclusive bool) error {
 	}
 	return os.NewSyscallError("fcntl", err)
 }
-
-// changeTime returns 0 if the file can't be found.
-func changeTime(path string) uint64 {
-	var info unix.Stat_t
-	for errors.Is(unix.Stat(path, &info), unix.EINTR) {
-		continue
-	}
-	return uint64(info.Ctim.Nano())
-}

@@ -2,8 +2,6 @@ package host
 
 import (
 	"errors"
-	"os"
-	"unsafe"
 
 	"golang.org/x/sys/windows"
 )
@@ -18,16 +16,4 @@ func (f osFile) lockBytes(offset, length int64, exclusive bool) error {
 		return ErrLocked
 	}
 	return err
-}
-
-// changeTime returns 0 if the file can't be found.
-func changeTime(path string) uint64 {
-	f, err := os.Open(path)
-	if err != nil {
-		return 0
-	}
-	defer f.Close()
-	var info struct{ _, _, _, changed, _ uint64 } // This is FILE_BASIC_INFO.
-	_ = windows.GetFileInformationByHandleEx(windows.Handle(f.Fd()), windows.FileBasicInfo, (*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)))
-	return info.changed
 }

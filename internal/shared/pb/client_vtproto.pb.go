@@ -143,6 +143,7 @@ func (m *Request) CloneVT() *Request {
 	r.SentMs = m.SentMs
 	r.CiphertextOf = m.CiphertextOf
 	r.Persists = m.Persists
+	r.Beginning = m.Beginning.CloneVT()
 	r.WouldReseal = m.WouldReseal
 	r.Growth = m.Growth.CloneVT()
 	r.Unhurried = m.Unhurried
@@ -463,6 +464,25 @@ func (m *Request_Acknowledgements) CloneVT() isRequest_Call {
 	return r
 }
 
+func (m *Beginning) CloneVT() *Beginning {
+	if m == nil {
+		return (*Beginning)(nil)
+	}
+	r := new(Beginning)
+	r.Known = m.Known.CloneVT()
+	r.Asked = m.Asked.CloneVT()
+	r.Directory = m.Directory
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Beginning) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Ping) CloneVT() *Ping {
 	if m == nil {
 		return (*Ping)(nil)
@@ -536,7 +556,6 @@ func (m *Prepare) CloneVT() *Prepare {
 	}
 	r := new(Prepare)
 	r.Transferring = m.Transferring
-	r.Deletion = m.Deletion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -641,6 +660,7 @@ func (m *Open) CloneVT() *Open {
 	r := new(Open)
 	r.Replaces = m.Replaces.CloneVT()
 	r.Writer = m.Writer.CloneVT()
+	r.Directory = m.Directory
 	if rhs := m.Nonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -739,6 +759,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.RetryAfterMs = m.RetryAfterMs
 	r.Head = m.Head.CloneVT()
 	r.Fence = m.Fence.CloneVT()
+	r.LastOpen = m.LastOpen.CloneVT()
 	r.KeyGeneration = m.KeyGeneration
 	r.Keys = m.Keys.CloneVT()
 	r.Route = m.Route.CloneVT()
@@ -758,7 +779,6 @@ func (m *Reply) CloneVT() *Reply {
 	r.Listing = m.Listing.CloneVT()
 	r.NoNewRecords = m.NoNewRecords
 	r.LevelInUse = m.LevelInUse
-	r.TakesDeletions = m.TakesDeletions
 	r.Followed = m.Followed.CloneVT()
 	r.Contacts = m.Contacts.CloneVT()
 	r.ClusterStatus = m.ClusterStatus.CloneVT()
@@ -1219,6 +1239,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.Growth.EqualVT(that.Growth) {
+		return false
+	}
+	if !this.Beginning.EqualVT(that.Beginning) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2056,6 +2079,31 @@ func (this *Request_Contacts) EqualVT(thatIface isRequest_Call) bool {
 	return true
 }
 
+func (this *Beginning) EqualVT(that *Beginning) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Known.EqualVT(that.Known) {
+		return false
+	}
+	if !this.Asked.EqualVT(that.Asked) {
+		return false
+	}
+	if this.Directory != that.Directory {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Beginning) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Beginning)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Ping) EqualVT(that *Ping) bool {
 	if this == that {
 		return true
@@ -2149,9 +2197,6 @@ func (this *Prepare) EqualVT(that *Prepare) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Deletion != that.Deletion {
 		return false
 	}
 	if this.Transferring != that.Transferring {
@@ -2274,6 +2319,9 @@ func (this *Open) EqualVT(that *Open) bool {
 		return false
 	}
 	if string(this.Nonce) != string(that.Nonce) {
+		return false
+	}
+	if this.Directory != that.Directory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2473,9 +2521,6 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.Revision != that.Revision {
 		return false
 	}
-	if this.TakesDeletions != that.TakesDeletions {
-		return false
-	}
 	if this.MoveAfterMs != that.MoveAfterMs {
 		return false
 	}
@@ -2549,6 +2594,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.WantsPing != that.WantsPing {
+		return false
+	}
+	if !this.LastOpen.EqualVT(that.LastOpen) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3103,6 +3151,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Beginning != nil {
+		size, err := m.Beginning.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Growth != nil {
 		size, err := m.Growth.MarshalToSizedBufferVT(dAtA[:i])
@@ -4193,6 +4253,65 @@ func (m *Request_Contacts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Beginning) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Beginning) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Beginning) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Directory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Directory))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.Asked != nil {
+		size, err := m.Asked.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Known != nil {
+		size, err := m.Known.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Ping) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4410,16 +4529,6 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x10
-	}
-	if m.Deletion {
-		i--
-		if m.Deletion {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4642,6 +4751,14 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Directory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Directory))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe1
 	}
 	if len(m.Nonce) > 0 {
 		i -= len(m.Nonce)
@@ -4889,6 +5006,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastOpen != nil {
+		size, err := m.LastOpen.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.WantsPing {
 		i--
@@ -5149,18 +5278,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xe0
-	}
-	if m.TakesDeletions {
-		i--
-		if m.TakesDeletions {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xd0
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
@@ -5956,6 +6073,10 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Growth.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Beginning != nil {
+		l = m.Beginning.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6422,6 +6543,27 @@ func (m *Request_Contacts) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Beginning) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Known != nil {
+		l = m.Known.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Asked != nil {
+		l = m.Asked.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Directory != 0 {
+		n += 9
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Ping) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6489,9 +6631,6 @@ func (m *Prepare) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Deletion {
-		n += 2
-	}
 	if m.Transferring {
 		n += 2
 	}
@@ -6598,6 +6737,9 @@ func (m *Open) SizeVT() (n int) {
 	l = len(m.Nonce)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Directory != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6762,9 +6904,6 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
-	if m.TakesDeletions {
-		n += 3
-	}
 	if m.MoveAfterMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MoveAfterMs))
 	}
@@ -6850,6 +6989,10 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.WantsPing {
 		n += 3
+	}
+	if m.LastOpen != nil {
+		l = m.LastOpen.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9750,6 +9893,175 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Beginning", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Beginning == nil {
+				m.Beginning = &Beginning{}
+			}
+			if err := m.Beginning.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Beginning) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Beginning: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Beginning: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Known", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Known == nil {
+				m.Known = &Writer{}
+			}
+			if err := m.Known.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Asked == nil {
+				m.Asked = &Writer{}
+			}
+			if err := m.Asked.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+			}
+			m.Directory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Directory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10137,26 +10449,6 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: Prepare: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deletion", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Deletion = bool(v != 0)
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transferring", wireType)
@@ -10900,6 +11192,16 @@ func (m *Open) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nonce = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 1100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+			}
+			m.Directory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Directory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12009,26 +12311,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 170:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TakesDeletions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TakesDeletions = bool(v != 0)
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MoveAfterMs", wireType)
@@ -12680,6 +12962,42 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WantsPing = bool(v != 0)
+		case 1100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOpen", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastOpen == nil {
+				m.LastOpen = &Writer{}
+			}
+			if err := m.LastOpen.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,7 +40,7 @@ func CheckObject(name string) error {
 
 // Locate returns an object's place in the hash space that shards divide.
 func Locate(object string) uint64 {
-	sum := sha256.Sum256([]byte(object))
+	sum := sha256.Sum256([]byte(ObjectOf(object)))
 	return binary.BigEndian.Uint64(sum[:])
 }
 

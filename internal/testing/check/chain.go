@@ -160,3 +160,29 @@ func (c *checker) fences(events []*Event, chain []link) {
 		}
 	}
 }
+
+// recordedOpen is the Change of an Open that the shard has recorded.
+const recordedOpen = 1
+
+// overtaken checks that no call commits after an Open of its name, if it had read an older head than the Open's.
+// Only an Update's offers show that: those of other writes are recorded before the library has begun them.
+func (c *checker) overtaken(events []*Event, ids []*transaction) {
+	opens := slices.DeleteFunc(slices.Clone(events), func(e *Event) bool { return e.Op != Open || e.Outcome != Answered || e.Change != recordedOpen })
+	for _, t := range ids {
+		if t.verdict == nil || t.verdict.Kind != Receipt || len(t.offers) < 2 {
+			continue
+		}
+		first := slices.MinFunc(t.offers, func(a, b *Event) int { return cmp.Compare(a.Version, b.Version) })
+		name, named := c.names[first.Client]
+		isOtherCall := func(o *Event) bool { return o.Client != first.Client || o.Start != first.Start }
+		if first.Version == 0 || slices.ContainsFunc(t.offers, isOtherCall) {
+			continue
+		}
+		for _, open := range opens {
+			sameName := open.Client == first.Client || named && c.names[open.Client] == name
+			if sameName && first.Version <= open.Version && open.Version < t.verdict.Version {
+				c.broke(Overtaken, "an Update read the object before an Open, and committed after it", first, open, t.verdict)
+			}
+		}
+	}
+}

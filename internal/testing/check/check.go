@@ -24,6 +24,7 @@ const (
 	Authored    Rule = "a version's author is the client that committed it"
 	AtMostOnce  Rule = "a change takes effect at most once"
 	Fence       Rule = "nothing from an older writer commits"
+	Overtaken   Rule = "no write commits after an Open that its name has made since it began"
 	ActiveKey   Rule = "a commit is under the active key generation"
 	Linearized  Rule = "reads are linearizable"
 	Progress    Rule = "every call and every UNKNOWN ends once faults stop"
@@ -215,6 +216,7 @@ func (c *checker) safety(events []*Event) ([]*transaction, []link) {
 	}
 	chain := c.chain(events, ids)
 	c.fences(events, chain)
+	c.overtaken(events, ids)
 	c.order(events, chain)
 	c.kept(events, chain)
 	return ids, chain

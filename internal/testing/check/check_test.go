@@ -103,6 +103,10 @@ var spoilers = []struct {
 	{Reuse, "two different requests", func(s story) { s["reuse"].Outcome = Committed }},
 	{Reuse, "same contents was rejected", func(s story) { s["retry"].Outcome = Reused }},
 	{Reuse, "nobody sent other contents", func(s story) { s["close 3"].Outcome = Reused }},
+	{Overtaken, "before an Open", func(s story) {
+		s["open"].Change = recordedOpen
+		s.add("first try 4", Event{Op: Offer, ID: id(4), Start: 60, Request: 3, Contents: 8, Change: 3, Statement: Statement{Version: 2}})
+	}},
 	{OneChain, "version 0", func(s story) { s["commit 4"].Version = 0 }},
 	{OneChain, "same version", func(s story) { s["commit 4"].Version = 2 }},
 	{OneChain, "first version", func(s story) { s["commit 1"].Previous = 7 }},

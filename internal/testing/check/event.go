@@ -119,7 +119,7 @@ type Event struct {
 	Request uint64
 	// Contents are those offered, or those read with a receipt.
 	Contents uint64
-	// Change names the application's change behind an Offer. It may take effect once, under any ID.
+	// Change names the application's change behind an Offer. It may take effect once, under any ID. In an Open it may be recordedOpen.
 	Change uint64
 	// Statement is what the authority stated. A Read or Audit has at least Version and Hash, and
 	// an Open has Writer too. An Offer has the Version that it would make, if it expects a head,

@@ -195,6 +195,9 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 		return nil, err
 	}
 	e.Writer = uint64(s.Generation())
+	if s.Recorded() {
+		e.Change = recordedOpen
+	}
 	c.read(e, s.Head(), nil)
 	for _, v := range s.Settled() {
 		c.learn(object, e.Start, v)

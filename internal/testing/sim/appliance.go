@@ -20,6 +20,9 @@ type caller struct {
 	sessions map[string]*check.Session
 	// cancels is set if its calls have no deadlines, and end by being cancelled.
 	cancels bool
+
+	credentials *pki.Credentials
+	twin        *caller // This has the same name, and another state directory. It is nil until it is needed.
 }
 
 func (s *sim) newCaller(process *machine.Process, credentials *pki.Credentials, disk *machine.Disk) *caller {
@@ -37,7 +40,7 @@ func (s *sim) newCaller(process *machine.Process, credentials *pki.Credentials, 
 	s.log.Info("client", "number", s.callers, "on", process.Machine.Name)
 	witness := s.witness.Client(s.callers, library)
 	witness.IsNamed(credentials.Identity.Name)
-	return &caller{witness, library, process, map[string]*check.Session{}, s.callers%3 == 0}
+	return &caller{witness, library, process, map[string]*check.Session{}, s.callers%3 == 0, credentials, nil}
 }
 
 // within makes a call that may take up to d.

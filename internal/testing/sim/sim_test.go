@@ -76,7 +76,7 @@ func TestSeeds(t *testing.T) {
 		"good disks returned", "exit: superseded", "exit: failed write", "followers told that they are behind the log",
 		"aimed at: rows sent", "stated: key_retired", "calls: reused", "stores compared", "fault: restore of every node and anchor",
 		"segments damaged", "disks of replaced anchors struck", "reshape: anchor set added", "reshape: a node stays down",
-		"invitations to move", "provisional requests overtaken", "reads that wrote nothing", "broken links named",
+		"invitations to move", "provisional requests overtaken", "writes that an Open has overtaken", "reads that wrote nothing", "broken links named",
 		"contents read compressed", "compressed contents read plain", "contents read as differences",
 		"anchors that filled themselves", "words given", "anchors' newest disks returned", "fault: anchor twin",
 		"acknowledgements relayed", "reads relayed", "fault: node site lost",

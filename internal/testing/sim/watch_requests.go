@@ -16,6 +16,7 @@ import (
 type requestWatcher struct {
 	fences   map[fenceNumber]proof.Writer
 	attempts map[proof.ID]attempts
+	openWatcher
 }
 
 type fenceNumber struct {
@@ -34,6 +35,7 @@ type applianceSeen struct {
 
 func (s *sim) startRequestWatcher() {
 	s.fences, s.attempts = map[fenceNumber]proof.Writer{}, map[proof.ID]attempts{}
+	s.startOpenWatcher()
 }
 
 func (p *program) keepDurable() {
@@ -71,11 +73,15 @@ func (s *sim) request(at scene, request *pb.Request) {
 			s.counts["provisional requests"]++
 		}
 		s.countCompression(call.Commit)
+		s.sawSent(at.actor.credentials.Identity.Name, request, id)
 		s.reach(commitSent, at)
 	case *pb.Request_Resolve:
 		at.actor.resolved = append(at.actor.resolved, proof.ID(call.Resolve.Id))
 		s.reach(callSent, at)
 	case *pb.Request_Open, *pb.Request_Read:
+		if open := request.GetOpen(); open != nil {
+			s.sawSent(at.actor.credentials.Identity.Name, request, proof.ID(open.Nonce))
+		}
 		s.sawRead(proof.ID(slices.Concat(request.GetOpen().GetNonce(), request.GetRead().GetNonce())))
 		s.reach(callSent, at)
 	}
@@ -92,6 +98,7 @@ func (s *sim) reply(at scene, reply *pb.Reply) {
 		s.counts["provisional requests overtaken"]++
 	}
 	if len(reply.Proofs) == 0 {
+		s.judgeOpens(reply, nil)
 		return
 	}
 	stated, err := proof.Parse(reply.Proofs[0].Statement, s.issuer.CA.Cluster)
@@ -103,6 +110,7 @@ func (s *sim) reply(at scene, reply *pb.Reply) {
 	s.sawAnswer(at, &stated, reply.Proofs[0])
 	l.highest = max(l.highest, stated.Index)
 	s.sawStatement(&stated)
+	s.judgeOpens(reply, &stated)
 	s.reach(proofSent, at)
 }
 

@@ -161,6 +161,10 @@ func (s *sim) ask(ctx context.Context, c *caller) {
 
 func (s *sim) open(ctx context.Context, c *caller) {
 	object := pick(s, s.names...)
+	if s.Chance(0.3) {
+		s.openElsewhere(ctx, c, object)
+		return
+	}
 	session, err := c.Open(ctx, object)
 	if err == nil {
 		if c.sessions[object] = session; s.Chance(0.3) {
@@ -221,6 +225,11 @@ func (s *sim) mustCommit(ctx context.Context, c *caller, object string) {
 	id, err := c.library.NewID(ctx) // which no appliance knows, and so none resolves
 	if err == nil {
 		v, err = c.Put(ctx, check.Change{Object: object, ID: id, Contents: s.contents()})
+	}
+	if s.mayBeOvertaken(c, v) { // The closure has told the state directory of the Open, so this happens once.
+		if id, err = c.library.NewID(ctx); err == nil {
+			v, err = c.Put(ctx, check.Change{Object: object, ID: id, Contents: s.contents()})
+		}
 	}
 	if errors.Is(v.Cause, ledgerlock.ErrOverQuota) && host.Sleep(ctx, c.process, s.election) {
 		s.mustCommit(ctx, c, object) // The rationer is about to lift the quota.

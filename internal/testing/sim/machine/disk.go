@@ -58,7 +58,6 @@ type Disk struct {
 	stalled   []*task
 	holder    *Process // of the lock
 	numbers   map[numberLock]*Process
-	restamps  uint64
 }
 
 // move is a creation, a removal or a rename. It happens whole or not at all.

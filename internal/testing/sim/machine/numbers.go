@@ -49,11 +49,3 @@ func (h heldNumber) Close() error {
 	}
 	return nil
 }
-
-// Stamp is the disk's, so putting files back leaves it as it is.
-func (d dir) Stamp(string) uint64 { return d.disk.restamps + 1 }
-
-func (d dir) Restamp(string) error {
-	d.disk.restamps++
-	return nil
-}
