@@ -48,9 +48,12 @@ func (s *Set) Retain() {
 			continue
 		}
 		for g := range s.All() {
-			if request := cmp.Or(g.release(), g.retention(settings, now), g.restating()); request != nil {
-				asking.Add(1)
-				s.Router.AskWithin(s.Election, request, func(*pb.Reply) { asking.Add(-1) })
+			// A short retention is due every time, so restating can't wait for a turn without one.
+			for _, request := range []*pb.Request{cmp.Or(g.release(), g.retention(settings, now)), g.restating()} {
+				if request != nil {
+					asking.Add(1)
+					s.Router.AskWithin(s.Election, request, func(*pb.Reply) { asking.Add(-1) })
+				}
 			}
 		}
 	}

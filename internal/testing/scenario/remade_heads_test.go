@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -220,6 +221,15 @@ func TestTheEarliestStoreBorrowsRecordsFromLaterOnes(t *testing.T) {
 	c.a.rotShard(1, head)
 	c.restartWith([][]byte{old, newest, newest})
 	c.recovers()
+}
+
+// A retention this short is due whenever a leader looks for work.
+func TestAShortRetentionDoesNotHoldUpRestating(t *testing.T) {
+	c := newCluster(t, beingUpgraded, retaining, func(m *pb.ClusterMap) { m.Settings.HistoryRetentionMs = 500 })
+	must.Do(c.useLevel())
+	c.RunFor(patience)
+	d := c.newDesk()
+	must.Equal(t, store.CompleteIn(d.census(d.backUp(false)).Values), true)
 }
 
 func TestDifferentDamagedHeadsArePatchedBeforeAnUpgradeIsFinished(t *testing.T) {
