@@ -8,16 +8,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// RequireLevel returns an error unless the control group has a feature level in use. It changes nothing.
-// An admin's command calls it before it uses anything that older nodes would ignore, or apply differently.
-func (p *Pool) RequireLevel(ctx context.Context, level uint32) error {
-	m, err := p.ChangeMap(ctx, new(pb.MapChange))
-	if err != nil {
-		return err
-	}
-	return m.RequireLevel(level)
-}
-
 // UseLevel puts a feature level in use, unless it is already, or else names the nodes that stand in the way.
 // Once it has succeeded, no node can go back to a release that lacks the level.
 func (p *Pool) UseLevel(ctx context.Context, level uint32) error {

@@ -14,9 +14,6 @@ import (
 // ErrAhead means that a request names keys that this shard doesn't have yet. It waits, with no verdict.
 var ErrAhead = errors.New("the request is sealed under a key generation that is not active yet")
 
-// errCompressedTooSoon is for a new leader that has yet to apply the entry after which its predecessor allowed compression.
-var errCompressedTooSoon = fmt.Errorf("%w for compressed contents, which need feature level 2", ErrAhead)
-
 // ErrRewrap means that a provisional transaction was overtaken by a rotation, or has overtaken one.
 // Its client gets keys, and no verdict.
 var ErrRewrap = errors.New("the request must be wrapped for the active key generation")
@@ -116,7 +113,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	*admitted = pb.Transaction{
 		Id: t.Id, Attempt: t.Attempt, Digest: t.Digest, Change: t.Change, Expected: t.Expected,
 		Writer: t.Writer, Replaces: t.Replaces, Wraps: a.wraps[:len(t.Wraps)], Ciphertext: t.Ciphertext,
-		PlainSize: t.PlainSize, PlainHash: t.PlainHash, AllowsDifferences: t.AllowsDifferences && s.Level >= consentLevel,
+		PlainSize: t.PlainSize, PlainHash: t.PlainHash, AllowsDifferences: t.AllowsDifferences,
 	}
 	for i, w := range t.Wraps {
 		if a.wraps[i] = w; proof.KeyGeneration(w.Generation) != active {
@@ -128,7 +125,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
 	logAuthor(&a.request, request.Caller)
 	a.request.Beginning = loggedBeginning(request.Beginning)
-	a.request.WouldReseal = request.WouldReseal && s.Level >= resealLevel
+	a.request.WouldReseal = request.WouldReseal
 	switch seen := proof.HeadOf(request.Seen); {
 	case seen == proof.Head{}:
 	case seen == proof.HeadOf(t.Expected): // The disk bounds the rate. See journal/shorter-commits.md.
@@ -151,17 +148,9 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 		return nil, ErrAhead
 	}
 	opened, err := seal.Check(scratch.opened, t, object, active, s.active.ObjectKey(object), s.secret.ObjectSecret(object))
-	if scratch.opened = opened; err == nil && seal.IsCompressed(t) && !s.takesCompressed() {
-		return nil, errCompressedTooSoon
-	}
+	scratch.opened = opened
 	return &a.request, err
 }
-
-// resealLevel is the feature level from which the log says that a commit's client would seal it again.
-const resealLevel = 3
-
-// takesCompressed reports whether every replica can serve compressed contents, now and from now on.
-func (s *state) takesCompressed() bool { return s.Level >= 2 }
 
 func dropContents(t *pb.Transaction) { t.Ciphertext, t.PlainSize, t.PlainHash = nil, 0, nil }
 

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -17,12 +16,7 @@ import (
 // A shard takes bans from any writer until it has maxBans, and from admins until it has maxAdminBans.
 const maxBans, maxAdminBans = 64, 256
 
-var errBanTooSoon = fmt.Errorf("%w for a ban, which needs feature level %d", ErrAhead, pb.BanLevel)
-
 func (l *Ledger) admitBan(list *pb.List) (*pb.Request, error) {
-	if l.Level() < pb.BanLevel {
-		return nil, errBanTooSoon
-	}
 	_, err := proof.IDOf(list.Ban)
 	logged := &pb.List{Prefix: list.Prefix, First: list.First, Last: list.Last, Ban: list.Ban, ByAdmin: list.ByAdmin}
 	return &pb.Request{Call: &pb.Request_List{List: logged}}, err

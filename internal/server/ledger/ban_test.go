@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"math"
 	"testing"
 
@@ -16,8 +15,6 @@ func (s *shard) banID(prefix string, n int, byAdmin bool) pb.Reply_Status {
 
 func TestABanClosesItsIDOnlyUnderItsPrefixAndKeepsVerdicts(t *testing.T) {
 	opened(t, func(s *shard) {
-		_, err := s.admitBan(&pb.List{Ban: id(1)})
-		must.Equal(s.t, errors.Is(err, ErrAhead), true)
 		s.startLevel2()
 		s.want(s.commit(tx{id: 1, by: "1a"}), "v1 under key 1")
 		s.banID(object[:1], 1, false)

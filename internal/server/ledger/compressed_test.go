@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -22,28 +21,19 @@ func (s *shard) compressed(x tx) *pb.Request {
 	return request
 }
 
-func (s *shard) allowCompression() { s.edit(func(state *pb.ShardState) { state.Level = 2 }) }
-
-func TestNothingCompressedEntersTheLogBelowLevel2(t *testing.T) {
+func TestACompressedRequestWithRetiredKeysGetsItsVerdict(t *testing.T) {
 	opened(t, func(s *shard) {
-		must.Equal(s.t, s.Keys(object, now).TakesCompressed, false)
 		saved := s.compressed(tx{id: 1, contents: text, by: "1a"})
-		_, err := s.Admit(saved, gate)
-		must.Equal(s.t, errors.Is(err, ErrAhead), true)
-
-		// A request that was saved before a restore has retired keys, and still gets its verdict.
 		s.rotate(true)
 		must.Equal(s.t, seal.IsCompressed(must.Get(s.Admit(saved, gate)).GetCommit()), false)
 		must.Equal(s.t, s.want(saved, "closed key_retired").Binding, proof.Binding(gate.Cluster, object, saved.GetCommit()))
 
-		s.allowCompression()
 		must.Equal(s.t, s.Keys(object, now).TakesCompressed, true)
 	})
 }
 
 func TestARetryIsTheSameChangeInEitherForm(t *testing.T) {
 	opened(t, func(s *shard) {
-		s.allowCompression()
 		change := tx{id: 1, contents: text, by: "1a"}
 		must.Equal(s.t, s.want(s.compressed(change), "v1 under key 1"), s.want(s.commit(change), "v1 under key 1"))
 		s.want(s.compressed(tx{id: 1, contents: text + "x", by: "1a"}), "reused: v1 under key 1")
@@ -52,7 +42,6 @@ func TestARetryIsTheSameChangeInEitherForm(t *testing.T) {
 
 func TestCompressedContentsThatSomeReaderCouldNotOpenAreNotAdmitted(t *testing.T) {
 	s := newShard(t)
-	s.allowCompression()
 	for cause, change := range map[string]func(*pb.Transaction){
 		"does not have its hash": func(t *pb.Transaction) { t.PlainHash[0]++ },
 		"both their size":        func(t *pb.Transaction) { t.PlainSize = 0 },
@@ -69,7 +58,6 @@ func TestCompressedContentsThatSomeReaderCouldNotOpenAreNotAdmitted(t *testing.T
 
 func TestAReaderGetsTheFormThatItTakesAndAPageIsBoundedUnpacked(t *testing.T) {
 	opened(t, func(s *shard) {
-		s.allowCompression()
 		contents := strings.Repeat("x", 400<<10)
 		for n := range 5 {
 			s.want(s.compressed(tx{id: n, contents: contents, on: uint64(n), by: "1a"}), fmt.Sprintf("v%d under key 1", n+1))

@@ -10,9 +10,6 @@ import (
 // The size of a difference says how much the two versions have in common, and so can give away a secret in either.
 // A difference is therefore made only between versions whose writers have both allowed it.
 
-// consentLevel is the feature level from which a commit records that.
-const consentLevel = 3
-
 // StoredBase is a version that a reader says that it has, still sealed.
 type StoredBase struct {
 	receipt proof.Statement

@@ -11,12 +11,6 @@ import (
 // A leader now and then logs a client's growth with one of its requests, so that later leaders know of it (internal/server/quota).
 // The store keeps the last of each client. No verdict depends on them.
 
-// growthLevel is the feature level from which growth is logged.
-const growthLevel = 3
-
-// TakesGrowth reports whether every replica would keep a request's growth.
-func (l *Ledger) TakesGrowth() bool { return l.Level() >= growthLevel }
-
 func (l *Ledger) saveGrowth(g *pb.Growth, at Position) error {
 	g.TimeMs = at.TimeMillis
 	data, err := g.MarshalVT()

@@ -51,20 +51,17 @@ func TestOneRotationClosesNoProvisionalRequestOnAShardThatSkipsGenerations(t *te
 }
 
 func TestACommitThatWouldResealIsNotClosedByARotationBehindItsAdmission(t *testing.T) {
-	for level, want := range map[uint32]string{2: "closed key_retired", 3: "readmit"} {
-		s := newShard(t)
-		s.edit(func(state *pb.ShardState) { must.Do(s.startLevel(state, level)) })
-		request := s.commit(tx{id: 1, by: "1a", replacing: "0-"})
-		request.WouldReseal = true
-		rotateOnSchedule := func() {
-			s.keyring = control.Rotation(s.keyring, roots, false).Rotate.To
-			s.keyring.InTurnSince = 1
-			must.Do(s.apply(install(s.keyring)))
-		}
-		rotateOnSchedule()
-		logged := must.Get(s.Admit(request, gate))
-		rotateOnSchedule()
-		must.Do(s.apply(logged))
-		must.Equal(t, s.describe(nil), want)
+	s := newShard(t)
+	request := s.commit(tx{id: 1, by: "1a", replacing: "0-"})
+	request.WouldReseal = true
+	rotateOnSchedule := func() {
+		s.keyring = control.Rotation(s.keyring, roots, false).Rotate.To
+		s.keyring.InTurnSince = 1
+		must.Do(s.apply(install(s.keyring)))
 	}
+	rotateOnSchedule()
+	logged := must.Get(s.Admit(request, gate))
+	rotateOnSchedule()
+	must.Do(s.apply(logged))
+	must.Equal(t, s.describe(nil), "readmit")
 }

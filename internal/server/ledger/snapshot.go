@@ -32,6 +32,6 @@ func (s Snapshot) Keys(object string, now time.Time) *pb.Keys {
 	secret, active, next := shard.secret.ObjectSecret(object), shard.active.ObjectKey(object), shard.next.ObjectKey(object)
 	return &pb.Keys{
 		Secret: secret[:], Active: shard.Keyring.Active, ActiveKey: active[:], Next: shard.Keyring.Next, NextKey: next[:],
-		TimeMs: now.UnixMilli(), TakesCompressed: shard.takesCompressed(),
+		TimeMs: now.UnixMilli(), TakesCompressed: true,
 	}
 }

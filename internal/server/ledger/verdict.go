@@ -139,7 +139,7 @@ func (d decision) open(o *pb.Open, author string) (err error) {
 	}
 	switch s := d.state(proof.State, proof.ID(o.Nonce)); {
 	case !moves:
-	case d.shard.Level < 2:
+	case d.shard.Level < pb.Level2:
 		err = d.ledger.store.SetFence(d.object, d.Object.Fence)
 	default:
 		err = cmp.Or(d.ledger.store.RecordState(*s, d.Object.Deleted), d.keepOpen(author, o.Directory))

@@ -120,7 +120,7 @@ func (g *Shard) propose(c *call.Call, r *replica.Replica, b *Batch) {
 	logged, err := g.admit(c.Request, r, b)
 	if err == nil && hasQuota(c) {
 		logged, err = g.withinQuota(c, logged, b)
-		if err == nil && g.ledger.Load().TakesGrowth() {
+		if err == nil {
 			logged.Growth = g.meter.TakeGrowth(c.Caller.Name())
 		}
 	}

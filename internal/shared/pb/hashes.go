@@ -11,8 +11,5 @@ func (r *Request) FirstHash() (_ uint64, ok bool) {
 	return 0, false
 }
 
-// BanLevel is the feature level from which a List may ban an ID.
-const BanLevel = 3
-
 // IsBan reports whether a request is such a List.
 func (r *Request) IsBan() bool { return len(r.GetList().GetBan()) > 0 }
