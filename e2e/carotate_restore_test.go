@@ -29,7 +29,7 @@ func TestAClientLearnsOfALossFromBeforeTheCAWasReplaced(t *testing.T) {
 	admin.run(ok, "keys", "ca", "rotate")
 	admin.run(ok, "keys", "ca", "retire")
 	away.profile = admin.profile
-	away.learnsOfLoss("config", lost)
+	away.learnsOfLossAs("config", lost, "a loss that may have taken version 2", "proof of version 2")
 
 	// An unlisted signer still can't halt a shard.
 	p := must(ledgerlock.LoadProfile(admin.profile))

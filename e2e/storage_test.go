@@ -177,6 +177,12 @@ func TestABackupSeedsARepairAndRestoresACluster(t *testing.T) {
 // learnsOfLoss is for a shell with proof of the lost version 2 of an object, whose version 1 is "kept".
 func (s shell) learnsOfLoss(object string, lost verdict) {
 	s.t.Helper()
+	s.learnsOfLossAs(object, lost, "accepted the loss of what followed version 1", "proof of version 2")
+}
+
+// learnsOfLossAs is learnsOfLoss with the words in which the client is told.
+func (s shell) learnsOfLossAs(object string, lost verdict, told ...string) {
+	s.t.Helper()
 	other := newShell(s.t, s.profile)
 	other.holds(object, "kept")
 	other.with("lost").run(unknown, "commit", object, "-", "--id", lost.ID).says("too old", "it needs a new ID", "to drop its intent")
@@ -184,7 +190,7 @@ func (s shell) learnsOfLoss(object string, lost verdict) {
 	other.run(unknown, "resolve", object, lost.ID).says("too old", "it needs a new ID")
 	other.put(object, "another")
 
-	s.run(failed, "get", object).says("accepted the loss of what followed version 1", "proof of version 2")
+	s.run(failed, "get", object).says(told...)
 	s.with("blind").run(failed, "commit", object, "-", "--expect", "3")
 	s.run(unknown, "resolve", object, s.newID()).says("ledgerlock reconcile " + object + " --acknowledge-loss")
 	s.run(failed, "reconcile", object)

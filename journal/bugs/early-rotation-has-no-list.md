@@ -1,6 +1,6 @@
 # A replacement of the CA that release 0.3 began serves every client of the old CA
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -14,14 +14,15 @@ Until `keys ca retire`, such a cluster serves any client that the stolen key has
 
 That release made no list of the clients, and its new CA's certificate says so.
 
-## What was tried
+## Fix
 
-Nothing is changed. Requiring a list would shut out the whole fleet at the upgrade, and a list that is made later needs another certificate for the CA on every machine. `keys ca retire` ends it.
+The exception is deleted: without a list, no client of the old CA is served, and the handshake says why.
+It had been kept since a list that is made later needs another certificate for the CA on every machine. But two releases have passed, and a replacement is meant to last hours.
 
 ## Test
 
-`transport.TestARotationWithoutAListServesNoMadeUpClient` is expected to fail.
+`transport.TestARotationWithoutAListServesNoMadeUpClient`.
 
 ## Cost
 
-None.
+A cluster that is still in such a replacement must give out the new profiles, and run `keys ca retire`, before its upgrade.

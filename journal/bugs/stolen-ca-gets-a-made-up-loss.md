@@ -1,6 +1,6 @@
 # A replaced CA's thief can have a made-up version called lost
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -14,14 +14,15 @@ A proof from before a restore was signed by a key that the replaced CA had just 
 
 A new CA lists no signer of a cluster from before a restore, so a proof of an earlier epoch counts if it verifies under the CA that was replaced last.
 
-## What was tried
+## Fix
 
-[The earlier fix](unverified-evidence-after-ca-rotate.md) ended this for every other CA. Stating only a possible loss would keep every honest client of that CA from learning which version was kept. Listing the earlier clusters' signers needs a record of their keys, which no release has made.
+A proof that only the replaced CA vouches for counts as unverified, so the shard states a possible loss, which a client can acknowledge as it does a loss. [The earlier fix](unverified-evidence-after-ca-rotate.md) did that for every other CA.
+Listing the earlier clusters' signers would need a record of their keys, which no release has made.
 
 ## Test
 
-`ledger.TestAHeadThatAReplacedCAHasMadeUpIsNotCalledLost` is expected to fail.
+`ledger.TestAHeadThatAReplacedCAHasMadeUpIsNotCalledLost`.
 
 ## Cost
 
-None.
+An honest client whose last proof is from before both a restore and a replacement of the CA no longer learns which version was kept.

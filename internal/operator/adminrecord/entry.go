@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	format = 1
+	format = pb.RecordFormat
 	// maxObject has room for the whole access log of a cluster with millions of names.
 	maxObject = 1 << 30
 )

@@ -36,7 +36,7 @@ func TestOnlyEvidenceThatVerifiesGetsADefiniteLossAfterAChangeOfCA(t *testing.T)
 			return map[proof.Kind]string{proof.Loss: "lost", proof.PossibleLoss: "perhaps lost"}[s.last.Statement.Kind]
 		}
 		must.Equal(t, answer(signed(third, pki.Signer)), "lost")
-		must.Equal(t, answer(signed(second, pki.Signer)), "lost")
+		must.Equal(t, answer(signed(second, pki.Signer)), "perhaps lost")
 		must.Equal(t, answer(signed(first, pki.Signer)), "perhaps lost")
 		must.Equal(t, answer(signed(second, pki.Client)), "perhaps lost")
 		forged := signed(second, pki.Signer)

@@ -1,13 +1,11 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -15,7 +13,6 @@ func TestAHeadThatAReplacedCAHasMadeUpIsNotCalledLost(t *testing.T) {
 	stolen := must.Get(signer.CA.Successor(nil, now))
 	env := *gate
 	env.Verifier = proof.NewVerifier(must.Get(stolen.CA.Successor(nil, now)).CA)
-	var broken error
 	opened(t, func(s *shard) {
 		madeUp := elsewhere(s.versions(1, 2)[1], 3)
 		s.succeed(s.index)
@@ -25,8 +22,7 @@ func TestAHeadThatAReplacedCAHasMadeUpIsNotCalledLost(t *testing.T) {
 		proof.Attest(key, []*pb.Proof{p})
 		must.Do(s.apply(must.Get(s.Admit(&pb.Request{Object: object, Call: &pb.Request_Evidence{Evidence: p}}, &env))))
 		if s.last.Statement.Kind == proof.Loss {
-			broken = errors.New("the shard states the loss of a version that never existed")
+			t.Error("the shard states the loss of a version that never existed")
 		}
 	})
-	known.Issue(t, "stolen-ca-gets-a-made-up-loss", broken)
 }
