@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -58,8 +59,9 @@ func TestARestoreServesNoClientUnderAccessThatMayBeOld(t *testing.T) {
 	admin.run(ok, "backup", "create", backup)
 	alice.run(ok, "revoke", "a1")
 	c.each(c.Machines(), c.Kill)
+	c.loseRecord()
 
-	restored := admin.restoredAsItIs("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
+	restored := admin.restoredAsItIs("--from", backup, recordIsLost, "--root-keys", c.Path("node-1/root-keys"))
 	admin, stolen, honest = restored.admin(), stolen.at(restored), honest.at(restored)
 	for name, waiting := range map[string]shell{"a1/x": stolen, "a2/x": honest, "x": alice.at(restored)} {
 		waiting.run(failed, "get", name, "--timeout", "6s").says("clients --confirm")
@@ -81,18 +83,18 @@ func TestARestoreServesNoClientUnderAccessThatMayBeOld(t *testing.T) {
 func TestTheOldAnchorsProveWhetherARestoreLacksAChange(t *testing.T) {
 	t.Parallel()
 	for _, noted := range []bool{true, false} {
-		t.Run(fmt.Sprint("ca.register has the revocation: ", noted), func(t *testing.T) {
+		t.Run(fmt.Sprint("the record has the revocation: ", noted), func(t *testing.T) {
 			t.Parallel()
 			c, backup, dir := start(t, local.Options{}), t.TempDir(), t.TempDir()
 			admin := c.admin()
 			stolen, honest, alice := admin.enroll("a1", "--write", "a1/"), admin.enroll("a2", "--write", "a2/"), admin.enroll("alice", "--role", "admin")
 			admin.run(ok, "backup", "create", backup)
-			if alice.run(ok, "revoke", "a1"); noted {
-				admin.run(ok, "clients")
-			}
+			record, before := c.Path("record"), t.TempDir()
+			check(t, local.CopyDir(record, before))
+			alice.run(ok, "revoke", "a1")
 			admin.run(ok, "shard", "split", "1") // A later map need not have later access.
-			if !noted {
-				check(t, os.Remove(c.accessCopy()))
+			if !noted { // The record is rolled back, which the backup can't show.
+				check(t, errors.Join(os.RemoveAll(record), os.RemoveAll(c.Path("ca.register")), local.CopyDir(before, record)))
 			}
 			c.each(c.Nodes(), c.Kill)
 

@@ -81,6 +81,7 @@ func makeRecoveredFixture(t *testing.T, archive string) {
 	old.admin().run(ok, append(restore, "--confirm", old.admin().token(restore...))...)
 	c := launch(t, dir)
 	c.confirmAccess()
+	c.admin().run(ok, "record", "move", c.Path("record"))
 	check(t, local.CopyDir(sources, c.Path("sources")))
 
 	var known recoveredFacts

@@ -198,21 +198,17 @@ func TestJoinedAppliancesOutliveTheRootKeyTheIssuerTheCAAndTheCluster(t *testing
 	join.exits(failed).says("no use left")
 }
 
-func TestARestoreFromAnOlderCopyLetsANameJoinAgainAndLearnsOfRevokedTokens(t *testing.T) {
+func TestARestoreLetsANameJoinAgainAndKnowsOfRevokedTokens(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})
 	first, backup := c.admin(), t.TempDir()
 	token, leaked := first.makesToken(), first.makesToken()
 	first.run(ok, "backup", "create", backup)
-	older, a1 := textOf(c.accessCopy()), token.joins("a1")
 	first.run(ok, "token", "revoke", leaked.Secret)
-	newer := textOf(c.accessCopy())
+	a1 := token.joins("a1") // No admin's command follows, so the record lacks this.
 	c.each(c.Machines(), c.Kill)
-	check(t, os.WriteFile(c.accessCopy(), []byte(older), 0o600))
 
 	restored := first.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
-	check(t, os.WriteFile(restored.accessCopy(), []byte(newer), 0o600))
-	restored.admin().run(ok, "clients")
 	restored.admin().run(ok, "token", "list", "--json").says(fmt.Sprintf(`"id":%q,"state":"revoked"`, leaked.ID))
 	a1 = a1.at(restored)
 	a1.run(failed, "get", "fleet/a1/x").says("must join again")

@@ -5,9 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/objects"
 )
 
@@ -135,8 +138,14 @@ func TestResumeRefusesDisksThatAreBehindTheArchive(t *testing.T) {
 			c, dest := start(t, local.Options{Production: true, Shards: 1}), t.TempDir()
 			archiver := c.archiver()
 			c.admin().enroll("stolen", "--write", "object")
-			swap := c.snapshot(c.Machines()...)
 			follower := archiver.archiveTo(dest)
+			follower.catchesUp()
+			eventually(t, "the cluster names its archive", func() bool {
+				return len(must(deploy.Resume(patient(t), c.AdminProfile(), nil, new(pb.Resume))).Map.ArchivePlaces()) > 0
+			})
+			check(t, follower.Kill())
+			swap := c.snapshot(c.Machines()...)
+			follower = archiver.archiveTo(dest)
 			change(c.admin())
 			follower.catchesUp()
 			check(t, follower.Kill())
@@ -148,13 +157,19 @@ func TestResumeRefusesDisksThatAreBehindTheArchive(t *testing.T) {
 			}
 
 			powerCut()
+			c.admin().run(failed, "resume").says(finding, "the archive has entry")
+			check(t, os.Rename(dest, dest+"-moved"))
+			c.admin().run(failed, "resume").says("NOT READ: the archive at "+dest, "no archive has anything later")
 			token := c.admin().word() // Nothing else shows the rollback.
+			c.admin().run(failed, "resume", "--confirm", strings.TrimSuffix(token, "-without-archive")).says("does not confirm")
 			c.admin().run(failed, "resume", "--archive", t.TempDir(), "--confirm", token).says("holds no archive")
-			c.admin().run(failed, "resume", "--archive", dest, "--confirm", token).says(finding, "the archive has entry")
+			c.admin().run(failed, "resume", "--archive", dest+"-moved", "--confirm", token).says(finding, "the archive has entry")
+			check(t, os.Rename(dest+"-moved", dest))
 			powerCut()
-			c.admin().word("--archive", dest)
-			c.admin().run(failed, "resume", "--archive", dest).says("The archive shows no rollback", "--archive")
-			c.admin().resume("--archive", dest)
+			c.admin().run(failed, "resume").says("The archive shows no rollback")
+			c.admin().resume()
+			c.admin().run(ok, "backup", "forget", dest)
+			c.admin().run(failed, "backup", "forget", dest).says("names no archive")
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
@@ -17,12 +18,25 @@ import (
 // oldClusterIsOff is the flag for a restore that can retire no anchor.
 const oldClusterIsOff = "--old-cluster-is-off"
 
+const recordIsLost = "--record-is-lost"
+
 // restoreArgs takes a backup, and returns the command that restores it into a new directory, which is its last word.
 func (c cluster) restoreArgs() []string {
 	backup := c.t.TempDir()
 	c.admin().run(ok, "backup", "create", backup)
 	return []string{"restore", "--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--dir", c.t.TempDir()}
 }
+
+// planRestore gathers the evidence for a restore of a backup, in this process.
+func (c cluster) planRestore(admin *profile.Profile, from string, o deploy.RestoreOptions) *deploy.Restore {
+	rescuer := must(deploy.Rescuer(admin, patience, func(string) {}))
+	c.t.Cleanup(rescuer.Close)
+	o.RootKeysPath = c.Path("node-1/root-keys")
+	return must(deploy.PlanRestore(patient(c.t), admin, rescuer, rescue.BackupIn(backup.InDir(folder.ReadOnly(from))), o))
+}
+
+// loseRecord destroys the admins' record.
+func (c cluster) loseRecord() { check(c.t, os.RemoveAll(c.Path(adminrecord.DevelopmentDir))) }
 
 func TestARestoreEndsTheOldCluster(t *testing.T) {
 	t.Parallel()
@@ -60,14 +74,14 @@ func TestARestoreEndsTheOldCluster(t *testing.T) {
 			c.allAnswer()
 			admin.run(failed, "resume").says("a restore replaced this cluster")
 
-			// Snapshots from before the retirement don't bring it back, even for an admin whose register knows nothing.
+			// Snapshots from before the retirement don't bring it back, even once the record is lost.
 			c.each(c.Machines(), c.PowerOff)
 			swap()
 			c.each(c.Machines(), c.restart)
 			c.answersNothing("new", v.ID)
 			c.allAnswer()
 			admin.run(failed, "resume").says("a restore replaced this cluster")
-			check(t, os.RemoveAll(c.Path(profile.RegisterDir)))
+			c.loseRecord()
 			witness.profile = c.Path("admin.toml")
 			witness.run(failed, "resume").says("proof of the later epoch")
 			restored.admin().holds("new", "committed")
@@ -78,7 +92,9 @@ func TestARestoreEndsTheOldCluster(t *testing.T) {
 // safeCopy copies what a restore needs of the admin's directory, and returns the profile's path.
 func (c cluster) safeCopy() string {
 	safe := c.t.TempDir()
-	check(c.t, local.CopyDir(c.Path(profile.RegisterDir), filepath.Join(safe, profile.RegisterDir)))
+	if _, err := os.Stat(c.Path(profile.RegisterDir)); err == nil {
+		check(c.t, local.CopyDir(c.Path(profile.RegisterDir), filepath.Join(safe, profile.RegisterDir)))
+	}
 	for _, name := range []string{profile.AdminFile, "ca.key", "ca.pem"} {
 		check(c.t, os.WriteFile(filepath.Join(safe, name), read(c.Path(name)), 0o600))
 	}
@@ -94,8 +110,11 @@ func TestARestoreNoticesAnotherThatIsNewerThanItsFiles(t *testing.T) {
 	c.admin().run(ok, confirmed...)
 
 	confirmed = append(confirmed, "--dir", t.TempDir())
-	safe.run(failed, confirmed...).says("the cluster that the restore", oldClusterIsOff)
-	restore = append(restore, "--dir", t.TempDir(), oldClusterIsOff)
+	safe.run(failed, confirmed...).says("too few of the old anchors", oldClusterIsOff)
+	c.loseRecord()
+	safe.run(failed, confirmed...).says("is not there", recordIsLost)
+	safe.run(failed, append(confirmed, recordIsLost)...).says("the cluster that the restore", oldClusterIsOff)
+	restore = append(restore, "--dir", t.TempDir(), oldClusterIsOff, recordIsLost)
 	safe.run(ok, append(restore, "--confirm", safe.token(restore...))...)
 }
 
@@ -111,9 +130,12 @@ func TestARestoreNoticesASetOfAnchorsThatIsNewerThanItsFiles(t *testing.T) {
 	c.each(c.Nodes(), c.Kill)
 
 	confirmed := append(restore, "--confirm", c.admin().token(restore...))
-	newShell(t, safe).run(failed, confirmed...).says("a later set of anchors", oldClusterIsOff)
-	c.admin().run(failed, restore...).says("It will retire anchor-1, anchor-2, anchor-3, anchor-4, anchor-5, anchor-6")
-	c.admin().run(ok, confirmed...)
+	record, aside := c.Path(adminrecord.DevelopmentDir), c.Path("aside")
+	check(t, os.Rename(record, aside))
+	newShell(t, safe).run(failed, append(confirmed, recordIsLost)...).says("a later set of anchors", oldClusterIsOff)
+	check(t, os.Rename(aside, record))
+	newShell(t, safe).run(failed, restore...).says("It will retire anchor-1, anchor-2, anchor-3, anchor-4, anchor-5, anchor-6")
+	newShell(t, safe).run(ok, confirmed...)
 }
 
 func TestARestoreThatIsNotConfirmedRetiresNothing(t *testing.T) {
@@ -170,11 +192,8 @@ func TestARestoredProductionClusterStartsOnce(t *testing.T) {
 	// No topology file puts a production cluster on one host.
 	layout := topology.Loopback(ports.Addresses, 3)
 	layout.Development, layout.SharesHosts = false, true
-	rescuer := must(deploy.Rescuer(c.AdminProfile(), func(string) {}))
-	defer rescuer.Close()
-	r := must(deploy.PrepareRestore(patient(t), c.AdminProfile(), rescue.BackupIn(backup.InDir(folder.ReadOnly(taken))), deploy.RestoreOptions{Dir: dir, RootKeysPath: c.Path("node-1/root-keys")}))
-	check(t, r.FindOld(patient(t), rescuer, nil))
-	check(t, r.Write(patient(t), layout))
+	r := c.planRestore(c.AdminProfile(), taken, deploy.RestoreOptions{Dir: dir, Topology: layout})
+	check(t, r.Execute(patient(t)))
 	r.Close()
 	check(t, local.CopyDir(dir, kept))
 

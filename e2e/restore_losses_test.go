@@ -29,30 +29,54 @@ func (c cluster) giveUpABackedUpVersion(acceptor shell) []string {
 	return restore
 }
 
-func TestARestoreRefusesWhatAnotherAdminsLossHasGivenUp(t *testing.T) {
+// restoresOnly confirms a restore that must leave something out, and checks what the object then holds.
+func (s shell) restoresOnly(restore []string, contents string) cluster {
+	s.t.Helper()
+	dir := s.t.TempDir()
+	restore = append(restore, "--dir", dir)
+	s.run(failed, restore...).says("LEFT OUT: verdicts of shard 1")
+	s.run(ok, append(restore, "--confirm", s.token(restore...))...)
+	restored := launch(s.t, dir)
+	restored.admin().holds("config", contents)
+	restored.admin().put("config", "later")
+	restored.admin().run(ok, "audit")
+	return restored
+}
+
+func TestARestoreLeavesOutWhatAnotherAdminsLossHasGivenUp(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1})
 	admin := c.admin()
 	restore := c.giveUpABackedUpVersion(admin.enroll("alice", "--role", "admin"))
-	admin.run(failed, restore...).says("was made by accepting a loss")
+	admin.run(usage, append(restore, "--undo-losses")...).says("has been removed")
+	c.each(c.Anchors(), c.PowerOff)
+	admin.restoresOnly(append(restore, oldClusterIsOff), "kept")
 }
 
-func TestARestoreRefusesWhatALossHasGivenUp(t *testing.T) {
+func TestARestoreRefusesALossThatOnlyTheAnchorsKnowOf(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1})
 	admin := c.admin()
-	restore := c.giveUpABackedUpVersion(admin)
-	admin.run(failed, restore...).says("was given up")
-	admin.run(usage, append(restore, "--undo-losses")...).says("has been removed")
+	restore := c.giveUpABackedUpVersion(admin.enroll("alice", "--role", "admin"))
+	c.loseRecord()
+	admin.run(failed, append(restore, recordIsLost)...).says("was made by accepting a loss")
 }
 
-func TestARestoreRefusesWhatAnEarlierOneHasGivenUp(t *testing.T) {
+func TestARestoreLeavesOutWhatAnEarlierOneHasGivenUp(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Shards: 1})
-	admin, monday := c.admin(), c.restoreArgs()
+	admin := c.admin()
+	admin.put("config", "kept")
+	monday := c.restoreArgs()
 	admin.put("config", "given up")
+	admin.put("other", "given up")
+	c.each(c.Nodes(), c.Stop) // Each stores what it has applied, so the backup has those in its rows, and the next in its log.
+	c.each(c.Nodes(), c.restart)
+	admin.put("config", "given up too")
 	tuesday := append(c.restoreArgs(), oldClusterIsOff)
 	c.each(c.Nodes(), c.Kill)
 	admin.run(ok, append(monday, "--confirm", admin.token(monday...))...)
-	admin.run(failed, tuesday...).says("can never commit")
+	if listed := admin.restoresOnly(tuesday, "kept").admin().run(ok, "list"); listed.said("other") {
+		t.Errorf("an object that was given up has returned: %s", listed)
+	}
 }

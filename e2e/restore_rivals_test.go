@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,30 +8,14 @@ import (
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
-	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
-	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
-	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
-
-// copyAfterKilledRestore copies the admin's directory as a restore leaves it that is killed once it has retired the anchors.
-func (c cluster) copyAfterKilledRestore() string {
-	admin := c.AdminProfile()
-	must(lineage.File{Dir: filepath.Dir(admin.Path), CA: admin.Credentials.CA}.Change(patient(c.t), func(l *lineage.Lineage) error {
-		l.Begun = append(l.Begun, "killed")
-		return nil
-	}))
-	rescuer := must(deploy.Rescuer(admin, func(string) {}))
-	defer rescuer.Close()
-	check(c.t, rescuer.Retire(patient(c.t), rescuer.FindOld(patient(c.t), must(folder.Read(c.Path("node-1"))).Map), "it was replaced by the restore killed"))
-	return c.safeCopy()
-}
 
 func TestOfTwoRestoresThatOverlapOneFails(t *testing.T) {
 	t.Parallel()
@@ -51,17 +34,15 @@ func TestOfTwoRestoresThatOverlapOneFails(t *testing.T) {
 			case "two directories":
 				slower = must(profile.Load(c.safeCopy()))
 			}
-			rescuer, ports := must(deploy.Rescuer(slower, func(string) {})), must(topology.ReservePorts(6))
-			defer rescuer.Close()
+			ports := must(topology.ReservePorts(6))
 			defer ports.Release()
-			source := rescue.BackupIn(backup.InDir(folder.ReadOnly(restore[2])))
-			r := must(deploy.PrepareRestore(patient(t), slower, source, deploy.RestoreOptions{Dir: dir, RootKeysPath: c.Path("node-1/root-keys")}))
+			options := deploy.RestoreOptions{Dir: dir, Topology: topology.Loopback(ports.Addresses, 3)}
+			options.OldClusterIsOff = true // The word covers no cluster that is made after it.
+			r := c.planRestore(slower, restore[2], options)
 			defer r.Close()
-			r.OldClusterIsOff = true // The word covers no cluster that is made after it.
-			check(t, r.FindOld(patient(t), rescuer, nil))
 
 			rival.run(ok, confirmed...)
-			if err := r.Write(patient(t), topology.Loopback(ports.Addresses, 3)); err == nil || !strings.Contains(err.Error(), "has made another cluster meanwhile") {
+			if err := r.Execute(patient(t)); err == nil || !strings.Contains(err.Error(), "meanwhile") {
 				t.Fatalf("the slower restore gives %v", err)
 			}
 			if _, err := os.Stat(filepath.Join(dir, profile.AdminFile)); err == nil {
@@ -71,17 +52,18 @@ func TestOfTwoRestoresThatOverlapOneFails(t *testing.T) {
 	}
 }
 
-func TestARestoreNoticesAnotherFromACopyThatKnowsTheSameKilledOne(t *testing.T) {
+func TestARestoreThatWasKilledOnceItHadRetiredTheAnchorsKeepsTheirProof(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	restore := c.restoreArgs()
 	c.each(c.Nodes(), c.Kill)
-	safe, confirmed := newShell(t, c.copyAfterKilledRestore()), append(restore, "--confirm", c.admin().token(restore...))
-	c.admin().run(ok, confirmed...)
-	c.each(c.Anchors(), c.Kill)
-	c.each(c.Anchors(), c.restart)
-	confirmed = append(confirmed, "--dir", t.TempDir())
-	eventually(t, "the anchors answer", func() bool { return safe.run(failed, confirmed...).said("the cluster that the restore") })
+	confirmed := append(restore, "--confirm", c.admin().token(restore...))
+	rescuer := must(deploy.Rescuer(c.AdminProfile(), patience, func(string) {}))
+	defer rescuer.Close()
+	check(t, rescuer.Retire(patient(t), rescuer.FindOld(patient(t), must(folder.Read(c.Path("node-1"))).Map)))
+	if done := c.admin().run(ok, confirmed...); done.said("not proven") || done.said("UNKNOWN") {
+		t.Errorf("the repeat has doubts: %s", done)
+	}
 }
 
 func TestAnchorsThatWerePutBackDoNotProveThatThereIsNoOtherSet(t *testing.T) {
@@ -105,14 +87,22 @@ func TestARestoreNoticesAnotherThoughTheOldAnchorsAreGone(t *testing.T) {
 	confirmed := append(restore, "--confirm", c.admin().token(restore...), oldClusterIsOff)
 	c.admin().run(ok, confirmed...)
 	second := t.TempDir()
-	safe.run(ok, append(confirmed, "--dir", second)...)
-	one, other := launch(t, restore[len(restore)-1]).admin().put("new", "one"), launch(t, second).admin().put("new", "other")
-	known.Issue(t, "restore-overlooks-another", fmt.Errorf("both %s and %s have committed version 1", one.ID, other.ID))
+	safe.run(failed, append(confirmed, "--dir", second)...).says("does not confirm", "ANY EARLIER RESTORE")
+
+	// Once it has been shown the first cluster, it ends that too, although that has yet to be started.
+	first := restore[len(restore)-1]
+	restore = append(restore, "--dir", second, oldClusterIsOff)
+	safe.run(ok, append(restore, "--confirm", safe.token(restore...))...)
+	v := launch(t, second).admin().put("new", "other")
+	replaced := launchWaiting(t, first)
+	replaced.answersNothing("new", v.ID)
+	replaced.allAnswer()
+	replaced.admin().run(failed, "resume").says("a restore replaced this cluster")
 }
 
-// failAtLastStep has a restore wait for the register's lock, and puts a directory where its last rename will go.
+// failAtLastStep has a restore wait for the lock of its new register, and puts a directory where its last rename will go.
 func (c cluster) failAtLastStep(dir string, confirmed []string) {
-	lock := must(host.DirAt(c.Path(profile.RegisterDir)).Lock())
+	lock := must(must(host.OpenDir(filepath.Join(dir, profile.RegisterDir))).Lock())
 	first := c.admin().spawn(confirmed...)
 	eventually(c.t, "it has begun to write", func() bool { return must(filepath.Glob(filepath.Join(dir, ".*", "node-*"))) != nil })
 	check(c.t, os.Mkdir(filepath.Join(dir, profile.AdminFile), 0o700))
@@ -130,32 +120,53 @@ func TestARestoreThatFailsAtItsLastStepCanBeRepeated(t *testing.T) {
 	c.failAtLastStep(dir, confirmed)
 	c.admin().run(failed, append(confirmed, "--history-retention", "0")...).says("was interrupted", "--confirm=")
 	c.admin().run(ok, confirmed...)
-	must(os.Stat(filepath.Join(dir, profile.AdminFile+".root-key")))
 	launch(t, dir).admin().put("new", "one")
 }
 
-// The restore is killed while it waits to write the lineage, when the old anchors name it already.
-func TestARestoreThatIsKilledBeforeItsRecordCanBeRepeated(t *testing.T) {
+// The first restore has claimed its number, and the old anchors name it, but its folders are gone.
+func TestARestoreThatNeverStartedNeedsNoEndingAndGivesUpNothing(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{})
-	restore := c.restoreArgs()
+	c := start(t, local.Options{Production: true, Shards: 1})
+	admin, monday := c.admin(), c.restoreArgs()
+	admin.put("config", "tuesday")
+	tuesday, ports := c.restoreArgs(), must(topology.ReservePorts(6))
+	defer ports.Release()
 	c.each(c.Nodes(), c.Kill)
-	dir, confirmed := restore[len(restore)-1], append(restore, "--confirm", c.admin().token(restore...))
-	newRegister := must(must(host.OpenDir(filepath.Join(dir, profile.RegisterDir))).Lock())
-	first, rescuer := c.admin().spawn(confirmed...), must(deploy.Rescuer(c.AdminProfile(), func(string) {}))
-	defer rescuer.Close()
-	retirement := func() *pb.Retirement {
-		return rescuer.FindOld(patient(t), must(folder.Read(c.Path("node-1"))).Map).Anchors[0].Report.Retirement
+	confirmed := append(tuesday, "--confirm", admin.token(tuesday...))
+	layout, mistaken := topology.Loopback(ports.Addresses, 3), t.TempDir()
+	layout.Development, layout.SharesHosts = false, true
+	r := c.planRestore(c.AdminProfile(), monday[2], deploy.RestoreOptions{Dir: mistaken, Topology: layout})
+	check(t, r.Execute(patient(t)))
+	r.Close()
+
+	if done := admin.run(ok, confirmed...); done.said("not proven") {
+		t.Errorf("the old anchors prove nothing: %s", done)
 	}
-	eventually(t, "it has retired an anchor", func() bool { return retirement() != nil })
-	oldRegister := must(host.DirAt(c.Path(profile.RegisterDir)).Lock())
-	check(t, newRegister.Close())
-	eventually(t, "that anchor names it", func() bool { return len(retirement().GetSuccessors()) > 0 })
-	check(t, first.Kill())
-	first.code()
-	check(t, oldRegister.Close())
-	c.admin().run(ok, confirmed...)
-	launch(t, dir).admin().put("new", "one")
+	launch(t, tuesday[len(tuesday)-1]).admin().holds("config", "tuesday")
+	replaced := launchWaiting(t, mistaken)
+	replaced.allAnswer()
+	replaced.admin().run(failed, "resume").says("a restore replaced this cluster")
+}
+
+func TestARestoreRefusesWhileAStartIsUnderWay(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, restore := c.admin(), append(c.restoreArgs(), oldClusterIsOff)
+	record := must(adminrecord.Open(c.Path(adminrecord.DevelopmentDir), c.AdminProfile().Credentials, patience))
+	interruptedResume := func() { must(record.BeginStart(patient(t), must(record.Read(patient(t))), new(pb.ResumePlan))) }
+	interruptedResume()
+	c.each(c.Machines(), c.PowerOff)
+	admin.run(failed, restore...).says("began to start the cluster", "resume --withdraw")
+
+	c.each(c.Machines(), c.restart)
+	c.allAnswer()
+	admin.resume()
+	c.each(c.Machines(), c.PowerOff)
+	admin.run(failed, restore...).says("add --confirm")
+
+	interruptedResume()
+	admin.run(ok, "resume", "--withdraw", "--record", record.Place()).says("Withdrew 1 start")
+	admin.run(ok, append(restore, "--confirm", admin.token(restore...))...)
 }
 
 func TestTheWordThatTheOldClusterIsOffCoversNoRestoreThatThePlanDidNotShow(t *testing.T) {
@@ -197,9 +208,8 @@ func TestTheRepeatOfARestoreNoticesOneThatHasReplacedIt(t *testing.T) {
 	confirmed := slices.Concat(restore, []string{"--confirm", c.admin().token(restore...)})
 	c.failAtLastStep(restore[len(restore)-1], confirmed)
 	rival := slices.Concat(restore, []string{"--dir", t.TempDir(), oldClusterIsOff})
-	check(t, os.RemoveAll(filepath.Join(filepath.Dir(safe.profile), profile.RegisterDir))) // It would lead the rival to the first admin's directory.
 	safe.run(ok, append(rival, "--confirm", safe.token(rival...))...)
 	c.admin().run(failed, confirmed...).says("has made another cluster meanwhile")
 	c.each(c.Anchors(), c.Kill)
-	c.admin().run(failed, confirmed...).says("no other restore has followed")
+	c.admin().run(failed, confirmed...).says("has made another cluster meanwhile")
 }

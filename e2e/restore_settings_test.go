@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
@@ -57,7 +58,7 @@ func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
 	manifest.RootKey = ""
 	check(t, backup.SaveManifest(backup.InDir(must(host.OpenDir(during))), manifest))
 
-	// With a copy of the profile elsewhere, only the backup tells which key was in use.
+	// With a copy of the profile elsewhere, the record tells which key was in use. Without that, only the backup does.
 	noted := admin
 	admin.profile = filepath.Join(t.TempDir(), "admin.toml")
 	check(t, os.WriteFile(admin.profile, read(noted.profile), 0o600))
@@ -67,7 +68,12 @@ func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
 	}
 	plan(during, file(t, old)).says("lacks the root key " + newID)
 	plan(before, file(t, []byte(made))).says("lacks the root key " + oldID)
-	plan(before, both).says("will use the root key "+oldID, "also has "+newID, "kept for 30d", "0 revocations")
+	plan(before, both).says("will use the root key "+newID, "kept for 30d", "0 revocations")
+	record, aside := c.Path(adminrecord.DevelopmentDir), c.Path("aside")
+	check(t, os.Rename(record, aside))
+	plan(before, both, recordIsLost).says("will use the root key "+oldID, "also has "+newID, "kept for 30d")
+	plan(during, both, recordIsLost).says("will use the root key " + newID)
+	check(t, os.Rename(aside, record))
 	if cmd := plan(before, both, "--use-root-key", strings.Fields(made)[0]).says("not the ID"); cmd.said(strings.Fields(made)[0]) {
 		t.Errorf("the key was shown: %s", cmd)
 	}
@@ -98,13 +104,13 @@ func TestARestoreKeepsLaterQuotasAndLongerRetentions(t *testing.T) {
 	admin.run(ok, "quota", "lifted", "--live", "default")
 	admin.run(ok, "quota", "limited", "--live", "7MiB")
 	admin.run(ok, "retention", "--history", "90d", "--contents", "1d")
-	alice.run(ok, "quota", "limited", "--live", "9MiB") // The first admin never sees this.
+	alice.run(ok, "quota", "limited", "--live", "9MiB") // The first admin learns of this only from the record.
 	alice.run(ok, "backup", "create", late)
 	c.each(c.Machines(), c.Kill)
 
 	restored := admin.restored("--from", early, "--root-keys", c.Path("node-1/root-keys"))
 	restored.admin().run(ok, "retention").says("kept for 90d, and replaced contents for 20d")
-	if quotas := restored.admin().run(ok, "quota").says("limited", "7.0 MiB"); quotas.said("lifted") {
+	if quotas := restored.admin().run(ok, "quota").says("limited", "9.0 MiB"); quotas.said("lifted") {
 		t.Errorf("a quota that was taken away is back: %s", quotas)
 	}
 	restored.each(restored.Machines(), restored.Kill)

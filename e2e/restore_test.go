@@ -136,7 +136,7 @@ func TestRestoredClientLearnsWhatCommitted(t *testing.T) {
 	}
 }
 
-func TestAnEarlierRestoreStartsAfterALaterOneHasServed(t *testing.T) {
+func TestALaterRestoreTellsOfWhatAnEarlierOneHasServed(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	admin, backup := c.admin(), t.TempDir()
@@ -148,14 +148,14 @@ func TestAnEarlierRestoreStartsAfterALaterOneHasServed(t *testing.T) {
 		admin.run(ok, append(args, oldClusterIsOff, "--confirm", admin.token(args...))...)
 		return args[4]
 	}
-	earlier, later := restore(), launch(t, restore())
-	admin.profile = later.Path("admin.toml")
+	earlier := launch(t, restore())
+	admin.profile = earlier.Path("admin.toml")
 	lost := admin.put("config", "lost")
-	later.each(later.Machines(), later.Kill)
+	earlier.each(earlier.Machines(), earlier.Kill)
 
-	started := launch(t, earlier)
-	if slices.ContainsFunc(started.Machines(), func(name string) bool { return slices.Contains(later.Machines(), name) }) {
-		t.Errorf("%v could pass for one of %v", started.Machines(), later.Machines())
+	started := launch(t, restore())
+	if slices.ContainsFunc(started.Machines(), func(name string) bool { return slices.Contains(earlier.Machines(), name) }) {
+		t.Errorf("%v could pass for one of %v", started.Machines(), earlier.Machines())
 	}
 	admin.profile = started.Path("admin.toml")
 	admin.learnsOfLoss("config", lost)

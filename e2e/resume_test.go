@@ -346,9 +346,7 @@ func TestAFirstStartTakesTheWordOnce(t *testing.T) {
 	admin := c.admin()
 	c.statusSays("ledgerlock resume")
 	c.allAnswer()
-	stray := filepath.Join(t.TempDir(), "admin.toml")
-	check(t, os.WriteFile(stray, read(c.Path("admin.toml")), 0o600))
-	newShell(t, stray).run(failed, "resume").says("no ca.register beside the profile says that the cluster is new")
+	admin.run(failed, "resume", "--record", t.TempDir()).says("nothing has been changed, because the record", "is not there")
 	admin.run(failed, "resume").says("first start", "--confirm first-start-")
 	admin.resume()
 	v := admin.put("object", "v1")
@@ -366,7 +364,7 @@ func TestAFirstStartTakesTheWordOnce(t *testing.T) {
 		c.answersNothing("object", v.ID)
 	}
 
-	// A register from before the first start knows no better, but the admin's own proof does.
+	// The admin's own proof shows it too.
 	admin.profile = filepath.Join(kept, "admin.toml")
 	admin.run(failed, "resume").says("has gone back")
 }
@@ -430,4 +428,17 @@ func TestACopyOfANewDevelopmentClusterDoesNotStartByItself(t *testing.T) {
 	whole.allAnswer()
 	whole.answersNothing("object", v.ID)
 	whole.admin().run(failed, "resume").says("--confirm first-start-")
+}
+
+func TestResumeWithoutTheRecordNeedsAConfirmationOfThat(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Production: true, Nodes: 1})
+	admin := c.admin()
+	c.reboot(c.Machines()...)
+	c.allAnswer()
+	token := admin.word()
+	c.loseRecord()
+	admin.run(failed, "resume", "--confirm", token).says("NOT READ: the record", "no restore has replaced it", "--confirm "+token+"-without-record")
+	admin.resume()
+	admin.put("object", "v1")
 }

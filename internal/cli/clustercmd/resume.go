@@ -10,10 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
-	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -25,35 +22,40 @@ func ResumeCommand() *cobra.Command {
 of a set have rebooted together, and at a cluster's first start, the nodes wait for your word that no disk has been put back.
 
 Start the nodes and the anchors first. Without --confirm, this shows the evidence, and changes nothing.
-It refuses if anything shows a rollback, or a later restore.`,
+It refuses if anything shows a rollback, or a later restore. It reads the admins' record and the cluster's archives too.
+If it can't reach one of those, it says so, and the token confirms that as well.`,
 		Args: cli.Arguments(),
 	}
 	f, call := cli.AddClientFlags(cmd), new(pb.Resume)
 	cmd.Flags().StringVar(&call.Confirm, "confirm", "", "the `token` that was shown with the evidence")
 	cmd.Flags().StringSliceVar(&call.Without, "without", nil, "go on without these `anchors`, which are dead or were put back, even if a bare majority is left")
 	cmd.Flags().BoolVar(&call.Moved, "moved", false, "the anchors whose data is a copy were only moved, and their originals are off for good")
-	archived := cmd.Flags().String("archive", "", "refuse if the disks are behind this `archive`: a directory, or s3://bucket/prefix")
+	var resumer deploy.Resumer
+	cmd.Flags().StringVar(&resumer.Archive, "archive", "", "also compare the disks with this `archive`: a directory, or s3://bucket/prefix")
+	cmd.Flags().StringVar(&resumer.Record, "record", "", "the `place` of the admins' record (default: the one that the cluster names)")
+	withdraw := cmd.Flags().Bool("withdraw", false, "record that every interrupted resume has ended, so that a restore may go on; it needs --record, and no cluster")
+	cmd.MarkFlagsMutuallyExclusive("withdraw", "confirm")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.WithClient(cmd, func(c *cli.Invocation) error {
-			admin, err := f.LoadProfile()
-			if err != nil {
+		if cmd.Flags().Changed("archive") && resumer.Archive == "" {
+			return cli.UsageErrorf("--archive is empty")
+		}
+		return f.WithClient(cmd, func(c *cli.Invocation) (err error) {
+			if resumer.Admin, err = f.LoadProfile(); err != nil {
 				return err
 			}
-			if cmd.Flags().Changed("archive") {
-				store, err := place.Open(*archived)
+			resumer.Proofs, resumer.Timeout = c.Directory.LatestProofs, f.Timeout
+			if *withdraw {
+				starts, err := resumer.Withdraw(c.Ctx)
 				if err != nil {
 					return err
 				}
-				if call.Archive, err = archive.Reach(c.Ctx, store, admin.Credentials.CA); err != nil {
-					return err
-				}
+				return f.Print(cmd, map[string]int{"withdrawn": len(starts)}, "Withdrew "+cli.Plural(len(starts), "start")+".")
 			}
-			call.WithinMs = f.Timeout.Milliseconds()
-			r, err := deploy.Resume(c.Ctx, admin, c.Directory.LatestProofs, call)
+			r, err := resumer.Resume(c.Ctx, call)
 			if err != nil {
 				return err
 			}
-			r.AwaitFill(c.Ctx, admin)
+			r.AwaitFill(c.Ctx, resumer.Admin)
 			return errors.Join(f.Print(cmd, resumptionJSON(r), describeResumption(r, call)), resumptionError(cmd, r, call))
 		})
 	}
@@ -69,7 +71,7 @@ func resumptionError(cmd *cobra.Command, r *deploy.Resumption, call *pb.Resume) 
 		return cli.CodeRefused.Errorf("nothing has been changed, because %s.\nPut back the newer disks, if there are any. Otherwise salvage the cluster, and restore it: ledgerlock restore --help",
 			strings.Join(r.Vetoes, ";\nand "))
 	case r.Token != "" && r.Token != call.Confirm:
-		flags := append([]string{"--confirm", r.Token}, cli.GivenFlags(cmd, "archive")...)
+		flags := append([]string{"--confirm", r.Token}, cli.GivenFlags(cmd, "archive", "record")...)
 		if len(call.Without) > 0 {
 			flags = append(flags, "--without", strings.Join(call.Without, ","))
 		}
@@ -79,6 +81,8 @@ func resumptionError(cmd *cobra.Command, r *deploy.Resumption, call *pb.Resume) 
 		return cli.Unconfirmed(call.Confirm, cli.Suggest(cmd, "resume", nil, flags...))
 	case len(r.Obstacles) > 0:
 		return cli.CodeUnavailable.Errorf("some nodes still wait: %s", strings.Join(r.Obstacles, ";\nand "))
+	case r.Unended != nil:
+		return cli.CodeUnavailable.Errorf("the end of the start is not recorded, and a restore refuses until it is, so run the command again: %w", r.Unended)
 	case r.Filling():
 		return cli.CodeUnavailable.Errorf("the anchors have your word, and some have yet to fill themselves. Check that they can reach each other, and see: %s", cli.Suggest(cmd, "status", nil))
 	}
@@ -97,6 +101,7 @@ func resumptionJSON(r *deploy.Resumption) any {
 	return map[string]any{
 		"anchors": anchors, "shards": shards, "silent_nodes": list(r.SilentNodes), "restored_nodes": list(r.RestoredNodes), "clients": r.Clients,
 		"vetoes": list(r.Vetoes), "obstacles": list(r.Obstacles), "first_start": r.FirstStart, "confirm": r.Token, "resumed": r.Given,
+		"archives": list(r.Archives), "unread": list(unread(r)),
 	}
 }
 
@@ -143,15 +148,31 @@ func describeResumption(r *deploy.Resumption, call *pb.Resume) string {
 		text += "THIS LEAVES OUT a set that is not ready: " + obstacle + "\n"
 	}
 	if !r.FirstStart {
-		text += describeReach(call.Archive)
+		text += describeReach(r)
+	}
+	for _, problem := range unread(r) {
+		text += "NOT READ: " + cli.Harmless(problem) + "\n"
 	}
 	return text + "\n" + describeWord(r, call.Moved)
 }
 
-// describeReach says what an archive, which may be nil, has ruled out.
-func describeReach(reach *pb.ArchiveReach) string {
-	if reach == nil {
-		return "If the cluster has an archive, `resume --archive` compares the disks with that too.\n"
+// unread says why the record or some archives could not be read.
+func unread(r *deploy.Resumption) (problems []string) {
+	for _, err := range append([]error{r.RecordUnread}, r.ArchivesUnread...) {
+		if err != nil {
+			problems = append(problems, err.Error())
+		}
+	}
+	return problems
+}
+
+// describeReach says what the archives have ruled out.
+func describeReach(r *deploy.Resumption) string {
+	reach := r.Reach
+	if reach == nil && len(r.ArchivesUnread) == 0 {
+		return "The cluster names no archive. If it has one, `resume --archive` compares the disks with that too.\n"
+	} else if reach == nil {
+		return ""
 	}
 	var latest int64
 	for _, l := range reach.Logs {
@@ -172,7 +193,7 @@ func describeEvidence(r *deploy.Resumption) string {
 		text += fmt.Sprintf("The disks of %s are behind their anchors. Those nodes repair themselves if a peer has the newer data.\n", strings.Join(r.RestoredNodes, ", "))
 	}
 	if !r.Recorded {
-		text += "No " + profile.RegisterDir + " beside this profile knows the cluster, so check yourself that no restore has replaced it.\n"
+		text += "No record of the cluster has been read, so check yourself that no restore has replaced it.\n"
 	}
 	return text
 }
@@ -199,6 +220,12 @@ func describeWord(r *deploy.Resumption, moved bool) string {
 	text := fmt.Sprintf("By confirming, you state this of %s. Since they were last ok:\n"+
 		"  - %s was put back from a snapshot, emptied, or copied from one that may still run;\n"+
 		"  - no other copy of this cluster has served", strings.Join(names, ", "), limit)
+	if r.RecordUnread != nil {
+		text += ";\n  - no restore has replaced it, or is under way, although the record can't show that"
+	}
+	if len(r.ArchivesUnread) > 0 {
+		text += ";\n  - no archive has anything later than the disks, although not all could be read"
+	}
 	if moved {
 		text += ";\n  - each copy was made after its original last ran, and that original is off for good"
 	}

@@ -22,7 +22,7 @@ import (
 
 func BackupCommand() *cobra.Command {
 	return cli.ParentCommand("backup", "Keep an archive, take, verify or combine backups, read a version in one, or seed a node's repair with one",
-		backupCreateCommand(), backupFollowCommand(), backupVerifyCommand(), backupCombineCommand(), backupExtractCommand(), backupSeedCommand())
+		backupCreateCommand(), backupFollowCommand(), backupForgetCommand(), backupVerifyCommand(), backupCombineCommand(), backupExtractCommand(), backupSeedCommand())
 }
 
 // withRescue runs work with an admin. The time-out starts afresh whenever that makes progress.
@@ -33,7 +33,7 @@ func withRescue(f *cli.ClientFlags, cmd *cobra.Command, work func(*cli.Invocatio
 			return err
 		}
 		show := showSteps(cmd)
-		admin, err := deploy.Rescuer(profile, func(step string) { c.Timer.Reset(f.Timeout); show(step) })
+		admin, err := deploy.Rescuer(profile, f.Timeout, func(step string) { c.Timer.Reset(f.Timeout); show(step) })
 		if err != nil {
 			return err
 		}

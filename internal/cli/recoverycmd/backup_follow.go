@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,8 +14,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
+	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/web"
@@ -68,6 +71,9 @@ if the follower fell behind the history retention, and otherwise each week, or o
 		if config.Store, err = place.OpenArchive(args[0], (&cli.Invocation{Client: client, ClientFlags: f}).StateDir, config.NewBase); err != nil {
 			return err
 		}
+		if config.Place, err = deploy.ArchivePlace(args[0]); err != nil {
+			return err
+		}
 		if stderr, options := cli.QueueOutput(cmd), cli.LogOptions(slog.LevelInfo); f.JSON {
 			cli.LogThrough(stderr, slog.NewJSONHandler(stderr, options))
 		} else {
@@ -85,6 +91,38 @@ if the follower fell behind the history retention, and otherwise each week, or o
 		}
 		go logArchiving(cmd.Context(), follower)
 		return follower.Run(cmd.Context())
+	}
+	return cmd
+}
+
+func backupForgetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "forget DEST",
+		Short: "Stop resume from reading an archive that is no longer kept",
+		Long:  `Each follower tells the cluster its DEST, and resume reads those. Once a follower has been stopped for good, this takes its DEST off that list.`,
+		Args:  cli.Arguments("DEST"),
+	}
+	f := cli.AddClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return f.WithClient(cmd, func(c *cli.Invocation) error {
+			where, err := deploy.ArchivePlace(args[0])
+			if err != nil {
+				return err
+			}
+			m, err := c.Keeper().Pool.ChangeMap(c.Ctx, new(pb.MapChange))
+			if err != nil {
+				return err
+			}
+			if slices.Contains(m.ArchivePlaces(), args[0]) {
+				where = args[0]
+			} else if !slices.Contains(m.ArchivePlaces(), where) {
+				return cli.CodeRefused.Errorf("the cluster names no archive at %s, but only %q", cli.Quote(where), m.ArchivePlaces())
+			}
+			if _, err := c.Keeper().Pool.ChangeMap(c.Ctx, &pb.MapChange{Values: []*pb.Value{{Name: pb.ArchiveValue(where).Name}}}); err != nil {
+				return err
+			}
+			return f.Print(cmd, map[string]string{"forgotten": where}, "The cluster no longer names that archive.")
+		})
 	}
 	return cmd
 }

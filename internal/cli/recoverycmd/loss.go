@@ -60,6 +60,9 @@ If the command is interrupted, run it again.`,
 			if err != nil {
 				return fmt.Errorf("%w\nTo go on, run the command again", err)
 			}
+			if len(admin.Unvouched) > 0 {
+				cli.Note(cmd, "UNKNOWN: no anchors vouch for the IDs that were decided by %s. %s", cli.Harmless(strings.Join(admin.Unvouched, ", ")), rescue.FloorByClocks)
+			}
 			c.NoteAccess()
 			return f.Print(cmd, map[string]uint32{"lost": plan.Shard, "shard": next.Id, "epoch": next.Loss.Epoch, "spared_child": plan.SparedChild},
 				fmt.Sprintf("Shard %d serves in place of shard %d, in epoch %d.", next.Id, plan.Shard, next.Loss.Epoch)+describeSpared(plan))

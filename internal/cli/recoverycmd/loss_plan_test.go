@@ -30,7 +30,8 @@ func TestAPlanDoesNotMeasureAChildByItsParentsLog(t *testing.T) {
 			Part: &pb.Part{Shard: &pb.ShardInfo{Id: 3}, Source: &pb.ShardInfo{Id: from}, Log: &pb.Offer{LastIndex: 43}},
 		}
 		plan.Census.NewestMillis = 1
-		restore := &deploy.Restore{Backup: &pb.Backup{Parts: []*pb.Part{plan.Part}}, Censuses: []rescue.Census{plan.Census}}
+		restore := &deploy.Restore{RestorePlan: &rescue.RestorePlan{Backup: &pb.Backup{Parts: []*pb.Part{plan.Part}}}}
+		restore.Evidence.Censuses = []rescue.Census{plan.Census}
 		must.Equal(t, strings.Contains(describePlan(plan), "every verdict"), own)
 		must.Equal(t, strings.Contains(describeSalvage(restore), "every verdict"), own)
 		must.Equal(t, strings.Contains(describeSalvage(restore), "entry 43 of shard 3"), own)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
@@ -22,7 +21,7 @@ import (
 const rehearsalConsequences = `This is a rehearsal, and changes nothing in the real cluster. It has a CA of its own, so the real profiles don't work with it,
 and its proofs count nowhere else. Enroll test clients with its admin.toml. It holds the real root keys and data, so guard it as well.`
 
-var errUndoLosses = errors.New("--undo-losses has been removed, since it gave IDs a second verdict. Restore from a source that ends no later than the loss, or from one made after it")
+var errUndoLosses = errors.New("--undo-losses has been removed, since it gave IDs a second verdict. A restore now leaves out of its source what was given up")
 
 type restoreFlags struct {
 	*sourceFlags
@@ -41,6 +40,8 @@ same CA, so clients keep their profiles, but new nodes and anchors, whose names 
 Stop the old nodes first, and leave the old anchors running. The restore retires those, so that the old cluster can never
 serve again. If too few of them answer, it needs --old-cluster-is-off, and then takes two minutes more.
 
+It replays the admins' record, so it keeps every revocation, and leaves out the verdicts that a loss or another restore has given up.
+
 To practise, add --rehearsal. That cluster gets a CA of its own, so it may run beside the real one and take any writes.
 
 ` + lossConsequences,
@@ -52,10 +53,12 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	cmd.Flags().StringVar(&f.options.UseRootKey, "use-root-key", "", "the `ID` of the root key to go on under (default: the last one known to have been in use)")
 	cmd.Flags().BoolVar(&f.options.UseReplacedCA, "use-replaced-ca", false, "go on under the profile's CA, though another has replaced it")
 	cli.RemovedFlag(cmd, "undo-losses", errUndoLosses)
-	cmd.Flags().Var(&f.layout.KeepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
-	cmd.Flags().Var(&f.layout.KeepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup, or longer if ca.register or the topology says so)")
+	cmd.Flags().Var(&f.layout.KeepContents, "contents-retention", "how long replaced contents stay; 0 is for ever (default: as in the backup, or longer if the record or the topology says so)")
+	cmd.Flags().Var(&f.layout.KeepHistory, "history-retention", "how long verdicts and replaced versions stay; 0 is for ever (default: as in the backup, or longer if the record or the topology says so)")
 	cmd.Flags().BoolVar(&f.options.Rehearsal, "rehearsal", false, "make a cluster that can't be mistaken for the real one, or harm it")
-	cmd.Flags().BoolVar(&f.options.OldClusterIsOff, "old-cluster-is-off", false, "state that no machine of the old cluster will ever run again, if its anchors can't be retired")
+	cmd.Flags().BoolVar(&f.options.OldClusterIsOff, "old-cluster-is-off", false, "state that every machine of the old cluster is off, if its anchors can't be retired")
+	cmd.Flags().StringVar(&f.options.Record, "record", "", "the `place` of the admins' record (default: the one that the source names, or the topology's)")
+	cmd.Flags().BoolVar(&f.options.RecordIsLost, "record-is-lost", false, "state that the record has been destroyed, and begin it again")
 	cmd.Flags().StringVar(&f.confirm, "confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -70,7 +73,7 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	progress := rescuer.Progress
 	rescuer.Progress = func(step string) { progress(step); c.Timer.Stop() }
 	if f.Piped != nil {
-		return fmt.Errorf("%w, and a restore takes later revocations and settings from beside it: give the path of admin.toml itself", cli.ErrPiped)
+		return fmt.Errorf("%w, and a restore takes ca.key and some notes from beside it: give the path of admin.toml itself", cli.ErrPiped)
 	}
 	profile, err := f.LoadProfile()
 	if err != nil {
@@ -83,7 +86,8 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	if err != nil {
 		return err
 	}
-	if f.options.Request = givenFlags(cmd); f.confirm != "" {
+	f.options.Request, f.options.Timeout = givenFlags(cmd), f.Timeout
+	if f.confirm != "" {
 		if finished, err := deploy.FinishRestore(c.Ctx, profile, rescuer, f.layout.Dir, f.options); err != nil {
 			return err
 		} else if finished != nil {
@@ -110,32 +114,30 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	if confirmed {
 		f.options.Dir = f.layout.Dir
 	}
-	r, err := deploy.PrepareRestore(c.Ctx, profile, source, f.options)
+	if f.layout.Topology != "" { // It may be the old cluster's, and know of a move.
+		f.options.OldAddresses = t.ClusterMap()
+	}
+	f.options.Origin = pb.NewAct("restored_from", f.from, "whole_until", cli.Date(taken))
+	r, err := deploy.PlanRestore(c.Ctx, profile, rescuer, source, f.options)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
-	var unended error
-	if !f.options.Rehearsal {
-		var planned *pb.ClusterMap
-		if f.layout.Topology != "" { // It may be the old cluster's, and know of a move.
-			planned = t.ClusterMap()
-		}
-		if err := r.FindOld(c.Ctx, rescuer, planned); err != nil {
-			return err
-		}
-		unended = r.CheckEnding()
-		confirmed = confirmed && (!r.OldClusterIsOff || f.confirm == f.token(r)) // Without that word, each rival has to be retired.
+	// Unless the admin speaks for the rivals, each has to be retired, and then the token need not name them.
+	if exact := f.options.OldClusterIsOff || len(r.Shortened) > 0; !confirmed || exact && !f.options.Rehearsal && f.confirm != f.token(r) {
+		return f.preview(cmd, r, source, taken)
 	}
-	if !confirmed {
-		return f.preview(cmd, r, source, taken, unended)
+	if err := errors.Join(r.Objections...); err != nil {
+		return cli.CodeRefused.Errorf("%w", err)
 	}
-	if unended != nil {
-		return errors.Join(r.RootKeyDoubt, cli.CodeRefused.Errorf("%w", unended))
-	}
-	r.Access.Origin = pb.NewAct("restored_from", f.from, "whole_until", cli.Date(taken))
-	if err := r.Write(c.Ctx, t); err != nil {
+	if err := r.Execute(c.Ctx); err != nil {
 		return err
+	}
+	for _, unknown := range r.Unknown {
+		cli.Note(cmd, "UNKNOWN: %s", unknown)
+	}
+	if !f.options.Rehearsal {
+		cli.Note(cmd, "the new cluster's record is at %s. Keep that, or once the cluster runs, use: ledgerlock record move", cli.Harmless(r.Evidence.RecordPlace))
 	}
 	if r.Access.NeedsConfirmation() && !f.options.Rehearsal {
 		cli.Note(cmd, "%s", confirmationNeeded(r.Access))
@@ -170,11 +172,11 @@ func (f *restoreFlags) token(r *deploy.Restore) string {
 	if f.options.Rehearsal {
 		return restoreToken(r.Backup, true)
 	}
-	return restoreToken(r.Backup, false) + rivalsToken(r.Rivals(), r.Unknown())
+	return restoreToken(r.Backup, false) + planToken(r.RestorePlan)
 }
 
-// preview prints what is missing, and returns the error that asks for the token. Unended is why the old cluster can't be ended, or nil.
-func (f *restoreFlags) preview(cmd *cobra.Command, r *deploy.Restore, source rescue.Source, taken time.Time, unended error) error {
+// preview prints what is missing, and returns the error that asks for the token.
+func (f *restoreFlags) preview(cmd *cobra.Command, r *deploy.Restore, source rescue.Source, taken time.Time) error {
 	token, consequences := f.token(r), rehearsalConsequences
 	if !f.options.Rehearsal {
 		consequences = lossConsequences + "\n" + describeEnding(r) + " If this is only practice, add --rehearsal."
@@ -182,29 +184,49 @@ func (f *restoreFlags) preview(cmd *cobra.Command, r *deploy.Restore, source res
 	missing := fmt.Sprintf("MISSING: whatever was decided after %s, which is %s ago.",
 		cli.Date(taken), time.Since(taken).Round(time.Second))
 	shown := f.Print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": f.options.Rehearsal, "confirm": token,
-		"parts": reportParts(r), "archive": reportArchive(source), "unreached_anchors": append([]string{}, r.Unreached()...)},
-		missing+describeSalvage(r)+"\n"+describeSource(source, taken)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(f.layout, f.options.Topology)+"\n\n"+consequences)
-	return errors.Join(shown, r.RootKeyDoubt, unended, cli.Unconfirmed(f.confirm, "add --confirm "+token))
+		"parts": reportParts(r), "archive": reportArchive(source), "unreached_anchors": append([]string{}, rescue.NamesOf(r.Unreached)...),
+		"shortened_shards": shortenedShards(r), "unknown": append([]string{}, r.Unknown...)},
+		missing+describeSalvage(r)+describeDoubts(r)+"\n"+describeSource(source, taken)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(f.layout, f.options.Topology)+"\n\n"+consequences)
+	return errors.Join(shown, errors.Join(r.Objections...), cli.Unconfirmed(f.confirm, "add --confirm "+token))
+}
+
+// describeDoubts says what the plan leaves out of the source, and what it can't know.
+func describeDoubts(r *deploy.Restore) (text string) {
+	for _, s := range r.Shortened {
+		text += fmt.Sprintf("\nLEFT OUT: verdicts of shard %d that a loss or another restore has given up, from after entry %d of shard %d. Clients were told that those IDs can never commit.",
+			r.Backup.Parts[s.Part].Shard.Id, s.Earliest.Index, s.Earliest.Shard)
+	}
+	for _, unknown := range r.Unknown {
+		text += "\nUNKNOWN: " + unknown + "."
+	}
+	return text
+}
+
+func shortenedShards(r *deploy.Restore) []uint32 {
+	shards := []uint32{}
+	for _, s := range r.Shortened {
+		shards = append(shards, r.Backup.Parts[s.Part].Shard.Id)
+	}
+	return shards
 }
 
 // describeEnding says what becomes of the old cluster.
 func describeEnding(r *deploy.Restore) string {
 	text := "The old cluster must never serve again."
-	if tags := r.Rivals(); len(tags) > 0 {
-		text += " NOR MAY THE CLUSTER OF ANY EARLIER RESTORE: " + cli.Harmless(strings.Join(tags, ", ")) + "."
+	if len(r.Rivals) > 0 {
+		text += " NOR MAY THE CLUSTER OF ANY EARLIER RESTORE: " + cli.Harmless(strings.Join(r.Rivals, ", ")) + "."
 	}
-	if names := r.Retiring(); len(names) > 0 {
-		text += " It will retire " + strings.Join(names, ", ") + " for good."
+	if len(r.Retiring) > 0 {
+		text += " It will retire " + strings.Join(r.Retiring, ", ") + " for good."
 	}
-	if names := r.Unreached(); len(names) > 0 {
-		text += " Only your word can end " + strings.Join(names, ", ") + ", which can't be reached." +
-			" Without them it is UNKNOWN whether the cluster has been restored from another copy of the admin's directory: ask whoever has one."
+	if len(r.Unreached) > 0 {
+		text += " Only your word can end " + strings.Join(rescue.NamesOf(r.Unreached), ", ") + ", which can't be reached."
 	}
-	if unknown := r.Unknown(); unknown != "" {
-		text += " Only your word can end " + unknown + ", whose addresses are not known here."
+	if r.Strangers != "" {
+		text += " Only your word can end " + cli.Harmless(r.Strangers) + ", whose addresses are not known here."
 	}
-	if len(r.Unreached()) > 0 || r.Unknown() != "" {
-		text += " Never start those machines again: under release 0.5 or earlier, with auto_resume, they would serve unasked."
+	if r.NeedsWord() && (r.Evidence.RecordFailure != nil || r.Evidence.Source.Map.RecordPlace() == "" || r.Strangers != "") {
+		text += " Never start those machines again: no record may stop their resume, and release 0.5 with auto_resume serves unasked."
 	}
 	if r.Waits() {
 		text += fmt.Sprintf(" It will wait for %s, until their memory has expired.", deploy.MemoryWait)
@@ -243,7 +265,7 @@ func describePlace(layout *cli.LayoutFlags, t *topology.Topology) string {
 // describeSalvage says how much older than the backup itself its salvaged shards may be, and what else they lack.
 func describeSalvage(r *deploy.Restore) (text string) {
 	for i, part := range r.Backup.Parts {
-		switch newest := r.Censuses[i].NewestMillis; {
+		switch newest := r.Evidence.Censuses[i].NewestMillis; {
 		case part.Current:
 		case part.Log.GetLastIndex() == 0:
 			text += fmt.Sprintf("\nMISSING TOO: ALL of shard %d, of which nothing was salvaged. An earlier backup would have more.", part.Shard.Id)
@@ -256,7 +278,7 @@ func describeSalvage(r *deploy.Restore) (text string) {
 				text += fmt.Sprintf(" This has every verdict up to %s%s.", cli.Date(time.UnixMilli(newest)), butForHoles(part))
 			}
 		}
-		if gaps := describeGaps(part, r.Censuses[i]) + describeUnproven(part); gaps != "" {
+		if gaps := describeGaps(part, r.Evidence.Censuses[i]) + describeUnproven(part); gaps != "" {
 			text += "\n" + strings.TrimSuffix(cli.Harmless(gaps), "\n")
 		}
 	}
@@ -265,7 +287,7 @@ func describeSalvage(r *deploy.Restore) (text string) {
 
 func reportParts(r *deploy.Restore) (parts []partReport) {
 	for i, part := range r.Backup.Parts {
-		parts = append(parts, reportPart(part, r.Censuses[i]))
+		parts = append(parts, reportPart(part, r.Evidence.Censuses[i]))
 	}
 	return parts
 }
@@ -273,15 +295,14 @@ func reportParts(r *deploy.Restore) (parts []partReport) {
 // describeAccess says, in a restore's plan, what the new cluster takes of the old one's access.
 // It does not name the flag of `clients`, since scripts look in the plan for the restore's own.
 func describeAccess(a *rescue.Access) string {
-	return fmt.Sprintf("It will keep the %s that the backup and %s know of.%s Unless the old anchors prove that no change of access is missing, "+
-		"it serves only admin.toml until you have checked and confirmed its access with `ledgerlock clients`.", cli.Plural(a.Revoked, "revocation"), profile.RegisterDir, missingAccess(a))
+	return fmt.Sprintf("It will keep the %s that the source and the record know of.%s Unless the old anchors prove that no change of access is missing, "+
+		"it serves only admin.toml until you have checked and confirmed its access with `ledgerlock clients`.", cli.Plural(a.Revoked, "revocation"), missingAccess(a))
 }
 
 // confirmationNeeded tells the admin of a cluster whose access could not be proven current what to do.
 func confirmationNeeded(a *rescue.Access) string {
 	return "the new cluster's access is not proven current, so it serves only admin.toml." + missingAccess(a) +
-		" Once it runs, check `ledgerlock clients`, repeat what is missing, and confirm it with the number that this shows. " +
-		"Without most of the old anchors it is also UNKNOWN whether another admin accepted a loss after the source was made. If one did, this cluster may have verdicts that were given up"
+		" Once it runs, check `ledgerlock clients`, repeat what is missing, and confirm it with the number that this shows"
 }
 
 func missingAccess(a *rescue.Access) string {

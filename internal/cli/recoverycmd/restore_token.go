@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -26,12 +27,16 @@ func restoreToken(b *pb.Backup, rehearsal bool) string {
 	return fmt.Sprintf("%s%010d", time.UnixMilli(b.TakenMs).UTC().Format(restoreTokenTime), binary.BigEndian.Uint32(digest[:]))
 }
 
-// rivalsToken ends the token of a restore that has found other clusters than the first, or machines that it does not know.
-func rivalsToken(rivals []string, unknown string) string {
-	if len(rivals) == 0 && unknown == "" {
+// planToken ends the token of a restore that has found other clusters than the first, machines that it does not know, or verdicts to leave out.
+func planToken(p *rescue.RestorePlan) string {
+	if len(p.Rivals)+len(p.Shortened) == 0 && p.Strangers == "" {
 		return ""
 	}
-	digest := sha256.Sum256(fmt.Append(nil, rivals, unknown))
+	shown := fmt.Append(nil, p.Rivals, p.Strangers)
+	for _, s := range p.Shortened {
+		shown = fmt.Append(shown, " ", s.Part, s.Earliest.Shard, s.Earliest.Index)
+	}
+	digest := sha256.Sum256(shown)
 	return fmt.Sprintf("%s%010d", rivalsFollow, binary.BigEndian.Uint32(digest[:]))
 }
 

@@ -40,6 +40,8 @@ type State struct {
 	// OldLineages are the imported files of first starts and restores.
 	OldLineages [][]byte
 
+	recoveries
+
 	// revoked has the number of each name's last revocation.
 	revoked map[string]uint64
 	// imported has the digests of the old files that have been imported.
@@ -86,6 +88,7 @@ func (s *State) Apply(e *pb.RecordEntry) error {
 	}
 	s.AskedRootKey = cmp.Or(e.AskedRootKey, s.AskedRootKey)
 	s.addAddresses(e.NodeAddresses, e.AnchorAddresses)
+	s.applyRecovery(e)
 	return s.applyOldFiles(e.OldFiles)
 }
 

@@ -28,6 +28,8 @@ type Config struct {
 	Verifier *proof.Verifier
 	Store    backup.Store
 	Logger   *slog.Logger
+	// Place is where an admin finds Store. The follower has the map name it, unless it is empty.
+	Place string
 	// Keep is how long a base stays once a later one is ready.
 	Keep time.Duration
 	// BaseEvery is the time from one base to the next. If it is 0, that follows the cluster's retentions.
@@ -127,6 +129,7 @@ func (f *Follower) follow(ctx context.Context) error {
 		f.Logger.Info("going on with a base", "base", ready.base(), "whole_until", dateOf(wholeUntil(ready.state)))
 		start(current.run)
 	}
+	start(f.announce)
 	start(f.tend)
 	start(f.readBack)
 	start(f.watchBegun)
@@ -240,6 +243,25 @@ func (f *Follower) emptyTipByShard(ctx context.Context, base baseID) (*tip, erro
 	}
 	slices.Sort(bounds)
 	return emptyTip(base, slices.Compact(bounds)...), err
+}
+
+// announce has the map name the archive's place, so that resume compares the disks with it. It never fails.
+func (f *Follower) announce(ctx context.Context) error {
+	for pause := interval / 10; f.Place != ""; pause = min(2*pause, time.Minute) {
+		p, _ := f.askControl(ctx, &pb.ReadControl{AccessAfter: math.MaxUint64, ArchivePlace: f.Place}) // The writers report a cluster that does not answer.
+		m := cmp.Or(p.control.GetMap(), new(pb.ClusterMap))
+		if slices.Contains(m.ArchivePlaces(), f.Place) {
+			break
+		}
+		if len(m.ArchivePlaces()) >= pb.MaxArchives || len(f.Place) > pb.MaxArchivePlace {
+			f.Logger.Warn("resume will not read this archive unasked, since its place is too long, or the cluster names too many: see backup forget")
+			break
+		}
+		if !host.Sleep(ctx, f.Runtime, pause) {
+			break
+		}
+	}
+	return nil
 }
 
 // askEpoch needs no control group. If the node is behind, the first page from one that is not makes the follower ask again.

@@ -16,7 +16,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
-	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -105,25 +104,21 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 	if err != nil {
 		return nil, err
 	}
-	record := lineage.File{Dir: dir, CA: c.issuer.CA}
-	var all *lineage.Lineage
-	if err = moveAll(scratch, dir, caFiles()); err == nil { // No machine can start from these.
-		all, err = c.enterLineage(dir)
+	if c.attempt != nil {
+		err = c.announce()
 	}
-	recorded := err == nil && c.succeed != nil
 	if err == nil {
-		err = record.Write(all)
+		err = moveAll(scratch, dir, caFiles())
 	}
 	if err == nil {
 		err = moveAll(scratch, dir, usable)
 	}
-	if repeatable = err != nil && recorded; repeatable {
+	if repeatable = err != nil && c.attempt != nil && !errors.Is(err, errUnfinishedReplaced); repeatable {
 		return nil, fmt.Errorf("%w. The cluster has been made: mend that, and repeat the command to finish it", err)
 	} else if err != nil {
 		for _, name := range names {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 		}
-		record.Remove()
 		return nil, err
 	}
 	admin.Path = filepath.Join(dir, profile.AdminFile)
@@ -147,15 +142,6 @@ func moveAll(from, to string, names []string) error {
 		}
 	}
 	return host.DirAt(to).SyncDir()
-}
-
-// enterLineage returns a lineage in which the cluster has yet to start, after those that it replaces. It records that in theirs.
-func (c newCluster) enterLineage(dir string) (*lineage.Lineage, error) {
-	own, err := lineage.New(c.clusterMap, dir)
-	if err == nil && c.succeed != nil {
-		return c.succeed(own)
-	}
-	return &lineage.Lineage{Clusters: []*lineage.Cluster{own}}, err
 }
 
 func (c newCluster) write(dir string, t *topology.Topology) (*profile.Profile, error) {
@@ -199,8 +185,8 @@ type newCluster struct {
 	replacesAnchor bool
 	// attempt is set by a restore. It is noted once every file has been written, so one that is missing afterwards has been moved into place.
 	attempt *Attempt
-	// succeed is set by a restore. It adds the new cluster to the old one's lineage, just before its folders appear.
-	succeed func(*lineage.Cluster) (*lineage.Lineage, error)
+	// announce is set with it, and is called just before the folders appear.
+	announce func() error
 }
 
 func (c newCluster) issue(role pki.Role, name string) (*pki.Credentials, error) {

@@ -174,9 +174,14 @@ func HalfAdded(dir, name string) bool {
 	return err == nil && MustBeFree(filepath.Join(dir, name)) == nil
 }
 
-// RemoveAnchors takes anchors out of the map, and has it remember their names.
+// RemoveAnchors takes anchors out of the map, and has it remember their names, and the ceiling of the IDs that they knew of.
 func (r *Resizer) RemoveAnchors(ctx context.Context, names []string) error {
-	_, err := r.Change(ctx, &pb.MapChange{RemoveAnchors: names, Values: topology.RemovedAnchors(names)})
+	survey, err := r.pool.Resume(ctx, new(pb.Resume))
+	if err != nil {
+		return err
+	}
+	values := append(topology.RemovedAnchors(names), pb.IDCeilingValue(survey.GetIdCeilingMs()))
+	_, err = r.Change(ctx, &pb.MapChange{RemoveAnchors: names, Values: values})
 	return err
 }
 

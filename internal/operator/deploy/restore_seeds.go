@@ -17,53 +17,54 @@ import (
 // seedsDir has a restore's seeds, from their verification until the nodes' folders have them. The next try replaces those of a killed one.
 const seedsDir = ".unfinished-seeds"
 
-// verify checks all of the source.
-func (r *Restore) verify(ctx context.Context, progress func(step string)) error {
-	if err := r.readSource(ctx, progress); err != nil {
-		return err
+// verify reads the source once. If the cluster is to be written, it keeps the seeds.
+func (r *Restore) verify(ctx context.Context) ([]rescue.Census, error) {
+	pass := rescue.Pass{Runtime: host.Real, Parts: r.Evidence.Source.Parts, Progress: r.options.Progress}
+	if r.options.Dir == "" {
+		return r.source.Verify(ctx, pass)
 	}
-	return rescue.CheckRanges(r.Backup, r.Censuses)
-}
-
-// readSource reads the source once. If the cluster is to be written, it keeps the seeds.
-func (r *Restore) readSource(ctx context.Context, progress func(step string)) (err error) {
-	pass := rescue.Pass{Runtime: host.Real, Parts: r.Backup.Parts, Progress: progress}
-	if r.dir == "" {
-		r.Censuses, err = r.source.Verify(ctx, pass)
-		return err
-	}
-	seeds, err := host.OpenDir(filepath.Join(r.dir, seedsDir))
+	seeds, err := host.OpenDir(filepath.Join(r.options.Dir, seedsDir))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	lock, err := seeds.Lock()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	r.seedsLock = lock
-	r.Censuses, err = pass.WriteSeeds(ctx, r.source, seeds)
-	return err
+	return pass.WriteSeeds(ctx, r.source, seeds)
 }
 
-// Close removes the files that only Write needs.
+// cutSeeds leaves out of the seeds what the plan says was given up, and returns the digest of each.
+func (r *Restore) cutSeeds() (digests [][]byte, err error) {
+	for _, census := range r.Evidence.Censuses {
+		digests = append(digests, census.Seed)
+	}
+	seeds := backup.InDir(host.DirAt(filepath.Join(r.options.Dir, seedsDir)))
+	for _, s := range r.Shortened {
+		if digests[s.Part], err = rescue.CutSeed(seeds, r.Backup.Parts[s.Part], s.History); err != nil {
+			return nil, err
+		}
+	}
+	return digests, nil
+}
+
+// Close removes the files that only Execute needs.
 func (r *Restore) Close() {
 	if r.seedsLock != nil {
 		_ = r.seedsLock.Close()
-		_ = os.RemoveAll(filepath.Join(r.dir, seedsDir)) // They only take room.
+		_ = os.RemoveAll(filepath.Join(r.options.Dir, seedsDir)) // They only take room.
 	}
 }
 
-// placeSeeds puts each seed into the folders, in a directory, of the nodes that a new map gives its range to. It records their digests in that map.
+// placeSeeds puts each seed into the folders, in a directory, of the nodes that a new map gives its range to.
 func (r *Restore) placeSeeds(ctx context.Context, m *pb.ClusterMap, dir string) error {
-	for i, shard := range m.Shards[1:] {
-		shard.Loss.Seed = r.Censuses[i].Seed
-	}
 	for _, node := range m.Nodes {
 		path := filepath.Join(dir, node.Name, folder.DataDir, folder.LogDir)
 		log, err := host.OpenDir(path)
 		for i, shard := range m.Shards[1:] {
 			if err == nil && shard.MemberOn(node.Id) != nil {
-				seed := filepath.Join(r.dir, seedsDir, backup.PartName(r.Backup.Parts[i].Shard.Id))
+				seed := filepath.Join(r.options.Dir, seedsDir, backup.PartName(r.Backup.Parts[i].Shard.Id))
 				err = errors.Join(shareFile(seed, path, backup.SeedName(shard.Id)), context.Cause(ctx))
 			}
 		}

@@ -139,23 +139,3 @@ func NoteRootKeyAsked(admin *profile.Profile, from, to string, now time.Time, ti
 	return writeRootNote(admin.Path+askedNoteSuffix, admin.Credentials.CA, to, now, now.Add(timeout).UTC().Format(time.RFC3339Nano))
 }
 
-// laterThan returns the keys that have, or may have, followed a backup's, the newest first. The backup read its key between two times.
-// Unsure is set if the backup's key may as well be the later one.
-func (n rootNotes) laterThan(key string, earliest, latest time.Time) (ids []string, unsure bool) {
-	if key != "" && n.asked.id == key {
-		return nil, false
-	}
-	if n.asked.until.After(earliest) {
-		ids = append(ids, n.asked.id)
-	}
-	switch givenUp := slices.Contains(n.inUse.givenUp, key); {
-	case n.inUse.id == "" || n.inUse.id == key:
-	case n.inUse.at.After(latest):
-		ids = append(ids, n.inUse.id)
-	case n.inUse.at.After(earliest): // An earlier release's note is of a change, and does not say from which key.
-		ids, unsure = append(ids, n.inUse.id), !givenUp && len(n.inUse.givenUp) > 0
-	case givenUp: // Another admin has gone back to it, the cluster was rolled back, or a clock was wrong.
-		ids, unsure = append(ids, n.inUse.id), true
-	}
-	return ids, unsure
-}

@@ -35,7 +35,7 @@ func asNodeOf(issuer *pki.Issuer) func(net.Conn) {
 
 func survivors(ctx context.Context, issuer *pki.Issuer, address string) string {
 	admin := must.Get(issuer.Issue(pki.Identity{Role: pki.Admin, Name: pki.FirstAdminName}, time.Now()))
-	rescuer := must.Get(Rescuer(&profile.Profile{Addresses: []string{address}, Credentials: admin}, func(string) {}))
+	rescuer := must.Get(Rescuer(&profile.Profile{Addresses: []string{address}, Credentials: admin}, time.Minute, func(string) {}))
 	defer rescuer.Close()
 	return strings.Join(rescuer.FindOld(ctx).Running, ", ")
 }

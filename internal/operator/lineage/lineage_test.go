@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -17,7 +16,7 @@ func TestAChangeReachesEveryDirectoryThatIsLeft(t *testing.T) {
 	must.Do(original.Write(known))
 	must.Do(first.Write(known))
 	must.Get(original.Change(t.Context(), func(l *Lineage) error {
-		l.Replace(&Cluster{Restore: "second"}, []string{"older"}, []string{"anchor-1"}, time.Now())
+		l.Replace(&Cluster{Restore: "second"}, "older", []string{"anchor-1"}, time.Now())
 		return nil
 	}))
 	for _, f := range []File{original, first} {
@@ -38,22 +37,4 @@ func TestAFileThatCannotBeUnderstoodIsRefused(t *testing.T) {
 		_, err := f.Read()
 		must.Fail(t, err, why)
 	}
-}
-
-func TestAFirstStartIsRepeatedOnlyForLivesThatWouldRememberIt(t *testing.T) {
-	lives := func(ids ...uint64) (anchors []*pb.ResumePlan_Anchor) {
-		for i, id := range ids {
-			anchors = append(anchors, &pb.ResumePlan_Anchor{Name: string(rune('a' + i)), Life: id, NeedsWord: id > 0})
-		}
-		return anchors
-	}
-	c := &Cluster{Unstarted: true, Nodes: []*pb.NodeInfo{{Anchors: []string{"a", "b", "c"}}, {Anchors: []string{"d", "e", "f"}}}}
-	must.Equal(t, c.MayStart(lives(1, 2, 3, 4, 5, 0)), true)
-	c.Start(lives(1, 2, 3, 4, 5, 0))
-	must.Equal(t, c.MayStart(lives(1, 2, 3, 4, 5, 0)), true)
-	must.Equal(t, c.MayStart(lives(9, 2, 3, 4, 5, 9)), true)
-	c.Start(lives(9, 2, 3, 4, 5, 9))
-	must.Equal(t, c.MayStart(lives(9, 8, 3, 4, 5, 9)), false)
-	must.Equal(t, c.MayStart(lives(1, 2, 3, 4, 8, 0)), false)
-	must.Equal(t, new(Cluster).MayStart(lives(1, 2, 3)), false)
 }

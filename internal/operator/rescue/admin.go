@@ -30,11 +30,16 @@ type Config struct {
 	As func(node string) (transport.Network, error)
 	// Progress is called whenever the work has moved on, by one goroutine at a time.
 	Progress func(step string)
+	// Record brings the admins' record up to date, and adds an entry unless that is nil. It is nil if the cluster keeps none.
+	Record func(context.Context, *link.Pool, *pb.RecordEntry) error
 }
 
 // Admin speaks to one cluster.
 type Admin struct {
 	Config
+	// Unvouched names those whose IDs the floor of the last accepted loss passes only by the clocks, since no anchors had a ceiling for them.
+	Unvouched []string
+
 	dialer   *transport.AdaptiveDialer
 	pool     *link.Pool
 	election time.Duration // This is known after the first status.

@@ -9,12 +9,12 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
-// sameLayout reports whether two maps differ in no more than their enrolments and revocations. No plan depends on those,
-// and a script may change them faster than a plan can be made.
+// sameLayout reports whether two maps differ in no more than their enrolments, revocations and notes of places.
+// No plan depends on those, and a script may change them faster than a plan can be made.
 func sameLayout(a, b *pb.ClusterMap) bool {
 	layout := func(m *pb.ClusterMap) *pb.ClusterMap {
 		m = m.CloneVT()
-		m.Version, m.Access, m.Values = 0, nil, slices.DeleteFunc(m.Values, register.Owns)
+		m.Version, m.Access, m.Values = 0, nil, slices.DeleteFunc(slices.DeleteFunc(m.Values, register.Owns), pb.NamesPlace)
 		return m
 	}
 	return a.Version == b.Version || layout(a).EqualVT(layout(b))

@@ -24,10 +24,13 @@ import (
 //     The new replicas promise the backup's last entry, so they are stale until they have it.
 //  2. The backup is sent to one of them, and the others copy that.
 //  3. The deletion of a majority of the old replicas is anchored: by their nodes, or in the name of those that are gone.
-//  4. Only then are the nodes' clocks read, and the new epoch is released with a floor past them.
+//  4. Only then is the anchors' ceiling on IDs read. The cut goes into the admins' record, and the new epoch is released with a floor above that ceiling.
 
 // Accept carries a plan out, and returns the new shard once that serves.
 func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
+	if err := a.record(ctx, nil); err != nil {
+		return nil, fmt.Errorf("a loss must be recorded before its new shard serves: %w", err)
+	}
 	p, err := a.begin(ctx, p)
 	if err != nil {
 		return nil, err
@@ -175,8 +178,9 @@ const silentLooks = 3
 
 // releasing is what one try at a release leaves for the next.
 type releasing struct {
-	silent   map[uint32]int // This counts the looks in a row at which each node was troubled.
-	outvoted bool
+	silent map[uint32]int // This counts the looks in a row at which each node was troubled.
+	// floor is set once the old replicas can decide no more, and the record has the cut.
+	floor int64
 }
 
 func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, p *releasing) (err error) {
@@ -199,36 +203,74 @@ func (a *Admin) release(ctx context.Context, v view, shard *pb.ShardInfo, p *rel
 	if !outvoted(loss, isDeleted) {
 		return errors.Join(errors.New("most of the old replicas have yet to be deleted"), err)
 	}
-	_, earliest := control.LatestLoss(m)
-	var clock int64
-	for _, node := range m.Nodes {
-		if !v.answers(node.Id) {
-			continue
-		}
-		peer, err := a.dial(ctx, node, pb.Hello_REQUESTS)
+	if p.floor == 0 { // Progress restarts the time-out, which a release that is always refused must still reach.
+		floor, err := a.floorAfterLoss(ctx, v)
 		if err != nil {
 			return err
 		}
-		peer.close()
-		clock, earliest = max(clock, peer.hello.TimeMs), max(earliest, peer.hello.EarliestMs)
-	}
-	if clock == 0 {
-		return errors.New("no node tells its time")
+		if err := a.record(ctx, LossEntry(m, shard, floor)); err != nil {
+			return err
+		}
+		p.floor = floor
+		a.Progress("the old replicas can never serve again")
 	}
 	settings := m.Settings.CloneVT()
 	if settings.LeastGeneration = max(settings.LeastGeneration, v.KeyGeneration+1); loss.RolledBack {
 		settings.LeastGeneration += ledger.GenerationGap
 	}
-	release := &pb.Release{Epoch: loss.Epoch, FloorMs: ledger.FloorPast(clock, earliest), KeyGeneration: settings.LeastGeneration}
-	if !p.outvoted { // Progress restarts the time-out, which a release that is always refused must still reach.
-		p.outvoted = true
-		a.Progress("the old replicas can never serve again")
-	}
+	release := &pb.Release{Epoch: loss.Epoch, FloorMs: p.floor, KeyGeneration: settings.LeastGeneration}
 	if !host.Sleep(ctx, a.Runtime, ledger.Spacing) {
 		return ctx.Err()
 	}
 	_, err = a.changeLayout(ctx, m, &pb.MapChange{IfVersion: &m.Version, Settings: settings, Values: []*pb.Value{control.ReleaseValue(shard.Id, release)}})
 	return err
+}
+
+// floorAfterLoss is above every ID that the anchors know of. It is also past the clocks, which stand in for release 0.5,
+// whose nodes anchor no ceiling, and for the anchors that can't vouch.
+func (a *Admin) floorAfterLoss(ctx context.Context, v view) (int64, error) {
+	survey, err := a.pool.Resume(ctx, new(pb.Resume))
+	if err != nil {
+		return 0, err
+	}
+	if a.Unvouched = survey.GetUnvouchedNodes(); v.Map.LevelInUse() < pb.Level4 {
+		a.Unvouched = []string{"release 0.5"}
+	}
+	_, earliest := control.LatestLoss(v.Map)
+	var clock int64
+	for _, node := range v.Map.Nodes {
+		if !v.answers(node.Id) {
+			continue
+		}
+		peer, err := a.dial(ctx, node, pb.Hello_REQUESTS)
+		if err != nil {
+			return 0, err
+		}
+		peer.close()
+		clock, earliest = max(clock, peer.hello.TimeMs), max(earliest, peer.hello.EarliestMs)
+	}
+	if clock == 0 {
+		return 0, errors.New("no node tells its time")
+	}
+	return max(survey.GetIdCeilingMs()+1, ledger.FloorPast(clock, earliest)), nil
+}
+
+// LossEntry is what the admins' record must have before a map's new shard is released.
+func LossEntry(m *pb.ClusterMap, heir *pb.ShardInfo, floorMillis int64) *pb.RecordEntry {
+	loss := &pb.Recovery{Loss: cutAt(m, heir), FloorMs: floorMillis}
+	for _, s := range everyShard(m) {
+		if s.Loss != nil && m.Shard(s.Id) == nil && control.ReleaseOf(m, s.Id) == nil {
+			loss.NeverServed = append(loss.NeverServed, s.Id)
+		}
+	}
+	return &pb.RecordEntry{Recovery: loss}
+}
+
+func (a *Admin) record(ctx context.Context, e *pb.RecordEntry) error {
+	if a.Record == nil {
+		return nil
+	}
+	return a.Record(ctx, a.pool, e)
 }
 
 // deleteFor is deleteAs for a node that may have been removed since. The map then no longer names its anchors,
@@ -290,7 +332,7 @@ func (a *Admin) deleteAs(ctx context.Context, m *pb.ClusterMap, node *pb.NodeInf
 		return nil
 	}
 	promises := pb.CarryOver(record.Promises, m.FirstPromises(node.Id))
-	if set.Store(m.Roster(node.Id), promises); !stored.Wait(ctx, host.Forever) {
+	if set.Store(m.Roster(node.Id).WithIDCeiling(record.IdCeilingMs), promises); !stored.Wait(ctx, host.Forever) {
 		return context.Cause(ctx)
 	}
 	a.Progress(fmt.Sprintf("the anchors of %s hold its replica's deletion", node.Name))

@@ -43,7 +43,7 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 	control.Redate(m, date)
 	s.AnchorBudget, s.Replicas, s.RetentionSetMs = machines.Settings.AnchorBudget, machines.Settings.Replicas, now.UnixMilli()
 	s.Development, s.LeaderZone = machines.Settings.Development, machines.Settings.LeaderZone
-	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: max(date.FloorMs, ledger.FloorPast(least, floor)), KeyGeneration: s.LeastGeneration}
+	release := &pb.Release{Epoch: s.FirstEpoch, FloorMs: max(date.FloorMs, ledger.FloorPast(least, floor), old.IDCeiling()+1), KeyGeneration: s.LeastGeneration}
 
 	m.Shards = control.Place(m.Nodes, len(b.Parts), int(s.Replicas))
 	for i, part := range b.Parts {
@@ -52,7 +52,7 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 		shard.Loss = lossOf(part, s.FirstEpoch, part.Shard.Id)
 		m.Values = append(m.Values, control.ReleaseValue(shard.Id, release))
 	}
-	m.Values = slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return v.Name == control.FirstRootName })
+	m.Values = slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return v.Name == control.FirstRootName || pb.NamesPlace(v) })
 	if b.RootKey != "" {
 		m.Values = append(m.Values, &pb.Value{Name: control.FirstRootName, Data: []byte(b.RootKey)})
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
-// A restored cluster goes on with the longest access log that is left: its backup's, or the admin's copy if that continues it.
+// A restored cluster goes on with the longest access log that is left: its backup's, or the record's if that continues it.
 //
 // Invariant: it serves a client only under access that is proven current, or that an admin has confirmed.
 // An admin hears of a change only once the anchors of the node that took it hold its number, and adding a node is a change too.
@@ -26,10 +26,6 @@ type Access struct {
 	Table *register.Table
 	// Machines has the nodes and anchors as of the last change.
 	Machines *pb.ClusterMap
-	// RootKeys are the IDs of those that were put in use after the backup, in order.
-	RootKeys []string
-	// Acts are what admins did to the backup's cluster after the backup. They end where a restore has replaced that cluster.
-	Acts []*pb.Act
 	// Revoked is the number of names that have ever been revoked.
 	Revoked int
 	// Latest is the highest number that a change is known to have had.
@@ -41,17 +37,15 @@ type Access struct {
 
 	hashes   []uint64           // These are the short hashes of the changes.
 	complete bool               // The log goes on from the backup's, with no gap.
-	replaced bool               // A restore has followed the backup.
 	others   []*pb.AccessChange // These are yet to be appended: an older cluster's register, and entries from outside the log.
 }
 
-// GatherAccess reads a backup's access, and gives its map the later quotas and retentions. Copied is the admin's copy of the log,
+// AccessLogOf returns as much of a source's access log as is sound. The source must have been verified.
+func AccessLogOf(from Source, b *pb.Backup) ([][]byte, error) { return from.access(b) }
+
+// MergeAccess takes a backup's own log, and gives its map the later quotas and retentions. Copied is the record's log,
 // and unlogged has its other entries. A retention never gets shorter, since the restore may be meant to bring back what that has dropped.
-func GatherAccess(from Source, b *pb.Backup, copied [][]byte, unlogged *register.Table) (*Access, error) {
-	own, err := from.access(b)
-	if err != nil {
-		return nil, err
-	}
+func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table) (*Access, error) {
 	head := b.Map.Access
 	a := &Access{Changes: own, Machines: register.MachinesOf(b.Map), Latest: head.GetNumber()}
 	common := shared(own, copied)
@@ -113,15 +107,8 @@ func (a *Access) takeSettings(m *pb.ClusterMap, change *pb.AccessChange, retenti
 	if change.Retentions != nil {
 		*retentions = change.Retentions
 	}
-	if change.RootKey != "" {
-		a.RootKeys = append(a.RootKeys, change.RootKey)
-	}
 	if change.Machines != nil {
 		a.Machines = change.Machines
-	}
-	a.replaced = a.replaced || isRestore(change)
-	if !a.replaced {
-		a.Acts = append(a.Acts, change.Acts...)
 	}
 }
 

@@ -45,7 +45,7 @@ func (h history) gather(t *testing.T, intact int, copied history) (*Access, *pb.
 	b := &pb.Backup{Map: &pb.ClusterMap{
 		Nodes: []*pb.NodeInfo{{Name: "a"}, {Name: "b"}}, Settings: &pb.Settings{HistoryRetentionMs: 50}, Values: pb.FirstValues(), Access: h.end(),
 	}}
-	return must.Get(GatherAccess(BackupIn(backup.InDir(dir)), b, copied.changes, register.NewTable())), b.Map
+	return must.Get(MergeAccess(b, must.Get(AccessLogOf(BackupIn(backup.InDir(dir)), b)), copied.changes, register.NewTable())), b.Map
 }
 
 func TestAccessIsProvenOnlyIfNoChangeCanBeMissing(t *testing.T) {
@@ -92,7 +92,7 @@ func TestARestoreTakesTheRevocationsOfEveryLogAndTheSettingsOfItsOwn(t *testing.
 	settings := &pb.AccessChange{Quotas: []*pb.Value{{Name: pb.QuotaPrefix, Data: []byte{1}}}, Retentions: &pb.AccessChange_Retentions{HistoryMs: 90}, RootKey: "later"}
 	for copied, own := range map[*history]bool{new(backedUp.then(settings).revokes("two")): true, new(root.then(settings).revokes("two")): false} {
 		access, m := backedUp.gather(t, 2, *copied)
-		must.Equal(t, [3]bool{m.Settings.HistoryRetentionMs == 90, m.Value(pb.QuotaPrefix) != nil, slices.Equal(access.RootKeys, []string{"later"})}, [3]bool{own, own, own})
+		must.Equal(t, [2]bool{m.Settings.HistoryRetentionMs == 90, m.Value(pb.QuotaPrefix) != nil}, [2]bool{own, own})
 		table, state := register.NewTable(), (*pb.AccessState)(nil)
 		for _, encoded := range access.Restore(m, "", "admin", time.Unix(1, 0), false) {
 			change, next, err := register.Follow(state, encoded)

@@ -111,12 +111,15 @@ func (a *Admin) anchors() anchoradmin.Caller {
 	return anchoradmin.Caller{Runtime: a.Runtime, Network: a.dialer.Plain(), Timeout: probeTimeout}
 }
 
+// retirementReason is given by every restore of this release, which names its cluster to the anchors before that can start.
+const retirementReason = "a restore has replaced it"
+
 // Retire retires every anchor that was found, and adds to its successors. Each then has the report that came with its retirement.
-func (a *Admin) Retire(ctx context.Context, old *OldMachines, reason string, successors ...string) error {
+func (a *Admin) Retire(ctx context.Context, old *OldMachines, successors ...string) error {
 	failures, calls := make([]error, len(old.Anchors)), host.NewGroup(a.Runtime)
 	for i := range old.Anchors {
 		calls.Go(func() {
-			old.Anchors[i].Report, failures[i] = a.anchors().Retire(ctx, old.Anchors[i].AnchorInfo, reason, successors...)
+			old.Anchors[i].Report, failures[i] = a.anchors().Retire(ctx, old.Anchors[i].AnchorInfo, retirementReason, successors...)
 		})
 	}
 	calls.Wait()
@@ -188,16 +191,27 @@ func (a OldAnchor) KnowsOtherSets(maps []*pb.ClusterMap) bool {
 	})
 }
 
-// Anchored returns what the anchors hold for each of a map's nodes. A warm majority vouches, if it was retired for this reason:
-// since an earlier restore, the cluster that replaced it may have served.
-func (o *OldMachines) Anchored(m *pb.ClusterMap, reason string) map[string]Anchored {
+// Records returns those that the anchors hold of the nodes with some names.
+func (o *OldMachines) Records(wanted func(node string) bool) (records []*pb.Record) {
+	for _, a := range o.Anchors {
+		for _, node := range a.Report.GetNodes() {
+			if node.Record != nil && wanted(node.Name) {
+				records = append(records, node.Record)
+			}
+		}
+	}
+	return records
+}
+
+// anchored returns what the anchors hold for each of a map's nodes. A warm majority vouches, unless another cluster may have served since.
+func (o *OldMachines) anchored(m *pb.ClusterMap, succeeded func(*pb.Retirement) bool) map[string]Anchored {
 	all := map[string]Anchored{}
 	for _, node := range m.GetNodes() {
 		var records []*pb.Record
 		warm, reports := 0, o.reportsOf(node.Anchors)
 		for _, name := range node.Anchors {
 			report := reports[name]
-			if isWarm(report) && report.Retirement.GetReason() == reason {
+			if isWarm(report) && !succeeded(report.Retirement) {
 				warm++
 			}
 			for _, held := range report.GetNodes() {

@@ -51,6 +51,7 @@ type Log struct {
 type Write struct {
 	wal.Record
 	roster    *pb.Record        // If this is set, there is nothing to write, and the node's set of replicas changes.
+	IDCeiling int64             // This is the latest date of any ID in the entries that the write promises, in milliseconds.
 	Done      func(*Write)      // Done is called once the write is durable, in the order of submission.
 	Responses []*raftpb.Message // Raft may send these once the write is durable. They belong to the replica.
 	Relays    []*pb.Relay       // These are the responses that also go through the anchors.
@@ -79,7 +80,7 @@ const noRoomPause = 20 * time.Millisecond
 
 // Run writes until ctx ends or a write fails, starting from the record with which the node joined its anchors.
 func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) error {
-	incarnation, promises, roster := joined.Version.Incarnation, joined.Promises, joined
+	incarnation, promises, roster, ceiling := joined.Version.Incarnation, joined.Promises, joined, joined.IdCeilingMs
 	l.roster.Store(roster)
 	l.anchors.Store(anchors)
 	var records []*wal.Record
@@ -98,13 +99,14 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 				continue
 			}
 			w.Promise.Stamp = stamp
+			ceiling = max(ceiling, w.IDCeiling)
 			promises[slices.IndexFunc(promises, func(p *pb.Promise) bool { return p.Shard == w.Promise.Shard })] = w.Promise
 			records, relays = append(records, &w.Record), append(relays, w.Relays...)
 		}
 		if err := l.write(ctx, incarnation, records); err != nil {
 			return fmt.Errorf("cannot write the log: %w", err)
 		}
-		counter := anchors.Store(roster, promises, relays...)
+		counter := anchors.Store(roster.WithIDCeiling(ceiling), promises, relays...)
 
 		l.mu.Lock()
 		for _, w := range writes {

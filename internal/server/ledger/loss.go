@@ -133,3 +133,17 @@ func (d decision) lost(request *pb.Request, seen finding) (err error) {
 	}
 	return err
 }
+
+// ForkCuts returns one of a store's values for a copy that has lost verdicts from the midst of its epochs.
+// If it is the shard's state, its cuts then no longer say that the entries before them have come through.
+func ForkCuts(name string, data []byte) []byte {
+	s := StateIn(map[string][]byte{name: data})
+	if s == nil {
+		return data
+	}
+	for _, cut := range s.Cuts {
+		cut.Forked = true
+	}
+	data, _ = s.MarshalVT() // The message has no field that can fail to encode.
+	return data
+}

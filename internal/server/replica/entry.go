@@ -44,6 +44,26 @@ func Decode(e *pb.Transfer_Entry) (decoded *Entry, err error) {
 	return decoded, err
 }
 
+// Without returns the data of an entry in a backup, less some of its requests.
+func Without(e *pb.Transfer_Entry, drop func(request []byte) bool) ([]byte, error) {
+	entry, err := Decode(e)
+	if err != nil || len(entry.Requests) == 0 {
+		return e.Data, err
+	}
+	var calls []Call
+	for _, request := range entry.Requests {
+		if !drop(request.Data) {
+			calls = append(calls, loggedCall(request))
+		}
+	}
+	return appendEntry(nil, wal.NewCursor(e.Data).Number(), entry.TimeMillis, calls), nil
+}
+
+// loggedCall is a request that is in an entry already.
+type loggedCall store.Request
+
+func (c loggedCall) Logged() ([]byte, uint32) { return c.Data, c.Checksum }
+
 // LatestTime returns when the last of some entries that has a time was proposed, in milliseconds, or 0 if none has.
 func LatestTime(entries []*raftpb.Entry) int64 {
 	for _, e := range slices.Backward(entries) {

@@ -90,6 +90,7 @@ func (w *logWriter) persist(message *raftpb.Message) {
 		write := &anchoredlog.Write{
 			Record:    wal.Record{Kind: wal.Append, Promise: w.replica.currentPromise(), Entries: message.Entries},
 			Relays:    w.relaysOf(message.Responses...),
+			IDCeiling: idCeilingOf(message.Entries),
 			Responses: message.Responses, Done: func(write *anchoredlog.Write) { w.inbox.Put(event{anchored: write}) },
 		}
 		w.writes = append(w.writes, write)

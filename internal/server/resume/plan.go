@@ -24,9 +24,11 @@ func (v *survey) plan(call *pb.Resume) (*pb.ResumePlan, error) {
 		return nil, err
 	}
 	// A release before 0.4 has left no record that its cluster is new, so that takes an ordinary word.
-	p := &pb.ResumePlan{FirstStart: v.neverServed() && !v.anyAnchor(isLevel1), Restore: v.RestoreTag()}
+	p := &pb.ResumePlan{FirstStart: v.neverServed() && !v.anyAnchor(isLevel1), Restore: v.RestoreTag(), Map: v.Places()}
+	p.IdCeilingMs = v.IDCeiling()
 	for _, s := range v.sets {
 		v.planSet(p, s, call)
+		v.addIDCeiling(p, s)
 	}
 	for i, e := range v.evidence {
 		if p.Clients += e.GetClients(); e == nil {
@@ -55,6 +57,7 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 	warm := 0
 	for i, r := range s.reports {
 		a := describeAnchor(s.Anchors[i].Name, r, s.failures[i])
+		a.Set = uint32(slices.Index(v.sets, s))
 		p.Anchors = append(p.Anchors, a)
 		switch life := r.GetLife(); {
 		case r.GetRetirement() != nil:
@@ -109,6 +112,19 @@ func (v *survey) planSet(p *pb.ResumePlan, s *set, call *pb.Resume) {
 	}
 	for _, a := range waiting {
 		a.NeedsWord, a.Budget = true, uint32(budget)
+	}
+}
+
+// addIDCeiling raises a plan's ceiling to that of each record in a set, even a removed node's. An accepted loss puts its floor above that.
+func (v *survey) addIDCeiling(p *pb.ResumePlan, s *set) {
+	for _, r := range s.reports {
+		for _, node := range r.GetNodes() {
+			p.IdCeilingMs = max(p.IdCeilingMs, node.Record.GetIdCeilingMs())
+		}
+	}
+	isWarm := func(r *pb.AnchorReport) bool { return r.GetLife().GetState() == pb.AnchorLifeState_LIFE_WARM }
+	if count(s.reports, isWarm) < s.majority() {
+		p.UnvouchedNodes = append(p.UnvouchedNodes, s.nodes...)
 	}
 }
 

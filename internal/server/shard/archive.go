@@ -2,6 +2,7 @@ package shard
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/call"
@@ -70,6 +71,7 @@ func (s *Set) answerControlCall(c *call.Call, state *pb.ControlState, entry uint
 	case !known:
 		c.Unavailable(access.OldRevocations)
 	default:
+		s.nameArchive(m, c.Request.GetReadControl().ArchivePlace)
 		// A page without news asks no group, so that an idle cluster stays dormant.
 		if page := s.controlPage(c, m, state, entry); state != nil || page.Map == nil && len(page.AccessChanges) == 0 {
 			s.attestControlPage(c, page)
@@ -107,4 +109,12 @@ func (s *Set) attestControlPage(c *call.Call, page *pb.ControlPage) {
 	statement := proof.Statement{Kind: proof.Page, Digest: sha256.Sum256(encoded), Shard: control.Group, TimeMillis: s.Clock.Now().UnixMilli()}
 	c.Reply = &pb.Reply{RecordPage: encoded, Proofs: []*pb.Proof{{Statement: statement.Encode(s.Cluster)}}}
 	c.Attest()
+}
+
+// nameArchive has the map name an archiver's place, which may be empty. The archiver asks again until it sees that.
+func (s *Set) nameArchive(m *pb.ClusterMap, place string) {
+	known := m.ArchivePlaces()
+	if place != "" && len(place) <= pb.MaxArchivePlace && len(known) < pb.MaxArchives && !slices.Contains(known, place) {
+		s.ChangeMap(&pb.MapChange{IfVersion: new(m.Version), Values: []*pb.Value{pb.ArchiveValue(place)}}, func(*pb.Reply) {})
+	}
 }

@@ -60,8 +60,18 @@ func (m *ClusterMap) Roster(node uint32) *Record {
 func (r *Record) With(version *Stamp, promises []*Promise) *Record {
 	return &Record{
 		Version: version, Promises: promises, MapVersion: r.MapVersion, AccessNumber: r.AccessNumber, AccessHash: r.AccessHash, SetsHash: r.SetsHash,
-		LastHeir: r.LastHeir, HeldHeirs: r.HeldHeirs, SettledCa: r.SettledCa,
+		LastHeir: r.LastHeir, HeldHeirs: r.HeldHeirs, SettledCa: r.SettledCa, IdCeilingMs: r.IdCeilingMs,
 	}
+}
+
+// WithIDCeiling returns the record, or a copy of it with a higher ceiling.
+func (r *Record) WithIDCeiling(millis int64) *Record {
+	if millis <= r.IdCeilingMs {
+		return r
+	}
+	raised := r.With(r.Version, r.Promises)
+	raised.IdCeilingMs = millis
+	return raised
 }
 
 // LongerRetention compares retentions, of which 0 is for ever.

@@ -152,6 +152,7 @@ type RecordEntry struct {
 	AnchorAddresses []string       `protobuf:"bytes,15,rep,name=anchor_addresses,json=anchorAddresses,proto3" json:"anchor_addresses,omitempty"`
 	MovedTo         string         `protobuf:"bytes,16,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"` // The record goes on in this place, with the next number.
 	OldFiles        *OldAdminFiles `protobuf:"bytes,17,opt,name=old_files,json=oldFiles,proto3" json:"old_files,omitempty"`
+	Recovery        *Recovery      `protobuf:"bytes,1060,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -305,6 +306,13 @@ func (x *RecordEntry) GetOldFiles() *OldAdminFiles {
 	return nil
 }
 
+func (x *RecordEntry) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 // OldAdminFiles is what releases up to 0.5 kept beside one admin's profile, as far as the entry's other fields don't have it.
 type OldAdminFiles struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -448,10 +456,10 @@ var File_adminrecord_proto protoreflect.FileDescriptor
 const file_adminrecord_proto_rawDesc = "" +
 	"\n" +
 	"\x11adminrecord.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\x0eregister.proto\"G\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\x0erecovery.proto\x1a\x0eregister.proto\"G\n" +
 	"\x11SignedRecordEntry\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8d\x05\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc0\x05\n" +
 	"\vRecordEntry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06series\x18\x02 \x01(\rR\x06series\x12\x16\n" +
@@ -470,7 +478,8 @@ const file_adminrecord_proto_rawDesc = "" +
 	"\x0enode_addresses\x18\x0e \x03(\tR\rnodeAddresses\x12)\n" +
 	"\x10anchor_addresses\x18\x0f \x03(\tR\x0fanchorAddresses\x12\x19\n" +
 	"\bmoved_to\x18\x10 \x01(\tR\amovedTo\x126\n" +
-	"\told_files\x18\x11 \x01(\v2\x19.ledgerlock.OldAdminFilesR\boldFiles\"3\n" +
+	"\told_files\x18\x11 \x01(\v2\x19.ledgerlock.OldAdminFilesR\boldFiles\x121\n" +
+	"\brecovery\x18\xa4\b \x01(\v2\x14.ledgerlock.RecoveryR\brecovery\"3\n" +
 	"\x06Origin\x12\b\n" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04INIT\x10\x01\x12\v\n" +
@@ -511,18 +520,20 @@ var file_adminrecord_proto_goTypes = []any{
 	(*OldAdminFiles)(nil),     // 3: ledgerlock.OldAdminFiles
 	(*RecordMark)(nil),        // 4: ledgerlock.RecordMark
 	(*AccessState)(nil),       // 5: ledgerlock.AccessState
-	(*ClusterMap)(nil),        // 6: ledgerlock.ClusterMap
+	(*Recovery)(nil),          // 6: ledgerlock.Recovery
+	(*ClusterMap)(nil),        // 7: ledgerlock.ClusterMap
 }
 var file_adminrecord_proto_depIdxs = []int32{
 	0, // 0: ledgerlock.RecordEntry.origin:type_name -> ledgerlock.RecordEntry.Origin
 	5, // 1: ledgerlock.RecordEntry.access:type_name -> ledgerlock.AccessState
 	3, // 2: ledgerlock.RecordEntry.old_files:type_name -> ledgerlock.OldAdminFiles
-	6, // 3: ledgerlock.OldAdminFiles.settings:type_name -> ledgerlock.ClusterMap
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 3: ledgerlock.RecordEntry.recovery:type_name -> ledgerlock.Recovery
+	7, // 4: ledgerlock.OldAdminFiles.settings:type_name -> ledgerlock.ClusterMap
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_adminrecord_proto_init() }
@@ -531,6 +542,7 @@ func file_adminrecord_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_recovery_proto_init()
 	file_register_proto_init()
 	file_adminrecord_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}

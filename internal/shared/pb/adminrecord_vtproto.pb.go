@@ -61,6 +61,7 @@ func (m *RecordEntry) CloneVT() *RecordEntry {
 	r.AskedRootKey = m.AskedRootKey
 	r.MovedTo = m.MovedTo
 	r.OldFiles = m.OldFiles.CloneVT()
+	r.Recovery = m.Recovery.CloneVT()
 	if rhs := m.Previous; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -272,6 +273,9 @@ func (this *RecordEntry) EqualVT(that *RecordEntry) bool {
 	if !this.OldFiles.EqualVT(that.OldFiles) {
 		return false
 	}
+	if !this.Recovery.EqualVT(that.Recovery) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -420,6 +424,18 @@ func (m *RecordEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recovery != nil {
+		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.OldFiles != nil {
 		size, err := m.OldFiles.MarshalToSizedBufferVT(dAtA[:i])
@@ -762,6 +778,10 @@ func (m *RecordEntry) SizeVT() (n int) {
 	}
 	if m.OldFiles != nil {
 		l = m.OldFiles.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Recovery != nil {
+		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1461,6 +1481,42 @@ func (m *RecordEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.OldFiles = &OldAdminFiles{}
 			}
 			if err := m.OldFiles.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1060:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Recovery == nil {
+				m.Recovery = &Recovery{}
+			}
+			if err := m.Recovery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -322,9 +322,11 @@ type Record struct {
 	// That map's SetsHash. It tells a restore of sets of anchors that are newer than its backup.
 	SetsHash uint64 `protobuf:"fixed64,330,opt,name=sets_hash,json=setsHash,proto3" json:"sets_hash,omitempty"`
 	// The rest tells a restore of what it must not undo. These are that map's last shard that a loss has made, and those that are not released.
-	LastHeir      uint32   `protobuf:"varint,360,opt,name=last_heir,json=lastHeir,proto3" json:"last_heir,omitempty"`
-	HeldHeirs     []uint32 `protobuf:"varint,361,rep,packed,name=held_heirs,json=heldHeirs,proto3" json:"held_heirs,omitempty"`
-	SettledCa     []byte   `protobuf:"bytes,362,opt,name=settled_ca,json=settledCa,proto3" json:"settled_ca,omitempty"` // that map's value SettledCA
+	LastHeir  uint32   `protobuf:"varint,360,opt,name=last_heir,json=lastHeir,proto3" json:"last_heir,omitempty"`
+	HeldHeirs []uint32 `protobuf:"varint,361,rep,packed,name=held_heirs,json=heldHeirs,proto3" json:"held_heirs,omitempty"`
+	SettledCa []byte   `protobuf:"bytes,362,opt,name=settled_ca,json=settledCa,proto3" json:"settled_ca,omitempty"` // that map's value SettledCA
+	// No entry that the node has ever promised decides an ID with a later date. It never falls. Release 0.5 keeps none.
+	IdCeilingMs   int64 `protobuf:"varint,1060,opt,name=id_ceiling_ms,json=idCeilingMs,proto3" json:"id_ceiling_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *Record) GetSettledCa() []byte {
 		return x.SettledCa
 	}
 	return nil
+}
+
+func (x *Record) GetIdCeilingMs() int64 {
+	if x != nil {
+		return x.IdCeilingMs
+	}
+	return 0
 }
 
 // AnchorRequest is a claim, or a write if it has a record. The node is named by its certificate.
@@ -1736,7 +1745,7 @@ const file_anchor_proto_rawDesc = "" +
 	"\amembers\x18\b \x03(\v2\x12.ledgerlock.MemberR\amembers\x12'\n" +
 	"\x05stamp\x18\t \x01(\v2\x11.ledgerlock.StampR\x05stamp\x12\x16\n" +
 	"\x06parent\x18\n" +
-	" \x01(\rR\x06parent\"\xcb\x02\n" +
+	" \x01(\rR\x06parent\"\xf0\x02\n" +
 	"\x06Record\x12+\n" +
 	"\aversion\x18\x01 \x01(\v2\x11.ledgerlock.StampR\aversion\x12/\n" +
 	"\bpromises\x18\x02 \x03(\v2\x13.ledgerlock.PromiseR\bpromises\x12\x1f\n" +
@@ -1750,7 +1759,8 @@ const file_anchor_proto_rawDesc = "" +
 	"\n" +
 	"held_heirs\x18\xe9\x02 \x03(\rR\theldHeirs\x12\x1e\n" +
 	"\n" +
-	"settled_ca\x18\xea\x02 \x01(\fR\tsettledCa\"\xf7\x02\n" +
+	"settled_ca\x18\xea\x02 \x01(\fR\tsettledCa\x12#\n" +
+	"\rid_ceiling_ms\x18\xa4\b \x01(\x03R\vidCeilingMs\"\xf7\x02\n" +
 	"\rAnchorRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12 \n" +

@@ -82,6 +82,7 @@ func (m *Record) CloneVT() *Record {
 	r.AccessHash = m.AccessHash
 	r.SetsHash = m.SetsHash
 	r.LastHeir = m.LastHeir
+	r.IdCeilingMs = m.IdCeilingMs
 	if rhs := m.Promises; rhs != nil {
 		tmpContainer := make([]*Promise, len(rhs))
 		for k, v := range rhs {
@@ -704,6 +705,9 @@ func (this *Record) EqualVT(that *Record) bool {
 		}
 	}
 	if string(this.SettledCa) != string(that.SettledCa) {
+		return false
+	}
+	if this.IdCeilingMs != that.IdCeilingMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1683,6 +1687,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IdCeilingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdCeilingMs))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.SettledCa) > 0 {
 		i -= len(m.SettledCa)
@@ -3164,6 +3175,9 @@ func (m *Record) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IdCeilingMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IdCeilingMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4340,6 +4354,25 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SettledCa = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 1060:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdCeilingMs", wireType)
+			}
+			m.IdCeilingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdCeilingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

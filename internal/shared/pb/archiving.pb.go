@@ -262,8 +262,9 @@ type ReadControl struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MapVersion    *uint64                `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3,oneof" json:"map_version,omitempty"` // that the caller has
 	AccessAfter   uint64                 `protobuf:"varint,2,opt,name=access_after,json=accessAfter,proto3" json:"access_after,omitempty"`
-	Confirm       bool                   `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"` // the node first asks the control group
-	Seal          []byte                 `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`        // a hash for the node to sign. The page then has only the call.
+	Confirm       bool                   `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`                                 // the node first asks the control group
+	Seal          []byte                 `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`                                        // a hash for the node to sign. The page then has only the call.
+	ArchivePlace  string                 `protobuf:"bytes,1060,opt,name=archive_place,json=archivePlace,proto3" json:"archive_place,omitempty"` // where the caller keeps its archive. The node has the map name that, so that resume reads it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +325,13 @@ func (x *ReadControl) GetSeal() []byte {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *ReadControl) GetArchivePlace() string {
+	if x != nil {
+		return x.ArchivePlace
+	}
+	return ""
 }
 
 // ControlPage is the part of the control group's state that a restore needs. It has no key.
@@ -631,13 +639,14 @@ const file_archiving_proto_rawDesc = "" +
 	"\vMissingLink\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\x04R\bprevious\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x94\x01\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xba\x01\n" +
 	"\vReadControl\x12$\n" +
 	"\vmap_version\x18\x01 \x01(\x04H\x00R\n" +
 	"mapVersion\x88\x01\x01\x12!\n" +
 	"\faccess_after\x18\x02 \x01(\x04R\vaccessAfter\x12\x18\n" +
 	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12\x12\n" +
-	"\x04seal\x18\x04 \x01(\fR\x04sealB\x0e\n" +
+	"\x04seal\x18\x04 \x01(\fR\x04seal\x12$\n" +
+	"\rarchive_place\x18\xa4\b \x01(\tR\farchivePlaceB\x0e\n" +
 	"\f_map_version\"\x8a\x04\n" +
 	"\vControlPage\x12-\n" +
 	"\x05asked\x18\x10 \x01(\v2\x17.ledgerlock.ReadControlR\x05asked\x12\x1f\n" +

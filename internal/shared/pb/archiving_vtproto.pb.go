@@ -131,6 +131,7 @@ func (m *ReadControl) CloneVT() *ReadControl {
 	r := new(ReadControl)
 	r.AccessAfter = m.AccessAfter
 	r.Confirm = m.Confirm
+	r.ArchivePlace = m.ArchivePlace
 	if rhs := m.MapVersion; rhs != nil {
 		tmpVal := *rhs
 		r.MapVersion = &tmpVal
@@ -368,6 +369,9 @@ func (this *ReadControl) EqualVT(that *ReadControl) bool {
 		return false
 	}
 	if string(this.Seal) != string(that.Seal) {
+		return false
+	}
+	if this.ArchivePlace != that.ArchivePlace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -754,6 +758,15 @@ func (m *ReadControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ArchivePlace) > 0 {
+		i -= len(m.ArchivePlace)
+		copy(dAtA[i:], m.ArchivePlace)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ArchivePlace)))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Seal) > 0 {
 		i -= len(m.Seal)
 		copy(dAtA[i:], m.Seal)
@@ -1113,6 +1126,10 @@ func (m *ReadControl) SizeVT() (n int) {
 	l = len(m.Seal)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ArchivePlace)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1974,6 +1991,42 @@ func (m *ReadControl) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Seal = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 1060:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivePlace", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ArchivePlace = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -359,6 +359,22 @@ func (m *AccessReply) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }
 
+func (m *HistoryCut) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *Recovery) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *Recovery_Restore) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+func (m *Recovery_Start) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
 func (m *SignedRecordEntry) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }

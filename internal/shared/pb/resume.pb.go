@@ -154,20 +154,23 @@ func (x *ArchiveReach) GetLogs() []*ArchiveReach_Log {
 }
 
 type ResumePlan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Anchors       []*ResumePlan_Anchor   `protobuf:"bytes,1,rep,name=anchors,proto3" json:"anchors,omitempty"`
-	Shards        []*ResumePlan_Shard    `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
-	SilentNodes   []string               `protobuf:"bytes,3,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
-	RestoredNodes []string               `protobuf:"bytes,4,rep,name=restored_nodes,json=restoredNodes,proto3" json:"restored_nodes,omitempty"` // their disks are behind their anchors, which is safe
-	Clients       uint64                 `protobuf:"varint,5,opt,name=clients,proto3" json:"clients,omitempty"`                                 // that have been asked for their proofs, summed over the nodes
-	Vetoes        []string               `protobuf:"bytes,6,rep,name=vetoes,proto3" json:"vetoes,omitempty"`                                    // each is a sign of a rollback, or of a later restore
-	Obstacles     []string               `protobuf:"bytes,7,rep,name=obstacles,proto3" json:"obstacles,omitempty"`                              // each says why a set can't take the word yet
-	FirstStart    bool                   `protobuf:"varint,8,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`         // nothing shows that any node has ever served
-	Restore       string                 `protobuf:"bytes,9,opt,name=restore,proto3" json:"restore,omitempty"`                                  // the tag of the restore that made the cluster, if one did
-	Token         string                 `protobuf:"bytes,10,opt,name=token,proto3" json:"token,omitempty"`                                     // empty if there is no word to give, or a veto
-	Given         bool                   `protobuf:"varint,11,opt,name=given,proto3" json:"given,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Anchors        []*ResumePlan_Anchor   `protobuf:"bytes,1,rep,name=anchors,proto3" json:"anchors,omitempty"`
+	Shards         []*ResumePlan_Shard    `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	SilentNodes    []string               `protobuf:"bytes,3,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	RestoredNodes  []string               `protobuf:"bytes,4,rep,name=restored_nodes,json=restoredNodes,proto3" json:"restored_nodes,omitempty"` // their disks are behind their anchors, which is safe
+	Clients        uint64                 `protobuf:"varint,5,opt,name=clients,proto3" json:"clients,omitempty"`                                 // that have been asked for their proofs, summed over the nodes
+	Vetoes         []string               `protobuf:"bytes,6,rep,name=vetoes,proto3" json:"vetoes,omitempty"`                                    // each is a sign of a rollback, or of a later restore
+	Obstacles      []string               `protobuf:"bytes,7,rep,name=obstacles,proto3" json:"obstacles,omitempty"`                              // each says why a set can't take the word yet
+	FirstStart     bool                   `protobuf:"varint,8,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`         // nothing shows that any node has ever served
+	Restore        string                 `protobuf:"bytes,9,opt,name=restore,proto3" json:"restore,omitempty"`                                  // the tag of the restore that made the cluster, if one did
+	Token          string                 `protobuf:"bytes,10,opt,name=token,proto3" json:"token,omitempty"`                                     // empty if there is no word to give, or a veto
+	Given          bool                   `protobuf:"varint,11,opt,name=given,proto3" json:"given,omitempty"`
+	IdCeilingMs    int64                  `protobuf:"varint,1060,opt,name=id_ceiling_ms,json=idCeilingMs,proto3" json:"id_ceiling_ms,omitempty"`       // the highest in any node's record, on any anchor that answers
+	UnvouchedNodes []string               `protobuf:"bytes,1061,rep,name=unvouched_nodes,json=unvouchedNodes,proto3" json:"unvouched_nodes,omitempty"` // too few of their anchors are warm, so they may have had a higher ceiling
+	Map            *ClusterMap            `protobuf:"bytes,1062,opt,name=map,proto3" json:"map,omitempty"`                                             // only its settings, and the values that say where the record and the archives are
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResumePlan) Reset() {
@@ -275,6 +278,27 @@ func (x *ResumePlan) GetGiven() bool {
 		return x.Given
 	}
 	return false
+}
+
+func (x *ResumePlan) GetIdCeilingMs() int64 {
+	if x != nil {
+		return x.IdCeilingMs
+	}
+	return 0
+}
+
+func (x *ResumePlan) GetUnvouchedNodes() []string {
+	if x != nil {
+		return x.UnvouchedNodes
+	}
+	return nil
+}
+
+func (x *ResumePlan) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
 }
 
 // EvidenceCall asks a node what it knows that would show a rollback of the anchors.
@@ -467,6 +491,7 @@ type ResumePlan_Anchor struct {
 	Life          uint64                 `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
 	Budget        uint32                 `protobuf:"varint,6,opt,name=budget,proto3" json:"budget,omitempty"`                        // of the word
 	WrittenMs     int64                  `protobuf:"varint,8,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"` // when it got the newest record that it holds, or 0
+	Set           uint32                 `protobuf:"varint,1060,opt,name=set,proto3" json:"set,omitempty"`                           // numbers its set within the plan
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +571,13 @@ func (x *ResumePlan_Anchor) GetBudget() uint32 {
 func (x *ResumePlan_Anchor) GetWrittenMs() int64 {
 	if x != nil {
 		return x.WrittenMs
+	}
+	return 0
+}
+
+func (x *ResumePlan_Anchor) GetSet() uint32 {
+	if x != nil {
+		return x.Set
 	}
 	return 0
 }
@@ -776,7 +808,7 @@ var File_resume_proto protoreflect.FileDescriptor
 const file_resume_proto_rawDesc = "" +
 	"\n" +
 	"\fresume.proto\x12\n" +
-	"ledgerlock\"\xa5\x01\n" +
+	"ledgerlock\x1a\rcluster.proto\"\xa5\x01\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\tR\aconfirm\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\x12\x14\n" +
@@ -790,7 +822,7 @@ const file_resume_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xa0\x05\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xad\x06\n" +
 	"\n" +
 	"ResumePlan\x127\n" +
 	"\aanchors\x18\x01 \x03(\v2\x1d.ledgerlock.ResumePlan.AnchorR\aanchors\x124\n" +
@@ -805,7 +837,10 @@ const file_resume_proto_rawDesc = "" +
 	"\arestore\x18\t \x01(\tR\arestore\x12\x14\n" +
 	"\x05token\x18\n" +
 	" \x01(\tR\x05token\x12\x14\n" +
-	"\x05given\x18\v \x01(\bR\x05given\x1a\xba\x01\n" +
+	"\x05given\x18\v \x01(\bR\x05given\x12#\n" +
+	"\rid_ceiling_ms\x18\xa4\b \x01(\x03R\vidCeilingMs\x12(\n" +
+	"\x0funvouched_nodes\x18\xa5\b \x03(\tR\x0eunvouchedNodes\x12)\n" +
+	"\x03map\x18\xa6\b \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x1a\xcd\x01\n" +
 	"\x06Anchor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -815,7 +850,8 @@ const file_resume_proto_rawDesc = "" +
 	"\x04life\x18\x05 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06budget\x18\x06 \x01(\rR\x06budget\x12\x1d\n" +
 	"\n" +
-	"written_ms\x18\b \x01(\x03R\twrittenMsJ\x04\b\a\x10\b\x1ae\n" +
+	"written_ms\x18\b \x01(\x03R\twrittenMs\x12\x11\n" +
+	"\x03set\x18\xa4\b \x01(\rR\x03setJ\x04\b\a\x10\b\x1ae\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\banchored\x18\x02 \x01(\x04R\banchored\x12\x17\n" +
@@ -866,19 +902,21 @@ var file_resume_proto_goTypes = []any{
 	(*ResumePlan_Shard)(nil),      // 7: ledgerlock.ResumePlan.Shard
 	(*NodeEvidence_Log)(nil),      // 8: ledgerlock.NodeEvidence.Log
 	(*NodeEvidence_Position)(nil), // 9: ledgerlock.NodeEvidence.Position
+	(*ClusterMap)(nil),            // 10: ledgerlock.ClusterMap
 }
 var file_resume_proto_depIdxs = []int32{
-	1, // 0: ledgerlock.Resume.archive:type_name -> ledgerlock.ArchiveReach
-	5, // 1: ledgerlock.ArchiveReach.logs:type_name -> ledgerlock.ArchiveReach.Log
-	6, // 2: ledgerlock.ResumePlan.anchors:type_name -> ledgerlock.ResumePlan.Anchor
-	7, // 3: ledgerlock.ResumePlan.shards:type_name -> ledgerlock.ResumePlan.Shard
-	8, // 4: ledgerlock.NodeEvidence.logs:type_name -> ledgerlock.NodeEvidence.Log
-	9, // 5: ledgerlock.NodeEvidence.proofs:type_name -> ledgerlock.NodeEvidence.Position
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: ledgerlock.Resume.archive:type_name -> ledgerlock.ArchiveReach
+	5,  // 1: ledgerlock.ArchiveReach.logs:type_name -> ledgerlock.ArchiveReach.Log
+	6,  // 2: ledgerlock.ResumePlan.anchors:type_name -> ledgerlock.ResumePlan.Anchor
+	7,  // 3: ledgerlock.ResumePlan.shards:type_name -> ledgerlock.ResumePlan.Shard
+	10, // 4: ledgerlock.ResumePlan.map:type_name -> ledgerlock.ClusterMap
+	8,  // 5: ledgerlock.NodeEvidence.logs:type_name -> ledgerlock.NodeEvidence.Log
+	9,  // 6: ledgerlock.NodeEvidence.proofs:type_name -> ledgerlock.NodeEvidence.Position
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_resume_proto_init() }
@@ -886,6 +924,7 @@ func file_resume_proto_init() {
 	if File_resume_proto != nil {
 		return
 	}
+	file_cluster_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

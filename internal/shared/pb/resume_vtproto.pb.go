@@ -102,6 +102,7 @@ func (m *ResumePlan_Anchor) CloneVT() *ResumePlan_Anchor {
 	r.Life = m.Life
 	r.Budget = m.Budget
 	r.WrittenMs = m.WrittenMs
+	r.Set = m.Set
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -143,6 +144,8 @@ func (m *ResumePlan) CloneVT() *ResumePlan {
 	r.Restore = m.Restore
 	r.Token = m.Token
 	r.Given = m.Given
+	r.IdCeilingMs = m.IdCeilingMs
+	r.Map = m.Map.CloneVT()
 	if rhs := m.Anchors; rhs != nil {
 		tmpContainer := make([]*ResumePlan_Anchor, len(rhs))
 		for k, v := range rhs {
@@ -176,6 +179,11 @@ func (m *ResumePlan) CloneVT() *ResumePlan {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Obstacles = tmpContainer
+	}
+	if rhs := m.UnvouchedNodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnvouchedNodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -407,6 +415,9 @@ func (this *ResumePlan_Anchor) EqualVT(that *ResumePlan_Anchor) bool {
 	if this.WrittenMs != that.WrittenMs {
 		return false
 	}
+	if this.Set != that.Set {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -534,6 +545,21 @@ func (this *ResumePlan) EqualVT(that *ResumePlan) bool {
 		return false
 	}
 	if this.Given != that.Given {
+		return false
+	}
+	if this.IdCeilingMs != that.IdCeilingMs {
+		return false
+	}
+	if len(this.UnvouchedNodes) != len(that.UnvouchedNodes) {
+		return false
+	}
+	for i, vx := range this.UnvouchedNodes {
+		vy := that.UnvouchedNodes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if !this.Map.EqualVT(that.Map) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -894,6 +920,13 @@ func (m *ResumePlan_Anchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Set != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Set))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.WrittenMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenMs))
 		i--
@@ -1026,6 +1059,36 @@ func (m *ResumePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Map != nil {
+		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xb2
+	}
+	if len(m.UnvouchedNodes) > 0 {
+		for iNdEx := len(m.UnvouchedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnvouchedNodes[iNdEx])
+			copy(dAtA[i:], m.UnvouchedNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnvouchedNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if m.IdCeilingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdCeilingMs))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Given {
 		i--
@@ -1455,6 +1518,9 @@ func (m *ResumePlan_Anchor) SizeVT() (n int) {
 	if m.WrittenMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenMs))
 	}
+	if m.Set != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Set))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1539,6 +1605,19 @@ func (m *ResumePlan) SizeVT() (n int) {
 	}
 	if m.Given {
 		n += 2
+	}
+	if m.IdCeilingMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IdCeilingMs))
+	}
+	if len(m.UnvouchedNodes) > 0 {
+		for _, s := range m.UnvouchedNodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Map != nil {
+		l = m.Map.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2271,6 +2350,25 @@ func (m *ResumePlan_Anchor) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1060:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Set", wireType)
+			}
+			m.Set = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Set |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2792,6 +2890,97 @@ func (m *ResumePlan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Given = bool(v != 0)
+		case 1060:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdCeilingMs", wireType)
+			}
+			m.IdCeilingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdCeilingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1061:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnvouchedNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnvouchedNodes = append(m.UnvouchedNodes, stringValue)
+			iNdEx = postIndex
+		case 1062:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Map", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Map == nil {
+				m.Map = &ClusterMap{}
+			}
+			if err := m.Map.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

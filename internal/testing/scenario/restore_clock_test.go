@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -67,4 +69,25 @@ func TestOneSlightlySlowClockGivesNoOldDate(t *testing.T) {
 		c.switchTo(earlier)
 		must.Equal(t, c.ends(c.newClient().put("v2"), "v2").Receipt.Epoch > first.Epoch, true)
 	}
+}
+
+// Every clock is a day ahead while the ID commits, and right again when the loss is accepted. A day later they would admit the ID once more.
+func TestALossGivesNoSecondVerdictThoughTheClocksHaveGoneBack(t *testing.T) {
+	c := newCluster(t, controlOnA)
+	c.fill(1, 1)
+	d := c.newDesk()
+	d.backUp(false)
+	setClocks := func(skew time.Duration) {
+		each(c.servers(), func(s *server) { s.Skew = skew })
+		c.RunFor(patience)
+	}
+	setClocks(24 * time.Hour)
+	id := proof.NewID(machine.Epoch.Add(c.Now() + 24*time.Hour))
+	c.ends(c.newClient().put("v2", ledgerlock.WithID(id)), "v2")
+	setClocks(0)
+	each([]*server{c.b, c.c}, (*server).kill)
+	must.Do(d.acceptLoss())
+	each([]*server{c.b, c.c}, (*server).start)
+	setClocks(24 * time.Hour)
+	must.Equal(t, c.send(adminID, c.a, resolveRequest(id)).wait().GetStatus(), pb.Reply_TOO_OLD)
 }

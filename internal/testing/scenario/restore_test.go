@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -46,7 +47,8 @@ func (c *cluster) writeFoldersWith(d *desk, b *pb.Backup, copied [][]byte, prove
 	var access *rescue.Access
 	b = b.CloneVT()
 	d.Do(adminID, patience, func(p *machine.Process) {
-		access = must.Get(rescue.GatherAccess(rescue.BackupIn(backup.InDir(p.Dir(d.disk))), b, copied, register.NewTable()))
+		own := must.Get(rescue.AccessLogOf(rescue.BackupIn(backup.InDir(p.Dir(d.disk))), b))
+		access = must.Get(rescue.MergeAccess(b, own, copied, register.NewTable()))
 	})
 	prove(access)
 	machines := b.Map.CloneVT()
@@ -270,5 +272,40 @@ func TestARestoredClusterSurvivesACrashAtAnyStep(t *testing.T) {
 		must.Equal(t, errors.Is(c.ends(other.put("lost", ledgerlock.WithID(lost.ID)), "unknown").Cause, ledgerlock.ErrTooOld), true)
 		next := c.ends(other.put("v21"), "v21").Receipt
 		must.Equal(t, next.Epoch > 0 && next.KeyGeneration > lost.Receipt.KeyGeneration+1, true)
+	}
+}
+
+// A restore leaves out the versions after the third, whether the backup has them in its store or in its log.
+func TestASeedThatIsCutServesOnlyWhatCameBefore(t *testing.T) {
+	for _, stored := range []int{1, 3, 5, 7} {
+		c := newCluster(t)
+		var verdicts []ledgerlock.Verdict
+		witness := c.newClient()
+		for version := 1; version <= 7; version++ {
+			verdicts = append(verdicts, c.ends(witness.put(fmt.Sprint("v", version)), fmt.Sprint("v", version)))
+			if version == stored {
+				c.RunFor(10 * time.Minute)
+			}
+		}
+		d := c.newDesk()
+		b := d.backUp(false)
+		part, kept := b.Parts[0], verdicts[2]
+		must.Equal(t, part.Log.StoreIndex >= verdicts[stored-1].Receipt.Index, true)
+		d.Do(adminID, patience, func(p *machine.Process) {
+			history := rescue.History{{Heir: 9, Last: math.MaxUint64, Shard: kept.Receipt.Shard, Index: kept.Receipt.Index}}
+			must.Get(rescue.CutSeed(backup.InDir(p.Dir(d.disk)), part, history))
+		})
+		c.switchTo(c.writeFolders(d, b))
+		k := c.newClient()
+		must.Equal(t, c.ends(k.resolve(kept.ID), "v3").Receipt.Head(), kept.Receipt.Head())
+		for _, lost := range verdicts[3:] {
+			must.Equal(t, errors.Is(c.ends(k.resolve(lost.ID), "unknown").Cause, ledgerlock.ErrTooOld), true)
+		}
+		_, err := witness.head()
+		must.Equal(t, errors.Is(err, ledgerlock.ErrLost), true)
+		c.fill(4, 5)
+		again := c.newDesk()
+		later := again.backUp(false)
+		again.Do(adminID, patience, func(p *machine.Process) { must.Get(rescue.Verify(backup.InDir(p.Dir(again.disk)), later.Parts[0])) })
 	}
 }

@@ -12,8 +12,49 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// A shard may go on only from a part that is a prefix of its own history. That history runs back through splits and
-// accepted losses, and the entries' indexes run on through both. Shards are numbered in the order in which they were made.
+// Each hash has one true history, which runs through splits, accepted losses and restores. Along it both the shards' IDs and the entries'
+// indexes only rise. A loss or a restore keeps a prefix of it, gives up the rest, and goes on in a new epoch.
+// Clients are told that the IDs which were given up can never commit, so nothing may go on from an entry beyond such a cut.
+
+// History is the end of each epoch that a log must respect: a range, and the last entry that was kept of it.
+type History []*pb.HistoryCut
+
+// Contains reports whether an entry of a shard's log, and all before it, are part of the history of every hash in a range.
+func (h History) Contains(first, last uint64, shard uint32, index uint64) bool {
+	return h.cutBefore(first, last, shard, index) == nil
+}
+
+// cutBefore returns the earliest cut in a range that has given up an entry of a shard's log, or nil.
+// A cut in a later shard's log has kept all that that took over from its ancestors, unless it has kept nothing.
+func (h History) cutBefore(first, last uint64, shard uint32, index uint64) (earliest *pb.HistoryCut) {
+	for _, cut := range h {
+		concerned := cut.First <= last && first <= cut.Last && shard < cut.Heir && index > 0
+		beyond := cut.Index == 0 || cmp.Or(cmp.Compare(shard, cut.Shard), cmp.Compare(index, cut.Index)) > 0
+		if concerned && beyond && (earliest == nil || cut.Index < earliest.Index) {
+			earliest = cut
+		}
+	}
+	return earliest
+}
+
+// cutAt returns the cut by which a shard of a map was made. A shard that was never released has decided nothing,
+// so a loss that goes on from its log keeps only what that shard had kept.
+func cutAt(m *pb.ClusterMap, heir *pb.ShardInfo) *pb.HistoryCut {
+	loss := heir.Loss
+	for loss.Earlier != nil && loss.Index > 0 && control.ReleaseOf(m, loss.Shard) == nil {
+		loss = loss.Earlier
+	}
+	return &pb.HistoryCut{Heir: heir.Id, First: heir.First, Last: heir.AsMade().Last, Shard: loss.Shard, Index: loss.Index}
+}
+
+// makerOf returns the shard whose entry a part has at an index. A log begins with those of the shards that it has replaced.
+func makerOf(part *pb.Part, index uint64) uint32 {
+	shard := part.LogOf().Id
+	for loss := part.LogOf().Loss; loss != nil && index <= loss.Index; loss = loss.Earlier {
+		shard = loss.Shard
+	}
+	return shard
+}
 
 var errForeign = errors.New("the backup is of another cluster, or of this one before it was restored")
 
@@ -60,58 +101,37 @@ func ownersOf(m *pb.ClusterMap, shard *pb.ShardInfo) []*pb.ShardInfo {
 	return slices.DeleteFunc(everyShard(m), func(s *pb.ShardInfo) bool { return s.Id > shard.Id || s.First > shard.First || s.Last < shard.Last })
 }
 
-// inheritance is an accepted loss in a shard's past, with the shard that it made.
-type inheritance struct {
-	*pb.Loss
-	heir uint32
+// releasedHeirs returns the shards in one's past that a loss has made. One whose epoch has never served has told no client anything.
+func releasedHeirs(m *pb.ClusterMap, shard *pb.ShardInfo) []*pb.ShardInfo {
+	return slices.DeleteFunc(ownersOf(m, shard), func(s *pb.ShardInfo) bool { return s.Loss == nil || control.ReleaseOf(m, s.Id) == nil })
 }
 
-// gaveUp reports whether the loss has given up any of a shard's entries up to an index.
-// The log that it kept has all that it took over from its ancestors, unless it is empty.
-func (loss inheritance) gaveUp(from uint32, last uint64) bool {
-	return from < loss.heir && (from > loss.Shard || (from == loss.Shard || loss.Index == 0) && last > loss.Index)
-}
-
-// lossesBefore returns the losses in a shard's past. One whose epoch has never served has told no client anything.
-func lossesBefore(m *pb.ClusterMap, shard *pb.ShardInfo) (losses []inheritance) {
-	for _, s := range ownersOf(m, shard) {
-		if s.Loss != nil && control.ReleaseOf(m, s.Id) != nil {
-			losses = append(losses, inheritance{s.Loss, s.Id})
-		}
+// historyIn returns what a map says of a shard's past, for judging the log of the shard from.
+//
+// Release 0.4 and earlier ones dropped losses from the map. Each has left its release, and the loss that dropped it went on from
+// an ancestor's log, which it cut no later. That cut stands in for it, unless a later loss has gone on from the very log that is judged.
+func historyIn(m *pb.ClusterMap, shard *pb.ShardInfo, from uint32) (h History) {
+	released, all := releasedHeirs(m, shard), everyShard(m)
+	for _, heir := range released {
+		h = append(h, cutAt(m, heir))
 	}
-	return losses
-}
-
-// unrecordedLosses stands in for the losses that release 0.4 or an earlier one has dropped from the map, and that may be in a shard's past.
-// Each has left its release. The loss that dropped it went on from an ancestor's log, which it cut no later.
-func unrecordedLosses(m *pb.ClusterMap, shard *pb.ShardInfo) (losses []inheritance) {
-	all := everyShard(m)
 	for _, s := range all {
 		if s.Loss == nil || s.First > shard.First || s.Loss.Last < shard.Last {
 			continue
 		}
 		for heir := s.Loss.Shard + 1; heir <= min(s.Loss.Lost, shard.Id); heir++ {
-			if control.ReleaseOf(m, heir) != nil && pb.ByID(all, heir) == nil {
-				losses = append(losses, inheritance{s.Loss, heir})
+			vouched := slices.ContainsFunc(released, func(later *pb.ShardInfo) bool { return later.Id > heir && later.Loss.Shard == from })
+			if control.ReleaseOf(m, heir) != nil && pb.ByID(all, heir) == nil && !vouched {
+				h = append(h, &pb.HistoryCut{Heir: heir, First: shard.First, Last: shard.Last, Shard: s.Loss.Shard, Index: s.Loss.Index})
 			}
 		}
 	}
-	return losses
+	return h
 }
 
-// cutOf returns the earliest point at which a loss in a shard's past has given up the log of another, which ends at an index.
-// It returns nil if none has.
-func cutOf(m *pb.ClusterMap, shard *pb.ShardInfo, from uint32, last uint64) (cut *pb.Loss) {
-	recorded := lossesBefore(m, shard)
-	unrecorded := slices.DeleteFunc(unrecordedLosses(m, shard), func(doubt inheritance) bool {
-		return slices.ContainsFunc(recorded, func(later inheritance) bool { return later.heir > doubt.heir && later.Shard == from })
-	})
-	for _, loss := range slices.Concat(recorded, unrecorded) {
-		if loss.gaveUp(from, last) && (cut == nil || loss.Index < cut.Index) {
-			cut = loss.Loss
-		}
-	}
-	return cut
+// cutOf returns the earliest cut in a shard's past that has given up the log of another, which ends at an index, or nil.
+func cutOf(m *pb.ClusterMap, shard *pb.ShardInfo, from uint32, last uint64) *pb.HistoryCut {
+	return historyIn(m, shard, from).cutBefore(shard.First, shard.Last, from, last)
 }
 
 // partFor returns the part that a shard would go on from: its own, or that of a shard that it came from.
@@ -144,11 +164,14 @@ func (c *Census) holds(part *pb.Part, shard *pb.ShardInfo) bool {
 
 // checkDescent makes sure that a part is a prefix of a shard's history, in the cluster that has a map.
 func checkDescent(b *pb.Backup, part *pb.Part, cluster []byte, rehearsal bool, m *pb.ClusterMap, shard *pb.ShardInfo) error {
-	from, last, losses := part.LogOf().Id, part.Log.GetLastIndex(), lossesBefore(m, shard)
+	from, last := part.LogOf().Id, part.Log.GetLastIndex()
 	// A restored cluster's first epoch moves on with its date, while its tag stays.
 	tag := m.RestoreTag()
 	sameLife := (part.FirstEpoch == m.Settings.FirstEpoch || tag != "" && tag == b.Map.RestoreTag()) && b.Rehearsal == rehearsal
-	restoredFrom := slices.ContainsFunc(losses, func(loss inheritance) bool { return loss.FirstEpoch == part.FirstEpoch && loss.Shard == from })
+	// A restore that has left out some of its source's verdicts is marked as rolled back.
+	restoredFrom := slices.ContainsFunc(releasedHeirs(m, shard), func(heir *pb.ShardInfo) bool {
+		return heir.Loss.FirstEpoch == part.FirstEpoch && heir.Loss.Shard == from && !heir.Loss.RolledBack
+	})
 	if !bytes.Equal(part.Cluster, cluster) || b.Rehearsal && !rehearsal || !sameLife && !restoredFrom {
 		return errForeign
 	}

@@ -42,3 +42,38 @@ func TestAnEpochThatWasGivenUpIsKnownAfterASplitAndFurtherLosses(t *testing.T) {
 		}
 	}
 }
+
+// sourceUpTo has the log of shard 2 up to an entry, and a map in which a shard owns every hash.
+func sourceUpTo(last uint64, owner *pb.ShardInfo) *pb.Backup {
+	owner.Last = math.MaxUint64
+	part := &pb.Part{Shard: &pb.ShardInfo{Id: 2, Last: math.MaxUint64}, Log: &pb.Offer{LastIndex: last}}
+	return &pb.Backup{Map: &pb.ClusterMap{Settings: new(pb.Settings), Shards: []*pb.ShardInfo{{}, owner}}, Parts: []*pb.Part{part}}
+}
+
+func TestALossFromAnEmptyShardGivesUpWhatItsAncestorHad(t *testing.T) {
+	for _, kept := range []uint64{0, 20} {
+		heir := &pb.ShardInfo{Id: 4, Loss: &pb.Loss{Epoch: 1, Lost: 3, Shard: 3, Index: kept, Last: math.MaxUint64}}
+		b := sourceUpTo(15, heir)
+		b.Map.Values = []*pb.Value{control.ReleaseValue(4, &pb.Release{Epoch: 1})}
+		must.Equal(t, checkDescent(b, b.Parts[0], nil, false, b.Map, heir) != nil, kept == 0)
+	}
+}
+
+func TestALossFromAShardThatNeverServedKeepsOnlyWhatThatHadKept(t *testing.T) {
+	unreleased := &pb.Loss{Epoch: 1, Lost: 2, Shard: 2, Index: 13, Last: math.MaxUint64}
+	heir := &pb.ShardInfo{Id: 4, Loss: &pb.Loss{Epoch: 2, Lost: 3, Shard: 3, Index: 16, Last: math.MaxUint64, Earlier: unreleased}}
+	for last, refused := range map[uint64]bool{13: false, 15: true} {
+		b := sourceUpTo(last, heir)
+		b.Map.Values = []*pb.Value{control.ReleaseValue(4, &pb.Release{Epoch: 2})}
+		must.Equal(t, checkDescent(b, b.Parts[0], nil, false, b.Map, heir) != nil, refused)
+	}
+}
+
+func TestNoLossGoesOnFromASourceThatItsRestoreHasShortened(t *testing.T) {
+	for _, shortened := range []bool{false, true} {
+		heir := &pb.ShardInfo{Id: 3, Loss: &pb.Loss{Epoch: 7, Lost: 2, Shard: 2, Index: 15, Last: math.MaxUint64, RolledBack: shortened}}
+		b := sourceUpTo(15, heir)
+		restored := &pb.ClusterMap{Settings: &pb.Settings{FirstEpoch: 7}, Shards: b.Map.Shards, Values: []*pb.Value{control.ReleaseValue(3, &pb.Release{Epoch: 7})}}
+		must.Equal(t, checkDescent(b, b.Parts[0], nil, false, restored, heir) != nil, shortened)
+	}
+}

@@ -1,0 +1,31 @@
+package adminrecord
+
+import (
+	"testing"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+func TestAFirstStartIsRepeatedOnlyForLivesThatWouldRememberIt(t *testing.T) {
+	lives := func(ids ...uint64) *pb.ResumePlan {
+		plan := &pb.ResumePlan{FirstStart: true}
+		for i, id := range ids {
+			plan.Anchors = append(plan.Anchors, &pb.ResumePlan_Anchor{Name: string(rune('a' + i)), Life: id, NeedsWord: id > 0, Set: uint32(i / 3)})
+		}
+		return plan
+	}
+	s := must.Get(Fold([]*Entry{{RecordEntry: &pb.RecordEntry{Number: 1, Origin: pb.RecordEntry_INIT}}}))
+	start := func(plan *pb.ResumePlan) {
+		must.Do(s.CheckStart(plan))
+		must.Do(s.Apply(&pb.RecordEntry{Recovery: &pb.Recovery{Start: &pb.Recovery_Start{First: true, Lives: LivesOf(plan)}}}))
+	}
+	start(lives(1, 2, 3, 4, 5, 0))
+	start(lives(1, 2, 3, 4, 5, 0))
+	start(lives(9, 2, 3, 4, 5, 9))
+	must.Equal(t, s.CheckStart(lives(9, 8, 3, 4, 5, 9)), ErrStartedBefore)
+	must.Equal(t, s.CheckStart(lives(1, 2, 3, 4, 8, 0)), ErrStartedBefore)
+
+	upgraded := must.Get(Fold([]*Entry{{RecordEntry: &pb.RecordEntry{Number: 1, Origin: pb.RecordEntry_UPGRADE}}}))
+	must.Equal(t, upgraded.CheckStart(lives(1, 2, 3)), ErrStartedBefore)
+}

@@ -1,0 +1,311 @@
+package deploy
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/operator/lineage"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
+	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
+)
+
+// Executing a plan takes these steps.
+//
+//  1. The seeds are cut, and put in the nodes' folders, out of sight.
+//  2. The old anchors are retired, and the plan is made again from their last reports. From here on the old cluster has ended.
+//  3. The restore claims the record's next number. That fails if anything has been recorded since the plan.
+//  4. It names its cluster to the old anchors, where restores meet that share no record.
+//  5. The rest of the folders is written, with a note of the attempt. Only then do they appear.
+//
+// A repeat finishes an attempt that has left its note. It begins any other afresh: a cluster that has never started has given up nothing.
+
+// MemoryWait is how long a restore watches the addresses of anchors that it can't retire. By then the memory of one that was only stopped has expired.
+const MemoryWait = 2 * anchor.MemoryExpiry
+
+// Execute makes the cluster, as Init does. Every name gets a tag of this restore's own. Names are what machines
+// know each other by, so one of another restore, or of the old cluster, can't join this one even at the same address.
+func (r *Restore) Execute(ctx context.Context) error {
+	if err := errors.Join(r.Objections...); err != nil {
+		return err
+	}
+	inUse := r.rootKeys.Named(r.Backup.RootKey)
+	others := slices.DeleteFunc(slices.Clone(r.rootKeys), func(key seal.RootKey) bool { return key == inUse[0] })
+	c := newCluster{issuer: r.Evidence.Issuer, rootKeys: slices.Concat(inUse, others)}
+	if err := c.encryptKeys(); err != nil { // This must not fail once the old cluster has been ended.
+		return err
+	}
+	t := r.options.Topology
+	t.Tag(r.tag)
+	_, err := create(r.options.Dir, t, func(scratch string) (newCluster, error) {
+		err := r.prepare(ctx, &c, scratch)
+		return c, err
+	})
+	return err
+}
+
+// prepare takes the first four steps.
+func (r *Restore) prepare(ctx context.Context, c *newCluster, scratch string) error {
+	t, rehearsal := r.options.Topology, r.Evidence.Rehearsal
+	seeds, err := r.cutSeeds()
+	if err != nil {
+		return err
+	}
+	m, err := r.Map(t.ClusterMap(), seeds, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := r.placeSeeds(ctx, m, scratch); err != nil {
+		return err
+	}
+	if !rehearsal {
+		if err := r.endOld(ctx); err != nil {
+			return err
+		}
+		if m, err = r.Map(t.ClusterMap(), seeds, time.Now()); err != nil { // The anchors' ceiling may have risen.
+			return err
+		}
+	}
+	log := r.Access.Restore(m, r.Backup.RootKey, pki.FirstAdminName, time.Now(), rehearsal)
+	for _, node := range m.Nodes {
+		if err := accesslog.Seed(host.DirAt(filepath.Join(scratch, node.Name, folder.DataDir, folder.LogDir)), log); err != nil {
+			return err
+		}
+	}
+	if c.clusterMap = m; rehearsal {
+		return nil
+	}
+	registrar, err := enrolment.OpenRegistrar(r.admin, func(string, ...any) {})
+	if err != nil {
+		return err
+	}
+	if err := registrar.HandOn(ctx, filepath.Join(r.options.Dir, profile.AdminFile), log); err != nil {
+		return err
+	}
+	if err := r.claim(ctx, m, log); err != nil {
+		return err
+	}
+	c.attempt = &Attempt{
+		Tag: r.tag, Request: r.options.Request, Machines: machineNames(t), Record: r.record.Place(),
+		StartsUnasked: t.Development, Unconfirmed: r.Access.NeedsConfirmation(), Successors: r.Successors,
+	}
+	for _, a := range r.Evidence.Old.Anchors {
+		c.attempt.Retired = append(c.attempt.Retired, a.AnchorInfo)
+	}
+	c.announce = func() error { return c.attempt.announce(ctx, r.record) }
+	return r.nameSuccessor(ctx, m)
+}
+
+// Waits reports whether the restore will take MemoryWait. On loopback, memory never expires, and the restore ends it itself.
+func (r *Restore) Waits() bool {
+	anchors := slices.Concat(r.Unreached, r.Forgetful)
+	if r.Strangers != "" { // Those machines are taken to be where the known ones are.
+		anchors = append(anchors, r.Evidence.Old.Anchors[0].AnchorInfo)
+	}
+	return slices.ContainsFunc(anchors, func(a *pb.AnchorInfo) bool { return !topology.IsLoopback(a.Address) })
+}
+
+// endOld ends the old clusters. It can't be undone.
+func (r *Restore) endOld(ctx context.Context) error {
+	shown := r.RestorePlan
+	for end := time.Now().Add(MemoryWait); ; {
+		if err := r.lookForOld(ctx); err != nil {
+			return err
+		}
+		if err := r.decideAgain(shown); err != nil {
+			return err
+		}
+		if err := r.rescuer.Retire(ctx, r.Evidence.Old); err != nil {
+			return err
+		}
+		if err := r.decideAgain(shown); err != nil { // Only now are the anchors' records final.
+			return err
+		}
+		left := time.Until(end)
+		if !r.Waits() || left <= 0 {
+			break
+		}
+		r.rescuer.Progress(fmt.Sprintf("waiting %s more, until anchors that were only stopped have lost their memory", left.Round(time.Second)))
+		host.Sleep(ctx, host.Real, min(left, 10*time.Second))
+	}
+	for _, a := range r.Unreached {
+		if err := folder.EndMemory(folder.MemoryBase(), r.Evidence.Issuer.CA, a.Name); err != nil {
+			return err
+		}
+		for _, dir := range r.Unasked {
+			folder.SpendFirstStart(filepath.Join(dir, a.Name))
+		}
+	}
+	return nil
+}
+
+// decideAgain fails unless the evidence as it stands gives a plan that the admin has confirmed by confirming another.
+func (r *Restore) decideAgain(shown *rescue.RestorePlan) error {
+	if err := r.decide(); err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(r.Rivals, func(tag string) bool { return !slices.Contains(shown.Rivals, tag) }); i >= 0 {
+		return errOvertaken(r.Rivals[i])
+	}
+	sameCuts := func(a, b rescue.Shortened) bool {
+		return a.Part == b.Part && slices.EqualFunc(a.History, b.History, (*pb.HistoryCut).EqualVT)
+	}
+	if !slices.EqualFunc(r.Shortened, shown.Shortened, sameCuts) {
+		return errors.New("the old anchors now show other losses than the plan did, so run the command again")
+	}
+	return errors.Join(r.Objections...)
+}
+
+// claim records the new cluster just after the entry that the plan was made from, and has its map name that entry.
+func (r *Restore) claim(ctx context.Context, m *pb.ClusterMap, log [][]byte) (err error) {
+	var dir string
+	if m.Settings.Development {
+		if dir, err = host.Abs(r.options.Dir); err != nil {
+			return err
+		}
+	}
+	e := r.Entry(m, dir)
+	r.recorded.SetLog(e, log)
+	e.OldFiles, e.NodeAddresses, e.AnchorAddresses = r.oldFiles.GetOldFiles(), r.Evidence.Record.NodeAddresses, r.Evidence.Record.AnchorAddresses
+	var claimed *adminrecord.Entry
+	switch {
+	case r.recorded.Head != nil:
+		claimed, err = r.record.Claim(ctx, r.recorded.Head, e)
+	case r.Evidence.RecordWasLost():
+		claimed, err = r.record.Begin(ctx, pb.RecordEntry_LOSS, e)
+	default:
+		claimed, err = r.record.Begin(ctx, pb.RecordEntry_UPGRADE, e)
+	}
+	if errors.Is(err, adminrecord.ErrChanged) {
+		return fmt.Errorf("%w. That may be another restore, so this one makes no cluster. Run the command again", err)
+	} else if err != nil {
+		return err
+	}
+	mark := claimed.Mark()
+	mark.Addresses = m.AddressesHash()
+	m.SetRecord(r.record.Place(), mark)
+	return nil
+}
+
+// nameSuccessor tells the old anchors of the new cluster. A cluster that names no record is also ended in the file that its resume reads.
+func (r *Restore) nameSuccessor(ctx context.Context, m *pb.ClusterMap) error {
+	old, source := r.Evidence.Old, r.Evidence.Source.Map
+	if err := r.rescuer.Retire(ctx, old, r.tag); err != nil {
+		return err
+	}
+	if rival := r.Overtaken(old, r.tag); rival != "" {
+		return errOvertaken(rival)
+	}
+	if source.RecordPlace() != "" {
+		return nil
+	}
+	_, err := lineageOf(r.admin).Change(ctx, func(l *lineage.Lineage) error {
+		l.Replace(lineage.New(m), source.RestoreTag(), slices.Concat(r.Retiring, rescue.NamesOf(r.Unreached)), time.Now())
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("the old cluster names no record, so its end is noted beside the profile. Copy that directory to where it can be written: %w", err)
+	}
+	return nil
+}
+
+func errOvertaken(tag string) error {
+	return fmt.Errorf("the restore %s has made another cluster meanwhile, so this one makes none. To replace that cluster, restore again", tag)
+}
+
+// attemptFile is in unfinishedDir.
+const attemptFile = ".attempt"
+
+// Attempt is what a restore notes beside the folders that it has written.
+type Attempt struct {
+	Tag string `json:"tag"`
+	// Request is as in RestoreOptions.
+	Request  string   `json:"request"`
+	Machines []string `json:"machines"`
+	// Record is the place that has its claim.
+	Record string `json:"record"`
+	// StartsUnasked says that its folders need no word.
+	StartsUnasked bool `json:"starts_unasked"`
+	// Retired has the old anchors that name it as their successor, and Successors the other restores that its plan knew of.
+	Retired    []*pb.AnchorInfo `json:"retired"`
+	Successors []string         `json:"successors"`
+	// Unconfirmed says that the cluster will wait for its admin to confirm its access.
+	Unconfirmed bool `json:"unconfirmed"`
+}
+
+func (a *Attempt) write(scratch string) error {
+	data, err := json.Marshal(a)
+	if err != nil {
+		return err
+	}
+	return host.WriteFile(host.DirAt(scratch), attemptFile, data)
+}
+
+var errUnfinishedReplaced = errors.New("a later restore has made another cluster meanwhile, in place of this one's: empty the directory")
+
+// announce comes just before the folders appear, and fails if another restore has replaced their cluster.
+func (a *Attempt) announce(ctx context.Context, record *adminrecord.Record) error {
+	_, err := record.Append(ctx, a.Tag, &pb.RecordEntry{Recovery: &pb.Recovery{StartsUnasked: a.StartsUnasked}})
+	if errors.Is(err, adminrecord.ErrReplaced) {
+		return errUnfinishedReplaced
+	}
+	return err
+}
+
+// FinishRestore settles the attempt that was interrupted in a directory, if any. It returns that if the directory now has its cluster.
+func FinishRestore(ctx context.Context, admin *profile.Profile, rescuer *rescue.Admin, dir string, o RestoreOptions) (*Attempt, error) {
+	scratch := filepath.Join(dir, unfinishedDir)
+	if MustBeFree(filepath.Join(scratch, attemptFile)) == nil {
+		return nil, nil
+	}
+	lock, err := host.DirAt(dir).Lock()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	a := new(Attempt)
+	data, err := os.ReadFile(filepath.Join(scratch, attemptFile))
+	if err == nil {
+		err = json.Unmarshal(data, a)
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("the note of the interrupted restore in %s: %w", scratch, err)
+	case a.Record == "":
+		return nil, fmt.Errorf("release 0.5 was interrupted in a restore into %s: repeat it with that release, or empty that directory", dir)
+	case a.Request != o.Request:
+		return nil, fmt.Errorf("a restore into %s was interrupted once it had made its cluster: to finish it, repeat it with %s", dir, a.Request)
+	}
+	ending := rescue.Ending{Successors: a.Successors}
+	if rival := ending.Overtaken(rescuer.FindOld(ctx, &pb.ClusterMap{Anchors: a.Retired}), a.Tag); rival != "" {
+		return nil, errOvertaken(rival)
+	}
+	record, err := adminrecord.For(admin, nil, a.Record, o.Timeout)
+	if err != nil {
+		return nil, err
+	}
+	record.AnyCA = o.UseReplacedCA
+	if err := a.announce(ctx, record); err != nil {
+		return nil, err
+	}
+	moved := func(name string) bool { return MustBeFree(filepath.Join(scratch, name)) == nil }
+	if err := moveAll(scratch, dir, slices.DeleteFunc(slices.Concat(caFiles(), a.Machines, []string{profile.AdminFile}), moved)); err != nil {
+		return nil, err
+	}
+	return a, errors.Join(os.RemoveAll(scratch), os.RemoveAll(filepath.Join(dir, seedsDir)))
+}
