@@ -125,7 +125,7 @@ func TestMetricsCountEachDecisionOnce(t *testing.T) {
 	sh.run(closed, "lookup", "a", id, "--json").verdict("closed")
 	sh.run(ok, "lookup", last.Object, last.ID, "--json").verdict("committed")
 
-	c.reaches(commits, "commits_total")
+	c.reaches(3*commits, "shard_commits_total")
 	c.reaches(1, "closures_total", `reason="head_moved"`)
 	c.reaches(1, "closures_total", `reason="resolved"`)
 	for metric, least := range map[string]float64{

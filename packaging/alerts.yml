@@ -1,6 +1,15 @@
-# Prometheus alert rules. docs/operations.md has a section for each, under the same name.
+# Prometheus rules. docs/operations.md has a section for each alert, under the same name.
 # They need one thing of the scrape configuration: that the job is named ledgerlock.
 groups:
+  - name: ledgerlock-commits
+    rules:
+      # Every replica counts all of its shard's commits. The window keeps the maximum from falling when the furthest replica goes away.
+      - record: ledgerlock:shard_commits:max
+        expr: max by (cluster_id, shard) (max_over_time(ledgerlock_shard_commits_total[5m]))
+      # If it falls all the same, rate() would take the shard's whole history for new commits.
+      - record: ledgerlock:shard_commits:rate1m
+        expr: clamp_min(delta(ledgerlock:shard_commits:max[1m]), 0) / 60
+
   - name: ledgerlock
     rules:
       # Callers are waiting now.

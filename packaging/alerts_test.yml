@@ -244,3 +244,22 @@ tests:
         exp_samples:
           - {value: 1, labels: '{alertname="LedgerlockArchiveLagging", machine="cut-off"}'}
           - {value: 1, labels: '{alertname="LedgerlockArchiveLagging", machine="unsigned"}'}
+
+  - name: a shard commits ten versions a second, while one replica restarts and the furthest goes away
+    interval: 1m
+    input_series:
+      - {series: 'ledgerlock_shard_commits_total{cluster_id="c", shard="1", machine="node-1"}', values: 1000000+600x4 stale}
+      - {series: 'ledgerlock_shard_commits_total{cluster_id="c", shard="1", machine="node-2"}', values: 1000000 stale _ 1001800+600x9}
+      - {series: 'ledgerlock_shard_commits_total{cluster_id="c", shard="1", machine="node-3"}', values: 999000+600x12}
+      # The only replica that is left of another shard is behind.
+      - {series: 'ledgerlock_shard_commits_total{cluster_id="c", shard="2", machine="node-1"}', values: 1000000x4 stale}
+      - {series: 'ledgerlock_shard_commits_total{cluster_id="c", shard="2", machine="node-3"}', values: 999000x12}
+    promql_expr_test:
+      - expr: min_over_time(ledgerlock:shard_commits:rate1m[9m])
+        eval_time: 12m
+        exp_samples: &steady
+          - {value: 10, labels: '{cluster_id="c", shard="1"}'}
+          - {value: 0, labels: '{cluster_id="c", shard="2"}'}
+      - expr: max_over_time(ledgerlock:shard_commits:rate1m[12m])
+        eval_time: 12m
+        exp_samples: *steady

@@ -1,6 +1,6 @@
-# `commits_total` misses the commits of a leader that restarts before it applies them
+# `commits_total` missed the commits of a leader that restarts before it applies them
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,22 +16,23 @@ A commit counts in the process that proposed it, when that applies it. One that 
 
 ## Fix
 
-None is possible for a counter in each process. The next leader can't know whether its predecessor had applied and counted an entry, so it would either miss commits or count them twice. A process that is killed also loses all that it has counted since the last scrape.
+The counter is deleted, since no fix is possible for a counter in each process. The next leader can't know whether its predecessor had applied and counted an entry, so it would either miss commits or count them twice. A process that is killed also loses all that it has counted since the last scrape.
 
-A count in the shard's replicated state was tried: from feature level 3, each commit raised a value in the store, which a replica read when it opened. In the test below all three replicas then had the exact count of 2, the restarted one included. But their sum was 6, so the documented `sum(rate(ledgerlock_commits_total[1m]))` would triple. The attempt was dropped.
+`shard_commits_total` takes its place. From feature level 4, each entry that commits raises a value in the store, which goes with every copy. A replica gives no count until it has replayed its log, so its own series never falls.
+No split child or archive gets that value, as none gets the clients' growth, so a new shard counts from 0.
+
+An earlier attempt had built this under the old name, and was dropped because the documented `sum(rate(...))` then tripled. Only that query stood in its way.
+`alerts.yml` now has the rules that take the maximum of a shard's replicas. A plain `rate` of that maximum was not enough: it falls when the furthest replica goes away, and `rate` then takes the shard's whole history for new commits.
 
 These ways round that were rejected by reasoning, and not built:
 
 - If only the leader reports the count and the others 0, the sum is right, but `rate` takes the shard's whole history for new commits at each election. If the others report nothing, `rate` misses the commits around the election.
 - A count for each proposer leaves the sum when its replica moves away. It also falls back to the last checkpoint at a restart, which `rate` takes for a reset.
-- A new metric, read with `max by (shard)`, can be exact, but leaves this one as it is. Splits and archives would also have to handle a value that changes with every commit.
 
 ## Test
 
-`TestCommitOfALeaderThatRestartsIsCountedOnce` in `internal/testing/scenario` is expected to fail.
+`scenario.TestCommitOfALeaderThatRestartsIsCountedOnce`, the others in its file, and `packaging/alerts_test.yml`.
 
 ## Cost
 
-None.
-
-Known issue: `commits_total` misses the commits that were under way when their leader restarted or was given a copy of the store. Count versions by following a prefix.
+Each checkpoint of a shard that has committed writes two more small rows. Dashboards must change their query.

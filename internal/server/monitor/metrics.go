@@ -132,7 +132,9 @@ func (s scrape) replica(r *pb.ReplicaStatus) {
 	if r.Shard == control.Group {
 		return
 	}
-	s.counter("commits_total", "New versions that it has answered for, as leader.", f.GetCommits())
+	if f != nil && f.ShardCommits != nil {
+		s.counter("shard_commits_total", "The shard's new versions, as far as this replica has applied them. Every replica counts them all.", *f.ShardCommits)
+	}
 	s.counter("reads_total", "Reads and opened sessions that it has answered, as leader.", f.GetReads())
 	s.gauge("replica_key_generation", "Its active key generation.", float64(f.GetKeyGeneration()))
 	s.flag("replica_key_overdue", "Whether it would refuse commits, for want of news from the control group.", f.GetOverdue())

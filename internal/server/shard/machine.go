@@ -16,10 +16,10 @@ import (
 // No answer to a logged request or a read is made anywhere else, so nothing speculative can leak.
 type machine struct {
 	*Shard
-	store    *store.Store
-	ledger   *ledger.Ledger // This is nil in the control group.
-	resumed  silence        // This is the note that it started from, or zero.
-	proposed bool           // This process proposed the entry that is being applied, and has not applied it before.
+	store   *store.Store
+	ledger  *ledger.Ledger // This is nil in the control group.
+	resumed silence        // This is the note that it started from, or zero.
+	commits *commitCount   // This is nil in the control group.
 
 	// These are reused from one request to the next.
 	decoder pb.RequestDecoder
@@ -40,6 +40,10 @@ func (g *Shard) openMachine(s *store.Store) (replica.Machine, error) {
 	if m.ledger, err = ledger.Open(g.Info(), s, g.set.RootKeys); err != nil {
 		return nil, err
 	}
+	if m.commits, err = openCommitCount(s); err != nil {
+		return nil, err
+	}
+	g.metrics.shardCommits.Store(m.commits)
 	g.retained.Store(int64(g.set.Runtime.Elapsed()))
 	g.ledger.Store(m.ledger)
 	m.resumeSilence()
@@ -70,7 +74,6 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 	if !e.Resumed() {
 		m.set.Rounds.Count(len(requests), max(len(calls)-len(requests), 0))
 		m.store.Warm(requests)
-		m.proposed = m.metrics.proposedHere(e, m.store.Term())
 	}
 	for _, c := range calls { // Other cores wrote the calls. Read together, their waits for memory overlap too.
 		m.touched += len(c.(*call.Call).Entry)
@@ -106,6 +109,9 @@ func (m *machine) Apply(e *replica.Entry) (err error) {
 		m.set.parkAdmitted(c)
 	}
 	if err == nil {
+		if m.commits != nil {
+			m.commits.save(m.store)
+		}
 		m.store.Finish(at.Index)
 		m.waiters.applied()
 	}
@@ -156,9 +162,8 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		m.saveHalt(request, at)
 	}
 	if m.result.Committed {
-		if m.watchers.Committed(request.Object); m.proposed {
-			m.metrics.commits.Add(1)
-		}
+		m.watchers.Committed(request.Object)
+		m.commits.add(m.ledger.Level())
 	}
 	if request.GetInstallKeys() != nil {
 		if err := m.noteRoots(at.Index); err != nil {

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
-	"github.com/ledgerlock/ledgerlock/internal/server/replica"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -28,26 +27,15 @@ func (s *Set) DescribeMetrics(m *pb.NodeFigures) {
 // shardMetrics are the frequent counts, which only the replica's goroutine adds to.
 type shardMetrics struct {
 	commits, reads atomic.Uint64
-	// These are the last term in which this process has led, and the last entry that it has counted.
-	ledTerm, counted atomic.Uint64
-}
-
-// proposedHere reports whether an entry's commits count on this node. They do if it led in the entry's term,
-// even if it has since lost the lead, and with that the entry's calls.
-func (m *shardMetrics) proposedHere(e *replica.Entry, term uint64) bool {
-	if len(e.Calls) > 0 {
-		m.ledTerm.Store(term)
-	} else if term != m.ledTerm.Load() || e.Index <= m.counted.Load() {
-		return false
-	}
-	m.counted.Store(e.Index)
-	return true
+	shardCommits   atomic.Pointer[commitCount]
 }
 
 // decided counts the result of a call at an index of the log.
 func (g *Shard) decided(result *ledger.Result, index uint64) {
 	switch s, f := &result.Statement, &g.set.metrics; {
-	case result.Committed, s.Kind == 0:
+	case result.Committed:
+		g.metrics.commits.Add(1)
+	case s.Kind == 0:
 	case s.Kind == proof.State:
 		g.metrics.reads.Add(1)
 	case s.Kind == proof.Receipt || s.Index != index:
@@ -63,8 +51,11 @@ func (g *Shard) decided(result *ledger.Result, index uint64) {
 // Absent is the problem of one that the map gives it, but that has not started.
 func (g *Shard) Describe(absent string) *pb.ReplicaStatus {
 	if r := g.replica.Load(); r != nil {
-		status := r.Status()
+		status, replayed := r.Status(), r.Replayed()
 		status.Figures, status.Store = g.describeMetrics(), g.describeStore()
+		if l := g.ledger.Load(); l != nil && replayed && l.Level() >= pb.Level4 {
+			status.Figures.ShardCommits = new(g.metrics.shardCommits.Load().total.Load())
+		}
 		return status
 	}
 	if !g.Hosted() {

@@ -23,8 +23,14 @@ import (
 
 const splitSnapshotPrefix = "heir/"
 
-// GrowthPrefix starts the names of the values that hold the clients' growth. They change during a split, so no child inherits them.
-const GrowthPrefix = "growth/"
+// These name the values that hold the clients' growth, and the shard's count of commits.
+const (
+	GrowthPrefix = "growth/"
+	CommitsName  = "commits"
+)
+
+// IsTally reports whether a value is one of those. No verdict depends on them, and they change all the time, so no child or archive gets them.
+func IsTally(name string) bool { return name == CommitsName || strings.HasPrefix(name, GrowthPrefix) }
 
 func splitSnapshotName(child uint32) string { return fmt.Sprint(splitSnapshotPrefix, child) }
 
@@ -276,7 +282,7 @@ func (c *Cut) narrow(row *pb.Transfer_Row) (bool, error) {
 // inherits reports whether a child gets one of its parent's values. While it has a split child, a parent overwrites none that the child needs.
 func (c *Cut) inherits(row *pb.Transfer_Row) bool {
 	name := string(row.Key[1:])
-	return modifiedIn(row.Value) <= c.Index && !strings.HasPrefix(name, splitSnapshotPrefix) && !strings.HasPrefix(name, GrowthPrefix)
+	return modifiedIn(row.Value) <= c.Index && !strings.HasPrefix(name, splitSnapshotPrefix) && !IsTally(name)
 }
 
 // Last is the last hash of the cut's range.

@@ -25,7 +25,7 @@ type valueSet struct {
 	db       *db
 	readOnly bool
 
-	valuesSetBy uint64 // No value has been set after this entry.
+	valuesSetBy uint64 // No value but a tally has been set after this entry.
 	retention   Retention
 	complete    atomic.Bool // See fences.go.
 }
@@ -149,15 +149,18 @@ func (s *valueSet) Value(name string) ([]byte, error) {
 func (s *valueSet) SetValue(name string, data []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.active.values[name], s.valuesSetBy = value{s.next.index(), data}, s.next.index()
+	s.active.values[name] = value{s.next.index(), data}
+	if !IsTally(name) {
+		s.valuesSetBy = s.next.index()
+	}
 }
 
 // ChangedValues returns about size bytes of the values that an entry or a later one has set, by rising name and above one name.
-// It leaves out the split snapshots, which are of use only to a child, and the clients' growth. Any goroutine may call it.
+// It leaves out the split snapshots, which are of use only to a child, and the tallies. Any goroutine may call it.
 func (s *valueSet) ChangedValues(since uint64, after string, size int) (values []*pb.ArchiveSupplement_Value, more bool, err error) {
 	found := map[string]value{}
 	wanted := func(name string, modified uint64) bool {
-		return name > after && modified >= since && !strings.HasPrefix(name, splitSnapshotPrefix) && !strings.HasPrefix(name, GrowthPrefix)
+		return name > after && modified >= since && !strings.HasPrefix(name, splitSnapshotPrefix) && !IsTally(name)
 	}
 	s.mu.Lock()
 	for _, t := range slices.Backward(s.tables()) { // Memory comes first: what a checkpoint takes out of it meanwhile is in Pebble by then.

@@ -359,7 +359,8 @@ func (x *NodeFigures) GetShortOfSpace() bool {
 
 type ReplicaFigures struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commits       uint64                 `protobuf:"varint,1,opt,name=commits,proto3" json:"commits,omitempty"` // answered as leader
+	Commits       uint64                 `protobuf:"varint,1,opt,name=commits,proto3" json:"commits,omitempty"`                                        // answered as leader
+	ShardCommits  *uint64                `protobuf:"varint,1120,opt,name=shard_commits,json=shardCommits,proto3,oneof" json:"shard_commits,omitempty"` // the shard's own count; absent below feature level 4, and until the replica has replayed its log
 	Reads         uint64                 `protobuf:"varint,2,opt,name=reads,proto3" json:"reads,omitempty"`
 	KeyGeneration uint64                 `protobuf:"varint,3,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`  // a shard's active one, or the control group's
 	Overdue       bool                   `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"`                                   // the shard refuses commits until it hears from the control group
@@ -410,6 +411,13 @@ func (*ReplicaFigures) Descriptor() ([]byte, []int) {
 func (x *ReplicaFigures) GetCommits() uint64 {
 	if x != nil {
 		return x.Commits
+	}
+	return 0
+}
+
+func (x *ReplicaFigures) GetShardCommits() uint64 {
+	if x != nil && x.ShardCommits != nil {
+		return *x.ShardCommits
 	}
 	return 0
 }
@@ -592,9 +600,10 @@ const file_figures_proto_rawDesc = "" +
 	"\x10access_log_bytes\x18\x96\x05 \x01(\x04R\x0eaccessLogBytes\x12\x18\n" +
 	"\awatches\x18( \x01(\rR\awatches\x12,\n" +
 	"\x12disk_reserve_bytes\x18x \x01(\x04R\x10diskReserveBytes\x12$\n" +
-	"\x0eshort_of_space\x18y \x01(\bR\fshortOfSpace\"\xa7\x03\n" +
+	"\x0eshort_of_space\x18y \x01(\bR\fshortOfSpace\"\xe4\x03\n" +
 	"\x0eReplicaFigures\x12\x18\n" +
-	"\acommits\x18\x01 \x01(\x04R\acommits\x12\x14\n" +
+	"\acommits\x18\x01 \x01(\x04R\acommits\x12)\n" +
+	"\rshard_commits\x18\xe0\b \x01(\x04H\x00R\fshardCommits\x88\x01\x01\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\x04R\x05reads\x12%\n" +
 	"\x0ekey_generation\x18\x03 \x01(\x04R\rkeyGeneration\x12\x18\n" +
 	"\aoverdue\x18\x04 \x01(\bR\aoverdue\x12$\n" +
@@ -609,7 +618,8 @@ const file_figures_proto_rawDesc = "" +
 	"\n" +
 	"rotated_ms\x18\a \x01(\x03R\trotatedMs\x12)\n" +
 	"\x10keyring_revision\x18\b \x01(\x04R\x0fkeyringRevision\x12-\n" +
-	"\x12installed_revision\x18\t \x01(\x04R\x11installedRevisionB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\x12installed_revision\x18\t \x01(\x04R\x11installedRevisionB\x10\n" +
+	"\x0e_shard_commitsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_figures_proto_rawDescOnce sync.Once
@@ -650,6 +660,7 @@ func file_figures_proto_init() {
 	if File_figures_proto != nil {
 		return
 	}
+	file_figures_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -150,6 +150,10 @@ func (m *ReplicaFigures) CloneVT() *ReplicaFigures {
 	r.RotatedMs = m.RotatedMs
 	r.KeyringRevision = m.KeyringRevision
 	r.InstalledRevision = m.InstalledRevision
+	if rhs := m.ShardCommits; rhs != nil {
+		tmpVal := *rhs
+		r.ShardCommits = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -400,6 +404,9 @@ func (this *ReplicaFigures) EqualVT(that *ReplicaFigures) bool {
 		return false
 	}
 	if this.KeySilenceMs != that.KeySilenceMs {
+		return false
+	}
+	if p, q := this.ShardCommits, that.ShardCommits; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -796,6 +803,13 @@ func (m *ReplicaFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShardCommits != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ShardCommits))
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.KeySilenceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySilenceMs))
 		i--
@@ -1078,6 +1092,9 @@ func (m *ReplicaFigures) SizeVT() (n int) {
 	}
 	if m.KeySilenceMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySilenceMs))
+	}
+	if m.ShardCommits != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ShardCommits))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2269,6 +2286,26 @@ func (m *ReplicaFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardCommits", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShardCommits = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
