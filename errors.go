@@ -30,6 +30,7 @@ var (
 	ErrDeleted = errors.New("the object was deleted")
 	// ErrDamaged means that every replica has been asked for a version's contents, and none has an intact copy. The version's
 	// receipt and all other versions can still be read, and the object can be written. The contents return only if a good disk does.
+	// It also means that a salvage may have lost an object's last version without a trace. Every read and Open then fails, until the next commit.
 	ErrDamaged = link.ErrDamaged
 	// ErrLost means that an admin has accepted a loss, or has restored the cluster, and that the application has to acknowledge it. See [LossError].
 	ErrLost = link.ErrLost

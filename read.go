@@ -310,8 +310,10 @@ type Entry struct {
 	// Head is at least as new as any commit that was confirmed before the listing began.
 	Head             Head             `json:"head"`
 	WriterGeneration WriterGeneration `json:"writer_generation"` // WriterGeneration is the object's fence.
-	// Deleted is set if the head is a deletion. Only [Client.ListWithDeleted] yields such objects.
+	// Deleted is set if the head is a deletion. Only [Client.ListWithDeleted] yields such objects, unless they are Damaged.
 	Deleted bool `json:"deleted,omitempty"`
+	// Damaged is set if a salvage may have lost a later version than Head. Reads then fail with [ErrDamaged], until the object's next commit.
+	Damaged bool `json:"damaged,omitempty"`
 }
 
 // List yields the objects whose names have a prefix, and that the profile may read, once each and in the order of their
@@ -345,7 +347,7 @@ func (c *Client) list(ctx context.Context, prefix, after string, kinds *pb.List)
 			all.Prefix, all.After = []byte(prefixes[0]), after
 			more, err = shards.Each(ctx, all, func(e *pb.Listing_Entry) bool {
 				head := Head{Version: Version(e.Version), Hash: proof.HashOf(e.Hash)}
-				return yield(Entry{strings.Clone(e.Object), head, WriterGeneration(e.Writer), e.Deleted}, nil)
+				return yield(Entry{strings.Clone(e.Object), head, WriterGeneration(e.Writer), e.Deleted, e.Damaged}, nil)
 			})
 		}
 		if err != nil {

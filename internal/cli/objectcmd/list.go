@@ -31,7 +31,9 @@ A name that a shell or a terminal would act on is quoted. With --json, print eac
 			}
 			for entry, err := range list(c.Ctx, append(args, "")[0], *after) {
 				line := cli.Quote(entry.Object)
-				if entry.Deleted {
+				if entry.Damaged {
+					line += "  # damaged"
+				} else if entry.Deleted {
 					line += "  # deleted"
 				}
 				if err == nil {

@@ -82,12 +82,14 @@ type partReport struct {
 	// Holes are where no copy could read the records, and Missing the versions whose receipts are lost.
 	Holes   []holeReport            `json:"holes,omitempty"`
 	Missing []store.MissingVersions `json:"missing,omitempty"`
+	// DoubtfulHeads are the ranges of names of which a salvage may have lost versions without a trace.
+	DoubtfulHeads []doubtReport `json:"doubtful_heads,omitempty"`
 	// Unproven counts its last entries that may never have committed.
 	Unproven uint64 `json:"unproven_entries,omitempty"`
 }
 
 func reportPart(part *pb.Part, c rescue.Census) partReport {
-	return partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, unreadOf(part), reportHoles(part), c.Missing, unprovenOf(part)}
+	return partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, unreadOf(part), reportHoles(part), c.Missing, reportDoubts(c), unprovenOf(part)}
 }
 
 // verifyBackup checks a backup or an archive, and prints what it holds.

@@ -23,12 +23,39 @@ func reportHoles(part *pb.Part) (holes []holeReport) {
 	return holes
 }
 
-// describeHoles has a line for each hole, and for the first of the versions that holes have taken.
+// doubtReport is a range of names whose heads may not be the last. Until is the first name after it, or empty if it has no end.
+type doubtReport struct {
+	From  string `json:"from"`
+	Until string `json:"until,omitempty"`
+}
+
+func reportDoubts(c rescue.Census) (ranges []doubtReport) {
+	for _, doubt := range store.DoubtsIn(c.Values) {
+		for _, heads := range doubt.Heads {
+			from, until := heads.Names()
+			ranges = append(ranges, doubtReport{from, until})
+		}
+	}
+	return ranges
+}
+
+// describeHoles has a line for each hole, for each range of doubtful heads, and for the first of the versions that holes have taken.
 func describeHoles(part *pb.Part, c rescue.Census) string {
 	const maxNamed = 20
 	var b strings.Builder
 	for _, hole := range reportHoles(part) {
 		fmt.Fprintf(&b, "HOLE: no copy of shard %d could read the records of entries %d to %d. Their IDs become too old to tell.\n", part.Shard.GetId(), hole.First, hole.Last)
+	}
+	for _, r := range reportDoubts(c) {
+		names := fmt.Sprintf("from %q", r.From)
+		if before, isAfter := strings.CutSuffix(r.From, "\x00"); isAfter {
+			names = fmt.Sprintf("after %q", before)
+		}
+		if r.Until != "" {
+			names += fmt.Sprintf(" and before %q", r.Until)
+		}
+		fmt.Fprintf(&b, "NO HEAD: a salvage may have lost the last versions of shard %d's objects %s, or whole objects. "+
+			"Unless it has been written since, reading one fails as damaged.\n", part.Shard.GetId(), names)
 	}
 	for _, m := range c.Missing[:min(len(c.Missing), maxNamed)] {
 		if m.First == m.Last {

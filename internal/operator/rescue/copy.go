@@ -116,13 +116,14 @@ func (c *copier) copyFrom(ctx context.Context, source offer, committed uint64, o
 	if part.RemadeHeads && before != 0 {
 		saved.Unread = append(saved.Unread, fmt.Sprintf("its log from entry %d on, which names an object whose head is damaged on %s", before, source))
 	}
-	if part.RemadeHeads && len(p.holes) > 0 {
-		saved.Unread = append(saved.Unread, fmt.Sprintf("%s: some heads are damaged too, so their objects lack any last versions of which neither the record nor the request is left", source))
-	}
 	c.lacks, c.lastKept = others != nil && others.lacks, store.LastKept(got.values, nil)
 	saved.Holes, saved.HasMissing = p.holes, got.hasMissing
 	saved.Log.LastTerm, saved.Unread = term, slices.Concat(saved.Unread, others.unread(), p.unread())
-	return markPassedOver(c.dir, c.name, saved, p.passedOver, func() { c.Progress(fmt.Sprintf("shard %d: marking its damaged contents", part.Shard.Id)) })
+	progress := func() { c.Progress(fmt.Sprintf("shard %d: marking what is damaged", part.Shard.Id)) }
+	if saved, err = markPassedOver(c.dir, c.name, saved, p.passedOver, progress); err != nil || end.heads == nil {
+		return saved, err
+	}
+	return markDoubt(c.dir, c.name, saved, store.DoubtRow(log.StoreIndex, end.heads.gaps, p.holes, append(got.unreadRequests, p.passedOver...)), progress)
 }
 
 // reception is what one copy has read from its source so far.
@@ -133,8 +134,9 @@ type reception struct {
 	others *mender // This may be nil.
 	commit uint64  // Later entries are left out.
 
-	values     map[string][]byte
-	hasMissing bool
+	values         map[string][]byte
+	hasMissing     bool
+	unreadRequests store.Holes
 }
 
 // receive reads the next frame, mends its contents, and keeps to the backup's rate.
@@ -156,6 +158,7 @@ func (r *reception) receive(ctx context.Context, frame *pb.Transfer) error {
 			store.NoteValue(r.values, row)
 		}
 	}
+	r.unreadRequests = store.UnreadRequests(r.unreadRequests, frame.Rows)
 	r.hasMissing = r.hasMissing || store.HasMissing(frame.Rows)
 	if rest := r.traffic.received(r.stream.Received(), r.Runtime.Elapsed()); rest > 0 {
 		host.Sleep(ctx, r.Runtime, rest)

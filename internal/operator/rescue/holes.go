@@ -56,6 +56,22 @@ func markPassedOver(dir backup.Place, name string, part *pb.Part, ranges store.H
 	})
 }
 
+// markDoubt writes a part again with the value that names its doubtful heads, unless that is nil.
+func markDoubt(dir backup.Place, name string, part *pb.Part, doubt *pb.Transfer_Row, progress func()) (*pb.Part, error) {
+	if doubt == nil {
+		return part, nil
+	}
+	return rewrite(dir, name, part, func(frame *pb.Transfer) error {
+		progress()
+		at := slices.IndexFunc(frame.Rows, func(row *pb.Transfer_Row) bool { return !store.IsOfObject(row) })
+		if at >= 0 && doubt != nil { // It goes first among the values, and every store that has objects has some.
+			frame.Rows = slices.Insert(frame.Rows, at, doubt)
+			doubt = nil
+		}
+		return nil
+	})
+}
+
 // closeChains writes a part again with its heads mended, if any were remade, and with its holes bridged, if it has any.
 func closeChains(dir backup.Place, name string, part *pb.Part, progress func()) (_ *pb.Part, err error) {
 	if part.RemadeHeads {
@@ -166,7 +182,10 @@ func fillHoles(dir backup.Place, m *pb.ClusterMap, part *pb.Part, lender loaded,
 		return nil, err
 	}
 	part.Holes = left
-	filled, err := rewrite(dir, name, part, refill.Edit)
+	filled, err := rewrite(dir, name, part, func(frame *pb.Transfer) error {
+		store.DropSettledDoubt(frame, part.Log.StoreIndex, left)
+		return refill.Edit(frame)
+	})
 	if err != nil {
 		return nil, err
 	}

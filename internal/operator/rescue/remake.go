@@ -24,6 +24,7 @@ type remaking struct {
 	source offer
 	shard  *pb.ShardInfo
 	read   map[string][]byte // These heads could be read.
+	gaps   []store.HeadRange // The latest reading has passed over these.
 	exact  bool              // The remade heads decide every request as the lost ones would have.
 	before uint64            // This is the first entry that names an object whose head could not, or 0.
 }
@@ -73,6 +74,7 @@ func (m *remaking) isComplete(ctx context.Context) (bool, error) {
 
 // readHeads reads the heads that are left, up to the first damage, and then from each of some keys on. It returns those that it has passed over.
 func (m *remaking) readHeads(ctx context.Context, keys []string) (unread []string, damaged bool, _ error) {
+	m.gaps = nil
 	for from, skip := m.Next, 1; from < store.PastHeads; {
 		rows, until, err := m.readFrom(ctx, from)
 		if err != nil {
@@ -90,10 +92,16 @@ func (m *remaking) readHeads(ctx context.Context, keys []string) (unread []strin
 			n := min(skip, len(keys))
 			unread, keys, skip = append(unread, keys[:n]...), keys[n:], 2*skip
 		}
-		if len(keys) == 0 {
-			break
+		next := store.PastHeads
+		if len(keys) > 0 {
+			next = keys[0]
 		}
-		from = keys[0]
+		if last := len(m.gaps) - 1; last >= 0 && m.gaps[last].Until == from {
+			m.gaps[last].Until = next
+		} else {
+			m.gaps = append(m.gaps, store.HeadRange{From: from, Until: next})
+		}
+		from = next
 	}
 	return unread, damaged, nil
 }

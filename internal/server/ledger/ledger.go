@@ -23,6 +23,7 @@ type Ledger struct {
 	roots   seal.Roots
 	state   atomic.Pointer[state]
 	oldKeys oldKeys
+	doubts  store.Doubts
 }
 
 // state is never changed, only replaced.
@@ -38,6 +39,9 @@ func Open(info *pb.ShardInfo, s *store.Store, roots seal.Roots) (*Ledger, error)
 	l := &Ledger{info: info, shard: info.Id, store: s, roots: roots}
 	stored, err := s.Value(stateName)
 	if err != nil {
+		return nil, err
+	}
+	if l.doubts, err = s.Doubts(); err != nil {
 		return nil, err
 	}
 	shard := firstState(info)
@@ -140,6 +144,9 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 	if seen != inChain {
 		return d.diverged(request, seen)
 	}
+	if len(l.doubts) > 0 {
+		defer d.withholdDoubtfulHead(request)
+	}
 	switch call := request.Call.(type) {
 	case *pb.Request_Commit:
 		return d.commit(request, encoded)
@@ -154,6 +161,15 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 		d.state(proof.State, proof.ID(call.Read.Nonce))
 	}
 	return nil
+}
+
+// withholdDoubtfulHead takes back the answer to a read or an Open, if a salvage may have lost the object's last version without a trace.
+// It changes nothing in the store, and commits are decided as ever.
+func (d decision) withholdDoubtfulHead(request *pb.Request) {
+	if (request.GetRead() != nil || request.GetOpen() != nil) && d.ledger.doubts.Cover(d.object, &d.Object) {
+		d.Statement, d.Status = proof.Statement{}, pb.Reply_DAMAGED
+		d.Detail = fmt.Sprintf("a salvage could not read the head of %q, which may have had a version after %d. Commit its contents again", d.object, d.Object.Head.Version)
+	}
 }
 
 // find starts a result with an object as it stands, or with the reason why the shard can't serve it.

@@ -24,10 +24,12 @@ func (l *Ledger) List(list *pb.List, shards int) (*pb.Listing, error) {
 	listing, size := &pb.Listing{Last: min(last, list.Last), NoLoss: l.Epoch() == 0}, 0
 	for i := range objects {
 		o := &objects[i]
-		listed := o.Head.Version > 0 && (list.Deleted || !o.Deleted) && (list.RolloutRecords || !proof.IsRolloutRecord(o.Name))
+		doubtful := l.doubts.Cover(o.Name, &o.Object)
+		listed := o.Head.Version > 0 && (list.Deleted || !o.Deleted || doubtful) && (list.RolloutRecords || !proof.IsRolloutRecord(o.Name))
 		if at := proof.Locate(o.Name); listed && list.First <= at && at <= listing.Last {
 			listing.Entries = append(listing.Entries, &pb.Listing_Entry{
 				Object: o.Name, Version: uint64(o.Head.Version), Hash: o.Head.Hash[:], Writer: o.Fence.Number, Deleted: o.Deleted,
+				Damaged: doubtful,
 			})
 			size += len(o.Name)
 		}

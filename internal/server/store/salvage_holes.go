@@ -22,11 +22,14 @@ func MarkSalvaged(frame *pb.Transfer, at Point, epoch uint32, holes Holes) {
 	if !frame.End || len(holes) == 0 {
 		return
 	}
-	var list []byte
+	frame.Rows = append(frame.Rows, ValueRow(at, fmt.Sprint(holesPrefix, epoch), appendHoles(nil, holes)))
+}
+
+func appendHoles(b []byte, holes Holes) []byte {
 	for _, hole := range holes {
-		list = binary.AppendUvarint(binary.AppendUvarint(list, hole.From), hole.To)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, hole.From), hole.To)
 	}
-	frame.Rows = append(frame.Rows, ValueRow(at, fmt.Sprint(holesPrefix, epoch), list))
+	return b
 }
 
 // Holes returns those of every salvage in the store's past. Their values come only with a copy, so they are all in Pebble.
@@ -40,8 +43,10 @@ func (s *valueSet) Holes() (holes Holes, err error) {
 	return holes, err
 }
 
-func parseHoles(row []byte) (holes Holes) {
-	for in := wal.NewCursor(namedValue(row)); in.More(); {
+func parseHoles(row []byte) Holes { return readHoles(wal.NewCursor(namedValue(row))) }
+
+func readHoles(in *wal.Cursor) (holes Holes) {
+	for in.More() {
 		holes = append(holes, &pb.Hole{From: in.Number(), To: in.Number()})
 	}
 	return holes

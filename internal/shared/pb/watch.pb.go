@@ -507,6 +507,7 @@ type Listing_Entry struct {
 	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	Writer        uint64                 `protobuf:"varint,4,opt,name=writer,proto3" json:"writer,omitempty"` // the fence's number
 	Deleted       bool                   `protobuf:"varint,170,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Damaged       bool                   `protobuf:"varint,1120,opt,name=damaged,proto3" json:"damaged,omitempty"` // a salvage may have lost a later version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +573,13 @@ func (x *Listing_Entry) GetWriter() uint64 {
 func (x *Listing_Entry) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *Listing_Entry) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
 	}
 	return false
 }
@@ -658,20 +666,21 @@ const file_watch_proto_rawDesc = "" +
 	"\x0frollout_records\x18\x82\x01 \x01(\bR\x0erolloutRecords\x12\x19\n" +
 	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\x12\x10\n" +
 	"\x03ban\x18\x05 \x01(\fR\x03ban\x12\x19\n" +
-	"\bby_admin\x18\x06 \x01(\bR\abyAdminJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xb2\x02\n" +
+	"\bby_admin\x18\x06 \x01(\bR\abyAdminJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xcd\x02\n" +
 	"\aListing\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerlock.Listing.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\x12\x17\n" +
 	"\ano_loss\x18\x04 \x01(\bR\x06noLoss\x12\x1e\n" +
 	"\n" +
-	"later_ends\x18\x90\x03 \x03(\x06R\tlaterEnds\x1a\x80\x01\n" +
+	"later_ends\x18\x90\x03 \x03(\x06R\tlaterEnds\x1a\x9b\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06writer\x18\x04 \x01(\x04R\x06writer\x12\x19\n" +
-	"\adeleted\x18\xaa\x01 \x01(\bR\adeletedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xa4\x02\n" +
+	"\adeleted\x18\xaa\x01 \x01(\bR\adeleted\x12\x19\n" +
+	"\adamaged\x18\xe0\b \x01(\bR\adamagedJ\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"\xa4\x02\n" +
 	"\x05Watch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1a\n" +

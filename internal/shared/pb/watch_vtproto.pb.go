@@ -62,6 +62,7 @@ func (m *Listing_Entry) CloneVT() *Listing_Entry {
 	r.Version = m.Version
 	r.Writer = m.Writer
 	r.Deleted = m.Deleted
+	r.Damaged = m.Damaged
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -292,6 +293,9 @@ func (this *Listing_Entry) EqualVT(that *Listing_Entry) bool {
 		return false
 	}
 	if this.Deleted != that.Deleted {
+		return false
+	}
+	if this.Damaged != that.Damaged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -656,6 +660,18 @@ func (m *Listing_Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Damaged {
+		i--
+		if m.Damaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Deleted {
 		i--
@@ -1201,6 +1217,9 @@ func (m *Listing_Entry) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Writer))
 	}
 	if m.Deleted {
+		n += 3
+	}
+	if m.Damaged {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1750,6 +1769,26 @@ func (m *Listing_Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
+		case 1120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

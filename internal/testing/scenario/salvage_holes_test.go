@@ -332,8 +332,9 @@ func TestASalvageGoesPastAHoleAndDamagedHeadsOrContents(t *testing.T) {
 	c.a.start()
 	d := c.newDesk()
 	b := d.backUp(true)
-	must.Equal(t, b.Parts[0].RemadeHeads && namesGap(b.Parts[0], "some heads are damaged too") && isAmong(d.census(b).Missing, c.verdicts[17]), true)
+	must.Equal(t, b.Parts[0].RemadeHeads && isAmong(d.census(b).Missing, c.verdicts[17]), true)
 	c.switchTo(c.writeFolders(d, b))
+	must.Equal(t, slices.Contains(c.doubted(), 17), true)
 	c.put(17)
 }
 

@@ -3,6 +3,8 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +14,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -67,11 +68,26 @@ func withAHeadPutBack(t *testing.T) (c *chronicle, left, monday *desk) {
 
 func TestACombinedBackupMovesARemadeHeadOn(t *testing.T) {
 	c, left, monday := withAHeadPutBack(t)
-	c.names(left.backUp(true).Parts[0], "a: some heads are damaged too")
+	must.Equal(t, len(store.DoubtsIn(left.census(left.backUp(true)).Values)), 1)
 	both, b := left.combined(monday)
 	c.switchTo(c.writeFolders(both, b))
 	c.all = c.verdicts[17:18]
 	c.lacksExactly(nil)
+}
+
+// The earlier backup fills one hole, and ends before the version that has left no trace.
+func TestACombinationKeepsADoubtThatItCannotSettle(t *testing.T) {
+	c := newChronicle(t)
+	left, monday := c.newDesk(), c.newDesk()
+	c.put(1, 2, 3, 4, 5, 6)
+	monday.backUp(false)
+	c.put(7, 8, 9, 17)
+	c.leaveOnlyAWithoutHead(17, inRecord(c.all[3].Receipt), inRecord(c.verdicts[17].Receipt), c.ciphertext(17))
+	holes := len(left.backUp(true).Parts[0].Holes)
+	both, b := left.combined(monday)
+	must.Equal(t, len(b.Parts[0].Holes), holes-1)
+	c.switchTo(c.writeFolders(both, b))
+	must.Equal(t, slices.Contains(c.doubted(), 17), true)
 }
 
 // The hole has the request of a version 2 that an earlier release's salvage gave up.
@@ -154,13 +170,158 @@ func TestAHoleOverAnObjectWhoseHistoryWasDroppedKeepsItsHead(t *testing.T) {
 	}
 }
 
-func TestASalvageKeepsAHeadOfWhichNothingIsLeft(t *testing.T) {
+// doubted returns the sites whose heads are not given, and checks that every other has its last confirmed version.
+func (c *chronicle) doubted() (sites []int) {
+	c.t.Helper()
+	k := c.newClient()
+	defer k.process.Kill()
+	listed := get(k, func(ctx context.Context) (map[string]ledgerlock.Entry, error) {
+		entries := map[string]ledgerlock.Entry{}
+		for entry, err := range k.List(ctx, "") {
+			if entries[entry.Object] = entry; err != nil {
+				return nil, err
+			}
+		}
+		return entries, nil
+	})
+	for i, v := range c.verdicts {
+		head, err := begin(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(i)) }).wait()
+		entry, isListed := listed[site(i)]
+		if !errors.Is(err, ledgerlock.ErrDamaged) {
+			must.Do(err)
+			must.Equal(c.t, head, v.Receipt.Head())
+			must.Equal(c.t, entry.Head == head && !entry.Damaged, true)
+			continue
+		}
+		sites = append(sites, i)
+		must.Equal(c.t, entry.Damaged, isListed)
+		for _, call := range []func(context.Context) (any, error){
+			func(ctx context.Context) (any, error) { return k.Get(ctx, site(i)) },
+			func(ctx context.Context) (any, error) { return k.Open(ctx, site(i)) },
+		} {
+			_, err := begin(k, call).wait()
+			must.Equal(c.t, errors.Is(err, ledgerlock.ErrDamaged), true)
+		}
+	}
+	return sites
+}
+
+func TestAnOlderHeadDoesNotPassForOneOfWhichNothingIsLeft(t *testing.T) {
+	for name, then := range map[string]func(*chronicle){
+		"nothing else happens": func(*chronicle) {},
+		"a node is wiped, and the shard is split": func(c *chronicle) {
+			c.a.restore(c.empty())
+			c.change(&pb.MapChange{Split: c.change(nil).Shards[1].Id})
+			c.RunFor(time.Minute)
+		},
+		"it is restored from a later backup": func(c *chronicle) {
+			d := c.newDesk()
+			c.switchTo(c.writeFolders(d, d.backUp(false)))
+		},
+		"it is restored from an archive": func(c *chronicle) {
+			v := c.newVault()
+			v.follow(keepAll)
+			c.RunFor(time.Minute)
+			c.restoreFrom(v.read())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, left, _ := withAHeadPutBack(t)
+			c.switchTo(c.writeFolders(left, left.backUp(true)))
+			doubted := c.doubted()
+			must.Equal(t, slices.Contains(doubted, 17) && !slices.Contains(doubted, 6), true) // That site was written after the hole.
+			k := c.newClient()
+			c.verdicts[17] = c.ends(c.beginPut(k, 17), "v2")
+			then(c)
+			must.Equal(t, fmt.Sprint(c.doubted()), fmt.Sprint(slices.DeleteFunc(doubted, func(i int) bool { return i == 17 })))
+		})
+	}
+}
+
+// The store only points to large contents, so its own rows of them are intact.
+func TestARequestThatIsLostFromTheLogLeavesNoTraceEither(t *testing.T) {
+	c := newChronicle(t)
+	k, contents := c.newClient(), make([]byte, 100<<10)
+	must.Get(rand.NewChaCha8([32]byte{}).Read(contents))
+	for i := 10; i < 25; i++ {
+		c.verdicts[i] = c.ends(begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Put(ctx, site(i), contents) }), "v2")
+	}
+	piece := c.ciphertext(17)[1000:1032]
+	c.leaveOnlyAWithoutHead(17, inRecord(c.verdicts[17].Receipt))
+	c.a.kill()
+	c.a.rotInLog(piece)
+	c.a.start()
+	d := c.newDesk()
+	c.switchTo(c.writeFolders(d, d.backUp(true)))
+	must.Equal(t, slices.Contains(c.doubted(), 17), true)
+}
+
+func TestOnlyTheNamesNearADamagedHeadAreInDoubt(t *testing.T) {
+	c := newChronicle(t)
+	k := c.newClient()
+	distant := func(i int) string { return fmt.Sprintf("%s%s%03d", object, []string{"-", "~"}[i%2], i) } // These sort before the sites, and after.
+	for i := range 300 {
+		c.ends(begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Put(ctx, distant(i), nil) }), "v1")
+	}
+	c.put(17)
+	c.leaveOnlyAWithoutHead(17, inRecord(c.verdicts[17].Receipt), c.ciphertext(17))
+	d := c.newDesk()
+	c.switchTo(c.writeFolders(d, d.backUp(true)))
+	must.Equal(t, slices.Contains(c.doubted(), 17), true)
+	k = c.newClient()
+	for _, i := range []int{0, 299} {
+		must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, distant(i)) }).Version, 1)
+	}
+}
+
+// Each seed damages all three traces of one site's last version, which may be its only one, and some traces of other versions.
+func TestASalvageGivesNoWrongHeadWhateverItHasLost(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			c := newChronicle(t)
+			c.put(random.Perm(len(c.verdicts))[:random.IntN(len(c.verdicts))]...)
+			lost, other := random.IntN(len(c.verdicts)), random.IntN(len(c.verdicts))
+			pieces := [][]byte{inRecord(c.verdicts[lost].Receipt), c.ciphertext(lost)}
+			if other != lost {
+				pieces = append(pieces, [][]byte{inRecord(c.verdicts[other].Receipt), c.ciphertext(other), c.headRow(other)}[random.IntN(3)])
+			}
+			c.leaveOnlyAWithoutHead(lost, pieces...)
+			d := c.newDesk()
+			c.switchTo(c.writeFolders(d, d.backUp(true)))
+			must.Equal(t, slices.Contains(c.doubted(), lost), true)
+		})
+	}
+}
+
+func TestALossFromASourceWithDoubtfulHeadsWaitsForTheUpgrade(t *testing.T) {
+	c := newChronicle(t, controlOnA, atPreviousLevel)
+	c.put(17)
+	pieces := [][]byte{inRecord(c.verdicts[17].Receipt), c.ciphertext(17), c.headRow(17)}
+	c.stopWithShortLogs()
+	for _, piece := range pieces {
+		c.a.rotInStore(piece)
+	}
+	c.b.data, c.c.data = c.empty(), c.empty()
+	each(c.servers(), (*server).start)
+	c.RunFor(time.Minute)
+	d := c.newDesk()
+	d.salvage(1)
+	must.Fail(t, d.acceptLoss(), "finish-upgrade")
+	must.Do(c.useLevel())
+	must.Do(d.acceptLoss())
+	must.Equal(t, slices.Contains(c.doubted(), 17), true)
+}
+
+func TestAWatchVouchesForNoDoubtfulHead(t *testing.T) {
 	c, left, _ := withAHeadPutBack(t)
 	c.switchTo(c.writeFolders(left, left.backUp(true)))
 	k := c.newClient()
-	var broken error
-	if head := get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(17)) }); head.Version != 2 {
-		broken = errors.New("the head has gone back")
-	}
-	known.Issue(t, "salvage-cannot-see-a-version-without-a-trace", broken)
+	_, err := begin(k, func(ctx context.Context) (ledgerlock.Value, error) {
+		for value, err := range k.Watch(ctx, site(17), c.all[17].Receipt.Head()) {
+			return value, err
+		}
+		return ledgerlock.Value{}, nil
+	}).wait()
+	must.Equal(t, errors.Is(err, ledgerlock.ErrDamaged), true)
 }
