@@ -62,7 +62,7 @@ type Change struct {
 func (c *Change) Head() Head { return Head{Version: c.Version, Hash: c.Hash} }
 
 // Follow yields every version of the objects under a prefix, after a cursor, in batches that a node has signed.
-// Each object's versions come once and in order. It needs the right to follow or to read the whole prefix, and feature level 2.
+// Each object's versions come once and in order. It needs the right to follow or to read the whole prefix.
 //
 // It skips nothing in silence: a batch has a [Gap] for whatever a retention or a loss may have taken.
 // It outlasts any outage, and a caller may take as long over a batch as it likes. It ends with the context's error, or one that trying
@@ -131,6 +131,9 @@ const (
 	// GapRewind means that versions which the follower has had, from the entry First on, may have gone with such a loss.
 	// Forget those. Any that have come through are yielded again, and the numbers of the others are used again.
 	GapRewind = records.Rewind
+	// GapUnchecked means that the cursor is too old for the shard to check that its history, up to the entry Last, is the one that the follower has had.
+	// No loss is known, so forget nothing. Compare the heads with a listing, as after GapDropped.
+	GapUnchecked = records.Unchecked
 )
 
 // Gap stands for versions that a follower may lack.
@@ -165,6 +168,8 @@ func (g Gap) String() string {
 		return fmt.Sprintf("versions %d to %d of %q were lost in a salvage", g.First, g.Last, g.Object)
 	case GapLoss:
 		return fmt.Sprintf("an accepted loss or a restore took any versions of the objects now in shard %d from entry %d on", g.Shard, g.First)
+	case GapUnchecked:
+		return fmt.Sprintf("the cursor is too old to check that shard %d still has the history that was shown up to entry %d. No loss is known", g.Shard, g.Last)
 	case GapRewind:
 		return fmt.Sprintf("of the objects now in shard %d, versions already shown from entry %d on may have been lost. Those that remain are shown again", g.Shard, g.First)
 	}

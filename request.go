@@ -149,10 +149,9 @@ func (w *op) sealRequest(t *pb.Transaction, contents []byte) *Request {
 	return r
 }
 
-// compresses reports whether a write may compress its contents. A prepared request may be submitted by an earlier release,
-// which would not know its own receipt by the binding.
+// compresses reports whether a write may compress its contents.
 func (w *op) compresses() bool {
-	return (w.smallForm || w.compressed) && !w.plainForm && !w.uncompressed && w.kind != kindPrepare
+	return (w.smallForm || w.compressed) && !w.plainForm && !w.uncompressed
 }
 
 func successor(fence proof.Writer) proof.Writer {

@@ -117,7 +117,7 @@ type contentsJSON struct {
 
 // Export is [Client.Audit] for a plan with one object, which also writes that object's history in a form that
 // [VerifyHistory] checks offline. A history with findings is written too, as evidence of them.
-// With contents set, it includes the contents of each version, unsealed. Otherwise only the head's verdict matches any contents.
+// With contents set, it includes the contents of each version, unsealed. Otherwise no verdict in it matches any contents.
 func (c *Client) Export(ctx context.Context, plan Audit, w io.Writer, contents bool) (AuditCounts, error) {
 	if len(plan.Objects) != 1 || contents && plan.SkipContents {
 		return AuditCounts{}, errors.New("an export is of one object, and can't include contents that it skips")
@@ -137,26 +137,21 @@ func (c *Client) Export(ctx context.Context, plan Audit, w io.Writer, contents b
 type historyWriter struct {
 	lines        *json.Encoder
 	withContents bool
-	head         Version
 	err          error
 }
 
 func (h *historyWriter) statement(f *fact) {
-	if h == nil {
-		return
+	if h != nil {
+		h.err = cmp.Or(h.err, h.lines.Encode(f.statementJSON()))
 	}
-	if f.Kind == proof.State {
-		h.head = f.Head.Version
-	}
-	h.err = cmp.Or(h.err, h.lines.Encode(f.statementJSON()))
 }
 
-// receipt leaves out the salt where VerifyHistory has no use for it, since it lets a reader test guesses at the contents.
+// receipt leaves out the salt unless the contents come too, since it lets a reader test guesses at the contents.
 func (h *historyWriter) receipt(f *fact) {
 	if h == nil {
 		return
 	}
-	if !h.withContents && f.Head.Version != h.head {
+	if !h.withContents {
 		f = &fact{Statement: f.Statement, proof: f.verifier.Export(f.proof, nil), verifier: f.verifier, authorship: f.authorship}
 	}
 	h.err = cmp.Or(h.err, h.lines.Encode(f.verdict()))

@@ -80,6 +80,9 @@ const (
 	// Rewind means that what the caller has read of the page's range from the entry First on may have gone with such a loss.
 	// Forget those records. Reading starts again at that entry, so any that have come through are yielded again.
 	Rewind = records.Rewind
+	// Unchecked means that the cursor is too old for the shard to check that its history, up to the entry Last, is the one that the caller has read.
+	// No loss is known, so forget nothing.
+	Unchecked = records.Unchecked
 )
 
 // Gap stands for records that a page may lack.

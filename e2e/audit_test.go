@@ -60,8 +60,9 @@ func TestExportedHistoryVerifiesOfflineUntilItIsChanged(t *testing.T) {
 		t.Helper()
 		return sh.with(strings.Join(slices.Concat(lines...), "")).run(code, "verify", "-", "--ca", ca)
 	}
-	sh.run(ok, "verify", path, "--ca", ca, "--contents", file(t, []byte("four"))).says("4 versions (0 with their contents)")
-	sh.run(failed, "verify", path, "--ca", ca, "--contents", file(t, []byte("three"))).says("not about these contents")
+	sh.run(ok, "verify", path, "--ca", ca).says("4 versions (0 with their contents)")
+	sh.with(strings.Join(full, "")).run(ok, "verify", "-", "--ca", ca, "--contents", file(t, []byte("four")))
+	sh.with(strings.Join(full, "")).run(failed, "verify", "-", "--ca", ca, "--contents", file(t, []byte("three"))).says("not about these contents")
 	verify(ok, full).says("4 versions (4 with their contents)")
 	resaved := bytes.NewBufferString("\ufeff")
 	for _, line := range full {

@@ -143,7 +143,7 @@ func (a *author) stopARollout() {
 }
 
 func (c cluster) readFeed() *command {
-	return c.member("siem").run(ok, "watch", "--prefix", "feed/", "--cursor", c.fleetPath("siem", "cursor"), "--once")
+	return c.member("siem").throughFile().run(ok, "watch", "--prefix", "feed/", "--cursor", c.fleetPath("siem", "cursor"), "--once")
 }
 
 func (a *author) followFleet() {

@@ -23,6 +23,18 @@ func (c cluster) follower(prefix string) shell {
 	return newShell(c.t, profile)
 }
 
+// into returns a shell whose commands write their standard output to a file.
+func (s shell) into(path string) shell {
+	s.wrapper = []string{"sh", "-c", `exec "$@" > "$0"`, path}
+	return s
+}
+
+// throughFile returns a shell whose commands write to a file, which is printed once they have ended.
+func (s shell) throughFile() shell {
+	s.wrapper = []string{"sh", "-c", `"$@" > "$0"; code=$?; cat "$0"; exit $code`, filepath.Join(s.t.TempDir(), "output")}
+	return s
+}
+
 func TestAPrefixWatchMissesNothingAcrossCrashesAndASplit(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Shards: 2})
@@ -30,8 +42,20 @@ func TestAPrefixWatchMissesNothingAcrossCrashesAndASplit(t *testing.T) {
 	c.admin().put("other", "unseen")
 	args := []string{"watch", "--prefix", "load/", "--cursor", cursor, "--json"}
 	feed, mayRepeat := checker.Feed{Prefix: "load/"}, map[string]bool{}
-	take := func(watch *command, crashed bool) {
-		for line := range strings.Lines(watch.stdout.String()) {
+	output := filepath.Join(t.TempDir(), "output")
+	startWatch := func() *command {
+		check(t, os.WriteFile(output, nil, 0o600))
+		watch := follower.into(output).spawn(args...)
+		for ctx := patient(t); !strings.Contains(textOf(output), "load/7"); time.Sleep(10 * time.Millisecond) {
+			check(t, ctx.Err())
+		}
+		return watch
+	}
+	take := func(crashed bool) {
+		for line := range strings.Lines(textOf(output)) {
+			if strings.Contains(line, `"id"`) {
+				t.Fatal("a follower was given IDs")
+			}
 			if !mayRepeat[line] && strings.HasSuffix(line, "\n") {
 				var v ledgerlock.Change
 				check(t, json.Unmarshal([]byte(line), &v))
@@ -40,30 +64,29 @@ func TestAPrefixWatchMissesNothingAcrossCrashesAndASplit(t *testing.T) {
 			mayRepeat[line] = crashed
 		}
 	}
-	watch := follower.spawn(args...).willSay("load/7")
-	follower.run(failed, args...).says("in_use")
+	watch := startWatch()
+	follower.throughFile().run(failed, args...).says("in_use")
 	c.admin().run(ok, "shard", "split", "1")
 	l.progress()
 	check(t, watch.Signal(syscall.SIGKILL))
 	watch.code()
-	take(watch, true)
+	take(true)
 
-	watch = follower.spawn(args...).willSay("load/7")
+	watch = startWatch()
 	check(t, c.Kill("node-1"))
 	l.progress()
 	check(t, c.Restart("node-1"))
-	take(watch.terminate(), false)
+	watch.terminate()
+	take(false)
 	l.stop()
-	take(follower.run(ok, append(args, "--once")...), false)
+	follower.into(output).run(ok, append(args, "--once")...)
+	take(false)
 	for i := range l.writers {
 		object := l.writers[i].object
 		check(t, feed.Compare(object, c.client().HistoryWithAuthors(patient(t), object, 1)))
 	}
-	if watch.said(`"id"`) {
-		t.Error("a follower was given IDs")
-	}
 	follower.run(failed, "get", "load/0").says("denied")
-	watch = follower.spawn(args...)
+	watch = follower.into(output).spawn(args...)
 	c.admin().run(ok, "revoke", "follower")
 	watch.exits(failed).says("revoked")
 }
@@ -71,7 +94,7 @@ func TestAPrefixWatchMissesNothingAcrossCrashesAndASplit(t *testing.T) {
 func TestAPrefixWatchKeepsItsCursorUnlessItsLinesAreWritten(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})
-	admin, cursor := c.admin(), filepath.Join(t.TempDir(), "cursor")
+	admin, cursor := c.admin().throughFile(), filepath.Join(t.TempDir(), "cursor")
 	args := []string{"watch", "--prefix", "a/", "--cursor", cursor, "--once", "--from-now"}
 	admin.put("a/old", "1")
 	admin.run(ok, args...)
@@ -79,7 +102,7 @@ func TestAPrefixWatchKeepsItsCursorUnlessItsLinesAreWritten(t *testing.T) {
 	saved := string(read(cursor))
 
 	admin.run(failed, "watch", "--prefix", "b/", "--cursor", cursor).says(`is for the prefix "a/"`)
-	start(t, local.Options{Nodes: 1}).admin().run(failed, args...).says("is from cluster")
+	start(t, local.Options{Nodes: 1}).admin().throughFile().run(failed, args...).says("is from cluster")
 	admin.run(failed, "watch", "--prefix", "a/", "--cursor", file(t, []byte(saved[:len(saved)/2]))).says("damaged")
 	if string(read(cursor)) != saved {
 		t.Fatal("a run that was refused has changed the cursor")
@@ -93,6 +116,34 @@ func TestAPrefixWatchKeepsItsCursorUnlessItsLinesAreWritten(t *testing.T) {
 	if out := admin.run(ok, args...).says(`version 1  $'a/new\033'`); out.said("a/old") || admin.run(ok, args...).said("version") {
 		t.Error("a version came twice, or from before the cursor")
 	}
+}
+
+func TestAPrefixWatchLeavesItsCursorToTheReaderOfAPipe(t *testing.T) {
+	t.Parallel()
+	admin, cursor := start(t, local.Options{Nodes: 1}).admin(), filepath.Join(t.TempDir(), "cursor")
+	admin.put("a/old", "1")
+	admin.run(usage, "watch", "--prefix", "a/", "--cursor", cursor, "--once").says("--after FILE")
+	// The reader deals with the lines, and returns the last cursor among them.
+	follow := func(want ...string) (last []byte) {
+		t.Helper()
+		var objects []string
+		for line := range strings.Lines(admin.run(ok, "watch", "--prefix", "a/", "--after", cursor, "--from-now", "--once", "--json").stdout.String()) {
+			var got struct{ Object, Cursor string }
+			check(t, json.Unmarshal([]byte(line), &got))
+			if last = []byte(got.Cursor); got.Cursor == "" {
+				objects = append(objects, got.Object)
+			}
+		}
+		if !slices.Equal(objects, want) || len(last) == 0 {
+			t.Fatalf("got %q, and then the cursor %q; want %q", objects, last, want)
+		}
+		return last
+	}
+	check(t, os.WriteFile(cursor, follow(), 0o600))
+	admin.put("a/new", "1")
+	follow("a/new") // This reader crashes before it has stored the cursor.
+	check(t, os.WriteFile(cursor, follow("a/new"), 0o600))
+	follow()
 }
 
 func TestGatewayWatchesAPrefix(t *testing.T) {

@@ -55,12 +55,14 @@ func start(cmd *exec.Cmd) (*bufio.Scanner, error) {
 }
 
 func byCommand(ctx context.Context, cluster *local.Cluster, name string, once bool, take func(*ledgerlock.Change)) error {
-	cmd := command(ctx, cluster, name, "watch", "--prefix", prefix, "--cursor", cluster.Path(name+".cursor"), fmt.Sprint("--once=", once))
+	cmd := command(ctx, cluster, name, "watch", "--prefix", prefix, "--after", cluster.Path(name+".cursor"), fmt.Sprint("--once=", once))
 	lines, err := start(cmd)
 	for err == nil && lines.Scan() {
 		var v ledgerlock.Change
 		err = json.Unmarshal(lines.Bytes(), &v)
-		take(&v)
+		if v.Object != "" { // Otherwise it is a cursor.
+			take(&v)
+		}
 	}
 	if err != nil {
 		return err

@@ -1,6 +1,6 @@
-# `reconcile` skips the versions that a gateway of release 0.3 has committed
+# `reconcile` skipped the versions that a gateway of release 0.3 had committed
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,15 +16,12 @@ There were two. Release 0.3 stored a Go program's cursor with the heads, and lat
 
 ## Fix
 
-The program's cursor is no longer read, which fixes the first.
-
-The second has no fix that keeps the promise. That gateway wrote the same record as a `reconcile` that has printed those versions, in 0.3 or 0.4. Ignoring the record would make every upgraded client list all its versions again.
-To list everything once, run `reconcile` with a new `--state`.
+Neither is read any more. That gateway wrote the same record as a `reconcile`, and later releases copied it, so the command's cursor now has a record of a new kind.
 
 ## Test
 
-`intent.TestOnlyTheCommandsCursorOfAnEarlierReleaseIsKept` shows the first. `intent.TestTheCursorOfAnEarlierGatewayIsNotTheCommands` is expected to fail.
+`intent.TestNoCursorOfAnEarlierReleaseIsTheCommands`.
 
 ## Cost
 
-On a directory of release 0.1, the first `reconcile` may list every version again.
+The first `reconcile` of each object after the upgrade lists every version again, as it does after a restore of the state directory.

@@ -33,7 +33,7 @@ At first a reader took a stamp for a restore's if it met that in the middle of a
 
 ## Test
 
-`intent.TestNoKindOfRestoreHidesAnOpenFromAPausedWrite`, `intent.TestOpensOfOtherObjectsNeverStopAWrite`, `gateway.TestAWriteThatWaitedInItsSocketDoesNotFollowAnErasedOpen`, and the erased marks in `ledgerlock.TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt`.
+The stamp has since given way to [a fact in the shard](../opens.md). `gateway.TestAWriteThatWaitedInItsSocketDoesNotFollowAnErasedOpen`, and the erased marks in `ledgerlock.TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt`.
 
 ## Cost
 

@@ -84,7 +84,6 @@ export class Nodes {
     const address = this.#addresses[next % this.#addresses.length] ?? "";
     const views = (this.#views = new Views());
     const onHello = (hello: Hello): void => {
-      views.announcesTwice = hello.level > 0;
       this.clock.observe(hello.timeMs, hello.earliestMs);
       this.#learn(hello.nodes, address);
     };

@@ -21,8 +21,6 @@ export interface HeldView extends View {
 
 /** They end with their connection, since only that one brings the notices of rotations. */
 export class Views {
-  /** The node announces a second rotation too, which a provisional transaction relies on. */
-  announcesTwice = false;
   /** The least recently kept comes first. */
   readonly #byObject = new Map<string, View>();
   #generation = 0n;
@@ -56,7 +54,7 @@ export class Views {
     const view = this.#byObject.get(object);
     if (!view || performance.now() >= Math.max(this.#heardAt + Number(view.keys.periodMs) / 2, this.#dueAt)) return undefined;
     if (view.keys.active === this.#generation) return { ...view, provisional: false };
-    return view.keys.next === this.#generation && this.announcesTwice && !this.#afterLoss ? { ...view, provisional: true } : undefined;
+    return view.keys.next === this.#generation && !this.#afterLoss ? { ...view, provisional: true } : undefined;
   }
 }
 

@@ -28,7 +28,7 @@ const (
 
 // cursorFile keeps a watch's place. It saves in the background, so that the watch waits for no disk.
 //
-// Invariant: the file's cursor has passed only lines that have been written, and synced if standard output is a file.
+// Invariant: the file's cursor has passed only lines that have been written, and synced if standard output is a file. It is never a pipe.
 type cursorFile struct {
 	dir  host.Dir
 	name string
@@ -54,8 +54,8 @@ func openCursorFile(path string) (f *cursorFile, cursor ledgerlock.Cursor, err e
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || info.Size() > maxCursorFile) {
-		return nil, cursor, cli.CodeFile.Errorf("it is not a plain file, or is too large for a cursor")
+	if err := checkCursorFile(path); err != nil { // No lock's file is made beside such a one.
+		return nil, cursor, err
 	}
 	f = &cursorFile{dir: host.DirAt(filepath.Dir(path)), name: filepath.Base(path), printed: host.Real.NewSignal(), stop: func() {}}
 	if f.lock, err = f.dir.LockNumber(f.name, 0); errors.Is(err, host.ErrLocked) {
@@ -63,14 +63,37 @@ func openCursorFile(path string) (f *cursorFile, cursor ledgerlock.Cursor, err e
 	} else if err != nil {
 		return nil, cursor, err
 	}
-	data, err := os.ReadFile(path)
-	if len(data) > 0 && err == nil {
-		err = cursor.UnmarshalText(profile.Text(data))
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if cursor, err = readCursor(path); err != nil {
 		return nil, cursor, errors.Join(err, f.lock.Close())
 	}
 	return f, cursor, nil
+}
+
+func checkCursorFile(path string) error {
+	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || info.Size() > maxCursorFile) {
+		return cli.CodeFile.Errorf("it is not a plain file, or is too large for a cursor")
+	}
+	return nil
+}
+
+// readCursor returns the zero cursor if the file is missing or empty.
+func readCursor(path string) (cursor ledgerlock.Cursor, _ error) {
+	if err := checkCursorFile(path); err != nil {
+		return cursor, err
+	}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return cursor, nil
+	} else if len(data) > 0 && err == nil {
+		err = cursor.UnmarshalText(profile.Text(data))
+	}
+	return cursor, err
+}
+
+// printsToAnotherProcess reports whether standard output is a pipe or a socket.
+func printsToAnotherProcess() bool {
+	info, err := os.Stdout.Stat()
+	return err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0
 }
 
 // start begins to save. The context that it returns ends if that fails.

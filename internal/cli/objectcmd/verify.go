@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // maxVerdict is many times the size of any verdict.
@@ -33,7 +34,7 @@ The proof of a reused ID shows which contents the ID belongs to, and not which w
 	}
 	f := cli.AddClientFlags(cmd)
 	caFile := cmd.Flags().String("ca", "", "the cluster's CA certificate `file`, ca.pem")
-	contentsFile := cmd.Flags().String("contents", "", "also check that the verdict, or the history's head, is about this `file`")
+	contentsFile := cmd.Flags().String("contents", "", "also check that the verdict, or the head of a history with contents, is about this `file`")
 	cobra.CheckErr(cmd.MarkFlagRequired("ca"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ca, err := cli.ReadInput(cmd, *caFile, profile.MaxFile)
@@ -69,6 +70,10 @@ The proof of a reused ID shows which contents the ID belongs to, and not which w
 			if err != nil {
 				return err
 			}
+			if history.Object != "" && !hasSalt(v) {
+				return cli.CodeBadProof.Errorf("%s", "the history is sound, but it can't confirm any contents, since it was exported without --with-contents. "+
+					`Verify the output of "get --json" with --contents instead, and compare its hash with this head's: `+history.Head.Hash.String())
+			}
 			if err := checkContents(v, contents); err != nil {
 				return err
 			}
@@ -83,6 +88,11 @@ The proof of a reused ID shows which contents the ID belongs to, and not which w
 			history.Object, cli.VersionsChecked(history.Versions, history.Opened, history.Dropped), history.Head.Version, history.Time.Format(time.RFC3339)))
 	}
 	return cmd
+}
+
+func hasSalt(v ledgerlock.Verdict) bool {
+	var exported pb.Proof
+	return exported.UnmarshalVT(v.Proof()) == nil && len(exported.Salt) > 0
 }
 
 const unsignedRejection = "the proof shows which contents the ID belongs to, but no signature shows which were turned away"

@@ -13,13 +13,14 @@ import (
 
 func WatchCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "watch {OBJECT | --prefix P [--cursor FILE]}",
+		Use:   "watch {OBJECT | --prefix P [--cursor FILE | --after FILE]}",
 		Short: "Print each version of an object, or under a prefix, as it commits",
 		Long: `Print the object's head, and then each later version as it commits: verified, in order and with no gaps.
 
 With --prefix, print every version under the prefix, with each object's in order. A line that starts with "gap:" says what
 a retention or a loss has taken. With --cursor it goes on where it stopped. The cursor is saved only after its lines
-have been written, so a crash may repeat lines, but never skips one.
+have been written, so a crash may repeat lines, but never skips one. A line in a pipe may never be read, so --cursor
+refuses one. Use --after there, and have the reader store the text of each line "cursor:" in that file.
 
 Once it has started it outlasts any outage, and reports that on standard error. With --timeout, it gives up
 after being out of touch for so long. A signal ends it with exit code 0.`,

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,13 +19,15 @@ import (
 type prefixWatch struct {
 	query   ledgerlock.FollowQuery
 	cursor  string // This is the path of its file, or empty.
+	after   string // This is the path of a cursor's file that the reader of the output keeps, or empty.
 	fromNow bool
 }
 
 func addPrefixWatchFlags(cmd *cobra.Command) *prefixWatch {
 	w, flags := new(prefixWatch), cmd.Flags()
 	flags.StringVar(&w.query.Prefix, "prefix", "", "print the versions of all objects under this `prefix`")
-	flags.StringVar(&w.cursor, "cursor", "", "with --prefix: go on from the place in this `file`, and keep it up to date")
+	flags.StringVar(&w.cursor, "cursor", "", "with --prefix: go on from the place in this `file`, and keep it up to date; not into a pipe")
+	flags.StringVar(&w.after, "after", "", "with --prefix: go on from the place in this `file`, and print each new cursor for the reader to store there")
 	flags.BoolVar(&w.fromNow, "from-now", false, "with --prefix: unless there is a cursor, leave out what has been committed so far")
 	flags.BoolVar(&w.query.Once, "once", false, "with --prefix: stop after what has been committed so far")
 	return w
@@ -32,16 +35,21 @@ func addPrefixWatchFlags(cmd *cobra.Command) *prefixWatch {
 
 func (w *prefixWatch) checkArguments(cmd *cobra.Command, args []string) error {
 	switch given := cmd.Flags().Changed; {
-	case !given("prefix") && (given("cursor") || given("from-now") || given("once")):
-		return errors.New("--cursor, --from-now and --once go with --prefix. The empty prefix covers every object")
+	case !given("prefix") && (given("cursor") || given("after") || given("from-now") || given("once")):
+		return errors.New("--cursor, --after, --from-now and --once go with --prefix. The empty prefix covers every object")
 	case !given("prefix"):
 		return cli.Arguments("OBJECT")(cmd, args)
 	case len(args) > 0 || given("from") || given("heartbeat"):
 		return errors.New("--prefix takes no object, --from or --heartbeat")
-	case given("cursor") && given("count"):
+	case given("cursor") && given("after"):
+		return errors.New("either this command keeps the cursor, with --cursor, or its reader does, with --after")
+	case (given("cursor") || given("after")) && given("count"):
 		return errors.New("a cursor can't stop after any version, so it does not go with --count: use --once")
-	case given("cursor") && w.cursor == "":
-		return errors.New("--cursor is empty")
+	case (given("cursor") || given("after")) && w.cursor+w.after == "":
+		return errors.New("the name of the cursor's file is empty")
+	case given("cursor") && printsToAnotherProcess():
+		return errors.New("--cursor would pass lines that are still in the pipe, and a reader that crashes would never get them. " +
+			"Append to a file with >>, or use --after FILE, which prints each cursor for the reader to store")
 	case strings.HasSuffix(w.query.Prefix, "*"):
 		return errors.New("a prefix is plain text, and covers every name that starts with it: leave out the *")
 	}
@@ -66,6 +74,10 @@ func (w *prefixWatch) print(c *cli.Invocation, count uint) (err error) {
 			return err
 		}
 		defer func() { err = cmp.Or(file.close(), err) }()
+	} else if w.after != "" {
+		if w.query.After, err = readCursor(w.after); err != nil {
+			return fmt.Errorf("the cursor's file %s: %w", cli.Quote(w.after), err)
+		}
 	}
 	isNew := w.query.After.IsZero()
 	if isNew && w.fromNow {
@@ -82,6 +94,14 @@ func (w *prefixWatch) print(c *cli.Invocation, count uint) (err error) {
 			return err
 		}
 		ctx, keep = file.start(ctx), file.keep
+	}
+	if w.after != "" {
+		printer := cursorPrinter{c: c}
+		if isNew {
+			printer.keep(w.query.After, true)
+		}
+		keep = printer.keep
+		defer func() { err = cmp.Or(err, printer.flush()) }()
 	}
 	w.query.OnTrouble = c.Trouble
 	var lines bytes.Buffer
@@ -103,6 +123,33 @@ func (w *prefixWatch) print(c *cli.Invocation, count uint) (err error) {
 		keep(batch.Cursor, printed > 0)
 	}
 	return nil
+}
+
+// cursorPrinter prints a cursor after the lines that it has passed. One that has passed only other prefixes' versions may wait.
+type cursorPrinter struct {
+	c         *cli.Invocation
+	unprinted ledgerlock.Cursor
+	printedAt time.Time
+	err       error
+}
+
+func (p *cursorPrinter) keep(cursor ledgerlock.Cursor, followsLines bool) {
+	p.unprinted = cursor
+	if followsLines || time.Since(p.printedAt) >= saveAfterNothing {
+		_ = p.flush() // The last flush returns the error.
+	}
+}
+
+func (p *cursorPrinter) flush() error {
+	if p.unprinted.IsZero() || p.err != nil {
+		return p.err
+	}
+	var text []byte
+	if text, p.err = p.unprinted.MarshalText(); p.err == nil {
+		p.err = p.c.Print(p.c.Cmd, map[string]string{"cursor": string(text)}, "cursor: "+string(text))
+	}
+	p.unprinted, p.printedAt = ledgerlock.Cursor{}, time.Now()
+	return p.err
 }
 
 // describeBatch gives gaps their lines among the others, since the cursor passes them too.

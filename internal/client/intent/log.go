@@ -35,7 +35,7 @@ const (
 	kindHeads                           // a head that is not read, proven head (each a version and a hash), losses (4 bytes), that head's proof
 	kindCertificate                     // a signing certificate that proofs name; no object
 	kindNodes                           // a pb.NodeList; no object
-	kindCursor                          // the cursor, losses (4 bytes); it follows the object's heads
+	_                                   // Releases up to 0.5 wrote a cursor here. It is not read, since the gateway of 0.3 moved it too.
 	kindHome                            // the address to dial first, if any; its key stands in the object's place
 	kindSender                          // ID, 2 bytes that are not read, the sender's number (8); it comes just before its intent
 	_                                   // Release a6a137e1 wrote this kind, which is not read.
@@ -50,6 +50,7 @@ const (
 	_                              // Release 0.5 wrote this kind, which is not read.
 	kindOpenFence                  // the epoch (4 bytes) and number (8) of the newest fence that an Open is known to have taken
 	kindIdentity                   // the directory's random number (8 bytes); no object
+	kindCursor                     // the cursor, losses (4 bytes); it follows the object's heads
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	knownissue "github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
@@ -136,27 +135,17 @@ func TestTheSideFilesOfThePreviousReleaseAreMerged(t *testing.T) {
 	})
 }
 
-// Release 0.3 kept a program's cursor with the heads, and the command's in a record of its own.
-func TestOnlyTheCommandsCursorOfAnEarlierReleaseIsKept(t *testing.T) {
+// The gateway of release 0.3 wrote these records after three commits, and no record tells them from those of a reconcile.
+func TestNoCursorOfAnEarlierReleaseIsTheCommands(t *testing.T) {
+	const earlierCursor kind = 6
 	first, second := New(host.Real, cluster, nil), New(host.Real, cluster, nil)
 	first.apply(kindHeads, object, append(appendHead(appendHead(nil, head(3)), head(5)), 0, 0, 0, 0))
+	first.apply(earlierCursor, object, append(appendHead(nil, head(3)), 0, 0, 0, 0))
 	if cursor := first.Heads(object).Mark().Head; cursor.Version != 0 {
-		t.Errorf("the program's cursor %v has become the command's", cursor)
+		t.Errorf("reconcile would skip the versions up to %v, which it has never printed", cursor)
 	}
 	first.apply(kindCursor, object, append(appendHead(nil, head(4)), 0, 0, 0, 0))
 	if scan(rewritten(t, first), second.apply); second.Heads(object).Mark().Head != head(4) {
 		t.Errorf("the cursor is %v", second.Heads(object).Mark().Head)
 	}
-}
-
-func TestTheCursorOfAnEarlierGatewayIsNotTheCommands(t *testing.T) {
-	d := New(host.Real, cluster, nil)
-	// Release 0.3's gateway wrote these records after three commits.
-	d.apply(kindHeads, object, append(appendHead(make([]byte, headSize), head(3)), 0, 0, 0, 0))
-	d.apply(kindCursor, object, append(appendHead(nil, head(3)), 0, 0, 0, 0))
-	var broken error
-	if d.Heads(object).Mark().Version > 0 {
-		broken = errors.New("reconcile would skip versions that it has never printed")
-	}
-	knownissue.Issue(t, "reconcile-takes-old-programs-cursor", broken)
 }

@@ -144,7 +144,9 @@ func (s *state) addRecords(p *pb.RecordPage) error {
 	if err := s.checkEpoch(p.Archive.Epoch); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(p.Gaps, func(gap *pb.RecordPage_Gap) bool { return gap.Cause == pb.RecordPage_Gap_REWIND }) {
+	if slices.ContainsFunc(p.Gaps, func(gap *pb.RecordPage_Gap) bool {
+		return gap.Cause == pb.RecordPage_Gap_REWIND || gap.Cause == pb.RecordPage_Gap_UNCHECKED
+	}) {
 		return errNotNext
 	}
 	ranges := []*pb.ArchiveState_Range{{

@@ -58,42 +58,52 @@ func markOf(r *store.Encoded) recordMark {
 	return recordMark{r.Position, proof.Locate(r.Object), [16]byte(digest[:])}
 }
 
-// resumeAt returns where a caller goes on. It also returns the bookmark, if the shard has the last record that this names.
-func (l *Ledger) resumeAt(s *state, from *pb.RecordsPosition, end uint64) (start uint64, confirmed *bookmark, _ error) {
-	if start = s.survivingPart(from); from.Epoch > s.Epoch || start > end {
-		return 0, nil, ErrForeignPosition
+// resumption is where a caller goes on.
+type resumption struct {
+	start uint64
+	// confirmed is the caller's bookmark, if the shard has the last record that this names.
+	confirmed *bookmark
+	// unchecked is set if neither the records nor the tenures reach back to the start any more.
+	unchecked bool
+}
+
+// resumeAt judges a caller's position.
+func (l *Ledger) resumeAt(s *state, from *pb.RecordsPosition, end uint64) (resumption, error) {
+	start := s.survivingPart(from)
+	if from.Epoch > s.Epoch || start > end {
+		return resumption{}, ErrForeignPosition
 	}
 	if len(from.Bookmark) == 0 {
-		return start, nil, nil
+		return resumption{start: start}, nil
 	}
 	b := new(bookmark)
 	note, _ := s.secret.OpenBookmark(from.Bookmark) // There is nothing to decode after a failure.
 	note = append(note, fixedBytes(tenure{})...)    // Release 0.4 wrote none.
 	if _, err := binary.Decode(note, binary.BigEndian, b); err != nil && from.Epoch < s.Epoch {
-		return 0, nil, nil // A loss that leaves nothing takes the secret too.
+		return resumption{}, nil // A loss that leaves nothing takes the secret too.
 	} else if err != nil {
-		return 0, nil, ErrForeignPosition
+		return resumption{}, ErrForeignPosition
 	}
 	found, err := l.judgeMark(s, b, anyKind, start)
 	if found == inChain || err != nil {
-		return start, b, err
+		return resumption{start: start, confirmed: b}, err
 	} else if found == inDoubt {
 		found, err = l.judgeMark(s, b, receiptOrState, start)
 	}
 	if err == nil && found == inDoubt && start < l.horizon() && b.Tenure != (tenure{}) {
-		if own := s.tenureBefore(start); own == (tenure{}) { // It is too long ago to tell.
-			return 0, nil, nil
+		if own := s.tenureBefore(start); own == (tenure{}) {
+			return resumption{start: start, unchecked: true}, nil
 		} else if own != b.Tenure {
 			found = notInChain
 		}
 	}
 	switch {
 	case err != nil || found != notInChain:
-		return start, nil, err
+		return resumption{start: start}, err
 	case from.Epoch < s.Epoch: // An admin has accepted a loss since, and nothing says where the two histories part.
-		return 0, nil, nil
+		return resumption{}, nil
 	}
-	return 0, nil, ErrForeignPosition
+	return resumption{}, ErrForeignPosition
 }
 
 // judgeMark compares one of a bookmark's marks with the shard's records before a position.

@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -76,4 +78,38 @@ func TestACursorIsRewoundByALossThatHasTakenTheShardsSecret(t *testing.T) {
 	page, err := empty.pageAfter(lost.endOfRecords())
 	must.Equal(t, err, nil)
 	must.Equal(t, page.Gaps[0].Cause, pb.RecordPage_Gap_REWIND)
+}
+
+func TestAFollowerThatHasOutlastedTheTenuresIsToldThatAndNotOfALoss(t *testing.T) {
+	s := newShard(t)
+	s.edit(func(state *pb.ShardState) { state.Level = pb.Level })
+	elect := func() {
+		for _, millis := range []int64{0, int64(s.index + 2)} { // A leader's first entry is empty.
+			s.index++
+			s.store.Begin(store.Point{Index: s.index, Term: 1})
+			must.Do(s.BeginEntry(Position{Index: s.index, TimeMillis: millis}))
+		}
+	}
+	elect()
+	s.ask(open("1a", "0-"))
+	s.versions(1, 1)
+	cursor := s.endOfRecords()
+	s.versions(2, 3)
+	s.checkpoint()
+	s.moveHorizon()
+	s.checkpoint()
+	s.checkpoint()
+	causes := func() string {
+		page := must.Get(s.pageAfter(cursor))
+		var all []pb.RecordPage_Gap_Cause
+		for _, gap := range page.Gaps {
+			all = append(all, gap.Cause)
+		}
+		return fmt.Sprint(all, len(page.Records))
+	}
+	must.Equal(t, causes(), "[RETENTION] 1")
+	for range maxTenures / 2 {
+		elect()
+	}
+	must.Equal(t, causes(), "[UNCHECKED RETENTION] 1")
 }

@@ -30,10 +30,15 @@ func (l *Ledger) Records(call *pb.ReadRecords, lost func(error) bool) (*pb.Recor
 	page := &pb.RecordPage{Asked: call, Next: &pb.RecordsPosition{First: from.First, Last: min(from.Last, s.Last), Epoch: s.Epoch, Shard: l.info.Id}}
 	start, earlier := end, (*bookmark)(nil)
 	if !call.Skip {
-		var err error
-		if start, earlier, err = l.resumeAt(s, from, end); err != nil {
+		at, err := l.resumeAt(s, from, end)
+		if err != nil {
 			return nil, err
-		} else if start < from.Next {
+		}
+		start, earlier = at.start, at.confirmed
+		if at.unchecked {
+			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_UNCHECKED, Last: entryAt(max(start, 1) - 1)})
+		}
+		if start < from.Next {
 			page.Gaps = append(page.Gaps, &pb.RecordPage_Gap{Cause: pb.RecordPage_Gap_REWIND, First: entryAt(start)})
 		}
 	}

@@ -125,22 +125,24 @@ type RecordPage_Gap_Cause int32
 
 const (
 	RecordPage_Gap_UNKNOWN   RecordPage_Gap_Cause = 0
-	RecordPage_Gap_RETENTION RecordPage_Gap_Cause = 1 // it may have dropped records of the entries first to last
-	RecordPage_Gap_HOLE      RecordPage_Gap_Cause = 2 // a salvage could not read some records of the entries first to last
-	RecordPage_Gap_MISSING   RecordPage_Gap_Cause = 3 // a hole has taken the receipts of the object's versions first to last
-	RecordPage_Gap_LOSS      RecordPage_Gap_Cause = 4 // an accepted loss took whatever an earlier epoch decided from the entry first on
-	RecordPage_Gap_REWIND    RecordPage_Gap_Cause = 5 // what the caller has read from the entry first on may have gone with a loss, and the page starts there
+	RecordPage_Gap_RETENTION RecordPage_Gap_Cause = 1    // it may have dropped records of the entries first to last
+	RecordPage_Gap_HOLE      RecordPage_Gap_Cause = 2    // a salvage could not read some records of the entries first to last
+	RecordPage_Gap_MISSING   RecordPage_Gap_Cause = 3    // a hole has taken the receipts of the object's versions first to last
+	RecordPage_Gap_LOSS      RecordPage_Gap_Cause = 4    // an accepted loss took whatever an earlier epoch decided from the entry first on
+	RecordPage_Gap_REWIND    RecordPage_Gap_Cause = 5    // what the caller has read from the entry first on may have gone with a loss, and the page starts there
+	RecordPage_Gap_UNCHECKED RecordPage_Gap_Cause = 1100 // the shard can no longer tell whether what the caller has read, up to the entry last, is of its history
 )
 
 // Enum value maps for RecordPage_Gap_Cause.
 var (
 	RecordPage_Gap_Cause_name = map[int32]string{
-		0: "UNKNOWN",
-		1: "RETENTION",
-		2: "HOLE",
-		3: "MISSING",
-		4: "LOSS",
-		5: "REWIND",
+		0:    "UNKNOWN",
+		1:    "RETENTION",
+		2:    "HOLE",
+		3:    "MISSING",
+		4:    "LOSS",
+		5:    "REWIND",
+		1100: "UNCHECKED",
 	}
 	RecordPage_Gap_Cause_value = map[string]int32{
 		"UNKNOWN":   0,
@@ -149,6 +151,7 @@ var (
 		"MISSING":   3,
 		"LOSS":      4,
 		"REWIND":    5,
+		"UNCHECKED": 1100,
 	}
 )
 
@@ -862,7 +865,7 @@ const file_records_proto_rawDesc = "" +
 	"\aSummary\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x0f\n" +
 	"\vWITHOUT_IDS\x10\x01\x12\f\n" +
-	"\bWITH_IDS\x10\x02\"\x9e\t\n" +
+	"\bWITH_IDS\x10\x02\"\xae\t\n" +
 	"\n" +
 	"RecordPage\x12-\n" +
 	"\x05asked\x18\x01 \x01(\v2\x17.ledgerlock.ReadRecordsR\x05asked\x12/\n" +
@@ -897,13 +900,13 @@ const file_records_proto_rawDesc = "" +
 	"\x05index\x18\t \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\n" +
 	" \x01(\x03R\x06timeMs\x12\x0e\n" +
-	"\x02id\x18\v \x01(\fR\x02id\x1a\xff\x01\n" +
+	"\x02id\x18\v \x01(\fR\x02id\x1a\x8f\x02\n" +
 	"\x03Gap\x126\n" +
 	"\x05cause\x18\x01 \x01(\x0e2 .ledgerlock.RecordPage.Gap.CauseR\x05cause\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x16\n" +
 	"\x06object\x18\x04 \x01(\tR\x06object\x12,\n" +
-	"\x04link\x18\xd8\x04 \x01(\v2\x17.ledgerlock.MissingLinkR\x04link\"P\n" +
+	"\x04link\x18\xd8\x04 \x01(\v2\x17.ledgerlock.MissingLinkR\x04link\"`\n" +
 	"\x05Cause\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\r\n" +
 	"\tRETENTION\x10\x01\x12\b\n" +
@@ -911,7 +914,8 @@ const file_records_proto_rawDesc = "" +
 	"\aMISSING\x10\x03\x12\b\n" +
 	"\x04LOSS\x10\x04\x12\n" +
 	"\n" +
-	"\x06REWIND\x10\x05\"\x94\x01\n" +
+	"\x06REWIND\x10\x05\x12\x0e\n" +
+	"\tUNCHECKED\x10\xcc\b\"\x94\x01\n" +
 	"\rRecordsCursor\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\fR\acluster\x129\n" +
