@@ -97,6 +97,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	newAdmin.run(ok, "finish-upgrade", "--timeout", patience.String())
 	inService()
 	newAdmin.run(ok, "backup", "verify", backup)
+	oldAdmin.run(failed, "revoke", "site").says("upgrade the ledgerlock command") // It would leave the admins' record out.
 
 	check(t, endLoad.Close())
 	oldClients.exits(ok)
