@@ -288,20 +288,6 @@ func TestSatelliteLink(t *testing.T) {
 	})
 }
 
-func TestLargeContentsCrossASlowLink(t *testing.T) {
-	play(t, func(s *stage) {
-		s.OnConnect = func(pipe *machine.Pipe) { // 256 kbit/s, with the round trip of a LAN
-			pipe.OnWrite = func(data []byte) { s.After(time.Duration(len(data))*time.Second/(32<<10), pipe.Hold()) }
-		}
-		c := s.client()
-		for range 2 {
-			start := s.Now()
-			s.expect(Committed)(c.Put(s.within(3*time.Minute), object, make([]byte, MaxContents)))
-			s.Logf("verdict after %v", s.Now()-start)
-		}
-	})
-}
-
 func TestBusyClientGoesToTheLeaderAndIdleClientRests(t *testing.T) {
 	for leader, want := range map[string]string{"node-2": "[node-1 node-2]", "out-of-reach": "[node-1]"} {
 		t.Run(leader, func(t *testing.T) {

@@ -134,7 +134,7 @@ func (a *author) stopARollout() {
 	eventually(t, "a0 is off", func() bool { return a.admin().run(ok, "fleet", "status", "store/", "--counts").said("1 off") })
 	a.admin().run(ok, "local", "hold", a.member("a3").file)
 	eventually(t, "the hold is reported", func() bool { return a.admin().run(ok, "get", "store/a3/status").said("held") })
-	a.Fleet.rollOut(a.cluster, stopped, "--waves", "3,100%", "--message", "a new MTU")
+	a.Fleet.rollOut(a.cluster, stopped, "--waves", "3,100%", "--message", "a new MTU", "--overwrite") // Another admin has made the heads.
 	eventually(t, "a2 has gone back", func() bool { return a.admin().run(ok, "get", "store/a2/status").said("back_to") })
 	for _, name := range fixtureAgents {
 		agents[name].terminate()

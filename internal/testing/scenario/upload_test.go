@@ -56,6 +56,14 @@ func TestSlowUploadIsMadeOnce(t *testing.T) {
 	must.Equal(t, *sent < size+size/8, true)
 }
 
+func TestLargeContentsCrossASlowLink(t *testing.T) {
+	k := newCluster(t).newClient()
+	k.limitRate(32 << 10) // 256 kbit/s, with the round trip of a LAN
+	for range 2 {
+		must.Equal(t, k.writesWithin(3*time.Minute, putOfSize(proof.MaxContents)), nil)
+	}
+}
+
 // slowWriter returns a client that needs 7 s to upload so many bytes, which is longer than any turn.
 func (c *cluster) slowWriter(size int, node string) *client {
 	k := c.newClientOf([]string{node}, applianceID, c.NewDisk("state"))
