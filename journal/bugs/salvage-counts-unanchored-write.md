@@ -1,6 +1,6 @@
 # Without the anchors, a salvage can apply an entry that never committed
 
-Status: open
+Status: a limit, which docs/guarantees.md states
 
 ## Who found it
 
@@ -18,9 +18,34 @@ Those two disks are byte for byte those of a group that confirmed the entry, and
 
 While the anchors answer, [they settle it](salvage-ignores-anchors.md). Without them no rule can tell the two histories apart.
 Leaving such entries out [lost each shard's last confirmed commit](salvage-drops-confirmed-commits.md) in every power cut.
-So a salvage keeps such entries, and says that it does not know: unless most of each member's anchors are warm, it names them under `UNKNOWN`, as do the plans of `accept-loss` and `restore`.
+So a salvage keeps such entries, and says that it does not know: unless most of each member's anchors are warm, it names them under `UNKNOWN`, as do the plans of `accept-loss` and `restore`. That output says why they are kept, what may be wrong with that, and lists each ID that they would decide.
 
-A salvage could tell them apart if a node recorded the anchoring on its disk before it acknowledged. A prototype of the writing half was tried, and dropped. It synced a second record after each anchoring, and sent no relays, since those acknowledge before the node knows of the anchoring. The record's own format and the salvage's half were not built.
+## Why no design removes the window
+
+A salvage is for losses beyond the fault model. It must take any subset of the disks, each of which may be an old snapshot, and the anchors may be gone.
+
+1. Take any protocol, and a run in which a request commits and its caller gets the receipt.
+2. At first the ID could still have been closed, by a `resolve` that overtakes the request. At the end it can't, since an ID has one verdict. So one step of the run decides it.
+3. Just before that step, both outcomes are possible. Let the run go on in two ways: to the receipt, and to a closure that the caller is told.
+4. In both, then lose or put back every disk and anchor that has been written since that moment.
+5. The salvage reads the same bytes after both runs, so it does the same. If it applies the request, the second run's caller gets a second verdict. If it doesn't, the first run's confirmed commit is lost.
+
+So a design chooses only which of the two it risks, and how many machines step 4 must take:
+
+| Before the reply | Step 4 takes | The salvage risks | Each commit pays |
+|---|---|---|---|
+| The entry is synced and anchored (today) | The anchors, and the disks that replaced the entry | A second verdict, for IDs that it names | |
+| The leader also syncs a mark of the commit | The anchors and the leader's disk | A confirmed commit | A sync |
+| A majority also syncs that mark | The anchors and most disks | A confirmed commit | A sync and a round trip |
+
+The proof does not say that today's choice is the best. With the last row, a salvage that has most disks as they last were would be exact. But it could not know that it has them, and every commit would pay.
+Today's choice errs only if a replica stops between its sync and its anchoring, comes back on another disk, helps to replace the entry, and the anchors and all later disks are then lost while that first disk is found. The second row errs when one disk goes with the anchors.
+
+## What was tried
+
+The second row was built as a prototype. At 100 commits a second, p50 went from 2.4–2.8 ms to 2.7–3.6 ms, in three runs each on two busy cores. With the anchors and the leader's disk destroyed, it gave up confirmed commits that are kept today, and it would on all disks that release 0.5 wrote last.
+
+A salvage could also tell the histories apart if a node recorded the anchoring on its disk before it acknowledged. A prototype of the writing half was tried, and dropped. It synced a second record after each anchoring, and sent no relays, since those acknowledge before the node knows of the anchoring. The record's own format and the salvage's half were not built.
 
 - 60 simulator seeds from 910000 passed.
 - With sites 40 ms apart, the median commit took 82 to 84 ms, which is two round trips. `scenario.TestACallFromTheLeadersSiteTakesOneRoundTripBetweenSites` failed.
@@ -30,7 +55,7 @@ That does not show the design to be unsound. But it can't help disks that releas
 
 ## Test
 
-`replica.TestASalvageWithoutAnchorsDoesNotCountAWriteThatWasNeverAnchored`, which is expected to fail, and `scenario.TestASalvageSaysWhenOnlyTheDisksVouchForItsLastEntries`.
+`replica.TestASalvageWithoutAnchorsKeepsAWriteInDoubtAsUnproven`, `scenario.TestASalvageSaysWhenOnlyTheDisksVouchForItsLastEntries` and `recoverycmd.TestASalvageSaysWhatIsKnownOfItsUnprovenEntries`. `scenario.TestASalvageKeepsTheLastCommitBeforeAPowerCut` shows why the entries are kept.
 
 ## Cost
 

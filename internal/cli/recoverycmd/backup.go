@@ -84,12 +84,13 @@ type partReport struct {
 	Missing []store.MissingVersions `json:"missing,omitempty"`
 	// DoubtfulHeads are the ranges of names of which a salvage may have lost versions without a trace.
 	DoubtfulHeads []doubtReport `json:"doubtful_heads,omitempty"`
-	// Unproven counts its last entries that may never have committed.
-	Unproven uint64 `json:"unproven_entries,omitempty"`
+	// Unproven counts its last entries that may never have committed, and UnprovenIDs are what those would decide.
+	Unproven    uint64           `json:"unproven_entries,omitempty"`
+	UnprovenIDs []rescue.Request `json:"unproven_ids,omitempty"`
 }
 
 func reportPart(part *pb.Part, c rescue.Census) partReport {
-	return partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, unreadOf(part), reportHoles(part), c.Missing, reportDoubts(c), unprovenOf(part)}
+	return partReport{part.Shard.GetId(), part.Log.GetLastIndex(), part.Current, part.Bytes, c.Objects, c.Receipts, c.Closures, c.LoggedCommits, c.LoggedObjects, c.Lost, unreadOf(part), reportHoles(part), c.Missing, reportDoubts(c), part.Unproven(), c.Unproven}
 }
 
 // verifyBackup checks a backup or an archive, and prints what it holds.
@@ -106,7 +107,7 @@ func verifyBackup(f *cli.ClientFlags, cmd *cobra.Command, source rescue.Source) 
 	for i, c := range censuses {
 		part := b.Parts[i]
 		p := reportPart(part, c)
-		report.Parts, unproven = append(report.Parts, p), unproven+describeUnproven(part)
+		report.Parts, unproven = append(report.Parts, p), unproven+describeUnproven(part, c)
 		if gaps += describeGaps(part, c); !part.Current && p.Index == 0 {
 			gaps += fmt.Sprintf("EMPTY: it holds nothing of shard %d. If another backup has that, see `backup combine --help`.\n", p.Shard)
 		}
@@ -151,24 +152,6 @@ func describeGaps(part *pb.Part, c rescue.Census) (lines string) {
 		lines += fmt.Sprintf("NOT READ: a copy of shard %d that may hold more: %s\n", part.Shard.GetId(), unread)
 	}
 	return lines
-}
-
-// describeUnproven is a line about the entries that a salvage has had to take on trust, or nothing.
-func describeUnproven(part *pb.Part) string {
-	count, last := unprovenOf(part), part.Log.GetLastIndex()
-	if count == 0 {
-		return ""
-	}
-	return fmt.Sprintf("UNKNOWN: whether entries %d to %d of shard %d were committed. Most disks have them, so they are kept, but only the anchors could rule out "+
-		"that a disk which is gone had replaced them.\n", last-count+1, last, part.Shard.GetId())
-}
-
-// unprovenOf counts a part's last entries that may never have committed.
-func unprovenOf(part *pb.Part) uint64 {
-	if part.Unanchored {
-		return part.Inferred
-	}
-	return 0
 }
 
 // unreadOf lists all that may hold more of a shard than its part does.

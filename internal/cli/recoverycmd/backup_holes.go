@@ -9,6 +9,9 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
+// maxNamed bounds each list in the text. The JSON has all.
+const maxNamed = 20
+
 // holeReport is a run of entries, both ends included, of which a part may lack any record.
 type holeReport struct {
 	First uint64 `json:"first_entry"`
@@ -41,7 +44,6 @@ func reportDoubts(c rescue.Census) (ranges []doubtReport) {
 
 // describeHoles has a line for each hole, for each range of doubtful heads, and for the first of the versions that holes have taken.
 func describeHoles(part *pb.Part, c rescue.Census) string {
-	const maxNamed = 20
 	var b strings.Builder
 	for _, hole := range reportHoles(part) {
 		fmt.Fprintf(&b, "HOLE: no copy of shard %d could read the records of entries %d to %d. Their IDs become too old to tell.\n", part.Shard.GetId(), hole.First, hole.Last)
@@ -66,6 +68,28 @@ func describeHoles(part *pb.Part, c rescue.Census) string {
 	}
 	if len(c.Missing) > maxNamed {
 		fmt.Fprintf(&b, "NO RECEIPT: %d more, which `backup verify --json` lists\n", len(c.Missing)-maxNamed)
+	}
+	return b.String()
+}
+
+// describeUnproven says what is known of the entries that a salvage has kept without a proof that they committed, if it has any.
+func describeUnproven(part *pb.Part, c rescue.Census) string {
+	count, last := part.Unproven(), part.Log.GetLastIndex()
+	if count == 0 {
+		return ""
+	}
+	var b strings.Builder
+	fmt.Fprintf(&b, "UNKNOWN: whether entries %d to %d of shard %d ever committed. Most of its disks have them, none records that they did, and too few anchors answer. ", last-count+1, last, part.Shard.GetId())
+	if len(c.Unproven) == 0 {
+		return b.String() + "They are kept, and decide no ID.\n"
+	}
+	b.WriteString("They are kept, since their callers may hold those verdicts. If a disk that is gone had replaced them, a caller may instead have been told " +
+		"another verdict, such as closed for an ID that now commits. Start the anchors and salvage again, or ask the callers of these IDs:\n")
+	for _, r := range c.Unproven[:min(len(c.Unproven), maxNamed)] {
+		fmt.Fprintf(&b, "UNKNOWN: ID %s of %q\n", r.ID, r.Object)
+	}
+	if len(c.Unproven) > maxNamed {
+		fmt.Fprintf(&b, "UNKNOWN: %d more, which `backup verify --json` lists\n", len(c.Unproven)-maxNamed)
 	}
 	return b.String()
 }

@@ -114,7 +114,7 @@ func describePlan(p *rescue.Plan) string {
 	default:
 		b.WriteString("MISSING: whatever was decided after that. No replica that answers can tell how much.\n")
 	}
-	b.WriteString(describeGaps(p.Part, p.Census) + describeUnproven(p.Part))
+	b.WriteString(describeGaps(p.Part, p.Census) + describeUnproven(p.Part, p.Census))
 	if kept == 0 {
 		fmt.Fprintf(&b, "That is ALL of shard %d. Any backup from when it served has more.\n", p.Shard)
 	} else if !p.Part.Current {

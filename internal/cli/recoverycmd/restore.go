@@ -278,7 +278,7 @@ func describeSalvage(r *deploy.Restore) (text string) {
 				text += fmt.Sprintf(" This has every verdict up to %s%s.", cli.Date(time.UnixMilli(newest)), butForHoles(part))
 			}
 		}
-		if gaps := describeGaps(part, r.Evidence.Censuses[i]) + describeUnproven(part); gaps != "" {
+		if gaps := describeGaps(part, r.Evidence.Censuses[i]) + describeUnproven(part, r.Evidence.Censuses[i]); gaps != "" {
 			text += "\n" + strings.TrimSuffix(cli.Harmless(gaps), "\n")
 		}
 	}

@@ -49,6 +49,8 @@ type Census struct {
 	LoggedCommits, LoggedObjects int
 	// Seed is the part's digest as the seed of a new epoch. Only a Source sets it.
 	Seed []byte
+	// Unproven are the IDs that a salvage's unproven entries would decide.
+	Unproven []Request
 
 	loggedKeyrings []*pb.Keyring // Those entries install these.
 	// Those entries split off these children, each from the hash given, and end the splits of these.
@@ -59,8 +61,16 @@ type Census struct {
 	lastOfObject uint64
 	// expected has what each logged commit expects, until they have been counted.
 	expected []objectVersion
+	// unprovenFrom is the first entry that may never have committed, or 0.
+	unprovenFrom uint64
 	// onlyOwnRange is set for an archive's part, which unlike a parent's store has no rows of a child's range.
 	onlyOwnRange bool
+}
+
+// Request is a commit of an object, or the resolving of an ID.
+type Request struct {
+	Object string   `json:"object"`
+	ID     proof.ID `json:"id"`
 }
 
 type objectVersion struct {
@@ -80,6 +90,9 @@ func (c *Census) countLogged(e *pb.Transfer_Entry) error {
 		}
 		if c.noteSplit(request, e.Index); request.Object != "" {
 			c.lastOfObject = e.Index
+		}
+		if id, ok := store.IDIn(request); ok && c.unprovenFrom != 0 && e.Index >= c.unprovenFrom {
+			c.Unproven = append(c.Unproven, Request{strings.Clone(request.Object), id})
 		}
 		if commit := request.GetCommit(); commit != nil {
 			c.expected = append(c.expected, objectVersion{strings.Clone(request.Object), proof.Version(commit.Expected.GetVersion())})
@@ -134,6 +147,9 @@ func verify(dir backup.Place, part *pb.Part, progress func()) (Census, error) {
 func verifyFrames(rt host.Runtime, dir backup.Place, part *pb.Part, visit Visitor) (census Census, err error) {
 	name := backup.PartName(part.GetShard().GetId())
 	census = newCensus()
+	if count := part.Unproven(); count > 0 {
+		census.unprovenFrom = part.Log.GetLastIndex() - count + 1
+	}
 	defer func() {
 		if census.VersionOf, census.expected = nil, nil; err != nil {
 			err = fmt.Errorf("%s in %s: %w", name, dir, err)

@@ -75,7 +75,8 @@ func NewBridge(holes Holes) *Bridge {
 	return &Bridge{holes: holes, ends: map[string]*Found{}, present: map[position]bool{}, moved: map[string]position{}, logged: map[string]*loggedObject{}}
 }
 
-func idOf(request *pb.Request) (_ proof.ID, ok bool) {
+// IDIn returns the ID that a request would decide, if any.
+func IDIn(request *pb.Request) (_ proof.ID, ok bool) {
 	encoded := request.GetCommit().GetId()
 	if encoded == nil {
 		encoded = request.GetResolve().GetId()
@@ -91,7 +92,7 @@ func (b *Bridge) Expect(request *pb.Request) {
 		o = &loggedObject{decided: map[proof.ID]bool{}}
 		b.logged[strings.Clone(request.Object)] = o
 	}
-	if id, ok := idOf(request); ok {
+	if id, ok := IDIn(request); ok {
 		o.decided[id] = false
 	}
 }
@@ -188,7 +189,7 @@ func (b *Bridge) Finish() {
 // would be closed, since its head has moved. So the entry of such a request, and all later ones, must be left out.
 func (b *Bridge) Changes(request *pb.Request) bool {
 	o := b.logged[request.Object]
-	if id, ok := idOf(request); ok && id.Compare(o.highestID) <= 0 && !o.decided[id] {
+	if id, ok := IDIn(request); ok && id.Compare(o.highestID) <= 0 && !o.decided[id] {
 		return true
 	}
 	seen := proof.HeadOf(request.Seen)

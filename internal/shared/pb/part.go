@@ -10,3 +10,11 @@ func (p *Part) NeedsNewEpoch() bool { return p.RemadeHeads || len(p.Holes) > 0 }
 
 // LacksRecords reports whether a part has holes, or records that stand for missing versions.
 func (p *Part) LacksRecords() bool { return p.HasMissing || len(p.Holes) > 0 }
+
+// Unproven counts a salvaged part's last entries that may never have committed.
+func (p *Part) Unproven() uint64 {
+	if p.Unanchored {
+		return p.Inferred
+	}
+	return 0
+}

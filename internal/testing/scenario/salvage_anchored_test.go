@@ -1,8 +1,10 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -40,14 +42,21 @@ func TestASalvageSaysWhenOnlyTheDisksVouchForItsLastEntries(t *testing.T) {
 	for gone := range 4 {
 		c := newCluster(t, shardOnBAndC)
 		c.fill(1, 3)
+		last := c.ends(c.newClient().put("v4"), "v4")
 		each([]*server{c.b, c.c}, (*server).kill)
 		each(c.anchors[:gone], (*server).kill)
 		for _, s := range []*server{c.b, c.c} {
 			each(c.anchors, func(anchor *server) { c.BlockDials(s.Machine, anchor.Machine) })
 			s.start()
 		}
-		part := c.newDesk().backUp(true).Parts[0]
-		must.Equal(t, part.Inferred > 0, true)
-		must.Equal(t, part.Unanchored, gone > 1)
+		d := c.newDesk()
+		b := d.backUp(true)
+		must.Equal(t, b.Parts[0].Inferred > 0, true)
+		must.Equal(t, b.Parts[0].Unanchored, gone > 1)
+		var unproven []rescue.Request
+		if gone > 1 {
+			unproven = append(unproven, rescue.Request{Object: object, ID: last.ID})
+		}
+		must.Equal(t, fmt.Sprint(d.census(b).Unproven), fmt.Sprint(unproven))
 	}
 }
