@@ -17,7 +17,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
 // smallDisk is a file system under a machine's data directory. It lasts through the machine's restarts.
@@ -209,24 +208,12 @@ func TestOneNodeWithASmallDiskHoldsNobodyUpAndReturns(t *testing.T) {
 	}
 	sh.run(failed, "status", "--strict").says("node-1", "short of disk space")
 	sh.run(ok, "retention", "--contents", "1s")
-	hasRoom := func() bool { return small.free() > 24<<20 }
-	staysOut := func(err error) {
-		check(t, c.Crashed())
-		known.Issue(t, "small-disk-node-stays-out", err)
-	}
-	for end := time.Now().Add(patience); !hasRoom() || sh.spawn("status", "--strict").code() != ok; time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(end) {
-			staysOut(fmt.Errorf("it has not returned, with %d MiB free", small.free()>>20))
-		}
-	}
+	eventually(t, "the retention has freed half of the disk, and the node has returned", func() bool {
+		return small.free() > 24<<20 && sh.spawn("status", "--strict").code() == ok
+	})
 	check(t, c.Crashed())
 	check(t, c.Kill("node-2"))
-	if code := sh.with("one").spawn("commit", "a", "-", "--timeout", (patience - 5*time.Second).String()).code(); code != ok {
-		if !hasRoom() {
-			staysOut(errors.New("the disk has filled up again"))
-		}
-		t.Fatalf("the commit has exited with %d", code)
-	}
+	sh.with("one").run(ok, "commit", "a", "-", "--timeout", (patience - 5*time.Second).String())
 }
 
 func TestRestartsTakeLittleSpace(t *testing.T) {

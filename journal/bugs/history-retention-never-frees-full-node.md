@@ -27,4 +27,4 @@ If records fill its disk, or versions that it never saw replaced, it [gives up i
 
 Such a replica asks each peer for its status once in ten election time-outs.
 
-One node [still stays full now and then](small-disk-node-stays-out.md), which is open.
+One node still stayed full now and then, for [other reasons](small-disk-node-stays-out.md).

@@ -1,6 +1,6 @@
-# A node with a very small disk now and then fails to return after a retention
+# A node with a very small disk now and then failed to return after a retention
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -13,16 +13,28 @@ In 64 repeats, it once had not freed half its disk after 90 s, and once had not 
 
 ## Cause
 
-It has not been traced. [Two](needed-follower-fills-its-disk.md) [earlier](copied-entries-fill-the-disk.md) bugs showed like this.
+There were two. We ran the scene five at a time on busy cores, paused a node at random in three runs of four, and kept the files and goroutines of each node that stayed out. That was 4 of 78.
+
+**In three, the log and a checkpoint each waited for the other's space.** An entry takes space twice: in the log, and in the checkpoint that lets go of its segment.
+The follower and the checkpoint each judged by the last measurement of the disk, and neither counted the other. In one run a checkpoint of 17 MiB began with 28 MiB free, and the follower went on taking entries.
+With no byte left, both waited. A sweep takes turns with checkpoints, so none could begin. The replica did decide to give up its store, but it waits for its writes before it leaves its group.
+
+**In one, the space of swept contents never came back.** The sweep's tables were there, beside all the old ones, and nothing was running. A compaction that finds no room is put off, and the store then forgot that one was due.
+Pebble compacts by itself only as rows are written, and a full node writes none. We infer that a snapshot was open, perhaps that of `weighStore`, and made the compaction as large as all that had been dropped.
 
 ## Fix
 
-None has been tried.
+A follower counts what its entries are still owed: twice their size while they wait for the log, and once until a store has them (`anchoredlog/space.go`). It stops at half of the reserve by that count, so their checkpoint fits.
+A reclaim that is put off is tried again at the next step, and a process that finds its disk nearly full makes one, in case the last process left one due (`store/collect.go`).
+A full replica that weighs its store against its peers' now counts its unstored entries too, since those go with it.
+
+We first meant to let a replica abort its waiting writes, and give up its store. But Pebble ends the process if a write of its manifest fails, and a store may go only while most of its group is whole, so that would not have helped with a second node down.
 
 ## Test
 
-`e2e.TestOneNodeWithASmallDiskHoldsNobodyUpAndReturns` ends as an expected failure if the node does not return, or if the last commit fails while that disk is still over half full. No test shows it every time.
+`scenario.TestAFollowerLeavesRoomToStoreEveryEntryThatItTakes` and `store.TestAReclaimThatFoundNoRoomIsRepeated` failed before the fix. `e2e.TestOneNodeWithASmallDiskHoldsNobodyUpAndReturns` requires the return again.
 
 ## Cost
 
-That test can't tell this bug from a new one that keeps the node out. The scenarios in `smalldisk_test.go` still require a return.
+A follower near half of its reserve stops a little sooner. A reclaim that never fits is tried about every two seconds.
+If another program takes the last of the disk in the middle of a checkpoint, the node still waits until that program's files make room.

@@ -67,12 +67,22 @@ func New(rt host.Runtime, w *wal.Log, pace *host.Pace) *Log {
 
 // Submit queues a write. Its promise gets its stamp here, and belongs to the log from now on.
 func (l *Log) Submit(w *Write) {
+	l.submitted.Add(entryBytes(&w.Record))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w.submitted = l.rt.Elapsed()
 	l.outstanding = append(l.outstanding, w)
 	l.noteOldest()
 	l.queue.Put(w)
+}
+
+func entryBytes(records ...*wal.Record) (total int64) {
+	for _, r := range records {
+		for _, e := range r.Entries {
+			total += int64(len(e.Data))
+		}
+	}
+	return total
 }
 
 // noRoomPause is how long the log waits before it asks a full disk for a segment again.
@@ -107,6 +117,7 @@ func (l *Log) Run(ctx context.Context, anchors *anchor.Set, joined *pb.Record) e
 			return fmt.Errorf("cannot write the log: %w", err)
 		}
 		counter := anchors.Store(roster.WithIDCeiling(ceiling), promises, relays...)
+		l.written.Add(entryBytes(records...))
 
 		l.mu.Lock()
 		for _, w := range writes {

@@ -12,6 +12,9 @@ import (
 //	1.25 reserves   copying for a new replica, so that a split or a move never takes the room of commits
 //	1 reserve       leading, if it can hand over. It is now short of space, and counts toward no majority for new commits.
 //	0.5 reserves    following a group that does without it, and catching up
+//
+// An entry takes space twice: in the log, and in the checkpoint that lets go of its segment. A write that finds no room waits,
+// and a checkpoint that waits holds up every way of making room. So the last threshold counts what earlier entries are still owed.
 
 // MaxReserve is several times what a node's checkpoints and compactions can write at once, however large its stores are.
 const MaxReserve = 2 << 30
@@ -30,6 +33,15 @@ type Disk struct {
 	Ballast int64 // The node holds this part of the reserve in a file, so it is not free.
 	Inodes  Inodes
 	Short   bool // The node is short of bytes, or of inodes.
+
+	// These are from just before the disk was asked, so that no write is missed both by them and by Free.
+	entries
+}
+
+// entries is how far the log had come with its entries, in bytes.
+type entries struct {
+	written  int64 // It had written so many in all.
+	unstored int64 // No store had taken these of them yet.
 }
 
 // Inodes is a measurement of the files that a disk can still take. It is zero if the disk has no known limit.
@@ -82,7 +94,26 @@ func (d *Disk) Exhausted() bool { return d.Spare() < -d.Reserve/2 }
 func (d *Disk) Batch() int64 { return d.Free / 8 }
 
 // Space holds the latest measurement of a node's disk.
-type Space struct{ latest atomic.Pointer[Disk] }
+type Space struct {
+	latest             atomic.Pointer[Disk]
+	submitted, written atomic.Int64 // These count the bytes of all entries.
+	measuring          entries      // This belongs to the goroutine that measures the disk.
+}
+
+// Unowed returns the latest measurement, less the space that the entries which have been submitted will still take.
+func (s *Space) Unowed() Disk {
+	d := *s.Disk()
+	if d.Size > 0 {
+		d.Free -= d.unstored + 2*(s.submitted.Load()-d.written)
+	}
+	return d
+}
+
+// BeginMeasurement comes before the disk is asked for what NoteDisk is told.
+func (l *Log) BeginMeasurement() {
+	l.measuring.written = l.written.Load()
+	l.measuring.unstored = l.WAL.Unstored(MaxReserve)
+}
 
 var unmeasured = Disk{Free: plenty}
 
@@ -99,7 +130,7 @@ func (l *Log) NoteDisk(size, free, ballast int64) { l.NoteDiskAndInodes(size, fr
 
 // NoteDiskAndInodes is NoteDisk for a disk that may run out of inodes too.
 func (l *Log) NoteDiskAndInodes(size, free, ballast int64, inodes Inodes) {
-	d := &Disk{Size: size, Reserve: ReserveOf(size), Free: free, Ballast: ballast, Inodes: inodes}
+	d := &Disk{Size: size, Reserve: ReserveOf(size), Free: free, Ballast: ballast, Inodes: inodes, entries: l.measuring}
 	if size == 0 {
 		d = new(unmeasured)
 	}

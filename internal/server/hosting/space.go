@@ -56,6 +56,7 @@ func (w *diskWatcher) interval() time.Duration {
 }
 
 func (w *diskWatcher) measure() {
+	w.Log.BeginMeasurement()
 	usage, _ := w.StoreFS.GetDiskUsage(w.StoreDir) // A size of 0 says that it is not known.
 	was := w.Log.Disk()
 	w.Log.NoteDiskAndInodes(int64(usage.TotalBytes), int64(usage.AvailBytes), w.ballast, w.measureInodes())

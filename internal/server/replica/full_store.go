@@ -76,7 +76,7 @@ func (r *Replica) FindReplacement(ctx context.Context) *Replacement {
 	}
 	limit := int64(math.MaxInt64)
 	if !empty {
-		limit = r.weighStore(ctx, s) + s.LeftoverBytes() - r.spaceOwed()
+		limit = r.weighStore(ctx, s) + s.LeftoverBytes() + int64(r.unstoredAfter(0)) - r.spaceOwed()
 	}
 	found := &Replacement{store: s, index: math.MaxUint64}
 	for _, m := range sources {

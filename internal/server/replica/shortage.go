@@ -146,7 +146,7 @@ func (p *proposer) maxProposals() int {
 // declines reports whether a follower must leave out a message's entries for lack of space. The leader sends them again.
 // With its disk exhausted it follows only a leader that takes no new commits, and only if it has little to catch up.
 func (s *peerSpace) declines(message *raftpb.Message) bool {
-	disk := s.Log.Disk()
+	disk := s.Log.Unowed()
 	if !disk.Exhausted() || s.shard == 0 { // The control group writes next to nothing.
 		return false
 	}
@@ -160,8 +160,11 @@ func (s *peerSpace) declines(message *raftpb.Message) bool {
 	for _, e := range message.Entries {
 		size += len(e.Data)
 	}
+	// Reads and resolves go on beside a checkpoint that can't begin, so they get a little room whatever that is owed.
+	measured := s.Log.Disk()
+	room := max(disk.Free+disk.Ballast, min(measured.Free+measured.Ballast, disk.Reserve/8))
 	behind := int64(message.GetCommit()) - int64(last.Index)
-	return cmp.Or(int64(message.GetRejectHint()), behind*int64(size/len(message.Entries))) > (disk.Free+disk.Ballast)/2
+	return cmp.Or(int64(message.GetRejectHint()), behind*int64(size/len(message.Entries))) > room/2
 }
 
 // fitsCheckpoint reports whether the disk has room for a write of the store. One that finds none holds up all later ones.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -71,7 +72,10 @@ type collector struct {
 
 	collecting   atomic.Bool
 	unconfirmed  atomic.Bool // The last step left contents that are due, since the retention was not confirmed.
-	needsReclaim bool        // Dropped rows are waiting for reclaim. The database's dropMu guards this.
+
+	// The database's dropMu guards these.
+	needsReclaim bool // Dropped rows are waiting for reclaim.
+	hasReclaimed bool // Until a reclaim has ended, rows that an earlier process dropped may be waiting too.
 }
 
 // Advise gives the following steps of collection what they should know about their node.
@@ -128,10 +132,15 @@ func (c *collector) Collect() error {
 		c.needsReclaim = c.needsReclaim || dropped && advice.Urgent
 	}
 	c.collecting.Store(err == nil && (swept || dropped))
-	if err == nil && c.needsReclaim && (advice.Urgent || !swept && !dropped) {
-		c.needsReclaim = false
-		err = c.db.use(func(p *pebble.DB) error { return c.reclaim(p, r) })
+	c.needsReclaim = c.needsReclaim || advice.Urgent && !c.hasReclaimed
+	if err != nil || !c.needsReclaim || !advice.Urgent && (swept || dropped) {
+		return err
 	}
+	err = c.db.use(func(p *pebble.DB) error { return c.reclaim(p, r) })
+	if errors.Is(err, pebblefs.ErrPutOff) { // An open snapshot may have kept the dropped rows in its output, so the next step tries again.
+		return nil
+	}
+	c.needsReclaim, c.hasReclaimed = false, true
 	return err
 }
 

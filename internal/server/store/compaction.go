@@ -40,13 +40,11 @@ func (c *compactions) await(f func() error) error {
 
 // compact gives back the space of the rows that were dropped between two keys.
 // It gives up once a flush or a compaction has failed, since Pebble may retry that one for ever, ahead of this one.
+// It returns pebblefs.ErrPutOff if the disk has no room for it now.
 func (d *db) compact(p *pebble.DB, from, to []byte) error {
 	err := d.compactions.await(func() error { return p.Compact(d.sound, from, to, true) })
 	if errors.Is(err, context.Canceled) {
 		return d.pastFailure()
-	}
-	if errors.Is(err, pebblefs.ErrPutOff) {
-		return nil
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
@@ -190,5 +191,9 @@ func (im *Import) Abandon() error {
 	if err != nil || s.db.options.DisableAutomaticCompactions {
 		return err
 	}
-	return s.db.use(func(p *pebble.DB) error { return s.db.compact(p, from, to) })
+	err = s.db.use(func(p *pebble.DB) error { return s.db.compact(p, from, to) })
+	if errors.Is(err, pebblefs.ErrPutOff) {
+		return nil
+	}
+	return err
 }

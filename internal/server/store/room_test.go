@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -198,5 +199,63 @@ func TestAStoreOutlastsAFullDiskAtTheSyncOfADirectory(t *testing.T) {
 		dir := must.Get(files.OpenDir("store"))
 		must.Equal(t, dir.Sync() != nil, dropped)
 		must.Equal(t, dir.Sync() != nil, dropped)
+	}
+}
+
+// crampedFS has no room for a compaction's table while full is set.
+type crampedFS struct {
+	vfs.FS
+	full *atomic.Bool
+}
+
+func (fs crampedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == pebblefs.CompactionCategory && fs.full.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return fs.FS.Create(name, category)
+}
+
+// A snapshot that is open during a sweep makes the compaction as large as all that was dropped. A full node writes
+// no more rows, so nothing else would make Pebble give that space back.
+func TestAReclaimThatFoundNoRoomIsRepeated(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		r, full := newRig(t, 0), new(atomic.Bool)
+		r.close()
+		var err error
+		r.log, _, err = wal.Open(r.logDir, 1<<30) // No segment is dense enough to point into.
+		must.Do(err)
+		r.config.Log = r.log.Pins(0)
+		open := func() {
+			r.config.FS = pebblefs.WaitingForRoom(crampedFS{r.fs, full}, func(time.Duration) bool { time.Sleep(time.Millisecond); return true })
+			r.config.Tune, r.config.Bulk = nil, 0
+			r.Store = must.Get(store.Open(r.config))
+			r.Advise(store.Advice{Urgent: true, Contents: new(time.Minute)})
+		}
+		tables := func() (size int64) {
+			for _, name := range must.Get(r.fs.List("shard")) {
+				if info, err := r.fs.Stat("shard/" + name); err == nil && pebblefs.IsTable(name) {
+					size += info.Size()
+				}
+			}
+			return size
+		}
+		open()
+		r.writeVersions("o", 40, 100<<10)
+		r.checkpoint()
+		before := tables()
+		r.clock += time.Hour
+		full.Store(true)
+		r.collectAll()
+		must.Equal(t, tables() >= before, true)
+		if restarts {
+			must.Do(r.Close())
+			open()
+		}
+		full.Store(false)
+		r.collectAll()
+		must.Do(r.Close()) // This waits for Pebble to delete its files.
+		if after := tables(); after > before/10 {
+			t.Errorf("with a restart (%v), the tables went from %d bytes to %d", restarts, before, after)
+		}
 	}
 }

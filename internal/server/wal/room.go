@@ -29,6 +29,23 @@ func (l *Log) LimitSegments(size int64) { l.growth.limit.Store(max(size, 1)) }
 // Taken is the size of all the segments that this process has made, those that have gone included.
 func (l *Log) Taken() int64 { return l.growth.written.Load() }
 
+// Unstored is the size of the entries in the segments that a store has yet to take in. It looks at those that this process
+// has written, newest first, up to some bytes of them.
+func (l *Log) Unstored(within int64) (total int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range slices.Backward(l.segments) {
+		if s.used == 0 || within <= 0 {
+			break
+		}
+		if l.needed(s) {
+			total += int64(s.payload)
+		}
+		within -= int64(s.used)
+	}
+	return total
+}
+
 // startSegment makes the next segment, with room for at least a batch of some size.
 func (l *Log) startSegment(incarnation uint64, batch int) error {
 	size := min(max(firstSegment, 2*l.growth.last), l.segmentSize)

@@ -82,3 +82,42 @@ func TestACopyTakesNoEntriesThatFillItsDisk(t *testing.T) {
 	c.b.kill()
 	put(versions+1, versions+1, 1)
 }
+
+// A measurement of the disk shows neither the entries that wait for it, nor the copy of them that a checkpoint will make.
+// A follower that went by it alone took the room of its own checkpoint, and then had none to follow a retention.
+func TestAFollowerLeavesRoomToStoreEveryEntryThatItTakes(t *testing.T) {
+	for free := int64(diskSize / 8); free <= diskSize/2; free += diskSize / 16 {
+		t.Run(fmt.Sprint(free>>10, " KiB"), func(t *testing.T) {
+			c := newCluster(t)
+			c.sizes.Segment, c.sizes.Checkpoint, c.sizes.Keep = 32<<20, 16<<20, 16<<20 // No segment is dense enough to point into.
+			c.c.countTables()
+			each(c.nodes, (*server).restart)
+			c.awaitLeader(c.a)
+			k, version := c.newClient(), 0
+			put := func(count int) {
+				for range count {
+					version++
+					c.ends(k.put(strings.Repeat("x", 250<<10)), fmt.Sprint("v", version))
+				}
+			}
+			put(32)
+			c.RunFor(time.Minute)
+			c.leave(free+c.c.tableBytes.Load(), c.c)
+			resume := c.c.disk.Stall()
+			put(20)
+			resume()
+			c.RunFor(time.Minute)
+			if problem := c.c.status().GetProblem(); strings.Contains(problem, "a write has waited") {
+				t.Error(problem)
+			}
+			if _, left := c.c.disk.Space(); left-c.c.tableBytes.Load() < diskSize/64 {
+				t.Errorf("the follower has %d KiB left", (left-c.c.tableBytes.Load())>>10)
+			}
+			c.retainContents(time.Second)
+			c.RunFor(time.Second)
+			c.b.kill() // So it can't replace its store, and must make its own room.
+			c.RunFor(time.Minute)
+			c.ends(k.put("last"), fmt.Sprint("v", version+1))
+		})
+	}
+}
