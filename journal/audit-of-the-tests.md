@@ -19,7 +19,7 @@ It asked of each change whether the test is as strict as before, or its behaviou
 
 ## What is still looser
 
-- **The simulator does not check progress beside a broken link while a machine loses packets.** That hides [an open bug](bugs/broken-link-beside-lossy-node.md), which has a test that is expected to fail. With the loss forced and the bound raised from 10 s to 30 s, one of about 45 scenes in 400 seeds still failed, so the skip stays.
+- **Beside a broken link and a machine that loses packets, the simulator allows a call 60 s, and not 10.** That leaves [an open bug](bugs/broken-link-beside-lossy-node.md), which has a test that is expected to fail. The check was skipped there at first.
 - **CI's real processes no longer meet slow syncs or starved processors by chance.** Their files are [in memory](bugs/tests-swamp-one-disk.md), and they start after the simulated tests. No test, bound or workload changed, but that chance had found [a real bug](bugs/slow-disks-block-revocations.md). The run that passed in memory also ran half as many tests at once, and the failures on the real disk were not explained one by one.
 - **The restore scenarios kill `keys root use` at most twice**, and no longer at random until the key changes. The second try may take any time, but must not fail.
 - **An archived shard need no longer stay dormant.** That is [the cost of a true lag](bugs/archive-lag-takes-silence-for-no-news.md). The test that is left watches one of its 40 shards for new entries.

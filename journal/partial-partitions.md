@@ -70,7 +70,7 @@ Real processes, each in a network namespace, on four cores of a busy machine. 36
 One run in four now breaks a link after the recovery, and leaves it broken while clients that can reach only one node commit.
 
 One seed in 2,000 failed that check. Node-2's large packets to node-3 were dropped, while node-1 had stayed slow since the storm. Node-2 had the longest log, and won one election after another with node-3's small votes, but could commit nothing.
-Every majority needed either the broken link or the slow node. So the check is now made only if no machine goes on losing packets, and that pair of faults [remains a way to stall a shard](bugs/broken-link-beside-lossy-node.md).
+Every majority needed either the broken link or the slow node. So the check was skipped while a machine went on losing packets. It now has a longer bound there, and that pair of faults [remains a way to stall a shard](bugs/broken-link-beside-lossy-node.md).
 
 `TestTheStatusNamesASlowLeaderWhichGivesWay` also began to fail, and we first suspected the tests' traffic. In fact a clock that drifts by a fifth adds 7 ms to the round trips that a node measures, and a second node had always been named as slow in that seed, 1.3 s later.
 The old status was quick enough to be taken before then. We gave that test's nodes clocks of one speed, and undid that when a second reader found it passing 40 of 40 seeds with the drift.

@@ -43,6 +43,8 @@ type Peer struct {
 	SameAnchors bool
 	// Distance is the part of a round trip that any machine of its site would take.
 	Distance time.Duration
+	// Unreached is set while this node's link to it is broken.
+	Unreached bool
 }
 
 // Judge is one node's view of its own speed, and of its peers'.
@@ -87,8 +89,12 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 	j.lateness.add(max(s.Lateness, 1))
 
 	var heard []Peer
+	var unreached []uint32
 	var trip, trustedTrip time.Duration
 	for _, info := range peers {
+		if info.Unreached {
+			unreached = append(unreached, info.ID)
+		}
 		if p := j.lately(info.ID, now); p != nil {
 			p.roundTrips.add(p.worstTrip)
 			figure := beyond(p.roundTrips.figure, info.Distance)
@@ -100,7 +106,7 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 	}
 	j.majorityTrip = 0
 	for _, others := range groups {
-		j.majorityTrip = max(j.majorityTrip, j.quorumTrip(others, now))
+		j.majorityTrip = max(j.majorityTrip, j.quorumTrip(others, unreached, now))
 	}
 	j.own = &pb.HealthReport{
 		WriteUs: j.write.figure.Microseconds(), SyncUs: j.sync.figure.Microseconds(), RoundTripUs: trip.Microseconds(),
@@ -117,15 +123,31 @@ func beyond(delay, distance time.Duration) time.Duration {
 
 // quorumTrip is the round trip within which enough of a group's other members answer to make a majority with this node.
 // If too few are alive, it is that of the furthest that is.
-func (j *Judge) quorumTrip(others []uint32, now time.Duration) time.Duration {
+//
+// Beside a broken link the quickest members may not make a majority, so it counts one more. It then also counts delays that
+// only come now and then: no other member can stand in while TCP repeats a lost packet, so an election would gain nothing.
+func (j *Judge) quorumTrip(others, unreached []uint32, now time.Duration) time.Duration {
+	isMember := func(id uint32) bool { return slices.Contains(others, id) }
+	broken := slices.ContainsFunc(unreached, isMember) || slices.ContainsFunc(others, func(id uint32) bool {
+		p := j.lately(id, now)
+		return p != nil && slices.ContainsFunc(p.report.Unreached, isMember)
+	})
+	needed := (len(others) + 1) / 2
+	if broken {
+		needed++
+	}
 	trips := []time.Duration{0} // This is the node's own.
 	for _, id := range others {
-		if p := j.lately(id, now); p != nil {
+		switch p := j.lately(id, now); {
+		case p == nil:
+		case broken:
+			trips = append(trips, p.roundTrips.suspected)
+		default:
 			trips = append(trips, p.roundTrips.trusted)
 		}
 	}
 	slices.Sort(trips)
-	return trips[min((len(others)+1)/2, len(trips)-1)]
+	return trips[min(needed, len(trips)-1)]
 }
 
 // compare returns why the node is slower than most of its peers, or nil if it isn't.

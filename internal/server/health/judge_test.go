@@ -217,3 +217,35 @@ func TestAnchorIsJudgedAgainstItsSet(t *testing.T) {
 	must.Equal(t, find(one, ms, time.Hour), nil)
 	must.Equal(t, find([3]time.Duration{50 * ms, 50 * ms, ms}, ms, 0), nil)
 }
+
+// Without a broken link the quicker peer makes the majority. With one, in either direction, the group may need the peer that loses packets.
+func TestBesideABrokenLinkTheMajoritysTripCountsLostPackets(t *testing.T) {
+	const sound, lossy = 1, 2
+	for name, c := range map[string]struct {
+		unreached bool
+		reported  []uint32
+		late      int
+		want      time.Duration
+	}{
+		"no broken link":            {late: 3, want: ms},
+		"its own link is broken":    {unreached: true, late: 3, want: 200 * ms},
+		"a peer's link is broken":   {reported: []uint32{sound}, late: 3, want: 200 * ms},
+		"a link to another group's": {reported: []uint32{9}, late: 3, want: ms},
+		"one pause":                 {unreached: true, late: 1, want: ms},
+	} {
+		j := New(election)
+		for i := range windowSamples {
+			now := time.Second + time.Duration(i)*interval
+			trip := ms
+			if i < c.late {
+				trip = 200 * ms
+			}
+			j.Hear(sound, &pb.HealthReport{SentUs: now.Microseconds(), EchoUs: (now - ms).Microseconds()}, now)
+			j.Hear(lossy, &pb.HealthReport{SentUs: now.Microseconds(), EchoUs: (now - trip).Microseconds(), Unreached: c.reported}, now)
+			j.Observe(now, quick, []Peer{{ID: sound, Unreached: c.unreached}, {ID: lossy}}, [][]uint32{{sound, lossy}})
+		}
+		if got := j.MajorityTrip(); got != c.want {
+			t.Errorf("%s: the trip is %v, want %v", name, got, c.want)
+		}
+	}
+}

@@ -36,17 +36,17 @@ func (n *node) watchHealth() {
 		if m := n.Map(); m != known {
 			known, peers, groups = m, groupMates(m, n.ID), otherMembers(m, n.ID)
 		}
-		for i, mate := range peers {
-			peers[i].Distance = n.anchors.DistanceTo(known.Node(mate.ID).GetZone())
-		}
-		n.Health.Observe(now, sample, peers, groups)
-		n.anchors.Sample(n.Election)
 		var unreached []uint32
-		for _, mate := range peers {
-			if p := n.router.Peer(mate.ID); p != nil && p.Link.Broken() {
+		for i, mate := range peers {
+			p := n.router.Peer(mate.ID)
+			peers[i].Distance = n.anchors.DistanceTo(known.Node(mate.ID).GetZone())
+			peers[i].Unreached = p != nil && p.Link.Broken()
+			if peers[i].Unreached {
 				unreached = append(unreached, mate.ID)
 			}
 		}
+		n.Health.Observe(now, sample, peers, groups)
+		n.anchors.Sample(n.Election)
 		room := n.clients.Room(len(peers))
 		for _, mate := range peers {
 			if p := n.router.Peer(mate.ID); p != nil && !n.config.ReadOnly {

@@ -17,7 +17,13 @@ import (
 // These faults break the way from one machine to another, and leave both of them running.
 
 // linkBound is how long a call may take beside one broken link. It is in proportion to no time-out, since a client's are fixed.
-const linkBound = 10 * time.Second
+// If a node also goes on losing packets, every majority may need it, and each hop then waits for TCP to send those again.
+func (s *sim) linkBound() time.Duration {
+	if s.staysSlow != nil && s.staysSlow.machine.Loss > 0 {
+		return 2 * progressBound
+	}
+	return 10 * time.Second
+}
 
 // linkFault breaks a link, and returns how to mend it.
 type linkFault struct {
@@ -55,7 +61,7 @@ func (s *sim) outliveBrokenLink(c *caller) {
 	}
 	order, kind := s.Rand.Perm(len(nodes)), pick(s, linkFaults...)
 	from, to := nodes[order[0]], nodes[order[1]]
-	if s.staysSlow != nil && s.staysSlow.machine.Loss > 0 || !s.flawless(c) { // A node that loses packets would be a second fault, and every majority may need it.
+	if !s.flawless(c) {
 		return
 	}
 	s.note("lasting fault: "+kind.name, "from", from, "to", to)
@@ -97,7 +103,7 @@ func (s *sim) flawless(c *caller) (flawless bool) {
 
 // decidesInTime commits small or large contents, and reads the head back.
 func (s *sim) decidesInTime(c *caller, through *program, object string) {
-	c.within(linkBound, func(ctx context.Context) {
+	c.within(s.linkBound(), func(ctx context.Context) {
 		id, err := c.library.NewID(ctx)
 		if err == nil {
 			padding := make([]byte, pick(s, 0, 12<<10))
@@ -111,7 +117,7 @@ func (s *sim) decidesInTime(c *caller, through *program, object string) {
 			_, err = c.Get(ctx, object)
 		}
 		if ctx.Err() != nil {
-			s.failf("beside one broken link, %s gives no answer on %s within %v: %v", through.Name, object, linkBound, err)
+			s.failf("beside one broken link, %s gives no answer on %s within %v: %v", through.Name, object, s.linkBound(), err)
 		}
 	})
 }
@@ -119,7 +125,7 @@ func (s *sim) decidesInTime(c *caller, through *program, object string) {
 func (s *sim) namesLink(c *caller, through, from, to *program) {
 	var problems []string
 	named := false
-	c.within(linkBound, func(ctx context.Context) {
+	c.within(s.linkBound(), func(ctx context.Context) {
 		for ; !named && ctx.Err() == nil; host.Sleep(ctx, c.process, s.election) {
 			if status, err := c.library.Admin().Status(ctx); err == nil {
 				problems = status.Problems()

@@ -71,6 +71,22 @@ func (s *sim) isolate(p *program, others []*program) (heal func()) {
 	}
 }
 
+// refuseTransfers resets each new connection for a transfer for which refuses is true.
+func (s *sim) refuseTransfers(refuses func(*machine.Pipe) bool) {
+	s.OnConnect = func(pipe *machine.Pipe) {
+		s.tap(pipe)
+		if watch := pipe.OnWrite; watch != nil && refuses(pipe) {
+			pipe.OnWrite = func(b []byte) {
+				hello := decode[pb.Hello](s, b[4:4+binary.BigEndian.Uint32(b)])
+				pipe.OnWrite = watch
+				if watch(b); hello.Purpose == pb.Hello_TRANSFER {
+					pipe.Reset()
+				}
+			}
+		}
+	}
+}
+
 // A heartbeat's commit index rests on what the leader heard from the replica, which may have been its clone.
 // The superseded original has a shorter log, or other entries there, and must not take them as committed.
 func TestAHeartbeatMeantForAClone(t *testing.T) {
@@ -159,18 +175,7 @@ func TestCatchingUpWithoutTheLeader(t *testing.T) {
 		leader, follower := s.nodes[0].programs[0], s.nodes[2].programs[0]
 		meetPeers := s.isolate(follower, s.programs(pki.Node))
 		s.RunFor(20 * s.election)
-		s.OnConnect = func(pipe *machine.Pipe) {
-			s.tap(pipe)
-			if watch := pipe.OnWrite; pipe.From == follower.process && pipe.To == leader.process {
-				pipe.OnWrite = func(b []byte) {
-					hello := decode[pb.Hello](s, b[4:4+binary.BigEndian.Uint32(b)])
-					pipe.OnWrite = watch
-					if watch(b); hello.Purpose == pb.Hello_TRANSFER {
-						pipe.Reset()
-					}
-				}
-			}
-		}
+		s.refuseTransfers(func(pipe *machine.Pipe) bool { return pipe.From == follower.process && pipe.To == leader.process })
 		meetPeers()
 		goal := leader.anchoredPromise(1).Commit
 		if !s.RunUntil(progressBound, func() bool { return follower.anchoredPromise(1).LastIndex >= goal }) {
@@ -191,5 +196,15 @@ func TestThePreferredLeaderGetsItsGroupBackUnderLoad(t *testing.T) {
 			s.failf("node-1 does not get the lead back")
 		}
 		s.think = s.election / 2
+	})
+}
+
+// Every majority of the shard may need either the broken link or the node that loses packets.
+func TestProgressBesideABrokenLinkAndALossyNode(t *testing.T) {
+	tell(t, func(s *sim) {
+		s.staysSlow = pick(s, s.programs(pki.Node)...)
+		losePackets(s.staysSlow, 0)
+		operator := s.startAsAdmin("operator", s.outliveBrokenLink)
+		s.RunUntil(time.Hour, func() bool { return !operator.Alive() })
 	})
 }
