@@ -16,11 +16,12 @@ The checker was wrong. A split was cancelled, and its child left the map before 
 
 ## Fix
 
-A child's replica may be deleted if it has promised no entry, the child was never offered its range, and the map lacks it. The run fails if that child is offered its range later. The recovery does not wait for it.
+A child's replica may be deleted if it has promised no entry, the child was never offered its range, the map lacks it, and a majority of its parent has anchored an entry that cancels the split.
+The first fix lacked that last condition, and so excused a map that dropped a child by itself. The run fails if the child is offered its range later. The recovery does not wait for it.
 
 ## Test
 
-`go test ./internal/testing/sim -run Replay -seed 214947128` failed before, and passes. No story keeps these faults.
+`sim.TestASplitWithoutRoomIsCancelledByItsParent`, with a broken rule that drops the child without asking its parent.
 
 ## Cost
 

@@ -22,7 +22,11 @@ func disasters(t *testing.T, shape, start func(*sim), expected ...string) {
 	} else if *seeds != 0 {
 		count = *seeds
 	}
-	for seed := from; seed < from+count; seed++ {
+	missed := func() []string {
+		return slices.DeleteFunc(slices.Clone(expected), func(name string) bool { return count < 30 || total[name] > 0 })
+	}
+	// As in TestSeeds, a long run goes on until it has reached its scenes.
+	for seed := from; seed < from+count || len(missed()) > 0 && seed < from+count+mostForScenes && !t.Failed(); seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			s := newSim(t, seed, out)
 			shape(s)
@@ -39,12 +43,12 @@ func disasters(t *testing.T, shape, start func(*sim), expected ...string) {
 			t.Logf("%8d  %s", total[name], name)
 		}
 	}
-	for _, name := range expected {
-		if count >= 30 && total[name] == 0 {
-			t.Errorf("%d seeds never reached %q", count, name)
-		}
+	if len(missed()) > 0 && !t.Failed() {
+		t.Errorf("%d seeds never reached %q", total["runs"], missed())
 	}
 }
+
+const mostForScenes = 200
 
 func TestBackupsSeedRepairs(t *testing.T) {
 	disasters(t, func(*sim) {}, func(s *sim) {

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 // does has the admin do something, and returns once the control group has taken it.
@@ -192,4 +193,22 @@ func TestANodeThatMissedASplitGetsTheChildFromItsPeers(t *testing.T) {
 		s.kill(s.nodes[0].programs[0])
 		s.mustServe()
 	})
+}
+
+// A child that has no room keeps its parent on a node that is to be removed. It may go only once the parent has cancelled the split.
+func TestASplitWithoutRoomIsCancelledByItsParent(t *testing.T) {
+	tell(t, func(s *sim) {
+		s.followMap()
+		stalled := true
+		s.refuseTransfers(func(*machine.Pipe) bool { return stalled })
+		s.does(reshaper.split)
+		s.mustReach("the child has replicas", func() bool { return s.nodes[0].programs[0].anchoredPromise(2) != nil })
+		for _, p := range s.programs(pki.Node) {
+			p.data.disk.Limit(12<<20, 6<<20) // Commits go on, but the planner sees no room for a copy.
+			s.until(time.Hour, func() { p.data.disk.Limit(0, 0) })
+		}
+		s.replaceNode("node-1")
+		s.mustReach("the split is cancelled", func() bool { return s.counts["replicas of cancelled splits deleted"] > 0 })
+		stalled = false
+	}, func(s *sim) { s.minContents, s.maxContents = 0, 300 })
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -34,27 +35,76 @@ func add(total, counts map[string]int) {
 	}
 }
 
+// rareEvents must all stay within the reach of random seeds, or a fault or a watcher has stopped doing its work.
+var rareEvents = []string{
+	"good disks returned", "exit: superseded", "exit: failed write", "followers told that they are behind the log",
+	"aimed at: rows sent", "stated: key_retired", "calls: reused", "stores compared", "fault: restore of every node and anchor",
+	"segments damaged", "disks of replaced anchors struck", "reshape: anchor set added", "reshape: a node stays down",
+	"invitations to move", "provisional requests overtaken", "writes that an Open has overtaken", "reads that wrote nothing", "broken links named",
+	"contents read compressed", "compressed contents read plain", "contents read as differences",
+	"anchors that filled themselves", "words given", "anchors' newest disks returned", "fault: anchor twin",
+	"acknowledgements relayed", "reads relayed", "fault: node site lost",
+	"gates closed", "clients called back", "writes that ended at a gate",
+	"tables of heads damaged", "tables of records damaged", "tables of values damaged", "heads compared with records", "records read", "gaps in the records: dropped",
+	"archived shards compared", "changes judged by a site's loss", "evidence judged", "omissions from listings checked", "calls of revoked clients",
+	"versions applied", "versions followed", "versions watched", "commits over a quota", "root keys given up", "replicas deleted", "joins", "renewals",
+}
+
+// Each change of the code gives every seed another run, so the usual seeds may miss a rare event by chance. A run of at least
+// leastForRare seeds therefore goes on, in rounds, until it has reached them all. It fails only if mostForRare more do not.
+const leastForRare, roundForRare, mostForRare = 250, 200, 4000
+
+// reached starts the name of a count of the seeds that have reached a rare event.
+const reached = "seeds that reached: "
+
 // TestSeeds shares the seeds among processes, since crypto/rand can follow only one seed in each.
 func TestSeeds(t *testing.T) {
 	total := map[string]int{}
 	if *worker {
 		for seed := *first; seed < *first+*seeds; seed++ {
 			fmt.Println(startMark, seed)
-			add(total, run(t, seed).Counts)
+			counts := run(t, seed).Counts
+			add(total, counts)
+			for _, rare := range rareEvents {
+				total[reached+rare] += min(counts[rare], 1)
+			}
 		}
 		counts, _ := json.Marshal(total)
 		fmt.Println(countsMark, string(counts))
 		return
 	}
-	processes, count := spread.Width(), *seeds
-	if count == 0 {
-		count = uint64(min(processes, 8)) * seedsPerProcessor
+	asked := cmp.Or(*seeds, uint64(min(spread.Width(), 8))*seedsPerProcessor)
+	missed := func() []string {
+		return slices.DeleteFunc(slices.Clone(rareEvents), func(rare string) bool { return asked < leastForRare || total[rare] > 0 })
 	}
-	batch, end := min(20, count/uint64(4*processes)+1), *first+count
+	count := asked
+	runSeeds(t, total, *first, count)
+	for ; len(missed()) > 0 && count < asked+mostForRare && !t.Failed(); count += roundForRare {
+		t.Logf("%d seeds have not reached %q", count, missed())
+		runSeeds(t, total, *first+count, roundForRare)
+	}
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%12d  %s", total[name], name)
+	}
+	if t.Failed() {
+		return
+	}
+	if total["runs"] != int(count) || total["versions"] == 0 {
+		t.Errorf("%d of %d seeds ran, and committed %d versions", total["runs"], count, total["versions"])
+	}
+	if len(missed()) > 0 {
+		t.Errorf("%d seeds never reached %q", count, missed())
+	}
+}
+
+// runSeeds adds the counts of some consecutive seeds to a total.
+func runSeeds(t *testing.T, total map[string]int, start, count uint64) {
+	processes := spread.Width()
+	batch, end := min(20, count/uint64(4*processes)+1), start+count
 	var next atomic.Uint64
 	var mu sync.Mutex
 	var workers sync.WaitGroup
-	next.Store(*first)
+	next.Store(start)
 	for range processes {
 		workers.Go(func() {
 			for from := next.Add(batch) - batch; from < end && !stopsEarly(t); from = next.Add(batch) - batch {
@@ -66,29 +116,6 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	for _, name := range slices.Sorted(maps.Keys(total)) {
-		t.Logf("%12d  %s", total[name], name)
-	}
-	if !t.Failed() && (total["runs"] != int(count) || total["versions"] == 0) {
-		t.Errorf("%d of %d seeds ran, and committed %d versions", total["runs"], count, total["versions"])
-	}
-	for _, rare := range []string{
-		"good disks returned", "exit: superseded", "exit: failed write", "followers told that they are behind the log",
-		"aimed at: rows sent", "stated: key_retired", "calls: reused", "stores compared", "fault: restore of every node and anchor",
-		"segments damaged", "disks of replaced anchors struck", "reshape: anchor set added", "reshape: a node stays down",
-		"invitations to move", "provisional requests overtaken", "writes that an Open has overtaken", "reads that wrote nothing", "broken links named",
-		"contents read compressed", "compressed contents read plain", "contents read as differences",
-		"anchors that filled themselves", "words given", "anchors' newest disks returned", "fault: anchor twin",
-		"acknowledgements relayed", "reads relayed", "fault: node site lost",
-		"gates closed", "clients called back", "writes that ended at a gate",
-		"tables of heads damaged", "tables of records damaged", "tables of values damaged", "heads compared with records", "records read", "gaps in the records: dropped",
-		"archived shards compared", "changes judged by a site's loss", "evidence judged", "omissions from listings checked", "calls of revoked clients",
-		"versions applied", "versions followed", "versions watched", "commits over a quota", "root keys given up", "replicas deleted", "joins", "renewals",
-	} {
-		if count >= 250 && total[rare] == 0 {
-			t.Errorf("%d seeds never reached %q", count, rare)
-		}
-	}
 }
 
 // stopsEarly lets -failfast end a run of seeds.

@@ -33,7 +33,9 @@ type shardLog struct {
 	firstSent map[uint64]int         // for each index, the count of all shards' entries when the latest new one was sent
 	highest   uint64                 // the highest index that is known to be committed
 	readRound time.Duration          // when the latest round of heartbeats for reads began that a follower has answered
-	// cancelled is set once a node has deleted its replica of a child that left the map without getting its range.
+	// cancellations are the entries that would cancel a split of this shard, by child.
+	cancellations map[uint32][]point
+	// cancelled is set once a node has deleted its replica of this child, because its parent had committed one.
 	cancelled bool
 }
 
@@ -44,7 +46,10 @@ func (s *sim) sawEntry(l *shardLog, after, at point, kind raftpb.EntryType, data
 	if e == nil {
 		e = &seen
 		s.entries++
-		if l.entries[at], l.firstSent[at.index] = e, s.entries; kind != raftpb.EntryNormal {
+		l.entries[at], l.firstSent[at.index] = e, s.entries
+		if kind == raftpb.EntryNormal {
+			s.sawRequests(l, at, data)
+		} else {
 			s.sawChange(l, at, kind, data)
 		}
 	} else if e.parent != seen.parent || e.sum != seen.sum {

@@ -12,7 +12,7 @@ import (
 )
 
 // These follow who votes in each group, and check that:
-//   - a replica is deleted only after its group has committed a log without it, or its split has been cancelled;
+//   - a replica is deleted only after its group has committed a log without it, or its parent has committed the cancellation of its split;
 //   - the child of a cancelled split never gets its range;
 //   - a replica whose deletion was anchored never returns;
 //   - every step of a change survives the loss of any site that the voters before and after it survive.
@@ -78,6 +78,34 @@ func (s *sim) sawChange(l *shardLog, at point, kind raftpb.EntryType, data []byt
 	s.counts["changes of members"]++
 }
 
+// sawRequests notes a new entry that cancels a split.
+func (s *sim) sawRequests(l *shardLog, at point, data []byte) {
+	requests, err := replica.RequestsIn(&pb.Transfer_Entry{Index: at.index, Term: at.term, Data: data})
+	s.must(err)
+	for _, logged := range requests {
+		request, err := new(pb.RequestDecoder).Decode(logged.Data)
+		s.must(err)
+		if split := request.GetSplit(); split.GetCancelFrom() != 0 {
+			if l.cancellations == nil {
+				l.cancellations = map[uint32][]point{}
+			}
+			l.cancellations[split.Child] = append(l.cancellations[split.Child], at)
+		}
+	}
+}
+
+// parentHasCancelled reports whether the parent has committed an entry that cancels this child's split.
+// The frames may not have shown that commit yet, but a majority must have anchored the entry.
+func (l *shardLog) parentHasCancelled() bool {
+	parent := l.parent
+	return slices.ContainsFunc(parent.cancellations[l.id], func(at point) bool {
+		if term := parent.committed[at.index]; term != 0 {
+			return term == at.term
+		}
+		return parent.majority(at, func(p *pb.Promise) bool { return !parent.lacks(lastOf(p), at) })
+	})
+}
+
 // majority reports whether most voters of a group have made some promise, by the rule that can commit an entry:
 // its leader had applied all the changes before it, or all but the last. The entry's term is 0 if it is not known.
 func (l *shardLog) majority(at point, holds func(*pb.Promise) bool) bool {
@@ -141,8 +169,9 @@ func (s *sim) checkRoster(node *member, before, now *pb.Record) {
 		s.deleted[replicaName{p.Shard, p.Replica}] = true
 		s.counts["replicas deleted"]++
 		l := s.logs[p.Shard]
-		if l.parent != nil && l.born == 0 && p.LastIndex == 0 && s.current.Shard(p.Shard) == nil && !s.givenUp[p.Shard] {
+		if l.parent != nil && l.born == 0 && p.LastIndex == 0 && s.current.Shard(p.Shard) == nil && !s.givenUp[p.Shard] && l.parentHasCancelled() {
 			l.cancelled = true
+			s.counts["replicas of cancelled splits deleted"]++
 			continue
 		}
 		for _, v := range slices.Backward(l.voters) {
