@@ -1,41 +1,70 @@
 # shellcheck shell=bash
-# This file runs steps side by side for .ci/run and .ci/long, and prints each step's output in one piece.
+# This file runs steps side by side for the scripts beside it, and prints each step's output in one piece.
+# A step is a function whose name starts with "step_". If a script is given names, it runs only those steps.
+
+wanted=("$@")
+for name in "$@"; do
+	declare -F "step_$name" >/dev/null || { echo "There is no step $name. The steps are: $(compgen -A function step_ | cut -c 6- | xargs)" && exit 2; }
+done
 
 logs=$(mktemp -d)
+touch "$logs/results"
 set -m # Each background job gets a process group, so that an interrupt can end all of it.
 disk=$(mktemp -d -t XXXX) # A short name leaves room for the paths of sockets.
 clean_up() {
 	local job
-	for job in $(jobs -pr); do kill -- "-$job"; done
+	for job in $(jobs -pr); do kill -- "-$job" || true; done
+	wait
 	! mountpoint -q "$disk" || umount --lazy "$disk"
 	rm -rf "$logs" "$disk"
 }
 trap clean_up EXIT
-trap 'exit 130' INT TERM
+trap 'exit 130' INT TERM HUP
 
 # Compilers yield to the tests of real processes, whose servers hold elections if they are starved.
 export GOFLAGS="${GOFLAGS:-} -toolexec=nice"
 
-# step runs a command under a name, and records whether it passed.
+# step runs a step if it is wanted.
 step() {
-	local name=$1 started=$SECONDS log status result
+	if ((${#wanted[@]} == 0)) || [[ " ${wanted[*]} " == *" $1 "* ]]; then
+		record "$1" "step_$1"
+	fi
+	touch "$logs/ended.$1"
+}
+
+# record runs a command under a name, and notes whether it passed and how long it took.
+record() {
+	local name=$1 started=$SECONDS log=$logs/$1.log status result=passed TIMEFORMAT='%0U + %0S'
 	shift
-	log=$(mktemp -p "$logs")
-	echo "== $name: started, with its output in $log"
+	echo "== $name: started at $started s on $(nproc) cores, with its output in $log"
 	set +e # Testing the status with || or if would turn off set -e inside the command too.
-	(
-		set -e
-		"$@"
-	) </dev/null >"$log" 2>&1
+	{ time {
+		(
+			set -e
+			"$@"
+		) </dev/null >"$log" 2>&1
+	}; } 2>"$log.time"
 	status=$?
 	set -e
-	result=passed
 	if ((status != 0)); then
 		result=FAILED
-		grep -a -m 20 -A 5 -E '^ *(--- FAIL|panic:|not ok)' "$log" >>"$logs/failures" || tail "$log" >>"$logs/failures"
+		{
+			echo "-- $name"
+			grep -a -m 20 -A 5 -E '^ *(--- FAIL|panic:|not ok|FAILED  )' "$log" || tail "$log"
+		} >>"$logs/failures"
 	fi
-	printf '== %s: %s in %d s\n' "$name" "$result" $((SECONDS - started)) | tee -a "$logs/results" >>"$log"
+	printf '== %-22s %s in %4d s, from %4d s to %4d s, with %5d s of processor time\n' \
+		"$name:" "$result" $((SECONDS - started)) "$started" "$SECONDS" $(($(tail -n 1 "$log.time"))) | tee -a "$logs/results" >>"$log"
 	flock "$logs" cat "$log"
+	touch "$logs/ended.$name"
+}
+
+# after waits until some steps have ended, whether or not they have passed.
+after() {
+	local name
+	for name; do
+		until [[ -e $logs/ended.$name ]]; do sleep 0.5; done
+	done
 }
 
 # finish waits for every step, and ends the script if any has failed.
@@ -44,24 +73,26 @@ finish() {
 	for job in $(jobs -p); do wait "$job"; done
 	echo "==== after $SECONDS s"
 	cat "$logs/results"
-	if grep -q ': FAILED in' "$logs/results"; then
+	if [[ -e $logs/failures ]]; then
 		cut -c 1-400 "$logs/failures"
 		exit 1
 	fi
 }
 
+# share prints a percentage of the cores that this job may use, rounded up.
+share() { echo $((($(nproc) * $1 + 99) / 100)); }
+
 # use_own_disk keeps temporary files on an ext4 in memory, which takes root and 16 GB. The tests run dozens of clusters at once,
-# and on one real disk each of their syncs can wait for seconds.
+# and on one real disk each of their syncs can wait for seconds. Either way, all that the tests leave behind goes at the end.
 use_own_disk() {
 	local image gigabytes
 	image=$(mktemp -p /dev/shm) gigabytes=$(df -BG --output=avail /dev/shm | tr -d -c 0-9)
-	if ((gigabytes >= 16)) && mkfs.ext4 -q -O ^has_journal "$image" "${gigabytes}G" && mount -o loop,discard,nobarrier "$image" "$disk"; then
-		chmod 1777 "$disk"
-		export TMPDIR=$disk
-	else
+	if ! { ((gigabytes >= 16)) && mkfs.ext4 -q -O ^has_journal "$image" "${gigabytes}G" && mount -o loop,discard,nobarrier "$image" "$disk"; }; then
 		echo "The tests share this machine's disk, and fail if that is slow."
 	fi
 	rm "$image"
+	chmod 1777 "$disk"
+	export TMPDIR=$disk
 }
 
 # need takes pairs of a program and the Debian package that has it.

@@ -67,8 +67,9 @@ func patient(t *testing.T) context.Context {
 
 func eventually(t *testing.T, what string, happened func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !happened(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	// Many conditions start a command, so a long wait looks less often.
+	for began := time.Now(); !happened(); time.Sleep(max(20*time.Millisecond, time.Since(began)/50)) {
+		if time.Since(began) > patience {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}

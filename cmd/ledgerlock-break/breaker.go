@@ -27,10 +27,11 @@ type trial struct {
 // A breaker tries many rules side by side.
 type breaker struct {
 	root      string
-	baseline  bool          // If set, each test must pass with no rule broken.
-	busy      chan struct{} // It has a slot for each simulated test or compilation that may run.
-	real      chan struct{} // It has a slot for each test on the real clock that may run.
-	realCores string        // If set, taskset keeps the tests on the real clock to these.
+	command   string // This is the package of the command that tests start.
+	baseline  bool   // If set, each test must pass with no rule broken.
+	jobs      int    // So many rules with simulated tests are tried at once.
+	realJobs  int    // So many with tests on the real clock are.
+	realCores string // If set, taskset keeps the tests on the real clock to these.
 
 	dir       string
 	shared    *build
@@ -48,19 +49,33 @@ func (b *breaker) try(rules []rule, report func(*trial)) (err error) {
 	if err := errors.Join(os.Chmod(b.dir, 0o755), b.buildShared(trials)); err != nil {
 		return err
 	}
+	// Those that take longest start first: the rules with builds of their own, and then those that start whole clusters.
+	rank := func(t *trial) int { return slices.Index([]bool{len(t.copies) == 0, t.test.pkg == "./e2e", true}, true) }
+	slices.SortStableFunc(trials, func(a, b *trial) int { return rank(a) - rank(b) })
 	var mu sync.Mutex
-	var running sync.WaitGroup
-	for _, t := range trials {
-		running.Go(func() {
-			if t.err == nil {
-				t.err = b.catch(t)
+	tryAll := func(simulated bool, jobs int) {
+		var running errgroup.Group
+		running.SetLimit(max(jobs, 1))
+		for _, t := range trials {
+			if t.test.simulated() != simulated {
+				continue
 			}
-			mu.Lock()
-			defer mu.Unlock()
-			report(t)
-		})
+			running.Go(func() error {
+				if t.err == nil {
+					t.err = b.catch(t)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				report(t)
+				return nil
+			})
+		}
+		_ = running.Wait() // Each trial keeps its own error.
 	}
-	running.Wait()
+	var both sync.WaitGroup
+	both.Go(func() { tryAll(true, b.jobs) })
+	both.Go(func() { tryAll(false, b.realJobs) })
+	both.Wait()
 	return nil
 }
 
@@ -86,10 +101,12 @@ func (b *breaker) prepare(rules []rule) (trials []*trial) {
 func (b *breaker) buildShared(trials []*trial) error {
 	var all []brokenCopy
 	var packages []string
+	realClock := false
 	for _, t := range trials {
 		if t.err == nil {
 			all = append(all, t.copies...)
 			packages = append(packages, t.test.pkg)
+			realClock = realClock || !t.test.simulated()
 		}
 	}
 	if len(packages) == 0 {
@@ -101,7 +118,11 @@ func (b *breaker) buildShared(trials []*trial) error {
 	}
 	b.shared, err = newBuild(b.root, b.dir, files)
 	if err == nil {
-		return b.shared.compileTests(slices.Compact(slices.Sorted(slices.Values(packages))))
+		err = b.shared.compileTests(slices.Compact(slices.Sorted(slices.Values(packages))))
+		if err != nil || !realClock {
+			return err
+		}
+		return b.shared.linkCommand(b.command)
 	}
 	refused := false
 	for line := range strings.Lines(err.Error()) {
@@ -120,50 +141,50 @@ func (b *breaker) buildShared(trials []*trial) error {
 
 // catch returns nil if the rule's test fails because of the rule.
 //
-// A test on the real clock can also fail by being starved. So it must fail, then pass with no rule broken, and then fail again.
-// It gets two runs for that second failure, since it may depend on how real processes interleave.
+// A test on the real clock can also fail by being starved. So it must fail in two runs, while it passes with no rule broken.
+// If only one of the two fails, a third decides, since the failure may depend on how real processes interleave.
 func (b *breaker) catch(t *trial) (err error) {
 	broken := b.shared
 	if len(t.copies) == 0 {
-		broken, err = b.buildOwn(t)
+		broken, err = newBuild(b.root, b.dir, t.files)
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(broken.dir)) }()
 	}
-	fails := func() (bool, error) {
+	var mu sync.Mutex
+	failures, needed := 0, 2
+	attempt := func() error {
 		o, err := b.run(broken, t.test, t.id())
-		t.caughtBy, t.wall, t.cpu = o.failure, t.wall+o.wall, t.cpu+o.cpu
-		return o.failure != "", err
-	}
-	failed, err := fails()
-	if err != nil {
+		mu.Lock()
+		defer mu.Unlock()
+		t.wall, t.cpu = max(t.wall, o.wall), t.cpu+o.cpu
+		if o.failure != "" {
+			t.caughtBy = o.failure
+			failures++
+		}
 		return err
 	}
-	if !failed {
+	var runs errgroup.Group
+	if t.test.simulated() {
+		needed = 1
+		runs.SetLimit(1)
+	}
+	for range needed {
+		runs.Go(attempt)
+	}
+	runs.Go(func() error { return b.passesUnbroken(t.test) })
+	err = runs.Wait()
+	if err == nil && failures > 0 && failures < needed {
+		err = attempt()
+	}
+	switch {
+	case err != nil, failures == needed:
+		return err
+	case failures == 0:
 		return fmt.Errorf("it survives %s %s", t.test.pkg, t.test.name)
 	}
-	if err := b.passesUnbroken(t.test); err != nil || t.test.simulated() {
-		return err
-	}
-	first := t.caughtBy
-	for range 2 {
-		if failed, err := fails(); failed || err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("its test failed once and then passed twice, so it may only have been starved: %s", first)
-}
-
-func (b *breaker) buildOwn(t *trial) (*build, error) {
-	b.busy <- struct{}{}
-	defer func() { <-b.busy }()
-	own, err := newBuild(b.root, b.dir, t.files)
-	if err != nil {
-		return nil, err
-	}
-	_, err = own.binary(t.test.pkg)
-	return own, err
+	return fmt.Errorf("its test failed in only one run of three, so it may have been starved: %s", t.caughtBy)
 }
 
 func (b *breaker) passesUnbroken(t test) error {
@@ -181,14 +202,11 @@ func (b *breaker) passesUnbroken(t test) error {
 }
 
 func (b *breaker) run(in *build, t test, id string) (outcome, error) {
-	slots, wrapper := b.real, []string(nil)
 	switch {
 	case t.simulated(): // A world runs one task at a time, so more threads would only spin.
-		slots, wrapper = b.busy, []string{"nice", "env", "GOMAXPROCS=1", "GOGC=400"}
+		return in.run(t, id, "nice", "-n", "19", "env", "GOMAXPROCS=1", "GOGC=400")
 	case b.realCores != "":
-		wrapper = []string{"taskset", "-c", b.realCores}
+		return in.run(t, id, "taskset", "-c", b.realCores)
 	}
-	slots <- struct{}{}
-	defer func() { <-slots }()
-	return in.run(t, id, wrapper...)
+	return in.run(t, id)
 }

@@ -32,7 +32,7 @@ func TestOnlyATestThatFailsBecauseOfItsRuleCountsAsACatch(t *testing.T) {
 		{`no such text`, ``, "TestShapes", own, `^error: .* has 0 matches`},
 		{`return 7`, `return 1`, "TestAlwaysFails", shared, `^error: its test fails with no rule broken`},
 		{`return 7`, `return 2`, "TestSkips", shared, `^error: TestSkips did not run`},
-		{`return 7`, `return 3`, "TestStarvedOnce", shared, `^error: .* may only have been starved`},
+		{`return 7`, `return 3`, "TestStarvedOnce", shared, `^error: .* may have been starved`},
 		{`return 7`, `return 4`, "TestIsKilled", shared, `^error: TestIsKilled was ended from outside`},
 	}
 	t.Setenv("ONCE", filepath.Join(t.TempDir(), "once"))
@@ -41,7 +41,7 @@ func TestOnlyATestThatFailsBecauseOfItsRuleCountsAsACatch(t *testing.T) {
 		rules = append(rules, rule{name: fmt.Sprint(i), edits: []edit{{from: c.from, to: c.to}}, test: test{pkg: ".", name: c.test}})
 	}
 	results := map[string]*trial{}
-	b := &breaker{root: "testdata/sample", baseline: true, busy: make(chan struct{}, 2), real: make(chan struct{}, 2)}
+	b := &breaker{root: "testdata/sample", command: "./cmd", baseline: true, jobs: 2, realJobs: 4}
 	must.Do(b.try(rules, func(result *trial) { results[result.name] = result }))
 	for i, c := range cases {
 		result := results[fmt.Sprint(i)]

@@ -94,6 +94,13 @@ func (b *build) binary(pkg string) (string, error) {
 	return link.(func() (string, error))()
 }
 
+// linkCommand builds the command that tests of real processes start. Each would otherwise wait its turn to check that build.
+func (b *build) linkCommand(pkg string) error {
+	binary := filepath.Join(b.dir, "bin", "ledgerlock")
+	b.env = append(b.env, "LEDGERLOCK_TEST_BINARY="+binary) // Package local reads it.
+	return b.compile("build", "-buildvcs=false", "-ldflags=-w", "-o", binary, pkg)
+}
+
 // A test is named by its package's directory and its function.
 type test struct{ pkg, name string }
 

@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -66,12 +67,9 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	if *realJobs == 0 {
-		realJobs = jobs
-	}
 	b := &breaker{
-		root: ".", baseline: *baseline, realCores: *realCores,
-		busy: make(chan struct{}, max(*jobs, 1)), real: make(chan struct{}, max(*realJobs, 1)),
+		root: ".", command: "./cmd/ledgerlock", baseline: *baseline, realCores: *realCores,
+		jobs: *jobs, realJobs: cmp.Or(*realJobs, *jobs),
 	}
 	started, caught := time.Now(), 0
 	err = b.try(rules, func(t *trial) {

@@ -19,7 +19,15 @@ const module = "github.com/ledgerlock/ledgerlock"
 
 // Binary builds the ledgerlock command from the source that this program's module uses, with the race detector
 // if this program has it, and returns its path. Test packages that run at once share one build.
-func Binary() (string, error) { return built() }
+func Binary() (string, error) {
+	if path := os.Getenv(BinaryVariable); path != "" {
+		return path, nil
+	}
+	return built()
+}
+
+// BinaryVariable names a build that Binary returns as it is. It spares each of many short runs of tests a second's check of the build.
+const BinaryVariable = "LEDGERLOCK_TEST_BINARY"
 
 var built = sync.OnceValues(func() (string, error) {
 	source, err := goCommand("list", "-m", "-f", "{{.Dir}}", module)

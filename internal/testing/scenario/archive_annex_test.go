@@ -133,9 +133,10 @@ func TestAFollowerHoldsLittleWhileItsStoreIsAwayForAnHour(t *testing.T) {
 	for range 60 {
 		put(4)
 		c.RunFor(time.Minute)
+		must.Equal(t, len(store.offered) < 16, true)
 	}
 	must.Equal(t, a.Status().Lag > time.Hour, true)
-	must.Equal(t, len(store.offered) > 1 && len(store.offered) < 16, true)
+	must.Equal(t, len(store.offered) > 1, true)
 	must.Equal(t, received > 1<<20 && received < versions*size/2, true) // Its first page has 1 MiB, whatever it wants.
 
 	store.away = false

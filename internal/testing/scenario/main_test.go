@@ -8,6 +8,10 @@ import (
 
 func TestMain(m *testing.M) {
 	spread.Main(m,
+		"TestAFollowerHoldsLittleWhileItsStoreIsAwayForAnHour",
+		"TestAShardRefusesWhileRestoresHaveTakenEveryCopyOfSomeContents",
+		"TestCommitsAlwaysKeepAThirdOfTheirRateBesideBackgroundWork",
+		"TestABusyClientSeldomTriesAgainAPathThatDropsLargePackets",
 		"TestTheLossOfAnUnbornChildGivesUpNothingThatItsParentHas",
 		"TestLeaderDoesNotWaitForADeadOrReallySlowFollower",
 		"TestNobodyGivesWayWhenAllAreSlow",
