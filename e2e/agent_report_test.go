@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
@@ -127,4 +128,31 @@ func TestAgentRefusesAReportThatCanNeverWork(t *testing.T) {
 	refuses(failed, "at most", "--report", "site/1/"+strings.Repeat("x", 500))
 	refuses(usage, "--report is empty", "--report", "")
 	refuses(usage, "--check is empty", "--check", "")
+}
+
+func TestAnAgentTakesItsReportOverFromAnotherNameAndBuildsOnNoForgery(t *testing.T) {
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	authorOf := func(object string) string {
+		for v, err := range a.operator.HistoryWithAuthors(patient(t), object, must(a.operator.Head(patient(t), object)).Version) {
+			return must(v, err).Author
+		}
+		return ""
+	}
+	first, second := *a, *a
+	first.shell, second.shell = a.enroll("first", "--read", "config", "--write", "status"), a.enroll("second", "--read", "config", "--write", "status")
+	a.commit("one")
+	agent := first.agent("", "--report", "status")
+	a.reported("1 applied")
+	forged := strings.Replace(string(must(a.operator.Get(patient(t), "status")).Contents), `"version":1`, `"version":7`, 1)
+	check(t, must(a.operator.Put(patient(t), "status", []byte(forged))).Err())
+	a.commit("two")
+	a.reported("2 applied, 1 applied")
+	agent.terminate()
+
+	second.agent("", "--report", "status")
+	a.reported("2 applied")
+	if marker, report := authorOf(fleet.ReportMarker("status", "config")), authorOf("status"); marker != "second" || report != "second" {
+		t.Errorf("the marker is by %q, and the report by %q", marker, report)
+	}
 }

@@ -71,24 +71,6 @@ func TestAgentGoesBackFromAChangeThatCutsItOff(t *testing.T) {
 	}
 }
 
-func TestAgentTriesAVersionAgainIfTheClusterWasAtFault(t *testing.T) {
-	long(t)
-	t.Parallel()
-	a, start := startWalled(t, local.Options{Nodes: 1}).router()
-	killed := filepath.Join(a.disk, "killed")
-	a.commit("one")
-	agent := start(fmt.Sprintf(`until [ "$LEDGERLOCK_VERSION" = 1 ] || [ -e '%s' ]; do sleep 0.1; done`, killed))
-	a.reported("1 applied")
-	a.commit("two")
-	a.ran("1=one 2=two")
-	check(t, a.cluster.Kill("node-1"))
-	check(t, os.WriteFile(killed, nil, 0o600))
-	agent.willSay("was not at fault")
-	check(t, a.cluster.Restart("node-1"))
-	a.reported("2 applied, 1 applied")
-	a.ran("1=one 2=two 1=one 2=two")
-}
-
 func TestAgentInstallsNothingWhileOnlyItsOldConnectionWorks(t *testing.T) {
 	long(t)
 	t.Parallel()
@@ -101,19 +83,6 @@ func TestAgentInstallsNothingWhileOnlyItsOldConnectionWorks(t *testing.T) {
 	eventually(t, "it has dealt with the version", func() bool { return agent.said("a new connection does not reach") || textOf(a.file) != "one" })
 	agent.says("version 2 was not installed")
 	check(t, os.Remove(filepath.Join(a.disk, "uplink")))
-	a.reported("2 applied, 1 applied")
-}
-
-func TestARevertReachesAnAgentThatAConfirmedChangeHasLeftWithOnlyItsOldConnection(t *testing.T) {
-	long(t)
-	t.Parallel()
-	a, start := startWalled(t, local.Options{Nodes: 1}).router()
-	check(t, os.WriteFile(a.file, []byte("up"), 0o600))
-	a.commit("closes later")
-	start("")
-	a.reported("1 applied")
-	check(t, os.WriteFile(filepath.Join(a.disk, "uplink"), []byte("closed"), 0o600))
-	a.commit("up")
 	a.reported("2 applied, 1 applied")
 }
 

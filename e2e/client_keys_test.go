@@ -78,7 +78,7 @@ func TestAnAgentKeepsItsKeyInATPM(t *testing.T) {
 	stop = socket.start(t.TempDir()) // The disk has been copied to another machine.
 	a.run(failed, "get", "config", "--timeout", "5s").says("it does not have this key")
 	stop()
-	agent := a.agent("", "--report", "status", "--confirm-within", "1m").willSay("the TPM at")
+	agent := a.agent("", "--report", "status", "--confirm-within", "15s").willSay("the TPM at")
 	socket.start(secrets)
 	a.reported("1 applied")
 	agent.terminate()

@@ -6,7 +6,7 @@ A failed hook left the bad file in place. A change that cut the uplink could not
 
 ## One record with six states
 
-`internal/client/agent/states.go` has the states. The record's top level still means "what the file is to hold", so going back is an ordinary change by the same four steps.
+This was the design of 0.4 and 0.5. [One list of versions](agent-machine.md) has replaced its states, and the choices below still hold. The record's top level still means "what the file is to hold", so going back is an ordinary change by the same four steps.
 The follower is not told of going back. It keeps the rejected version as its base for differences, and starts from the good one after a restart.
 
 | Question | Chosen | Not chosen, and why |
@@ -47,6 +47,4 @@ With `-every-cut`, each moment gets three kinds of power cut, one with an outage
 
 ## What remains
 
-- [An outage can get a good version rejected](bugs/outage-rejects-good-version.md).
-- [An agent that is cut off can't hear of a loss](bugs/cut-off-agent-goes-back-to-lost-version.md).
-- [A change that cuts the link late stays](bugs/late-cut-strands-appliance.md).
+[The manual](../docs/agent.md#limits) has the limits.

@@ -59,11 +59,13 @@ versions, opened (those whose contents were checked), dropped (those that a rete
 	ReportFormat = `
 
 A report, whose name may have up to 480 bytes, has format, object, version, id, hash, epoch and these:
-  status                applied, failed, held, or confirming, which comes before an install with --confirm-within or after a hold
-  step, error           what failed (check, write, hook or confirm), and why
+  status                applied, failed, held, or confirming, from before an install with --confirm-within until its trial is over
+  confirm_within_s      that flag, in seconds, while the status is confirming
+  step, error           what failed (check, write, hook or confirm), and why, or what delays a trial
   rolled_back, back_to  the version is rejected, and the file holds that earlier one
   earlier               the same for up to seven earlier versions
   last_applied          the last version that has succeeded, if no other field shows it
+  keeps_lost            true if the file holds a version that the cluster has lost, or may have
   none_applied          true if the appliance no longer has any version that has succeeded, as after a restore`
 
 	AdminLogFormat = `

@@ -28,7 +28,7 @@ A copy that release 0.4 left in the state directory is moved there, if the file 
 
 ## Test
 
-`agent.TestTheStateDirectoryNeverHoldsContents`, `agent.TestGoingBackNeedsNoStateDirectory`, `agent.TestGoingBackNeedsNoRoomThoughTheStateIsOnAnotherDisk`, `agent.TestAStateDirectoryFromAnEarlierTrialUndoesNothingDuringAnOutage`, `agent.TestATrialOfThePreviousReleaseGoesBackToItsCopy`
+`agent.TestTheStateDirectoryNeverHoldsContents`, `agent.TestGoingBackNeedsNoStateDirectory`, `agent.TestGoingBackNeedsNoRoomThoughTheStateIsOnAnotherDisk`, `agent.TestAStateDirectoryFromAnEarlierTrialUndoesNothingDuringAnOutage`, `agent.TestATrialOfRelease04GoesBackToItsCopy`
 
 ## Cost
 

@@ -17,10 +17,11 @@ The record names version 1 as the good one until version 2 has had its last test
 ## Fix
 
 An applied version is the next trial's good one. The version before it is kept apart, in case [the link fails late](late-cut-strands-appliance.md).
+Since 0.6 a version is applied only [once its trial is over](../agent-machine.md), and is never taken back, so that code is gone.
 
 ## Test
 
-`agent.TestAFailureGoesBackToAVersionThatAwaitsItsLastTest`. Earlier tests missed it, since they restart the agent between versions.
+`agent.TestANewerVersionLetsATrialEndFirst`
 
 ## Cost
 

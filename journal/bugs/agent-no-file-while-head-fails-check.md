@@ -20,7 +20,7 @@ Once a check fails while the agent lacks those contents, it fetches them in the 
 
 ## Test
 
-`e2e.TestAgentFetchesItsLastGoodVersionWhileTheHeadFailsTheCheck`
+`agent.TestAFileThatChangedWhileNoAgentRanIsPutBackUnlessItMayHoldALaterVersion`
 
 ## Cost
 

@@ -20,7 +20,7 @@ It [looks once a second](agent-no-put-back-while-hook-fails.md) while it waits f
 
 ## Test
 
-`e2e.TestAgentPutsItsFileBackWhileACommandRuns`
+`agent.TestTheFileIsPutBackWhileACommandRuns`
 
 ## Cost
 

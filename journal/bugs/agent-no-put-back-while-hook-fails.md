@@ -21,7 +21,7 @@ A failing hook that changes the file itself keeps its back-off, or it would run 
 
 ## Test
 
-`agent.TestTheFileIsPutBackWhileTheHookWaitsForItsNextTry` and `e2e.TestAgentPutsItsFileBackWhileACommandRuns`
+`agent.TestTheFileIsPutBackWhileTheHookWaitsForItsNextTry` and `agent.TestTheFileIsPutBackWhileACommandRuns`
 
 ## Cost
 

@@ -20,7 +20,7 @@ The record ends with a CRC-32 of its bytes. One that fails it is damaged, so the
 
 ## Test
 
-`e2e.TestAgentStartsAfreshAfterAFlippedBitInItsRecord`
+`agent.TestTheAgentStartsAfreshAfterAFlippedBitInItsRecord`
 
 ## Cost
 

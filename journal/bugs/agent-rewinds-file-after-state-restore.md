@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Before it puts its record's version back, it compares the file with each later version. If one matches, or can't be read, the file stays. Taking the match as its new record was rejected, since somebody may have copied a version into place that never passed the check.
 
-**Test.** `e2e.TestAgentTellsAnEditFromALaterVersionWhileTheHeadFailsTheCheck`.
+**Test.** `agent.TestAFileThatChangedWhileNoAgentRanIsPutBackUnlessItMayHoldALaterVersion`.
 
 **Cost.** In that case, one read for each version since the record's.

@@ -20,10 +20,11 @@ The record lists the applied versions that the agent has left and not rejected, 
 While the head is rejected or fails its check, the newest of them gets another trial, unless the head asks for the contents that the file has. This replaces the guess from the last setback.
 
 Version 2 is not made the good version of version 3's trial, since nothing has shown yet that the link works with it.
+Since 0.6 a version is applied only [once its trial is over](../agent-machine.md), and is never taken back, so that code is gone.
 
 ## Test
 
-`agent.TestAnAppliedVersionReturnsThoughAFailingOneCameInTheOutage` and `agent.TestAnAppliedVersionThatWasRejectedDoesNotReturn`.
+`agent.TestAnAppliedVersionIsNeverTakenBack`
 
 ## Cost
 

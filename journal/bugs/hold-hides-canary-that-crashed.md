@@ -20,7 +20,7 @@ A held agent reports the version as failed if its record has a run or a wait tha
 
 ## Test
 
-`agent.TestAHoldHidesNoTryThatEndedWithTheAgent` and `agent.TestAWaitThatAHoldHasEndedIsNoFailureAfterARestart`.
+`agent.TestAHoldHidesNoTryThatEndedWithTheAgent` and `agent.TestAHoldLeavesAnUnfinishedTrialConfirming`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A change that cuts the link late strands its appliance, despite `--confirm-within`
 
-Status: open
+Status: limit
 
 ## Who found it
 
@@ -16,26 +16,15 @@ The agent forgot the good version at the first new connection. It knew of only o
 
 ## Fix
 
-The agent keeps the good version, and tests the link again at the end of `--confirm-within`. It still reports success after the first test, so no wave waits longer.
-It also records the last 16 versions that succeeded, and fetches the newest that has outlasted a loss.
+The agent keeps the good version until a last test of the link, at the end of `--confirm-within`, and [reports nothing as applied before that](waves-pass-version-on-trial.md). A restart starts the wait again, and a newer version does not call it off.
+It records the last 16 versions that passed, and fetches the newest that has outlasted a loss. If none has, or the link is cut before the cluster has said which has, it goes back to the lost one, and reports `keeps_lost`. A first version goes back to no file.
 
-At first a restart or a newer version called the last test off. Now:
-
-- The test outlasts a restart if the new process has had a link, or if the old one had lost it. The agent tests the link eight times during the wait, and records a failure, so a watchdog's reboots change nothing.
-- A version that is replaced before its last test leaves its own good version in the record, with a copy. The agent goes back through up to seven of those, until the link works.
-
-In each case that remains, the agent sees exactly what it sees in a case where another promise forbids going back. So no agent can keep both:
-
-| The case | What looks the same | The other promise |
-|---|---|---|
-| The link is cut after the last test, or while no agent runs after the version was applied | An outage, or an appliance that was set up, switched off and shipped | An agent that is cut off keeps its file, also across a start |
-| The link is cut after the first test, and the file did not exist before | An outage just after an appliance got its first configuration | The same. Going back would leave it with none. |
-| No version that succeeded here has outlasted a loss, or the link is cut before the cluster has said which did | The good version is lost | The agent never goes back to a version that the cluster has said may be lost |
+One case remains, and is [a limit in the manual](../../docs/agent.md#limits): the link is cut after the last test. Take that run, and one in which a good version meets an outage at the same moment. The agent has the same inputs in both. If it went back in the first, every outage would change the whole fleet, however long ago its last change was. Any fixed wait has such a moment after it, so the user chooses the wait.
 
 ## Test
 
-`agent.TestAChangeThatCutsTheLinkAfterItsWaitIsTakenBack` is expected to fail. These show what was fixed: `agent.TestAChangeThatCutsTheLinkLateInItsWaitIsTakenBack`, `agent.TestARestartDoesNotCallOffTheLastTest`, `agent.TestAWatchdogCannotPutOffGoingBackFromALateCut`, `agent.TestNewerVersionsDoNotCallOffTheLastTest` and `agent.TestACutOffApplianceGoesBackToAGoodVersionThatHasOutlastedALoss`.
+`agent.TestAChangeThatCutsTheLinkLateInItsWaitIsTakenBack`, `agent.TestARestartDoesNotCallOffTheLastTest`, `agent.TestNewerVersionsDoNotCallOffTheLastTest`, `agent.TestAnApplianceGoesBackToALostVersionRatherThanStayCutOff` and `agent.TestAFirstVersionThatCutsTheLinkLateIsTakenBackToo`. `agent.TestAnAppliedVersionIsNeverTakenBack` shows the limit.
 
 ## Cost
 
-Each change makes up to eight more connections, and a trial may keep eight copies. An outage that covers the whole last test takes an applied version back, with any that it had replaced before their own last tests, until the cluster returns.
+An outage that covers a test takes a version on trial back, until the cluster returns.

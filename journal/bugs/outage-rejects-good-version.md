@@ -1,6 +1,6 @@
 # An outage that ends just after the agent has gone back gets a good version rejected
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,16 +16,13 @@ The appliance sees the same as with a change that cuts its link, and the cluster
 
 ## Fix
 
-It is narrower now. A link that takes over 10 s to return does not count against a version the first time, so the outage has to end within those 10 s. Nor does one that returns [during a hold or a restart](release-rejects-good-version.md).
-A second trial for every version would narrow it further, but would cut each appliance off twice for each bad change, and two outages would still fool it.
-
-No rule can close it while the agent rejects any version for its link. Take a run in which it rejects a bad one, and note when the link was down. A good version, with outages of the network at just those times, gives the agent and the nodes the same inputs, so it is rejected too.
-An agent that never rejected would cut its appliance off again and again with a bad version, and could never report that as failed.
+No rule can tell the two apart, so no rejection for the link is final. It ends after 1 hour, then 4, then 16, and so on. The record has the rest of the pause, so restarts lose at most 10 minutes each.
+The report stays `failed` until a trial passes, so waves still stop. A link that takes over 10 s to return still does not count against a version the first time.
 
 ## Test
 
-`agent.TestAnOutageThatEndsJustAfterGoingBackRejectsNothing` is expected to fail. `agent.TestAnOutageThatEndsLongAfterGoingBackRejectsNothing` shows what was fixed.
+`agent.TestAnOutageThatEndsJustAfterGoingBackRejectsAGoodVersionOnlyForAnHour` and `agent.TestAVersionThatCutsTheLinkIsTriedEverMoreRarelyAndStaysFailed`
 
 ## Cost
 
-Where a link is slow to return, a bad change cuts it twice before it is rejected.
+A bad version that nobody reverts cuts the link five more times in about two weeks.

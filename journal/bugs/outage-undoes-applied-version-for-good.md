@@ -17,10 +17,11 @@ It tried a postponed version again only if that was the head.
 ## Fix
 
 While the head is rejected or fails its check, the agent fetches the newest applied version that it has left, and gives that another trial. The head stays rejected.
+Since 0.6 a version is applied only [once its trial is over](../agent-machine.md), and is never taken back, so that code is gone.
 
 ## Test
 
-`agent.TestAnAppliedVersionReturnsAfterAnOutageThoughTheHeadHasFailed`
+`agent.TestAnAppliedVersionIsNeverTakenBack`
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # The agent tries a reverted version again if a later one fails
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,16 +12,16 @@ An outage took version 2 back. Version 3 reverted it, and version 4 failed its c
 
 ## Cause
 
-`retryApplied` compares only the head's contents with the file's. It ignores the versions between the undone one and the head.
+`retryApplied` compared only the head's contents with the file's. It ignored the versions between the undone one and the head.
 
 ## Fix
 
-One was written, which also compares the versions in between. It came too late for the checks of 0.5, and was left out.
+That code is gone. The agent [takes no applied version back](../agent-machine.md), and so installs nothing but the head.
 
 ## Test
 
-`agent.TestARevertedVersionDoesNotReturnWhenALaterOneFails` is expected to fail.
+`agent.TestARevertedVersionDoesNotReturnWhenALaterOneFails`
 
 ## Cost
 
-The appliance has the reverted contents until a newer version succeeds.
+If an outage takes a trial back and the next version fails, the appliance stays on its last good version, and reports that.

@@ -25,13 +25,14 @@ While the cluster is out of reach, it keeps the last version.
 Both commands run in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set.
 
 --check runs before a new version is installed, and the old file stays if it fails. It gets the new contents on
-standard input, and in a file that both "$LEDGERLOCK_FILE" and "$1" name.
+standard input, and in a file that both "$LEDGERLOCK_FILE" and "$1" name, among links to the neighbours of PATH.
 
 --exec runs again for the same version only if it failed, if the agent was killed before it had recorded the
 success, or if the file or the state directory was restored, edited or lost.
 
 If --exec fails three times on a new version, the agent puts the last good one back, runs --exec on that, and rejects
-the new one. With --confirm-within it does the same unless a new connection reaches the cluster that soon after --exec.
+the new one. With --confirm-within it does the same unless new connections reach the cluster, both 5 s and that long
+after --exec. Only then is the version applied. One that is rejected for the link is tried again after 1, 4, 16 hours and so on.
 The file gets no other older version. "ledgerlock local" holds the file, or has a rejected version tried again.
 
 --report commits, as JSON, whether each version was applied, or why not. Give each appliance an object of its own,
@@ -48,7 +49,7 @@ pass it by.` + cli.ReportFormat,
 	cmd.Flags().StringVar(&config.Report, "report", "", "commit what was applied, or why not, to this `object`")
 	cmd.Flags().StringVar(&config.Hook, "exec", "", "a shell `command` to run after each change")
 	cmd.Flags().DurationVar(&config.HookTimeout, "exec-timeout", 5*time.Minute, "kill either command after so long, and count it as failed")
-	cmd.Flags().DurationVar(&config.ConfirmWithin, "confirm-within", 0, "go back unless a new connection reaches the cluster so soon after a change")
+	cmd.Flags().DurationVar(&config.ConfirmWithin, "confirm-within", 0, "keep a change on trial for so long, and go back unless new connections reach the cluster")
 	cobra.CheckErr(cmd.MarkFlagRequired("file"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if config.File == "" || config.HookTimeout <= 0 {

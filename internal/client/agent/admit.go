@@ -1,155 +1,282 @@
 package agent
 
 import (
-	"bytes"
-	"cmp"
-	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 )
 
-// admit makes the head the version to keep, if it may be tried now. The record's own version has been admitted before.
-func (a *agent) admit(ctx context.Context) error {
-	a.dropWithdrawn()
-	head, r := a.head, &a.record
-	switch {
-	case head == nil || r.rejects(head.Version):
-		return nil
-	case head.Head == r.Head && a.contents == nil:
-		return a.install(head, *r, a.good)
-	case head.Head == r.Head || head != a.cleared:
-		return nil
-	case r.awaitsLink() || a.isPostponed(head) && time.Now().Before(a.nextTry):
-		return nil
-	}
-	if a.checked != head {
-		if err := a.runCheck(head.Version, head.contents); err != nil {
-			return a.failed(head.Version, "check", fmt.Errorf("the check failed for %s, which was not installed: %w", head.name(), err))
-		}
-		a.checked = head
-	}
-	next := entry{head.Version, sha256.Sum256(head.contents)}
-	good, contents, err := a.chooseGood(ctx, next)
-	if a.skips(ctx, head) {
-		return errInterrupted
-	}
-	if err == nil && a.ConfirmWithin > 0 {
-		err = a.testLink(ctx, head, good)
-	}
-	if a.skips(ctx, head) {
-		return errInterrupted
-	} else if err != nil {
-		return fmt.Errorf("%s was not installed: %w", head.name(), err)
-	}
-	if err = a.install(head, r.try(next, good, a.ConfirmWithin), contents); r.Head == head.Head {
-		a.checked, a.announced, a.skipped, a.trial = nil, nil, 0, trial{vouched: head.withdrawals, hadLink: true}
-	}
-	return err
+// admission takes the head through its stages, until the file may be given it. The wanted version is kept meanwhile.
+type admission struct {
+	// head is the newest version. It is zero if that is unknown, withdrawn or a deletion.
+	head entry
+	// candidate is the head, unless that is the wanted version and at hand, or an older candidate may finish first.
+	candidate candidate
+	checking  ledgerlock.Hash // The check runs on this version, unless it is zero.
+	skipped   int             // So many candidates in a row have been dropped once their checks had begun.
+	// released means that the report no longer says that the file is held. An earlier process may have said so.
+	released bool
 }
 
-// maxSkips bounds the versions in a row that are dropped after their checks, so that a busy object can't starve a slow check.
-// Versions that have been reverted have a higher bound, which only an object that keeps changing back and forth reaches.
+type candidate struct {
+	entry
+	stage   stage
+	checked bool
+	// vetted means that the cluster has been asked whether the next version has reverted this one.
+	vetted bool
+	// former is what the file holds before its first version, once that has been read.
+	former              entry
+	failedStep, failure string
+}
+
+// stage is what a candidate needs next.
+type stage int
+
+const (
+	clearing    stage = iota // It must not replace a later version that the cluster has lost.
+	heldBack                 // It would. This is the end, until the head or the file changes.
+	identifying              // If the record does not explain the file, the agent looks for that among the versions.
+	waiting                  // It waits for its turn, and returns here whenever it loses that.
+	checking
+	preparing  // The version to go back to must be at hand, and known not to be lost.
+	connecting // A new connection must work now, so that the version can be blamed if none works later.
+	announcing // The report must say that it is tried, since the agent may be unable to report anything later.
+	vetting
+	ready
+)
+
+// maxSkips bounds the candidates in a row that give way to newer ones, so that a busy object can't starve a slow check.
+// Reverted ones have a higher bound, which only an object that keeps changing back and forth reaches.
 const maxSkips, maxRevertedSkips = 3, 8
 
-// skips reports whether a newer version has come during an offer's admission, and takes its place.
-// One that asks for the contents that the file has, as a revert does, always takes it.
-func (a *agent) skips(ctx context.Context, o *offer) bool {
-	select {
-	case newer := <-a.newest:
-		a.receive(newer)
-	default:
+// offered tells of a new head, whose contents the driver has.
+type offered struct {
+	entry
+	deleted bool
+}
+
+func (e offered) happen(m *machine) {
+	a := &m.admission
+	m.running[firstHead] = false
+	m.noteEpoch(e.Epoch)
+	m.vouch(e.Hash, true)
+	m.vouch(e.Previous, true)
+	a.head = e.entry
+	if e.deleted {
+		a.head = entry{}
 	}
-	if a.head == o || a.skipped >= maxSkips && a.head != nil && sha256.Sum256(a.head.contents) != a.record.Contents && !a.isReverted(ctx, o) {
+	c, w := &a.candidate, m.wanted()
+	if c.Version > 0 && c.Hash == a.head.Hash {
+		return
+	}
+	if c.checked || c.Version > 0 && a.checking == c.Hash {
+		if a.skipped >= maxSkips && !e.deleted && (w == nil || w.Contents != e.Contents) {
+			return
+		}
+		a.skipped++
+	}
+	m.dropCandidate()
+}
+
+func (m *machine) dropCandidate() {
+	m.admission.candidate = candidate{}
+	m.resetPause(admissionPause, questionPause)
+}
+
+// hasTurn reports whether the candidate may go on towards the file.
+func (s *state) hasTurn() bool {
+	c, k := &s.admission.candidate, &s.keeper
+	switch known := s.find(c.Hash); {
+	case c.Version == 0 || c.stage < waiting || k.held || s.running[admissionPause]:
 		return false
+	case known != nil && known.Status == rejected && (known.Setback.Step != stepConfirm || known.Setback.Pause > 0):
+		return false
+	case s.judges(), k.owesHook && s.failures[writePause] == 0 && s.failures[hookPause] == 0:
+		return false
+	case s.trial() != nil && s.Done && k.hooked && k.failedStep != stepConfirm:
+		// A trial that only has to outlast its wait may end first, so the last good version is never far behind. A revert does not wait.
+		// Nor does anything wait for an earlier process's trial, since no process may last for long enough to end it.
+		return s.lastPassed() != nil && s.lastPassed().Contents == c.Contents
 	}
-	a.skipped++
 	return true
 }
 
-// isReverted reports whether the version after an offer has put back the one before it, or the cluster has not answered.
-func (a *agent) isReverted(ctx context.Context, o *offer) (reverted bool) {
-	if a.skipped >= maxRevertedSkips || o.Version.Version == 1 {
+// admits reports whether a candidate is on its way into the file, and has met no failure. It comes before the wanted version's hook.
+func (s *state) admits() bool {
+	c := &s.admission.candidate
+	if c.Version == 0 || c.stage == heldBack || s.failures[admissionPause] > 0 || s.failures[questionPause] > 0 {
 		return false
 	}
-	err := a.await(ctx, fetchTimeout, func(ctx context.Context) error {
-		before, noBefore := a.source.fetch(ctx, o.Version.Version-1)
-		after, noAfter := a.source.fetch(ctx, o.Version.Version+1)
-		reverted = noBefore == nil && noAfter == nil && bytes.Equal(before.contents, after.contents) && !bytes.Equal(o.contents, after.contents)
-		return ctx.Err()
-	})
-	return err != nil || reverted
+	return c.stage < waiting && !s.keeper.owesHook || s.hasTurn()
 }
 
-func (a *agent) isPostponed(o *offer) bool {
-	return a.record.State == postponed && a.record.Left.Head == o.Head
+// advanceCandidate takes the candidate past each stage that needs no action.
+func (m *machine) advanceCandidate() {
+	a := &m.admission
+	c := &a.candidate
+	if m.installs() {
+		return
+	}
+	if c.Version > 0 && c.Hash != a.head.Hash && !m.hasTurn() {
+		m.dropCandidate()
+	}
+	if c.Version == 0 {
+		c.entry = a.head
+	}
+	if w := m.wanted(); m.has(w) && w.Hash == c.Hash {
+		*c = candidate{}
+	}
+	if c.stage > waiting && !m.hasTurn() {
+		c.stage, c.former = waiting, entry{}
+	}
+	for c.Version > 0 && !m.keeper.held && m.passesStage() {
+		c.stage++
+	}
+	m.forgetUnfetchable()
 }
 
-// install makes an offer the version to keep, but only if the file takes it now. Otherwise the last version goes on, and so does its trial.
-func (a *agent) install(o *offer, r record, good []byte) error {
-	if o.withdrawals != a.source.withdrawn() {
-		return errInterrupted
+func (m *machine) passesStage() bool {
+	a := &m.admission
+	switch c := &a.candidate; c.stage {
+	case clearing:
+		m.clear()
+		return c.stage == identifying && m.passesStage()
+	case identifying:
+		return m.identification() == question{}
+	case waiting:
+		return m.hasTurn() && (a.released || !m.reporter)
+	case checking:
+		c.checked = c.checked || !m.checks
+		return c.checked
+	case preparing:
+		e := m.lastGood()
+		return e == nil || !m.canFail() || m.has(e) && !e.Doubted
+	case connecting:
+		return m.within == 0
+	case announcing:
+		return m.within == 0 || !m.reporter
+	case vetting:
+		return c.Hash == a.head.Hash || c.vetted || c.Version == 1 || a.skipped >= maxRevertedSkips
 	}
-	before := a.kept
-	a.kept = kept{record: r, contents: o.contents, good: good, inChain: o.withdrawals}
-	err := a.write()
-	if a.written {
-		a.keep(a.kept)
-		return a.failed(o.Version, "write", err)
-	}
-	if before.record.Head == o.Head {
-		before.record.Runs = a.record.Runs
-	}
-	if a.kept = before; a.contents != nil {
-		_ = a.save() // The next agent can also tell from the file that the version was not written.
-	}
-	return a.failed(o.Version, "write", cmp.Or(err, errInterrupted))
+	return false
 }
 
-func (a *agent) keep(k kept) { a.kept, a.writes, a.steps, a.rerun = k, retry{}, retry{}, false }
+// canFail reports whether a new trial could fail, and so needs something to go back to.
+func (s *state) canFail() bool { return s.hooks || s.within > 0 }
 
-// dropWithdrawn gives up a head that the cluster may have lost.
-func (a *agent) dropWithdrawn() {
-	if a.head != nil && a.head.withdrawals != a.source.withdrawn() {
-		a.head = nil
-	}
+func (s *state) checkIsDue() bool {
+	return s.admission.candidate.stage == checking && s.mayAct() && !s.runsCommand()
 }
 
-// maxReverts bounds the earlier contents that the agent knows a revert by.
-const maxReverts = 64
+// checkEnded ends a runCheck.
+type checkEnded struct{ err error }
 
-// testLink makes sure that a new connection works before the version is installed, so that the version can be blamed if none works after.
-// A revert gets one try even if none does. A confirmed change may have come to shut out new connections, and nothing else could undo that.
-// It also reports the trial, since the agent may be unable to report anything later.
-func (a *agent) testLink(ctx context.Context, o *offer, good *entry) error {
-	var head ledgerlock.Head
-	err := a.await(ctx, min(a.ConfirmWithin, askTimeout), func(ctx context.Context) (err error) {
-		head, err = a.source.connect(ctx)
-		return err
-	})
+func (e checkEnded) happen(m *machine) {
+	c := &m.admission.candidate
+	isCandidate := m.admission.checking == c.Hash
+	m.admission.checking = ledgerlock.Hash{}
 	switch {
-	case err == nil && head != o.Head && (a.isPostponed(o) || a.skipped < maxSkips):
-		return errors.New("it is no longer the head")
-	case err == nil:
-		if good != nil && !slices.Contains(a.connectedWith, good.Contents) {
-			a.connectedWith = append(a.connectedWith[max(len(a.connectedWith)+1-maxReverts, 0):], good.Contents)
-		}
-	case errors.Is(err, errInterrupted) || a.isPostponed(o) || !slices.Contains(a.connectedWith, sha256.Sum256(o.contents)):
-		return fmt.Errorf("a new connection does not reach the cluster: %w", err)
+	case errors.Is(e.err, errInterrupted):
+		m.keeper.blind = true
+	case !isCandidate:
+	case e.err != nil:
+		m.failCandidate(stepCheck, fmt.Errorf("the check failed for %s, which was not installed: %w", c.name(), e.err))
 	default:
-		a.Note("a new connection does not reach the cluster, but one did with the contents of %s, so that is tried", o.name())
+		c.checked, c.failedStep, c.failure = true, "", ""
 	}
-	if a.announced != o { // A write that keeps failing is reported once.
-		a.announced = o
-		a.tell(outcome(o.Version, fleet.Confirming))
+}
+
+// failCandidate puts the candidate off. A failure with a step is reported.
+func (m *machine) failCandidate(step string, err error) {
+	if c := &m.admission.candidate; step != "" {
+		c.failedStep, c.failure = step, describe(err)
 	}
-	if err := a.await(ctx, contactTimeout, a.reporter.flush); errors.Is(err, errInterrupted) { // A report that fails holds up no version.
-		return err
+	m.note("%v; trying again in %s", err, m.pause(admissionPause))
+}
+
+// connected deals with the test of the link that comes before an install. Contents that have been good here get one try
+// even if it fails: a version that has passed may have come to shut out new connections, and only a revert can undo that.
+func (m *machine) connected(a answered) {
+	c := &m.admission.candidate
+	isRepeat := m.find(c.Hash) != nil
+	wasGood := slices.ContainsFunc(m.Versions, func(e entry) bool { return (e.Status == good || e.Status == lost) && e.Contents == c.Contents })
+	switch {
+	case a.err == nil && a.head != c.Head && (isRepeat || m.admission.skipped < maxSkips):
+		m.failCandidate("", fmt.Errorf("%s was not installed: it is no longer the head", c.name()))
+		return
+	case a.err != nil && (isRepeat || !wasGood):
+		m.failCandidate("", fmt.Errorf("%s was not installed: a new connection does not reach the cluster: %w", c.name(), a.err))
+		return
+	case a.err != nil:
+		m.note("a new connection does not reach the cluster, but one did with the contents of %s, so that is tried", c.name())
 	}
-	return nil
+	c.stage = announcing
+}
+
+// vetted deals with the answer whether the candidate has been reverted.
+func (m *machine) vetted(a answered) {
+	m.admission.candidate.vetted = true
+	if a.yes || a.err != nil {
+		m.admission.skipped++
+		m.dropCandidate()
+	}
+}
+
+func (s *state) mayInstall() bool {
+	return s.admission.candidate.stage == ready && s.mayAct() && !s.runsCommand() && !s.installs()
+}
+
+// lacksFormer reports whether the file's own contents are all that a trial could go back to, and have yet to be read.
+func (s *state) lacksFormer() bool {
+	return s.wanted() == nil && s.canFail() && s.admission.candidate.former.Status == ""
+}
+
+// fileRead ends a readFile.
+type fileRead struct {
+	err      error
+	sum      ledgerlock.Hash
+	tooLarge bool
+}
+
+// With a link to test, anything that works now is better than nothing, even no file. What the file holds after a loss may be a lost version.
+func (e fileRead) happen(m *machine) {
+	c := &m.admission.candidate
+	c.former = entry{Contents: e.sum, Status: good}
+	switch {
+	case e.err != nil:
+		m.failCandidate(stepWrite, fmt.Errorf("%s was not installed: %w", c.name(), e.err))
+	case e.tooLarge || e.sum == c.Contents || isBlank(e.sum) && m.within == 0:
+		c.former.Status = rejected
+	case m.lastLoss > 0 && !isBlank(e.sum):
+		c.former.Status = lost
+		m.noteLost(&c.former)
+	}
+	m.learn(e.sum)
+}
+
+// recordNext names the candidate in the record, which comes before the write.
+func (m *machine) recordNext() {
+	c := &m.admission.candidate
+	if m.wanted() == nil && (c.former.Status == good || c.former.Status == lost) {
+		m.Versions = slices.Insert(m.Versions, 0, c.former)
+	}
+	m.Next = entry{version: c.version, Contents: c.Contents, Status: onTrial, Within: m.within}
+	if earlier := m.find(c.Hash); earlier != nil {
+		m.Next.Setback = earlier.Setback
+	}
+}
+
+// failInstall leaves the wanted version as it was, with its trial if it has one.
+func (m *machine) failInstall(err error) {
+	if errors.Is(err, errInterrupted) {
+		m.keeper.blind = true
+	} else {
+		m.failCandidate(stepWrite, fmt.Errorf("cannot write %s to %s: %w", m.Next.name(), m.path, err))
+	}
+	m.Next = entry{}
+	if m.admission.candidate.former.Status != "" {
+		m.remove(func(e entry) bool { return e.Status != rejected })
+	}
 }

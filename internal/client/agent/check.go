@@ -1,67 +1,94 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
-// runCheck gives the check a copy of the new contents. The copy has the file's own name, since some programs go by its
-// ending. It lies in the state directory, where no program that reads the file's directory can take it for a configuration.
-// That name is only a link. The contents lie in the recovery folder, where they are as well protected as the file.
-func (a *agent) runCheck(v Version, contents []byte) error {
-	if a.Check == "" {
-		return nil
-	}
-	dir, err := a.records.emptyCheckFolder()
+// The check must see what the program will see: a file of that name, among its neighbours. So it gets a link of the file's name,
+// in a tree of links that stands in for the file's directory and those above it. The tree lies in the state directory, where
+// no program can take it for a configuration. The link leads to a hidden copy beside the file, where the contents are as
+// well protected as the file's, and where a check that resolves the link finds the neighbours too.
+
+// maxAncestorEntries bounds the links for a directory above the file's own. A larger one has only the way to the file.
+const maxAncestorEntries = 2000
+
+func (d *driver) runCheck(ctx context.Context, e entry) error {
+	root, err := d.records.emptyCheckFolder()
 	if err != nil {
 		return err
 	}
-	v.File = filepath.Join(dir, filepath.Base(a.target.named))
-	defer func() { _ = os.RemoveAll(dir) }() // The next check starts by removing it too.
-	defer a.removeCandidate()
-	if err := a.target.linkCandidate(v.File, contents); err != nil {
+	defer func() { _ = os.RemoveAll(root) }() // The next check starts by removing it too.
+	candidate := d.target.candidate()
+	defer func() { _ = os.Remove(candidate) }() // So does the next start.
+	link, err := linkNeighbours(root, d.target.named, d.top)
+	if err == nil {
+		err = errors.Join(writeCandidate(candidate, d.contents[e.Contents]), os.Symlink(candidate, link))
+	}
+	if err != nil {
 		return err
 	}
-	input, err := os.Open(v.File)
+	input, err := os.Open(link)
 	if err != nil {
 		return err
 	}
 	defer input.Close()
-	cmd := shell(a.Check, "sh", v.File)
+	cmd := shell(d.Check, "sh", link)
 	cmd.Stdin = input
-	return a.runCommand(a.checkRunner, cmd, v, a.lookAfterFile)
+	return d.runCommand(ctx, d.checkRunner, cmd, Version{d.Object, link, e.version})
 }
 
-// candidateName is that of the check's copy. One that a crash leaves is removed like any spare copy.
-const candidateName = copyPrefix + "to-check"
+// candidate is the path of the check's copy.
+func (t *target) candidate() string { return t.folder() + "-check" }
 
-func (t *target) linkCandidate(link string, contents []byte) error {
-	dir, err := t.openFolder(t.owner())
-	if err != nil {
-		return err
-	}
-	f, err := dir.Create(candidateName)
+func writeCandidate(path string, contents []byte) error {
+	f, err := host.DirAt(filepath.Dir(path)).Create(filepath.Base(path))
 	if err != nil {
 		return err
 	}
 	_, err = f.WriteAt(contents, 0)
-	return errors.Join(err, f.Close(), os.Symlink(filepath.Join(t.folder(), candidateName), link))
+	return errors.Join(err, f.Close())
 }
 
-func (a *agent) removeCandidate() {
-	_ = os.Remove(filepath.Join(a.target.folder(), candidateName))
-	end, held := a.beginStep()
-	defer end()
-	if !held {
-		_ = os.Remove(a.target.folder()) // This fails unless the folder is empty.
+// linkNeighbours repeats, below root, the directories that lead from top to a file, and links to all else that they hold.
+// It returns the file's place there, which is free.
+func linkNeighbours(root, file, top string) (string, error) {
+	parent, name := filepath.Split(file)
+	own, err := filepath.EvalSymlinks(parent)
+	if err == nil {
+		err = os.MkdirAll(filepath.Join(root, own), 0o700)
+	}
+	if err != nil {
+		return "", err
+	}
+	for dir, except := own, name; ; dir, except = filepath.Dir(dir), filepath.Base(dir) {
+		entries, err := os.ReadDir(dir)
+		if dir == own && err != nil {
+			return "", err
+		} else if dir != own && len(entries) > maxAncestorEntries {
+			entries = nil
+		}
+		for _, e := range entries {
+			if e.Name() == except || strings.HasPrefix(e.Name(), ".ledgerlock-") {
+				continue
+			}
+			if err := os.Symlink(filepath.Join(dir, e.Name()), filepath.Join(root, dir, e.Name())); err != nil {
+				return "", err
+			}
+		}
+		if dir == top || dir == filepath.Dir(dir) {
+			return filepath.Join(root, own, name), nil
+		}
 	}
 }
 
-// emptyCheckFolder makes the folder for a check's copy. Root gives it to the state directory's user, who may have to remove it.
+// emptyCheckFolder makes the folder for a check's links. Root gives it to the state directory's user, who may have to remove it.
 // If root has left something there that only root can remove, the user has a folder beside it.
 func (r *records) emptyCheckFolder() (string, error) {
 	dir := filepath.Join(r.path, "check")

@@ -15,21 +15,22 @@ import (
 )
 
 // The recovery folder is a hidden folder beside the file. It has all that the agent needs to put the file right without the cluster:
-// a copy of the good contents during a trial and after going back, with a mirror of the record, and a copy of the file during a hold.
-// The check's copy of a new version lies there too. At other times there is no such folder.
-// It shares the file's disk, and so its encryption, its snapshots and its free space.
-// Only the file's owner may enter it. A copy is named after its SHA-256, and is durable before a record names it.
-const copyPrefix = "copy-"
+// the copies that the machine asks for, each durable before a record needs it, and a mirror of the record. It exists only while
+// there are such copies. It shares the file's disk, and so its encryption, its snapshots and its free space.
+//
+// Anyone may list it, since a service that walks its directory may give up at a folder that it can't enter. So a copy has
+// the file's own access, and a name that says nothing of its contents. It is known by its SHA-256.
+const (
+	copyPrefix = "copy-"
+	folderMode = 0o755
+)
 
 func (t *target) folder() string {
 	return filepath.Join(filepath.Dir(t.path), fmt.Sprintf(".ledgerlock-%.8x-recovery", sha256.Sum256([]byte(filepath.Base(t.path)))))
 }
 
-func copyName(sum ledgerlock.Hash) string { return fmt.Sprintf("%s%x", copyPrefix, sum[:]) }
-
-func (t *target) copyFile(sum ledgerlock.Hash) string {
-	return filepath.Join(t.folder(), copyName(sum))
-}
+// heldCopy is where "local hold" leaves its copy. That is not in the folder, since the command can't know which user the agent runs as.
+func (t *target) heldCopy() string { return t.folder() + "-held" }
 
 // owner is the ID of the user who has the file, or who will have it.
 func (t *target) owner() int {
@@ -41,11 +42,11 @@ func (t *target) owner() int {
 
 // openFolder makes the recovery folder if there is none, and gives it to a user.
 func (t *target) openFolder(owner int) (host.Dir, error) {
-	err := os.Mkdir(t.folder(), 0o700)
+	err := os.Mkdir(t.folder(), folderMode)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	if err := giveFolder(t.folder(), owner); err != nil {
+	if err := t.giveFolder(owner); err != nil {
 		_ = os.Remove(t.folder()) // An empty folder of another user's would be in the agent's way.
 		return nil, err
 	}
@@ -53,11 +54,12 @@ func (t *target) openFolder(owner int) (host.Dir, error) {
 }
 
 // giveFolder follows no link, since whoever may write the file's directory may have made one.
-func giveFolder(path string, owner int) error {
+func (t *target) giveFolder(owner int) error {
+	path := t.folder()
 	named, err := os.Lstat(path)
 	if err != nil || !named.IsDir() {
 		return fmt.Errorf("%s is not a folder", path)
-	} else if host.OwnerOf(named) == owner {
+	} else if host.OwnerOf(named) == owner && named.Mode().Perm() == folderMode {
 		return nil
 	}
 	f, err := os.Open(path)
@@ -68,7 +70,96 @@ func giveFolder(path string, owner int) error {
 	if opened, _ := f.Stat(); !os.SameFile(named, opened) {
 		return fmt.Errorf("%s has been replaced", path)
 	}
-	return errors.Join(f.Chown(owner, -1), f.Chmod(0o700))
+	for _, name := range t.listCopies() { // Release 0.5 kept its folder closed, and named each copy after its SHA-256.
+		if len(name) > 2*sha256.Size && err == nil {
+			err = t.disk.move(filepath.Join(path, name), host.DirAt(path), t.freeName())
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Chown(owner, -1), f.Chmod(folderMode))
+}
+
+func (t *target) listCopies() []string {
+	names, _ := host.DirAt(t.folder()).List() // What can't be listed can be neither read nor removed.
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, copyPrefix) })
+}
+
+func (t *target) freeName() string {
+	for n, taken := 1, t.listCopies(); ; n++ {
+		if name := fmt.Sprint(copyPrefix, n); !slices.Contains(taken, name) {
+			return name
+		}
+	}
+}
+
+// copyNames returns the name of each whole copy in the folder, by its SHA-256. A temporary file may not have been synced.
+func (t *target) copyNames() map[ledgerlock.Hash]string {
+	names := map[ledgerlock.Hash]string{}
+	for _, name := range t.listCopies() {
+		if contents := t.readCopy(filepath.Join(t.folder(), name)); contents != nil && !strings.HasSuffix(name, ".tmp") {
+			names[sha256.Sum256(contents)] = name
+		}
+	}
+	return names
+}
+
+// findCopies returns the contents of every copy, by their SHA-256. It also looks where a link led before.
+// If the file is gone, it takes the file's access from a copy, which has the same.
+func (t *target) findCopies() map[ledgerlock.Hash][]byte {
+	places := []*target{t}
+	if t.former != "" {
+		places = append(places, t.at(t.former))
+	}
+	found := map[ledgerlock.Hash][]byte{}
+	for _, at := range places {
+		paths := []string{at.heldCopy()}
+		for _, name := range at.listCopies() {
+			if !strings.HasSuffix(name, ".tmp") {
+				paths = append(paths, filepath.Join(at.folder(), name))
+			}
+		}
+		for _, path := range paths {
+			if t.seen == nil && at == t {
+				t.takeAccess(path)
+			}
+			t.addCopy(found, path)
+		}
+	}
+	return found
+}
+
+func (t *target) addCopy(all map[ledgerlock.Hash][]byte, path string) {
+	if contents := t.readCopy(path); contents != nil {
+		all[sha256.Sum256(contents)] = contents
+	}
+}
+
+// heldSum returns the SHA-256 of the hold's copy. It is zero if there is none.
+func (t *target) heldSum() ledgerlock.Hash {
+	if contents := t.readCopy(t.heldCopy()); contents != nil {
+		return sha256.Sum256(contents)
+	} else if exists(t.heldCopy()) {
+		return unreadable
+	}
+	return ledgerlock.Hash{}
+}
+
+// readCopy returns nil if there is no such copy. It takes none from a user other than the agent's own, or the file's owner.
+func (t *target) readCopy(path string) []byte {
+	info, err := os.Lstat(path)
+	if err != nil || !info.Mode().IsRegular() || info.Size() > ledgerlock.MaxContents {
+		return nil
+	}
+	if owner := host.OwnerOf(info); owner != os.Geteuid() && owner != t.owner() {
+		return nil
+	}
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil
+	}
+	return contents
 }
 
 // saveCopy returns once the folder durably has some contents. A zero sum stands for no file, which needs no copy.
@@ -79,14 +170,11 @@ func (t *target) saveCopy(sum ledgerlock.Hash, contents []byte) error {
 	dir, err := t.openFolder(t.owner())
 	if err != nil {
 		return err
-	} else if t.loadCopy(sum) != nil {
+	} else if t.copyNames()[sum] != "" {
 		return t.disk.sync(dir) // An agent that was killed may have come only as far as the rename.
 	}
-	return t.writeCopy(dir, copyName(sum), contents)
+	return t.writeCopy(dir, t.freeName(), contents)
 }
-
-// heldCopy is where "local hold" leaves its copy. That is not in the folder, since the command can't know which user the agent runs as.
-func (t *target) heldCopy() string { return t.folder() + "-held" }
 
 // saveHeldCopy keeps a copy that is there already, since the file may have been edited since.
 func (t *target) saveHeldCopy(contents []byte) error {
@@ -106,80 +194,35 @@ func (t *target) writeCopy(dir host.Dir, name string, contents []byte) error {
 	})
 }
 
-// loadCopy returns nil if the folder lacks those contents.
-func (t *target) loadCopy(sum ledgerlock.Hash) []byte { return t.readCopy(t.copyFile(sum), sum) }
-
-// readCopy takes no copy from a user other than the agent's own, or the file's owner.
-func (t *target) readCopy(path string, sum ledgerlock.Hash) []byte {
-	if sum.IsZero() {
-		return []byte{}
+// removeCopies removes the hold's copy, and those in the folder but some. If that leaves none, the folder goes too.
+// The mirror goes last, so that no copy is left for an older record to find.
+func (t *target) removeCopies(needed []ledgerlock.Hash) error {
+	beside := host.DirAt(filepath.Dir(t.path))
+	if exists(t.heldCopy()) {
+		if err := t.disk.remove(beside, filepath.Base(t.heldCopy())); err != nil {
+			return err
+		}
 	}
-	info, err := os.Lstat(path)
-	if err != nil || !info.Mode().IsRegular() || info.Size() > ledgerlock.MaxContents {
+	if !exists(t.folder()) {
 		return nil
 	}
-	if owner := host.OwnerOf(info); owner != os.Geteuid() && owner != t.owner() {
-		return nil
-	}
-	if contents, err := os.ReadFile(path); err == nil && sha256.Sum256(contents) == sum {
-		return contents
-	}
-	return nil
-}
-
-// spareCopies lists the folder's copies other than those of some contents.
-func (t *target) spareCopies(needed ...ledgerlock.Hash) []string {
-	names, _ := host.DirAt(t.folder()).List() // What can't be listed can't be removed.
-	return slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasPrefix(name, copyPrefix) || slices.ContainsFunc(needed, func(sum ledgerlock.Hash) bool { return name == copyName(sum) })
+	names := t.copyNames()
+	spare := slices.DeleteFunc(t.listCopies(), func(name string) bool {
+		return slices.ContainsFunc(needed, func(sum ledgerlock.Hash) bool { return names[sum] == name })
 	})
-}
-
-func (t *target) removeFromFolder(names ...string) error {
+	if len(needed) == 0 {
+		spare = append(spare, mirrorName+".tmp", mirrorName)
+	} else if len(spare) == 0 {
+		return nil
+	}
 	dir, err := t.openFolder(t.owner())
-	for _, name := range names {
+	for _, name := range spare {
 		if err == nil && exists(filepath.Join(t.folder(), name)) {
 			err = t.disk.remove(dir, name)
 		}
 	}
-	return err
-}
-
-// removeFolder removes the mirror last, so that no copy is left for an older record to find.
-func (t *target) removeFolder() error {
-	if !exists(t.folder()) {
-		return nil
-	}
-	if err := t.removeFromFolder(append(t.spareCopies(), mirrorName+".tmp", mirrorName)...); err != nil {
+	if err != nil || len(needed) > 0 {
 		return err
 	}
-	return t.disk.remove(host.DirAt(filepath.Dir(t.path)), filepath.Base(t.folder()))
-}
-
-func (t *target) removeHeldCopy() error {
-	if !exists(t.heldCopy()) {
-		return nil
-	}
-	return t.disk.remove(host.DirAt(filepath.Dir(t.path)), filepath.Base(t.heldCopy()))
-}
-
-// tidyFolder removes what the saved record does not need. A copy that a hold has made stays for as long as the hold.
-func (a *agent) tidyFolder() error {
-	t, needed := &a.target, a.record.copies()
-	if t.former != "" && !isClaimed(t.former) {
-		_ = errors.Join(t.at(t.former).removeFolder(), t.at(t.former).removeHeldCopy()) // That directory may be gone, or read-only by now.
-	}
-	wasHeld := exists(t.heldCopy())
-	if t.former = ""; !wasHeld && (!exists(t.folder()) || needed != nil && len(t.spareCopies(needed...)) == 0) {
-		return nil
-	}
-	end, held := a.beginStep()
-	defer end()
-	switch {
-	case held:
-		return nil
-	case needed == nil:
-		return errors.Join(t.removeHeldCopy(), t.removeFolder())
-	}
-	return errors.Join(t.removeHeldCopy(), t.removeFromFolder(t.spareCopies(needed...)...))
+	return t.disk.remove(beside, filepath.Base(t.folder()))
 }

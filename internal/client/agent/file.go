@@ -138,18 +138,6 @@ func (t *target) contents() ([]byte, ledgerlock.Hash, error) {
 	return found.Bytes(), sum, err
 }
 
-// touched reports whether the file shows signs of a change since it was last read or written.
-func (t *target) touched() bool { return !unchanged(t.path, t.seen) }
-
-// noteAccess keeps up with changes to who may use the file, in case it is deleted and has to be put back.
-func (t *target) noteAccess() {
-	if info, err := os.Stat(t.path); err == nil {
-		if access, err := host.ReadAccess(t.path, info); err == nil {
-			t.access = access
-		}
-	}
-}
-
 // takeAccess makes a regular file's access the one that the file will be given.
 func (t *target) takeAccess(path string) {
 	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
@@ -192,13 +180,17 @@ func (t *target) replace(contents []byte, reached func(step string)) error {
 }
 
 // replaceWithCopy is replace for a disk that is full. It moves a copy into place, from a folder in which no other user can exchange it.
-func (t *target) replaceWithCopy(sum ledgerlock.Hash) error {
-	path := t.copyFile(sum)
-	dir, err := t.openFolder(os.Geteuid())
-	if err != nil || t.loadCopy(sum) == nil {
-		return errors.Join(syscall.ENOSPC, err)
+// It returns noRoom if there is no such copy.
+func (t *target) replaceWithCopy(sum ledgerlock.Hash, noRoom error) error {
+	if t.copyNames()[sum] == "" {
+		return noRoom
 	}
-	f, err := dir.Open(copyName(sum))
+	dir, err := t.openFolder(os.Geteuid())
+	name := t.copyNames()[sum]
+	if err != nil || name == "" {
+		return errors.Join(noRoom, err)
+	}
+	f, err := dir.Open(name)
 	if err != nil {
 		return err
 	}
@@ -208,7 +200,7 @@ func (t *target) replaceWithCopy(sum ledgerlock.Hash) error {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err = t.disk.move(path, host.DirAt(filepath.Dir(t.path)), filepath.Base(t.path)); err == nil {
+	if err = t.disk.move(filepath.Join(t.folder(), name), host.DirAt(filepath.Dir(t.path)), filepath.Base(t.path)); err == nil {
 		t.seen, err = os.Stat(t.path)
 	}
 	return err

@@ -2,8 +2,10 @@ package agent
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 // contactTimeout is how long the agent seeks the cluster before it says that it is offline, and pauses.
@@ -26,7 +29,7 @@ type follower struct {
 	proofs        string                               // This is the client's state directory.
 	newest        chan offer                           // This holds the newest value that the agent has not taken.
 	withdrawals   atomic.Int64                         // This counts the times that the cluster may have lost what the agent was offered.
-	had           Version                              // This is the last version that the agent was given, or found in its record.
+	had           version                              // This is the last version that the agent was given, or found in its record.
 	base          []byte                               // These are that version's contents, or nil. The next version comes as a difference from them.
 	left          ledgerlock.Head                      // The record at the start had gone back from this version.
 	lacksContents bool                                 // The agent may lack that version's contents.
@@ -39,10 +42,30 @@ type follower struct {
 
 // offer is a version for the agent to install, unless it is withdrawn first.
 type offer struct {
-	Version
+	version
 	contents    []byte
 	deleted     bool
 	withdrawals int64 // This was the follower's count when it made the offer.
+}
+
+func versionOf(value ledgerlock.Value) version {
+	r := value.Verdict.Receipt
+	return version{r.Head(), r.Previous, value.Verdict.ID, r.Epoch}
+}
+
+// resume starts from the record's version. One that was about to be written may be in the file, so the chain must have it too.
+func (f *follower) resume(r record, contents map[ledgerlock.Hash][]byte) {
+	e := r.wanted()
+	if r.installs() {
+		e = &r.Next
+	}
+	if e != nil {
+		f.had, f.base, f.recorded = e.version, contents[e.Contents], e.Epoch
+	}
+	f.lacksContents = f.base == nil || r.installs()
+	if left := r.left(); left != nil && !r.installs() {
+		f.left = left.Head
+	}
 }
 
 // withdraw takes back every offer so far. The last is made again if it turns out to be the head still.
@@ -172,10 +195,10 @@ func (f *follower) head(ctx context.Context) (ledgerlock.Head, error) {
 	return f.headPastLoss(ctx, f.client.Load(), f.Object)
 }
 
-// outlastLoss starts over on a chain that lacks the last version. Whether the file may be given its head is up to clearHead.
+// outlastLoss starts over on a chain that lacks the last version. Whether the file may be given its head is up to the machine.
 func (f *follower) outlastLoss(ctx context.Context) error {
 	f.Note("the cluster has lost version %d of %q", f.had.Version, f.Object)
-	f.had, f.base = Version{}, nil
+	f.had, f.base = version{}, nil
 	f.withdraw()
 	f.report(nil)
 	return f.watch(ctx, ledgerlock.Head{})
@@ -193,7 +216,7 @@ func (f *follower) watch(ctx context.Context, after ledgerlock.Head) error {
 			return err
 		}
 		f.report(nil)
-		f.had, f.base, f.lacksContents = f.versionOf(value), value.Contents, false
+		f.had, f.base, f.lacksContents = versionOf(value), value.Contents, false
 		select {
 		case <-f.newest:
 		default:
@@ -201,4 +224,84 @@ func (f *follower) watch(ctx context.Context, after ledgerlock.Head) error {
 		f.newest <- offer{f.had, value.Contents, value.Verdict.Receipt.Deleted, f.withdrawals.Load()}
 	}
 	return nil
+}
+
+// losses is what the follower knows of accepted losses. The agent can answer only for its own objects, so it acknowledges none for its name,
+// which other programs may share. Each of its requests says how far it has been told.
+type losses struct {
+	told atomic.Uint32 // This is the epoch of the object's last loss that this process has been told of, or 0.
+	// recorded is the epoch of the record's version at the start. An earlier agent had passed every loss up to it.
+	recorded uint32
+}
+
+// toldOf is setup.Client.Told. The report and its marker need no notice, since the reporter compares them with what it has told.
+func (f *follower) toldOf(object string) uint32 {
+	if object != f.Object {
+		return math.MaxUint32
+	}
+	return max(f.recorded, f.told.Load())
+}
+
+// headPastLoss returns an object's head, and first notes any loss that stands in the way.
+// The shard has checked the agent's proof of its version by then, and the record outlasts that proof.
+func (f *follower) headPastLoss(ctx context.Context, client *ledgerlock.Client, object string) (ledgerlock.Head, error) {
+	for {
+		head, err := client.Head(ctx, object)
+		loss, lost := errors.AsType[*ledgerlock.LossError](err)
+		if !lost {
+			return head, err
+		}
+		if f.Note("%s", loss.Summary()); object == f.Object {
+			f.told.Store(loss.Epoch)
+		}
+		if err := client.AcknowledgeLoss(ctx, loss); err != nil {
+			return head, err
+		}
+	}
+}
+
+// refusedHeartbeats bounds the pause after a refusal. Each try costs handshakes, perhaps on a metered link,
+// and what ends a refusal is nearly always a new profile, which rest notices without the network.
+const refusedHeartbeats = 60
+
+// isRefusal reports whether the cluster has turned the profile away, as when that has been revoked or has expired.
+func isRefusal(err error) bool {
+	return errors.Is(err, ledgerlock.ErrDenied) || transport.IsRefusal(err)
+}
+
+// longestPause bounds the pause after an error.
+func (c *Config) longestPause(err error) time.Duration {
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return c.Heartbeat / 4
+	case isRefusal(err):
+		return c.Heartbeat * refusedHeartbeats
+	}
+	return c.Heartbeat
+}
+
+// certificate returns the one that a new connection would show.
+func (c *Config) certificate() *x509.Certificate { return c.Profile.Credentials.Current().Certificate }
+
+// rest waits before another try. It ends early once the profile has another certificate than the one that was tried.
+func (c *Config) rest(ctx context.Context, pause time.Duration, tried *x509.Certificate) (renewed bool) {
+	for ended := time.After(pause); c.certificate().Equal(tried); {
+		select {
+		case <-time.After(lookEvery):
+		case <-ended:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// noteRenewal tells of each of the library's tries to renew the certificate.
+func (c *Config) noteRenewal(expires time.Time, err error) {
+	if until := expires.UTC().Format(time.RFC3339); err == nil {
+		c.Note("renewed the certificate until %s", until)
+	} else {
+		c.Note("%v (its expiry is %s)", err, until)
+	}
 }

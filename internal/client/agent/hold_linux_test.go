@@ -42,7 +42,7 @@ func holdAtEachMoment(t *testing.T) {
 			editOnceHeld()
 			s.expect("the file", s.file(), "edited")
 			s.expect("the hook's runs", s.starts, runs)
-			s.expect("the failed runs", must.Get(s.agent.records.load()).Runs, 0)
+			s.expect("the failed runs", s.agent.state.Runs, 0)
 			s.expect("the report", s.reported(), "2 held")
 			must.Get(Release(s.path()))
 			s.run(time.Minute)

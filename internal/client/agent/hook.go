@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -26,36 +27,6 @@ type runner struct {
 	survivor int // This is the process ID of the last run, if it could not be killed. No other run starts until it has ended.
 }
 
-// runHook succeeds only if the hook did so on the record's version. A run during which the file was changed or held
-// may owe its success to a repair, so it ends with errInterrupted. If the next one also leaves the file changed, that has failed.
-func (a *agent) runHook() error {
-	if a.Hook == "" {
-		return nil
-	}
-	given, repeated, meanwhile := a.target.seen, a.rerun, a.lookAfterFile
-	if repeated { // The hook itself may be what changes the file, and each put-back would then call for another run.
-		meanwhile = func() { a.isHeld() }
-	}
-	a.rewritten, a.rerun = false, false
-	if err := a.runCommand(a.hookRunner, shell(a.Hook), a.record.Version, meanwhile); err != nil {
-		a.hookEdits = a.target.touched()
-		return err
-	}
-	// The very file that the hook was given may be there again, if it was only moved aside.
-	replaced := a.rewritten && !unchanged(a.target.path, given)
-	switch found, err := a.target.read(io.Discard); {
-	case a.isHeld() && a.record.onTrial() || !a.placed:
-		return errInterrupted
-	case err != nil || found == a.record.Contents && !replaced:
-		return err
-	case repeated && !a.held:
-		a.hookEdits, a.rerun = true, true
-		return errors.New("the file was changed while it ran")
-	}
-	a.rerun = true
-	return errInterrupted
-}
-
 // commandError is the failure of a check or a hook, with the end of its output.
 type commandError struct {
 	error
@@ -72,17 +43,17 @@ func describe(err error) string {
 }
 
 // runCommand passes the version in the environment, so that the shell never parses an object's name.
-// If the file is held, it starts nothing, and fails with errInterrupted.
-func (a *agent) runCommand(r commands, cmd *exec.Cmd, v Version, meanwhile func()) error {
+// If the file is held, or the agent is ending, it starts nothing, and fails with errInterrupted.
+func (d *driver) runCommand(ctx context.Context, r commands, cmd *exec.Cmd, v Version) error {
 	cmd.Env = append(os.Environ(),
 		"LEDGERLOCK_OBJECT="+v.Object, "LEDGERLOCK_FILE="+v.File, fmt.Sprint("LEDGERLOCK_VERSION=", v.Version), "LEDGERLOCK_ID="+v.ID.String())
-	started, held := a.beginStep()
+	started, held := d.target.beginStep()
 	defer started()
-	if held {
+	if held || ctx.Err() != nil {
 		return errInterrupted
 	}
 	var last tail
-	if err := r.run(cmd, io.MultiWriter(&last, a.HookOutput), a.HookTimeout, started, meanwhile); err != nil {
+	if err := r.run(cmd, io.MultiWriter(&last, d.HookOutput), d.HookTimeout, started, func() { d.poll(ctx) }); err != nil {
 		return commandError{err, last.String()}
 	}
 	return nil

@@ -43,12 +43,9 @@ func Hold(path string) error {
 // beginStep comes before the agent writes the file or starts a command, which it may not do if the file is held.
 // The agent shows that it is busy and then looks for a hold, and Hold takes the opposite order, so one of them sees the other.
 // The caller calls end at least once.
-func (a *agent) beginStep() (end func(), held bool) {
-	end, blocked := showBusy(a.File)
-	if blocked = blocked || a.target.isMarked(holdSuffix); blocked {
-		end() // Hold need not wait while the agent takes note of it.
-	}
-	return end, a.isHeld() || blocked
+func (t *target) beginStep() (end func(), held bool) {
+	end, blocked := showBusy(t.path)
+	return end, blocked || t.isMarked(holdSuffix)
 }
 
 // Retry makes the agent try the version that it has rejected again, if there is one.
@@ -115,59 +112,4 @@ func (t *target) unmark(suffix string) (err error) {
 		}
 	}
 	return err
-}
-
-// isHeld looks for a hold, and says when one begins or ends.
-func (a *agent) isHeld() bool {
-	held := a.target.isMarked(holdSuffix)
-	if held && !a.held {
-		a.Note("%s is held, and stays as it is until \"ledgerlock local release\"", a.File)
-		a.beginHold()
-	} else if a.held && !held {
-		a.Note("%s is no longer held", a.File)
-		a.admissions, a.writes, a.steps = retry{}, retry{}, retry{}
-	}
-	a.held, a.released = held, a.released && !held
-	return held
-}
-
-// beginHold keeps what the release will need. A trial starts over from its hook, since whatever works during a hold may be the technician's doing.
-func (a *agent) beginHold() {
-	if a.record.State == returning { // The wait for the link counts as cut short, even if it has yet to begin.
-		a.record.Waits = 1
-		a.saveOrNote()
-	}
-	if a.contents == nil || !a.written && !a.placed {
-		return
-	}
-	if err := a.target.saveCopy(a.record.Contents, a.contents); err != nil {
-		a.Note("cannot keep a copy of %s for the release: %v", a.record.name(), err)
-	}
-	if a.record.onTrial() || a.record.awaitsLastTest() {
-		a.placed, a.edited = false, true
-		a.record.fileChanged()
-		a.saveOrNote()
-	}
-}
-
-// takeRetry records a request for another try, and only then removes it.
-func (a *agent) takeRetry() error {
-	if !a.target.isMarked(retrySuffix) {
-		return nil
-	}
-	if r := a.record; r.Left == nil {
-		a.Note("no version has been rejected, so there is none to try again")
-	} else {
-		a.Note("%s may be tried again", r.Left.name())
-		r.pardon()
-		if err := a.records.save(r, a.good); err != nil {
-			return err
-		}
-	}
-	if err := a.target.unmark(retrySuffix); err != nil { // A request that stayed would call for tries without end.
-		return fmt.Errorf("cannot remove the request for another try: %w", err)
-	}
-	a.record.pardon()
-	a.nextTry, a.admissions = time.Time{}, retry{}
-	return nil
 }

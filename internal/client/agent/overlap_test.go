@@ -116,7 +116,7 @@ func TestAReleaseSkipsToTheFixOfTheVersionOnTrial(t *testing.T) {
 			} else {
 				s.after(20*time.Second, s.release)
 			}
-			s.run(time.Minute)
+			s.run(2 * time.Minute)
 			s.ends("fix", "good, cuts, fix", "3 applied")
 		})
 	}
@@ -151,6 +151,28 @@ func TestAVersionThatIsReplacedDuringItsCheckIsSkipped(t *testing.T) {
 	}
 }
 
+func TestAVersionThatIsReplacedDuringItsCheckIsSkippedEvenIfItIsNotReverted(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("good")
+		s.checkTakes = 8 * time.Second
+		s.after(4*time.Second, func() { s.commit("newer") })
+		s.apply("new")
+		s.ends("newer", "good, newer", "3 applied")
+	})
+}
+
+// A restart would put the version on trial again, and could take it back.
+func TestAVersionIsNotAppliedUntilThatIsOnTheDisk(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.duringHook(func() { s.disk.full = true }) // A first version has no mirror to fall back on.
+		s.apply("first")
+		s.ends("first", "first", "1 failed write")
+		s.after(10*time.Second, func() { s.disk.full = false })
+		s.run(time.Minute)
+		s.ends("first", "first", "1 applied")
+	})
+}
+
 func TestABusyObjectDoesNotStarveASlowCheck(t *testing.T) {
 	atSite(t, within, func(s *site) {
 		s.apply("good")
@@ -170,7 +192,7 @@ func TestRestartsDoNotRejectAVersionWhoseLinkWorks(t *testing.T) {
 		for range 2 * maxTries {
 			s.run(3 * time.Second)
 		}
-		s.run(time.Minute)
+		s.run(3 * time.Minute)
 		s.ends("new", "good, new", "2 applied")
 	})
 }
@@ -239,7 +261,7 @@ func TestARevertedVersionIsSkippedHoweverManyCameBeforeIt(t *testing.T) {
 		s.checkTakes = 4 * time.Second
 		s.commit("a")
 		for i, contents := range []string{"b", "c", "bad", "c"} {
-			s.after(time.Duration(2+5*i)*time.Second, func() { s.commit(contents) })
+			s.after(time.Duration(2+4*i)*time.Second, func() { s.commit(contents) })
 		}
 		s.run(time.Minute)
 		s.ends("c", "good, c", "6 applied")

@@ -68,7 +68,7 @@ func (st story) play(t *testing.T, b breaks) (moments int) {
 		s.expect("the file", s.file(), st.file)
 		s.expect("the hook's last run", s.hooks[len(s.hooks)-1], st.file)
 		s.expect("the report", s.reported(), st.report)
-		s.expect("a copy is left", len(s.agent.target.spareCopies()) > 0, strings.Contains(st.report, "back") && st.file != noFile)
+		s.expect("a copy is left", len(s.agent.target.listCopies()) > 0, strings.Contains(st.report, "back") && st.file != noFile)
 		s.expect("the folder is left", exists(s.agent.target.folder()), strings.Contains(st.report, "back"))
 		most := st.mostRuns
 		if !strings.Contains(st.report, "failed hook") {

@@ -12,23 +12,29 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
+	"slices"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// A record has the higher format only while it guards the file against a version: during a trial that can go back, and
-// after going back. Earlier releases would install a rejected version or miss the good copy, and so must refuse it.
-const (
-	plainFormat = 1
-	format      = 2
-)
+// A record has format 3 while a version is on trial or rejected, since earlier releases would miss that, and so must refuse it.
+// At other times it has format 1, and any release can take over. Format 2 is only read (legacy.go).
+const plainFormat, format = 1, pb.AgentRecordFormat
 
-func (r *record) lowestFormat() int {
-	if r.countsRuns() || r.wentBack() || len(r.Rejected) > 0 {
-		return format
-	}
-	return plainFormat
+// stored is a record on the disk. The fields before it are those of format 1, which name the wanted version.
+type stored struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	Object  string `json:"object"`
+	File    string `json:"file"`
+	version
+	Contents ledgerlock.Hash `json:"contents_sha256"`
+	// Serial grows with each save, so it tells whether the record or its mirror is the newer. Releases before 0.5 wrote none.
+	Serial uint64 `json:"serial,omitzero"`
+	record
+	legacy
 }
 
 const (
@@ -41,22 +47,22 @@ var errDamaged = errors.New("the agent's record is damaged")
 
 // records is the folder, within a state directory, for one file's record. One agent at a time has it.
 type records struct {
-	path   string
-	kept   *target // Its recovery folder has the copy and the mirror.
-	serial uint64  // This is the highest that has been read or written.
-	disk   disk
-	lock   io.Closer
-	saved  record
-	seen   fs.FileInfo // This is the record's file as it was when saved. It is nil until then.
+	path            string
+	cluster, object string
+	kept            *target // Its recovery folder has the copies and the mirror.
+	serial          uint64  // This is the highest that has been read or written.
+	disk            disk
+	lock            io.Closer
+	seen            fs.FileInfo // This is the record's file as it was when saved. It is nil until then.
 }
 
 // openRecords names the folder after the path that the user gave, which stays the same when a link on it changes.
-func openRecords(stateDir string, t *target) (*records, error) {
+func openRecords(stateDir, cluster, object string, t *target) (*records, error) {
 	r, err := lockRecords(filepath.Join(stateDir, "agent", fmt.Sprintf("%.12x", sha256.Sum256([]byte(t.named)))), t.path)
 	if err != nil {
 		return nil, err
 	}
-	r.kept = t
+	r.cluster, r.object, r.kept = cluster, object, t
 	folders, err := os.ReadDir(filepath.Dir(r.path))
 	for i := 0; err == nil && i < len(folders); i++ {
 		err = r.takeOver(filepath.Join(filepath.Dir(r.path), folders[i].Name()), t.path)
@@ -115,43 +121,51 @@ func (r *records) file() string { return filepath.Join(r.path, recordName) }
 
 func (r *records) oldCopy() string { return filepath.Join(r.path, oldCopyName) }
 
-// load returns the newer of the record and its mirror, or the zero record if there is neither.
-// A record with no serial is from an earlier release, which knew nothing of a mirror that it may have left behind.
-func (r *records) load() (record, error) {
-	loaded, err := readRecord(r.file())
+// load returns the newer of the record and its mirror, and whether the mirror has it. It returns the zero record if there is
+// neither, or if the file is new to this object. A record with no serial knew nothing of a mirror that it may have left behind.
+func (r *records) load() (_ record, mirrored bool, _ error) {
+	s, err := readRecord(r.file())
 	mirror := r.kept.loadMirror()
-	r.serial = max(r.serial, loaded.Serial, mirror.Serial)
-	if mirror.Serial > loaded.Serial && (loaded.Serial > 0 || loaded.State == "") && (err == nil || errors.Is(err, errDamaged)) {
-		if loaded.State == "" { // The hook runs again after any loss of the state directory.
-			mirror.fileChanged()
-		}
-		return mirror, nil
+	r.serial = max(r.serial, s.Serial, mirror.Serial)
+	if isMissing := s.Format == 0; mirror.Serial > s.Serial && (s.Serial > 0 || isMissing) && (err == nil || errors.Is(err, errDamaged)) {
+		s, err = mirror, nil
+		s.Done = s.Done && !isMissing // The hook runs again after any loss of the state directory.
 	}
-	return loaded, err
+	if err != nil || s.Cluster != r.cluster || s.Object != r.object {
+		return record{}, false, err
+	}
+	if s.File != r.kept.path {
+		r.kept.former = s.File
+	}
+	loaded, isSound := s.record, s.isSound()
+	mirrored = s.Serial > 0 && s.Serial == mirror.Serial
+	if len(s.Versions) == 0 && !s.installs() {
+		loaded, isSound = s.convert(mirrored)
+	}
+	if !isSound {
+		return record{}, false, fmt.Errorf("%w: %s", errDamaged, r.file())
+	}
+	return loaded, mirrored, nil
 }
 
 // readRecord returns the zero record if there is no such file.
-func readRecord(path string) (loaded record, err error) {
+func readRecord(path string) (s stored, err error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return record{}, nil
+		return stored{}, nil
 	} else if err != nil {
-		return record{}, err
+		return stored{}, err
 	}
-	if err = json.Unmarshal(data, &loaded); loaded.State == "" { // Earlier releases knew only these two states.
-		if loaded.State = trying; loaded.Done {
-			loaded.State = keeping
-		}
-	}
+	err = json.Unmarshal(data, &s)
 	switch body, _, hasChecksum := bytes.Cut(data, []byte(checksumField)); {
 	case hasChecksum && !bytes.Equal(bytes.TrimSpace(data), withChecksum(body)):
-		return record{}, fmt.Errorf("%w: %s", errDamaged, path)
-	case loaded.Format > format:
-		return record{}, fmt.Errorf("%s has format %d, and this release reads format %d", path, loaded.Format, format)
-	case err != nil || !loaded.isSound():
-		return record{}, fmt.Errorf("%w: %s", errDamaged, path)
+		return stored{}, fmt.Errorf("%w: %s", errDamaged, path)
+	case s.Format > format:
+		return stored{}, fmt.Errorf("%s has format %d, and this release reads format %d", path, s.Format, format)
+	case err != nil || s.Format == 0:
+		return stored{}, fmt.Errorf("%w: %s", errDamaged, path)
 	}
-	return loaded, nil
+	return s, nil
 }
 
 // checksumField comes last in a record, and covers the bytes before it. Records of earlier releases have none.
@@ -162,12 +176,19 @@ func withChecksum(body []byte) []byte {
 	return fmt.Appendf(nil, "%s%s%d}", body, checksumField, crc32.ChecksumIEEE(body))
 }
 
-func (r *record) encode() []byte {
-	data, _ := json.Marshal(r) // The record has no field that can fail to encode.
+func (r *records) encode(next record) []byte {
+	s := stored{Format: plainFormat, Cluster: r.cluster, Object: r.object, File: r.kept.path, Serial: r.serial, record: next}
+	if next.installs() || next.newest(onTrial, rejected) != nil {
+		s.Format = format
+	}
+	if e := next.wanted(); e != nil {
+		s.version, s.Contents = e.version, e.Contents
+	}
+	data, _ := json.Marshal(s) // The record has no field that can fail to encode.
 	return append(withChecksum(data[:len(data)-1]), '\n')
 }
 
-// touched reports whether something else has changed the record since it was saved. The next save then writes it.
+// touched reports whether something else has changed the record since it was saved.
 func (r *records) touched() bool {
 	if r.seen == nil || unchanged(r.file(), r.seen) {
 		return false
@@ -176,44 +197,91 @@ func (r *records) touched() bool {
 	return true
 }
 
-// save returns once the record is durable, with the good contents that it names. Those are nil if they are not known.
-// It writes nothing that is there already. No trial is recorded without its copy, but any other record goes wherever there is room.
-func (r *records) save(next record, good []byte) (err error) {
-	next.Format, next.Serial = next.lowestFormat(), r.saved.Serial
-	t, copied := r.kept, next.copied()
-	hasCopy := copied != nil && good != nil // A record whose copy is gone may be from a snapshot, so it starts no mirror.
-	if reflect.DeepEqual(next, r.saved) && r.seen != nil && (!hasCopy || t.mirrorSize() > 0) {
-		return nil
-	}
+// save stores some copies, the mirror and the record, in that order. No install is recorded without its copies, but any other
+// record goes wherever there is room. A record with no copies starts no mirror, since it may be from a snapshot.
+func (r *records) save(next record, copies []ledgerlock.Hash, contents map[ledgerlock.Hash][]byte) (result recordSaved) {
+	t := r.kept
 	r.serial++
-	next.Serial, r.seen = r.serial, nil
-	if hasCopy {
-		err = t.saveCopy(copied.Contents, good)
+	r.seen = nil
+	data := r.encode(next)
+	for _, sum := range copies {
+		result.err = cmp.Or(result.err, t.saveCopy(sum, contents[sum]))
 	}
-	if (err == nil || next.Good == nil) && (hasCopy || t.mirrorSize() > 0) {
-		err = cmp.Or(err, t.saveMirror(next))
+	store := func(write func() error) {
+		if result.err == nil || !next.installs() {
+			err := write()
+			result.err, result.durable = cmp.Or(result.err, err), result.durable || err == nil
+		}
 	}
-	if err == nil || next.Good == nil {
-		err = cmp.Or(err, r.write(next))
+	if len(copies) > 0 || t.mirrorSize() > 0 {
+		store(func() error { return t.saveMirror(data, next.installs()) })
 	}
-	if err == nil && exists(r.oldCopy()) {
-		err = r.disk.remove(host.DirAt(r.path), oldCopyName)
+	store(func() error { return r.write(data) })
+	if result.err == nil && exists(r.oldCopy()) {
+		result.err = r.disk.remove(host.DirAt(r.path), oldCopyName)
 	}
-	if err == nil {
-		r.saved = next
-		r.seen, err = os.Stat(r.file())
+	if result.err == nil {
+		r.seen, result.err = os.Stat(r.file())
 	}
-	return err
+	return result
 }
 
-func (r *records) write(next record) error {
+func (r *records) write(data []byte) error {
 	dir, err := host.OpenUsersDir(r.path) // The directory is opened afresh, since a restore may have replaced it.
 	if err != nil {
 		return err
 	}
 	return r.disk.replace(dir, recordName, recordName+".tmp", func(f host.File) error {
 		host.LeaveToOwner(dir, f, ".")
-		_, err := f.WriteAt(next.encode(), 0)
+		_, err := f.WriteAt(data, 0)
+		return err
+	})
+}
+
+// The mirror is a second file with the record, in the recovery folder. It is written first, so a trial outlasts the loss or
+// the restore of the state directory. It is written in place, so a full disk takes it too. A write that is torn fails
+// its checksum, and the state directory then has the record from before.
+const (
+	mirrorName = "record"
+	// mirrorRoom is how much a record may grow within its mirror. It is more than a failure and its longest text need.
+	mirrorRoom = 12 << 10
+)
+
+func (t *target) mirrorFile() string { return filepath.Join(t.folder(), mirrorName) }
+
+// mirrorSize is 0 unless the agent's own user has made the mirror. The file's owner may write the folder, but has no say in the record.
+func (t *target) mirrorSize() int {
+	info, err := os.Lstat(t.mirrorFile())
+	if err != nil || !info.Mode().IsRegular() || host.OwnerOf(info) != os.Geteuid() {
+		return 0
+	}
+	return int(info.Size())
+}
+
+// loadMirror returns the zero record if there is no sound mirror.
+func (t *target) loadMirror() (s stored) {
+	if t.mirrorSize() > 0 {
+		s, _ = readRecord(t.mirrorFile())
+	}
+	return s
+}
+
+// saveMirror leaves the record of an install enough room for the trial's failure.
+func (t *target) saveMirror(data []byte, installs bool) error {
+	size, needed := t.mirrorSize(), len(data)
+	if installs {
+		needed += mirrorRoom
+	}
+	padded := func(size int) []byte { return slices.Concat(data, bytes.Repeat([]byte{' '}, size-len(data))) }
+	if needed <= size {
+		return t.disk.overwrite(host.DirAt(t.folder()), mirrorName, padded(size))
+	}
+	dir, err := t.openFolder(t.owner())
+	if err != nil {
+		return err
+	}
+	return t.disk.replace(dir, mirrorName, mirrorName+".tmp", func(f host.File) error {
+		_, err := f.WriteAt(padded(len(data)+mirrorRoom), 0)
 		return err
 	})
 }

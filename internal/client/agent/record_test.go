@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -17,10 +18,10 @@ func TestRootsAgentLeavesItsRecordsToTheUserAbove(t *testing.T) {
 		t.Skip("only root can give a file away")
 	}
 	state := filepath.Join(home, "state")
-	r := must.Get(openRecords(state, &target{named: "file", path: "file"}))
+	r := must.Get(openRecords(state, "cluster", "config", &target{named: "file", path: "file"}))
 	defer r.close()
 	for range 2 { // The second save follows a removal of the directory.
-		must.Do(r.save(record{}, nil))
+		must.Do(r.save(record{}, nil, nil).err)
 		for _, path := range []string{state, filepath.Dir(r.path), r.path, r.file()} {
 			must.Equal(t, host.OwnerOf(must.Get(os.Stat(path))), user)
 		}
@@ -36,14 +37,14 @@ func TestRootsCopyIsNotTheStateDirectorysUsers(t *testing.T) {
 		t.Skip("only root can give a file away")
 	}
 	file := must.Get(findTarget(filepath.Join(home, "file")))
-	r := must.Get(openRecords(filepath.Join(home, "state"), &file))
+	r := must.Get(openRecords(filepath.Join(home, "state"), "cluster", "config", &file))
 	defer r.close()
-	good := entry{Contents: sha256.Sum256([]byte("secret"))}
-	must.Do(r.save(record{State: trying, Good: &good}, []byte("secret")))
-	info := must.Get(os.Stat(file.copyFile(good.Contents)))
+	sum, path := ledgerlock.Hash(sha256.Sum256([]byte("secret"))), filepath.Join(file.folder(), "copy-1")
+	must.Do(r.save(record{}, []ledgerlock.Hash{sum}, map[ledgerlock.Hash][]byte{sum: []byte("secret")}).err)
+	info := must.Get(os.Stat(path))
 	must.Equal(t, host.OwnerOf(info), 0)
 	must.Equal(t, info.Mode(), 0o600)
-	must.Equal(t, string(file.loadCopy(good.Contents)), "secret")
-	must.Do(os.Chown(file.copyFile(good.Contents), user, user))
-	must.Equal(t, file.loadCopy(good.Contents) == nil, true)
+	must.Equal(t, string(file.findCopies()[sum]), "secret")
+	must.Do(os.Chown(path, user, user))
+	must.Equal(t, file.findCopies()[sum] == nil, true)
 }

@@ -8,10 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
+	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -29,7 +30,20 @@ func TestTheStateDirectoryNeverHoldsContents(t *testing.T) {
 		s.after(500*time.Millisecond, search)
 		s.apply("secret", "secret, fails")
 		s.expect("the report", s.reported(), "2 failed hook, back to 1")
-		s.expect("the folder's mode", must.Get(os.Stat(s.agent.target.folder())).Mode().Perm(), fs.FileMode(0o700))
+	})
+}
+
+func TestAnyoneMayWalkTheRecoveryFolderAndLearnsNothing(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.edit("secret")
+		must.Do(os.Chmod(s.path(), 0o640))
+		s.apply("fails")
+		var found []string
+		must.Do(fs.WalkDir(os.DirFS(s.agent.target.folder()), ".", func(path string, e fs.DirEntry, err error) error {
+			found = append(found, fmt.Sprint(path, " ", must.Get(e.Info()).Mode()))
+			return err
+		}))
+		s.expect("the folder", strings.Join(found, ", "), ". drwxr-xr-x, copy-1 -rw-r-----, record -rw-------")
 	})
 }
 
@@ -59,19 +73,48 @@ func TestGoingBackNeedsNoRoomThoughTheStateIsOnAnotherDisk(t *testing.T) {
 	})
 }
 
-func TestATrialOfThePreviousReleaseGoesBackToItsCopy(t *testing.T) {
-	atSite(t, within, func(s *site) {
-		s.apply("good")
-		s.commit("cuts")
-		s.run(2 * time.Second)
-		r, records := must.Get(s.agent.records.load()), s.agent.records
-		r.Format, r.Serial, r.Succeeded = plainFormat, 0, nil
-		must.Do(os.WriteFile(records.file(), r.encode(), 0o600))
-		must.Do(os.WriteFile(records.oldCopy(), []byte("good"), 0o600))
-		s.byHand(os.RemoveAll(s.agent.target.folder()))
+func TestAFileThatChangedWhileNoAgentRanIsPutBackUnlessItMayHoldALaterVersion(t *testing.T) {
+	for _, test := range []struct{ found, file, hooks string }{{noFile, "one", "one"}, {"edited", "one", "one"}, {"two", "two", ""}, {"invalid", "invalid", ""}} {
+		atSite(t, 0, func(s *site) {
+			s.checkTakes = time.Second
+			s.apply("one")
+			s.commit("two")
+			s.commit("invalid")
+			s.hooks = nil
+			s.edit(test.found)
+			if test.found == noFile {
+				s.byHand(os.Remove(s.path()))
+			}
+			s.run(time.Minute)
+			s.ends(test.file, test.hooks, "3 failed check")
+		})
+	}
+}
+
+func TestTheFileIsPutBackWhileACommandRuns(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		removeFor := func(at time.Duration) {
+			s.after(at, func() { s.byHand(os.Remove(s.path())) })
+			s.after(at+1100*time.Millisecond, func() { s.expect("the file", s.file(), "slow") })
+		}
+		removeFor(500 * time.Millisecond)
+		s.apply("slow")
+		s.ends("slow", "slow, slow", "1 applied") // The hook's last run is after the file's last change.
+		s.checkTakes = 10 * time.Second
+		removeFor(2 * time.Second)
+		s.apply("new")
+		s.ends("new", "new", "2 applied")
+	})
+}
+
+func TestTheAgentStartsAfreshAfterAFlippedBitInItsRecord(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("one")
+		path := s.agent.records.file()
+		s.byHand(os.WriteFile(path, bytes.Replace(must.Get(os.ReadFile(path)), []byte(`"version":1`), []byte(`"version":9`), 1), 0o600))
 		s.run(time.Minute)
-		s.ends("good", "good, cuts, good", "2 failed confirm, back to 1")
-		s.expect("the old copy is left", exists(records.oldCopy()), false)
+		s.ends("one", "one, one", "1 applied")
+		s.expect("the log says so", strings.Contains(strings.Join(s.log, "\n"), "record is damaged"), true)
 	})
 }
 
@@ -126,7 +169,7 @@ func TestAChangeThatCutsTheLinkLateInItsWaitIsTakenBack(t *testing.T) {
 			s.apply("good")
 			s.commit("new")
 			s.after(50*time.Second, func() {
-				s.locked(func() { s.linkCut = cuts && s.reported() == "2 applied" })
+				s.locked(func() { s.linkCut = cuts })
 			})
 			if s.run(3 * time.Minute); cuts {
 				s.ends("good", "good, new, good", "2 failed confirm, back to 1")
@@ -174,52 +217,109 @@ func TestAVersionIsRejectedAtItsSecondTrialIfTheLinkIsSlowToReturn(t *testing.T)
 	})
 }
 
-func unless(holds bool, file string) error {
-	if holds {
-		return nil
+func TestAnOutageThatEndsJustAfterGoingBackRejectsAGoodVersionOnlyForAnHour(t *testing.T) {
+	for _, runs := range []time.Duration{70 * time.Minute, 12 * time.Minute} { // Restarts don't start the hour again.
+		atSite(t, time.Minute, func(s *site) {
+			s.apply("good")
+			s.duringHook(func() { s.outage(62 * time.Second) })
+			s.commit("new")
+			s.run(5 * time.Minute)
+			s.ends("good", "good, new, good", "2 failed confirm, back to 1")
+			for range 75 * time.Minute / runs {
+				s.run(runs)
+			}
+			s.ends("new", "new", "2 applied")
+		})
 	}
-	return fmt.Errorf("the file holds %q", file)
 }
 
-func TestAnOutageThatEndsJustAfterGoingBackRejectsNothing(t *testing.T) {
-	file := outlastOutage(t, 62*time.Second)
-	known.Issue(t, "outage-rejects-good-version", unless(file == "new", file))
+func TestAVersionThatCutsTheLinkIsTriedEverMoreRarelyAndStaysFailed(t *testing.T) {
+	atSite(t, time.Minute, func(s *site) {
+		s.apply("good")
+		s.commit("cuts")
+		var hours []int
+		began := time.Now()
+		s.onHook = func() {
+			if s.file() == "cuts" {
+				hours = append(hours, int(time.Since(began).Hours()))
+			}
+			s.expect("a later trial has withdrawn the failure", len(hours) > 1 && s.outcome.Status != fleet.Failed, false)
+		}
+		s.run(6 * time.Hour)
+		s.expect("the hours of the trials", fmt.Sprint(hours), "[0 1 5]")
+		s.expect("the pause", s.agent.state.left().Setback.Pause.Round(2*time.Hour), 16*time.Hour)
+		s.ends("good", "good, cuts, good, cuts, good, cuts, good", "2 failed confirm, back to 1")
+	})
 }
 
-func TestACutOffAgentDoesNotGoBackToAVersionThatIsLostMeanwhile(t *testing.T) {
-	var file string
+// No word of the loss can reach the agent before it has gone back, so all that it can do is to say what it knows.
+func TestACutOffAgentThatGoesBackToALostVersionSaysSo(t *testing.T) {
 	atSite(t, within, func(s *site) {
 		s.apply("kept", "lost")
 		s.duringHook(func() { s.lose(1) })
 		s.apply("cuts")
-		file = s.file()
+		s.ends("lost", "kept, lost, cuts, lost", "3 failed confirm, back to 2")
+		s.expect("the report says that it is lost", s.outcome.KeepsLost, true)
+		for _, phrase := range []string{"going back to version 2, which the cluster had when it was last reached", "may have lost version 2", "keeps version 2 until"} {
+			s.expect("the log says: "+phrase, strings.Contains(strings.Join(s.log, "\n"), phrase), true)
+		}
+		s.apply("anew")
+		s.ends("anew", "anew", "2 applied")
+		s.expect("the report says that it is lost", s.outcome.KeepsLost, false)
 	})
-	known.Issue(t, "cut-off-agent-goes-back-to-lost-version", unless(file != "lost", file))
 }
 
-func TestAChangeThatCutsTheLinkAfterItsWaitIsTakenBack(t *testing.T) {
-	var file string
-	atSite(t, within, func(s *site) {
-		s.apply("good")
-		s.commit("new")
-		s.after(2*within, func() { s.locked(func() { s.linkCut = true }) })
-		s.run(5 * time.Minute)
-		file = s.file()
-	})
-	known.Issue(t, "late-cut-strands-appliance", unless(file == "good", file))
+func TestAnApplianceGoesBackToALostVersionRatherThanStayCutOff(t *testing.T) {
+	for _, bad := range []string{"cuts", "cuts, fails"} {
+		for name, prepare := range map[string]func(*site){
+			"no good version has outlasted the loss": func(s *site) { s.apply("lost"); s.lose(0) },
+			"the cluster has not said which has": func(s *site) {
+				s.apply("kept", "lost")
+				s.duringHook(func() { s.locked(func() { s.withdrawals++ }) })
+			},
+			"the agent has no record": func(s *site) { s.edit("lost"); s.lose(0) },
+		} {
+			atSite(t, within, func(s *site) {
+				prepare(s)
+				s.apply(bad)
+				s.expect(name+": the file", s.file(), "lost")
+				s.expect(name+": it has gone back", s.outcome.RolledBack, true)
+				s.expect(name+": the report says that it is lost", s.outcome.KeepsLost, s.epoch > 1)
+			})
+		}
+	}
+}
+
+// This is the limit of --confirm-within: going back here would change a whole fleet in each outage.
+func TestAnAppliedVersionIsNeverTakenBack(t *testing.T) {
+	for _, head := range []string{"fails", "invalid", "cuts"} {
+		settledSite(t, func(s *site) {
+			s.checkTakes = time.Second
+			s.commit("new")
+			s.runUntilQuiet(func() bool { return s.reported() == "2 applied" })
+			s.outage(5 * time.Minute)
+			s.commit(head)
+			s.onInstall = func(v Version) { s.expect("it has gone back too far", v.Version < 2, false) }
+			s.run(15 * time.Minute)
+			s.expect("the end", fmt.Sprint(s.file(), s.applied(), s.outcome.Status), fmt.Sprint("new", 2, fleet.Failed))
+		})
+	}
 }
 
 func TestARevertedVersionDoesNotReturnWhenALaterOneFails(t *testing.T) {
-	var file string
-	atSite(t, time.Minute, func(s *site) {
-		s.commit("old")
-		s.run(2 * time.Minute)
-		s.checkTakes = time.Second
-		s.commit("new")
-		s.after(30*time.Second, func() { s.outage(5 * time.Minute) })
-		s.after(5*time.Minute, func() { s.commit("old"); s.commit("invalid") })
-		s.run(15 * time.Minute)
-		file = s.file()
-	})
-	known.Issue(t, "reverted-version-returns", unless(file == "old", file))
+	for _, later := range [][]string{{"good", "invalid"}, {"good", "fails"}, {"good", "other", "fails"}} {
+		settledSite(t, func(s *site) {
+			s.checkTakes = time.Second
+			s.commit("new")
+			s.after(30*time.Second, func() { s.outage(5 * time.Minute) })
+			s.after(5*time.Minute, func() {
+				for _, contents := range later {
+					s.commit(contents)
+				}
+			})
+			s.run(15 * time.Minute)
+			s.expect("the file", s.file(), "good")
+			s.expect("the runs on the reverted version", s.runs["LEDGERLOCK_VERSION=2"], 1)
+		})
+	}
 }

@@ -4,6 +4,7 @@ package agent
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,27 +54,28 @@ func TestAHoldHidesNoTryThatEndedWithTheAgent(t *testing.T) {
 			s.expect("the report", s.reported(), "1 failed hook")
 		})
 	}
-	for contents, stop := range map[string]time.Duration{"cuts": 20 * time.Second, "late": 50 * time.Second} {
-		settledSite(t, func(s *site) {
-			if contents == "late" {
-				s.cutLate(10 * time.Second)
-			}
-			s.commit(contents)
-			s.run(stop)
-			s.holdAndEdit("mended")
-			s.linkCut = false
-			s.run(time.Minute)
-			s.expect("the report", s.reported(), "2 failed confirm")
-		})
-	}
+	settledSite(t, func(s *site) {
+		s.commit("cuts")
+		s.run(20 * time.Second)
+		s.holdAndEdit("mended")
+		s.linkCut = false
+		s.run(time.Minute)
+		s.expect("the report", s.reported(), "2 failed confirm")
+	})
 }
 
-func TestAWaitThatAHoldHasEndedIsNoFailureAfterARestart(t *testing.T) {
-	settledSite(t, func(s *site) {
-		s.commit("new")
-		s.after(2*time.Second, func() { s.byHand(Hold(s.path())) })
-		s.run(time.Minute)
-		s.run(time.Minute)
-		s.expect("the report", s.reported(), "2 held")
-	})
+// The change may have cut the link already, and that may be why the technician has come. A wave would excuse "held".
+func TestAHoldLeavesAnUnfinishedTrialConfirming(t *testing.T) {
+	for _, holdAt := range []time.Duration{2 * time.Second, 50 * time.Second} {
+		settledSite(t, func(s *site) {
+			s.cutLate(10 * time.Second)
+			s.commit("late")
+			s.after(holdAt, func() { s.holdAndEdit("mended"); s.locked(func() { s.linkCut = false }) })
+			for range 2 { // The wait that the hold has ended is no failure after a restart either.
+				s.run(time.Minute)
+				s.expect("the report", s.reported(), "2 confirming")
+				s.expect("the report names the hold", strings.Contains(s.outcome.Error, "is held"), true)
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,8 @@ type reporter struct {
 	follower *follower // Its client is shared, so that an appliance has one connection.
 	wake     chan struct{}
 	changed  chan struct{}    // This wakes showArrears.
-	last     ledgerlock.Value // This is the report as its goroutine last read or committed it, or zero.
+	last     ledgerlock.Value // This is the report as its goroutine last read or committed it, or zero. It names its author.
+	claimed  bool             // The marker has had this agent's name since the start.
 
 	mu   sync.Mutex
 	told []fleet.Outcome // These are the latest outcomes, oldest first.
@@ -55,16 +57,6 @@ func (c *Config) checkReport() error {
 		return fmt.Errorf("a report's name has at most %d bytes, and this one has %d", fleet.MaxReportName, len(c.Report))
 	}
 	return nil
-}
-
-func outcome(v Version, status fleet.State) fleet.Outcome {
-	return fleet.Outcome{Status: status, Version: v.Version, ID: v.ID, Hash: v.Hash, Epoch: v.Epoch}
-}
-
-func failure(v Version, step, why string) fleet.Outcome {
-	o := outcome(v, fleet.Failed)
-	o.Step, o.Error = step, why
-	return o
 }
 
 // tell passes on the agent's standing and some outcomes, unless it has done so already. It never waits.
@@ -156,20 +148,25 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 	watchCtx, ended := context.WithCancelCause(ctx)
 	defer ended(nil)
 	var newest atomic.Uint64 // This is the report's version, as its watch last gave it.
-	watch := func(object string, head ledgerlock.Head) {
+	var owner atomic.Value   // This is the author of the marker's head.
+	owner.Store(marker.Author)
+	watch := func(object string, head ledgerlock.Head, options ...ledgerlock.WatchOption) {
+		options = append(options, ledgerlock.OnlyNewest(), ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(r.Heartbeat))
 		watching.Go(func() {
-			for value, err := range client.Watch(watchCtx, object, head, ledgerlock.OnlyNewest(), ledgerlock.WithoutContents(), ledgerlock.WithHeartbeat(r.Heartbeat)) {
+			for value, err := range client.Watch(watchCtx, object, head, options...) {
 				if err != nil {
 					ended(err)
 					return
 				} else if object == r.Report {
 					newest.Store(uint64(value.Head().Version))
 					r.notify()
+				} else {
+					owner.Store(value.Verdict.Author)
 				}
 			}
 		})
 	}
-	watch(fleet.ReportMarker(r.Report, r.Object), marker)
+	watch(fleet.ReportMarker(r.Report, r.Object), marker.Receipt.Head(), ledgerlock.WithAuthors())
 	for watchesReport := false; ; {
 		if err := r.commit(ctx, client); err != nil {
 			return err
@@ -180,11 +177,17 @@ func (r *reporter) keep(ctx context.Context, upToDate func()) error {
 			watch(r.Report, r.last.Head())
 		}
 		if ledgerlock.Version(newest.Load()) > r.last.Head().Version {
-			if r.last, err = client.Get(ctx, r.Report); err != nil {
+			current, err := client.Get(ctx, r.Report)
+			if err == nil {
+				err = r.noteRead(ctx, client, current)
+			}
+			if err != nil {
 				return err
 			}
 		}
-		r.restateWorse()
+		if r.last.Verdict.Author == owner.Load() { // Another name's version counts for nothing, and two names must not take turns for ever.
+			r.restateWorse()
+		}
 		upToDate()
 		select {
 		case <-r.wake:
@@ -242,7 +245,7 @@ func (r *reporter) commit(ctx context.Context, client *ledgerlock.Client) error 
 // It reads the report only if another writer has closed that commit, or if the outcomes seem to be no news.
 func (r *reporter) add(ctx context.Context, client *ledgerlock.Client, n news) error {
 	var v ledgerlock.Verdict
-	contents, err := r.extend(r.last.Contents, n)
+	contents, err := r.extendLast(n)
 	blind := err == nil && r.last.Contents != nil
 	if blind {
 		v, err = client.Commit(ctx, r.Report, r.last.Head(), contents)
@@ -252,8 +255,9 @@ func (r *reporter) add(ctx context.Context, client *ledgerlock.Client, n news) e
 			if other := fleet.ReportedObject(current.Contents); other != "" && other != r.Object {
 				r.Note("replacing the report on %.200q in %q, so rollouts will count that object as silent: give each agent a --report of its own", other, r.Report)
 			}
-			r.last = current
-			contents, err = r.extend(current.Contents, n)
+			if err = r.noteRead(ctx, client, current); err == nil {
+				contents, err = r.extendLast(n)
+			}
 			return contents, err
 		})
 	}
@@ -261,9 +265,45 @@ func (r *reporter) add(ctx context.Context, client *ledgerlock.Client, n news) e
 		err = v.Err()
 	}
 	if err == nil {
+		v.Author = r.name()
 		r.last = ledgerlock.Value{Contents: contents, Verdict: v}
 	}
 	return err
+}
+
+// name is the one under which the agent commits.
+func (r *reporter) name() string { return r.Profile.Credentials.Current().Identity.Name }
+
+// noteRead learns who wrote a version of the report.
+func (r *reporter) noteRead(ctx context.Context, client *ledgerlock.Client, current ledgerlock.Value) error {
+	v, err := authored(ctx, client, r.Report, current.Head())
+	if err == nil {
+		current.Verdict.Author = v.Author
+		r.last = current
+	}
+	return err
+}
+
+// authored returns a version's verdict, with its author. It is zero for version 0.
+func authored(ctx context.Context, client *ledgerlock.Client, object string, head ledgerlock.Head) (ledgerlock.Verdict, error) {
+	if head.Version == 0 {
+		return ledgerlock.Verdict{}, nil
+	}
+	for v, err := range client.HistoryWithAuthors(ctx, object, head.Version) {
+		return v, err
+	}
+	return ledgerlock.Verdict{}, fmt.Errorf("%q no longer has version %d", object, head.Version)
+}
+
+// extendLast starts afresh on a report that another name wrote, since the agent would otherwise vouch for what that says.
+func (r *reporter) extendLast(n news) ([]byte, error) {
+	if r.last.Verdict.Author == r.name() {
+		return r.extend(r.last.Contents, n)
+	}
+	r.mu.Lock()
+	n.outcomes = slices.Clone(r.told)
+	r.mu.Unlock()
+	return r.extend(nil, n)
 }
 
 // extend returns a report's contents with more outcomes, or errNoNews.
@@ -283,47 +323,51 @@ func (r *reporter) extend(contents []byte, n news) (_ []byte, err error) {
 	return contents, err
 }
 
-// prepare creates the marker by which rollouts know the report. It also fences any report that an earlier agent left in
-// flight, which could otherwise commit after this one had found the head to be right. It returns the marker's head.
-func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (ledgerlock.Head, error) {
+// prepare makes the marker by which rollouts know the report, and returns its head's verdict. It also fences any report that
+// an earlier agent left in flight, which could otherwise commit after this one had found the head to be right.
+//
+// The marker's author owns the report, so an agent that starts under another name writes it again. So does one that finds
+// a marker of release 0.2, which holds only the object's name, and so proves nothing.
+func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (v ledgerlock.Verdict, _ error) {
 	marker := fleet.ReportMarker(r.Report, r.Object)
 	head, err := r.follower.headPastLoss(ctx, client, marker)
-	if err == nil && head.Version == 0 {
-		head, err = r.createMarker(ctx, client, marker)
-	} else if err == nil && head.Version == 1 {
-		head = r.renewMarker(ctx, client, marker, head)
+	if err == nil {
+		v, err = authored(ctx, client, marker, head)
+	}
+	switch {
+	case err != nil:
+	case head.Version == 0:
+		v, err = r.writeMarker(ctx, client, marker)
+	case !r.claimed && v.Author != r.name(), head.Version == 1 && r.provesNothing(ctx, client, marker):
+		if written, err := r.writeMarker(ctx, client, marker); err == nil {
+			v = written
+		} else if v.Author != r.name() && v.Author != "" {
+			return v, fmt.Errorf("cannot take the report over from %s: %w", v.Author, err)
+		} else { // A failure, as over a quota, must not hold up the reports.
+			r.Note("cannot renew the marker of the report %q: %v", r.Report, err)
+		}
 	}
 	if err == nil {
+		r.claimed = true
 		_, err = r.follower.headPastLoss(ctx, client, r.Report)
 	}
 	if err == nil {
 		_, err = client.Open(ctx, r.Report)
 	}
-	return head, err
+	return v, err
 }
 
-func (r *reporter) createMarker(ctx context.Context, client *ledgerlock.Client, marker string) (ledgerlock.Head, error) {
+func (r *reporter) provesNothing(ctx context.Context, client *ledgerlock.Client, marker string) bool {
+	old, err := client.Get(ctx, marker)
+	return err == nil && string(old.Contents) == r.Object
+}
+
+func (r *reporter) writeMarker(ctx context.Context, client *ledgerlock.Client, marker string) (ledgerlock.Verdict, error) {
 	contents, err := (*r.follower.marker.Load())(ctx, r.Report, r.Object)
 	if err != nil {
-		return ledgerlock.Head{}, err
+		return ledgerlock.Verdict{}, err
 	}
 	v, err := client.Put(ctx, marker, contents)
-	if err != nil {
-		return ledgerlock.Head{}, err
-	}
-	return v.Receipt.Head(), v.Err()
-}
-
-// renewMarker replaces a marker of the second release, which holds only the object's name, and so proves nothing.
-// It returns the marker's head. A failure, as over a quota, must not hold up the reports.
-func (r *reporter) renewMarker(ctx context.Context, client *ledgerlock.Client, marker string, head ledgerlock.Head) ledgerlock.Head {
-	if old, err := client.Get(ctx, marker); err != nil || string(old.Contents) != r.Object {
-		return head
-	}
-	renewed, err := r.createMarker(ctx, client, marker)
-	if err != nil {
-		r.Note("cannot renew the marker of the report %q: %v", r.Report, err)
-		return head
-	}
-	return renewed
+	v.Author = r.name()
+	return v, cmp.Or(err, v.Err())
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestClonesAgreeOnTheWorseOfTheirReports(t *testing.T) {
-	head := Version{Head: ledgerlock.Head{Version: 2, Hash: ledgerlock.Hash{2}}, ID: must.Get(ledgerlock.ParseID("0199c82c-c000-7000-8000-000000000001"))}
+	head := version{Head: ledgerlock.Head{Version: 2, Hash: ledgerlock.Hash{2}}, ID: must.Get(ledgerlock.ParseID("0199c82c-c000-7000-8000-000000000001"))}
 	for _, worse := range []fleet.Outcome{outcome(head, fleet.Held), outcome(head, fleet.Confirming), failure(head, "check", "invalid")} {
 		own, clone := &reporter{Config: Config{Report: "status"}}, &reporter{Config: Config{Report: "status"}}
 		own.tell(fleet.Standing{Applied: 1}, worse)

@@ -24,7 +24,7 @@ type life struct {
 	*site
 	random    *rand.Rand
 	contents  map[ledgerlock.Hash]string // This has every version that was committed.
-	last      Version                    // The file was last given this.
+	last      version                    // The file was last given this.
 	pardoned  []ledgerlock.Hash          // These versions had been committed when a retry was asked for.
 	held      bool
 	heldAs    string // While the file is held, it must stay so, and the hook must have had only heldAt starts.
@@ -156,16 +156,17 @@ func isBad(contents string) bool {
 	return slices.ContainsFunc([]string{"fails", "hangs", "cuts", "invalid"}, func(word string) bool { return strings.Contains(contents, word) })
 }
 
-func (l *life) isLost(v Version) bool {
+func (l *life) isLost(v version) bool {
 	return !slices.ContainsFunc(l.chain, func(o offer) bool { return o.Head == v.Head })
 }
 
 // isRejected goes by the report.
-func (l *life) isRejected(v Version) bool {
+func (l *life) isRejected(v version) bool {
 	return slices.ContainsFunc(fleet.ParseReport(l.report, "config"), func(o fleet.Outcome) bool { return o.Hash == v.Hash && o.RolledBack })
 }
 
-func (l *life) checkInstall(v Version) {
+func (l *life) checkInstall(installed Version) {
+	v := installed.version
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	contents := l.contents[v.Hash]
@@ -194,7 +195,7 @@ func (l *life) settle() {
 		l.require(file == l.contents[l.last.Hash] && !isBad(file), "the file ends with a good version")
 		l.require(l.hooks[len(l.hooks)-1] == file, "the hook's last run is on the file")
 		l.require(l.applied() == int(l.last.Version), "the report gives the file's version")
-		l.require(l.last.Head == head.Head || isBad(string(head.contents)) || l.isRejected(head.Version) || l.isLost(l.last), "a good head is installed")
+		l.require(l.last.Head == head.Head || isBad(string(head.contents)) || l.isRejected(head.version) || l.isLost(l.last), "a good head is installed")
 	} else {
 		l.require(l.applied() == 0, "the report gives no version for a file that holds none")
 	}

@@ -54,7 +54,7 @@ type site struct {
 	starts  int            // This counts them from before their first moment.
 	report  []byte
 	outcome fleet.Outcome // This is the report's newest.
-	agent   *agent
+	agent   *driver
 	newest  chan offer
 
 	mu          sync.Mutex // This guards the cluster's fields below.
@@ -67,7 +67,7 @@ type site struct {
 	sparedUntil time.Time // A link that is cut works until then.
 	downUntil   time.Time
 	offered     bool    // The running agent has had an offer, which has not been withdrawn.
-	had         Version // This is that offer's version.
+	had         version // This is that offer's version.
 	recorded    uint32  // This is the epoch of the record's version at the agent's start.
 }
 
@@ -85,11 +85,15 @@ func newSite(t *testing.T) *site {
 	s := &site{t: t, root: must.Get(filepath.EvalSymlinks(t.TempDir())), epoch: 1, runs: map[string]int{}, onCut: func() {}, onHook: func() {}, onInstall: func(Version) {}}
 	s.disk = volatileDisk{dirs: map[string]*volatileDir{}, moment: s.moment}
 	must.Do(os.Mkdir(s.root+"/etc", 0o700))
-	must.Do(os.MkdirAll(fmt.Sprintf("%s/state/agent/%.12x", s.root, sha256.Sum256([]byte(s.path()))), 0o700))
+	must.Do(os.MkdirAll(s.recordsFolder(), 0o700))
 	return s
 }
 
 func (s *site) path() string { return s.root + "/etc/config" }
+
+func (s *site) recordsFolder() string {
+	return fmt.Sprintf("%s/state/agent/%.12x", s.root, sha256.Sum256([]byte(s.path())))
+}
 
 func (s *site) file() string {
 	data, err := os.ReadFile(s.path())
@@ -152,9 +156,9 @@ func (s *site) runUntilQuiet(wanted func() bool) {
 }
 
 func (s *site) boot(d time.Duration) (lasted bool) {
-	a := &agent{source: s, hookRunner: hookOf{s}, checkRunner: checkOf{s}, target: must.Get(findTarget(s.path())), Config: Config{
+	a := &driver{source: s, hookRunner: hookOf{s}, checkRunner: checkOf{s}, target: must.Get(findTarget(s.path())), Config: Config{
 		Object: "config", File: s.path(), Hook: "hook", HookTimeout: 2 * time.Second, ConfirmWithin: s.confirmWithin, Report: "status",
-		Installed: s.onInstall, Note: s.note,
+		Installed: s.onInstall, Note: s.note, top: s.root,
 		reached: func(step string) {
 			if !strings.HasPrefix(step, "done") { // That one comes every second.
 				s.moment(step)
@@ -164,7 +168,7 @@ func (s *site) boot(d time.Duration) (lasted bool) {
 	if s.checkTakes > 0 {
 		a.Check = "check"
 	}
-	a.records, a.reporter = must.Get(openRecords(s.root+"/state", &a.target)), &reporter{Config: a.Config}
+	a.records, a.reporter = must.Get(openRecords(s.root+"/state", "cluster", "config", &a.target)), &reporter{Config: a.Config}
 	a.records.disk, a.target.disk = &s.disk, &s.disk
 	s.agent, s.newest, s.offered, s.withdrawals, s.told = a, make(chan offer, 1), false, 0, 0
 	ctx, cancel := context.WithTimeout(context.Background(), d)
@@ -191,8 +195,9 @@ func (s *site) boot(d time.Duration) (lasted bool) {
 			panic(how)
 		}
 	}()
-	must.Do(a.resume("cluster"))
-	s.recorded = a.record.Epoch
+	start, f := must.Get(a.open()), new(follower)
+	f.resume(start.record, a.contents)
+	s.recorded = f.recorded
 	following.Go(func() {
 		for time.Sleep(time.Millisecond); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			if s.exchange(); s.wanted != nil && s.wanted() {
@@ -202,19 +207,21 @@ func (s *site) boot(d time.Duration) (lasted bool) {
 		}
 	})
 	a.newest = s.newest
-	a.loop(ctx, nil)
+	a.loop(ctx, start, nil)
 	return true
 }
 
 // checkDisk checks what must hold after a cut at any moment.
 func (s *site) checkDisk() {
-	r, err := s.agent.records.load()
+	r, _, err := s.agent.records.load()
 	s.expect("the record's error", err, nil)
-	if r.copied() != nil {
-		s.expect("the record's copy is there", s.agent.target.loadCopy(r.copied().Contents) != nil, true)
+	sum := must.Get(s.agent.target.read(io.Discard))
+	if last := r.lastPassed(); last != nil && !last.Contents.IsZero() && (r.installs() || r.trial() != nil || r.left() != nil) {
+		s.expect("the record's copy is there", s.agent.target.copyNames()[last.Contents] != "", true)
 	}
-	if sum := must.Get(s.agent.target.read(io.Discard)); r.State != "" {
-		s.expect("the record accounts for the file", sum == r.Contents || !r.Done && sum == r.Replaces, true)
+	if w := r.wanted(); w != nil {
+		isLeft := !r.Done && r.left() != nil && sum == r.left().Contents
+		s.expect("the record accounts for the file", sum == w.Contents || r.installs() && sum == r.Next.Contents || isLeft, true)
 	}
 }
 
@@ -283,12 +290,12 @@ func (s *site) locked(do func()) {
 
 func (s *site) commit(contents string) {
 	s.locked(func() {
-		v := Version{Object: "config", File: s.path(), Epoch: s.epoch, ID: must.Get(ledgerlock.ParseID("0199c82c-c000-7000-8000-000000000001"))}
+		v := version{Epoch: s.epoch, ID: must.Get(ledgerlock.ParseID("0199c82c-c000-7000-8000-000000000001"))}
 		if len(s.chain) > 0 {
 			v.Previous = s.chain[len(s.chain)-1].Hash
 		}
 		v.Head = ledgerlock.Head{Version: ledgerlock.Version(len(s.chain) + 1), Hash: ledgerlock.Hash{byte(s.epoch), byte(len(s.chain))}}
-		s.chain = append(s.chain, offer{Version: v, contents: []byte(contents), deleted: contents == noFile})
+		s.chain = append(s.chain, offer{version: v, contents: []byte(contents), deleted: contents == noFile})
 	})
 }
 
@@ -296,7 +303,7 @@ func (s *site) commit(contents string) {
 func (s *site) apply(versions ...string) {
 	for _, contents := range versions {
 		s.commit(contents)
-		s.run(30 * time.Second)
+		s.run(30*time.Second + s.confirmWithin)
 	}
 }
 
@@ -336,7 +343,7 @@ func (s *site) exchange() {
 		case <-s.newest:
 		default:
 		}
-		head.withdrawals, s.had, s.offered = s.withdrawals, head.Version, true
+		head.withdrawals, s.had, s.offered = s.withdrawals, head.version, true
 		s.newest <- head
 	}
 	r := s.agent.reporter

@@ -1,9 +1,10 @@
 package agent
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -56,7 +57,7 @@ func (f *follower) fetch(ctx context.Context, version ledgerlock.Version) (offer
 	for pause := time.Second; ; pause = min(2*pause, f.Heartbeat) {
 		switch value, err := f.client.Load().GetVersion(ctx, f.Object, version); {
 		case err == nil:
-			return offer{Version: f.versionOf(value), contents: value.Contents}, nil
+			return offer{version: versionOf(value), contents: value.Contents}, nil
 		case errors.Is(err, ledgerlock.ErrDeleted):
 			return offer{deleted: true}, nil
 		case errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped) || errors.Is(err, ledgerlock.ErrDamaged) || ctx.Err() != nil:
@@ -71,31 +72,80 @@ func tellsOfLoss(err error) bool {
 	return errors.Is(err, ledgerlock.ErrLost) || errors.Is(err, ledgerlock.ErrRolledBack)
 }
 
-// errInterrupted is for a step that was cut short because the agent is ending, or the file is held. It is no failure.
-var errInterrupted = errors.New("interrupted")
+// reply is an answer, with the contents of the version that it has found.
+type reply struct {
+	answered
+	contents []byte
+}
 
-// await asks the cluster something for a limited time, and looks after the file meanwhile. The question must not touch the agent's state.
-func (a *agent) await(ctx context.Context, limit time.Duration, ask func(context.Context) error) error {
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	limited, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	answer := make(chan error, 1)
-	asking.Go(func() { answer <- ask(limited) })
-	for state := a.record.State; ; {
-		select {
-		case err := <-answer:
-			if ctx.Err() != nil || a.isHeld() {
-				return errInterrupted
-			}
+// findOut answers one of the machine's questions, before ctx ends.
+func findOut(ctx context.Context, s source, reporter *reporter, q question) (r reply) {
+	switch q.kind {
+	case askReach:
+		r.err = reach(ctx, s, q)
+	case askConnect:
+		r.head, r.err = s.connect(ctx)
+	case askToClear, askAboutDoubt, askBeforeGoingBack:
+		r.yes, r.err = s.has(ctx, q.about)
+	case askToRelease, askToAnnounce:
+		r.err = reporter.flush(ctx)
+	case askContents:
+		if o, err := s.fetch(ctx, q.about.Version); err == nil && o.Head == q.about {
+			r.found.version, r.contents = o.version, o.contents
+		} else {
+			r.err = ctx.Err()
+		}
+	case askIdentity:
+		r = identify(ctx, s, q)
+		r.err = ctx.Err()
+	case askReverted:
+		before, noBefore := s.fetch(ctx, q.about.Version-1)
+		after, noAfter := s.fetch(ctx, q.about.Version+1)
+		if noBefore == nil && noAfter == nil && bytes.Equal(before.contents, after.contents) {
+			own, _ := s.fetch(ctx, q.about.Version) // What can't be fetched counts as different.
+			r.yes = !bytes.Equal(own.contents, after.contents)
+		}
+		r.err = ctx.Err()
+	}
+	return r
+}
+
+// reach counts word of a loss as an answer, since that has come from the cluster too.
+func reach(ctx context.Context, s source, q question) error {
+	sleep(ctx, q.delay)
+	for pause := time.Second; ; pause = min(2*pause, (q.limit-q.delay)/4) {
+		_, err := s.connect(ctx)
+		if err == nil || tellsOfLoss(err) {
+			return nil
+		}
+		if !sleep(ctx, host.Jitter(pause)) {
 			return err
-		case <-time.After(lookEvery):
-			if a.lookAfterFile(); a.isHeld() || a.record.State != state {
-				return errInterrupted
-			}
-			if a.record.Done { // The state directory may have been removed, and the wait may be long.
-				a.attempt(&a.steps, a.save)
-			}
 		}
 	}
+}
+
+// maxCompared bounds the versions that identify fetches.
+const maxCompared = 16
+
+// identify compares the newest versions first. The file may hold any that is too old to be compared, or that is gone.
+func identify(ctx context.Context, s source, q question) (r reply) {
+	for v := q.about.Version - 1; v > q.after && ctx.Err() == nil; v-- {
+		isCompared, mayBeInFile := v+maxCompared >= q.about.Version, true
+		if isCompared {
+			o, err := s.fetch(ctx, v)
+			sum := ledgerlock.Hash(sha256.Sum256(o.contents))
+			if err == nil && !o.deleted && sum == q.heldCopy {
+				r.found.version, r.contents = o.version, o.contents
+				return r
+			}
+			mayBeInFile = err != nil || !o.deleted && sum == q.file
+		}
+		if mayBeInFile && !q.file.IsZero() && r.later == 0 {
+			r.later = v
+		}
+		if !isCompared || r.later > 0 && q.heldCopy.IsZero() {
+			break
+		}
+	}
+	return r
 }

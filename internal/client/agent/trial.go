@@ -2,261 +2,260 @@ package agent
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 const (
+	// maxTries bounds both the runs of the hook and the waits for the link in one trial.
+	maxTries = 3
 	// settleTime passes after the hook before a connection counts. Go's resolver goes by the old /etc/hosts and /etc/resolv.conf
 	// for so long, and many a reload takes effect just after its command has returned.
 	settleTime = 5 * time.Second
 	// promptReturn is how soon after going back the link must work, for one trial to be enough to blame the version.
 	// A link that returns later may have come back by itself, at the end of an outage.
 	promptReturn = settleTime + contactTimeout
-	// maxPostponement bounds the pause before a version is tried again, after the cluster was at fault.
-	maxPostponement = time.Hour
+
+	// A version that was excused waits for at most maxExcusedPause. One that was blamed for the link waits for firstRejection,
+	// and four times as long after each further blame. An outage can look just like a cut, so no such rejection is final.
+	maxExcusedPause = time.Hour
+	firstRejection  = time.Hour
+	maxRejection    = 4096 * time.Hour
+	// maxSlice is how much of such a pause a restart can lose.
+	maxSlice = 10 * time.Minute
 )
 
-// trial is what only this process knows of the latest trial.
-type trial struct {
-	hookFailure error     // This is the failure of the hook's latest run, or nil.
-	vouched     int64     // This was the count of withdrawals when the cluster last had the good version.
-	doubts      retry     // This paces the questions about that.
-	linked      bool      // The cluster was reached while the version's contents were unknown, so they or newer ones will come.
-	hadLink     bool      // A test of the link has succeeded during this process.
-	tested      time.Time // The latest test of the link ended then.
-	lastTest    time.Time // The link is tested a last time then.
-	nextTry     time.Time // A postponed version waits until then, by the monotonic clock.
+// linkTests is how far the tests of the link have come since the hook, or since the start.
+type linkTests struct {
+	stage testStage
+	// hurry is the time for a quickTest. passedAfter is how long the first test took.
+	hurry, passedAfter time.Duration
+	// slice is what the rejection timer was last set to.
+	slice time.Duration
 }
 
-// runCountedHook runs the hook. In a trial the run is on record as failed until it has succeeded.
-// One that can't be recorded has failed too, since the version may have filled the disk.
-func (a *agent) runCountedHook() error {
-	r := &a.record
-	before := r.Runs
-	if r.countsRuns() {
-		r.Runs++
-		if err := a.save(); err != nil {
-			a.hookFailure = fmt.Errorf("cannot record the hook's run for %s: %w", r.name(), err)
-			return a.hookFailure
+type testStage int
+
+const (
+	// firstTest begins settleTime after the hook, so a change that cuts the link at once fails early.
+	firstTest testStage = iota
+	// lastTest begins Within after the hook, and ends the trial.
+	lastTest
+	// quickTest and briefTest take the place of firstTest once maxTries waits have been cut short. A watchdog may keep
+	// restarting a machine that is cut off, so the link must work at once, and again after settleTime.
+	quickTest
+	briefTest
+	// returnTest follows going back. It shows whether the version was at fault.
+	returnTest
+)
+
+// resumeTrial takes up a trial and the rejections, at the start. An excused version need not wait any longer.
+func (m *machine) resumeTrial() {
+	if m.trial() != nil && m.Waits >= maxTries && m.canGoBack() {
+		m.link.stage, m.link.hurry = quickTest, max(contactTimeout>>(2*(m.Waits-maxTries)), time.Second)
+	}
+	for i := range m.Versions {
+		if s := &m.Versions[i].Setback; s.Verdict == excused {
+			s.Pause = 0
 		}
-	} else if r.onTrial() && a.Hook != "" { // There is nothing to go back to, but a hold must not hide a run that ends the agent.
-		r.Runs = 1
-		a.saveOrNote()
 	}
-	err := a.runHook()
-	if errors.Is(err, errInterrupted) {
-		r.Runs = before
-		a.saveOrNote()
-		return err
-	}
-	if a.hooked, a.hookFailure = true, nil; err != nil {
-		a.hookFailure = fmt.Errorf("the hook failed for %s: %w", r.name(), err)
-	} else {
-		r.Runs = before
-	}
-	return a.hookFailure
+	m.countDown(0)
 }
 
-// giveUpOnHook goes back once the hook has had all its runs. It first asks the cluster, but needs no answer.
-func (a *agent) giveUpOnHook(ctx context.Context) {
-	r := &a.record
-	if !r.outOfRuns() {
-		return
+// restartTests takes a trial back to before its first test. A wait that this ends has not failed.
+func (m *machine) restartTests() {
+	if q := m.asked[forTrial]; q.kind == askReach && q.stage != returnTest {
+		m.callOff(forTrial)
+		if q.stage != lastTest {
+			m.Waits = max(m.Waits-1, 0)
+		}
 	}
-	limit, cause := contactTimeout, a.hookFailure
-	if cause == nil { // The machine may not stay up for long with this version.
-		limit, cause = lookEvery, fmt.Errorf("the hook did not succeed for %s in %d runs, and the agent or its machine stopped at the last", r.name(), maxTries)
-	}
-	if _ = a.askAboutGood(ctx, limit); ctx.Err() != nil {
-		return
-	}
-	if a.goBack("hook", cause) {
-		r.reject()
-	} else {
-		r.Runs-- // The hook gets another run, and then the cluster is asked again.
-		a.Note("%v; trying again, since there is nothing that is known to be good to go back to", cause)
+	if m.link.stage == lastTest {
+		m.link.stage = firstTest
 	}
 }
 
-// awaitLink ends the states confirming and returning. It also waits if a trial has lost its file, and can't fetch it without the link.
-func (a *agent) awaitLink(ctx context.Context) {
-	r := &a.record
-	within := cmp.Or(a.ConfirmWithin, r.Within)
-	switch limit := max(within, settleTime+within/2); {
-	case r.State == returning && (r.Done || a.hooked || a.contents == nil):
-		a.lastTest = time.Now().Add(within)
-		a.judgeReturn(ctx, limit)
-	case r.State == confirming, r.State == trying && r.Within > 0 && r.Good != nil && a.contents == nil && !a.linked:
-		a.lastTest = time.Now().Add(within)
-		a.confirm(ctx, settleTime, limit) // An earlier process may have run the hook a moment ago.
-	case r.awaitsLastTest() && (r.Done || a.hooked || a.contents == nil):
-		a.retest(ctx, within, limit)
-	}
+// judges reports whether the agent has gone back for the link, and has yet to see whether that helps.
+func (s *state) judges() bool { return s.left() != nil && s.left().Setback.Verdict == pending }
+
+// patience returns a trial's wait, and how long each test of its link may take.
+func (s *state) patience(e *entry) (within, limit time.Duration) {
+	within = cmp.Or(s.within, e.Within)
+	return within, max(within, settleTime+within/2)
 }
 
-func (a *agent) confirm(ctx context.Context, delay, limit time.Duration) {
-	r := &a.record
-	cutShort := r.Waits
-	r.Waits++
-	a.saveOrNote()
-	var err error
-	hurried := cutShort >= maxTries && (r.Good != nil || r.awaitsLastTest())
-	if hurried { // A watchdog may keep restarting a machine that is cut off, so the link must now work at once.
-		limit = min(limit, settleTime+contactTimeout)
-		err = a.reach(ctx, 0, max(contactTimeout>>(2*(cutShort-maxTries)), lookEvery))
-	}
-	if err == nil {
-		err = a.reach(ctx, delay, limit)
-	}
-	if a.lookAfterFile(); a.held { // The file must still be the one on trial.
-		r.Waits--
-		a.saveOrNote()
-		return
-	}
+// linkTest returns the test that should be under way, or zero.
+func (s *state) linkTest() question {
+	e := s.trial()
 	switch {
-	case errors.Is(err, errInterrupted):
-	case err != nil:
-		when := fmt.Sprint("within ", limit)
-		if hurried {
-			when = fmt.Sprintf("in %d starts of the agent", r.Waits)
+	case s.keeper.held:
+		return question{}
+	case s.judges():
+		if !s.Done && s.has(s.wanted()) && s.failures[hookPause] < maxTries && s.failures[writePause] < maxTries {
+			return question{} // The good version's hook gets its runs first.
 		}
-		err = fmt.Errorf("no new connection reached the cluster %s after %s: %w", when, r.name(), err)
-		if !a.goBack("confirm", err) {
-			a.Note("%v; it stays, since there is nothing to go back to", err)
-		}
-	case r.State != trying:
-		if a.hadLink, a.tested, r.Waits = true, time.Now(), 0; r.State == confirming {
-			r.linkWorks()
-		} else if !a.tested.Before(a.lastTest) && (r.Done || !a.rewritten) {
-			r.endTests()
-		}
-		a.saveOrNote()
-	default:
-		a.linked = true
-		r.Waits--
+		_, limit := s.patience(s.left())
+		return question{kind: askReach, stage: returnTest, limit: limit}
+	case e == nil || e.Within == 0:
+		return question{}
+	case !s.Done && (s.has(e) || !s.canGoBack()): // A trial that has lost its file can't fetch that without the link.
+		return question{}
+	}
+	within, limit := s.patience(e)
+	q := question{kind: askReach, stage: s.link.stage, delay: settleTime, limit: limit}
+	switch s.link.stage {
+	case quickTest:
+		q.delay, q.limit = 0, s.link.hurry
+	case briefTest:
+		q.limit = min(limit, promptReturn)
+	case lastTest:
+		q.delay = max(within-s.link.passedAfter, 0)
+		q.limit += q.delay
+	}
+	return q
+}
+
+// countWait has a wait on record as failed until it has succeeded.
+func (m *machine) countWait(q question) {
+	if q.stage != lastTest && q.stage != briefTest && m.keeper.failedStep != stepConfirm {
+		m.Waits = min(m.Waits+1, 2*maxTries)
 	}
 }
 
-// judgeReturn blames the version if the link works without it.
-func (a *agent) judgeReturn(ctx context.Context, limit time.Duration) {
-	r := &a.record
-	if !r.Done && a.hooked && a.steps.pause <= (maxTries-1)*lookEvery { // The good version's hook gets its three runs first.
+// linkTested deals with the end of a test.
+func (m *machine) linkTested(q question, a answered) {
+	e := m.trial()
+	switch {
+	case q.stage == returnTest:
+		m.judge(a)
+	case a.err != nil:
+		when := fmt.Sprint("within ", q.limit, " after")
+		switch q.stage {
+		case quickTest, briefTest:
+			when = fmt.Sprintf("in %d starts of the agent after", m.Waits)
+		case lastTest:
+			when = fmt.Sprint("for ", q.limit-q.delay, " from the last test of")
+		}
+		m.failLink(fmt.Errorf("no new connection reached the cluster %s %s: %w", when, e.name(), a.err))
+	case q.stage == quickTest:
+		m.link.stage = briefTest
+	case !m.Done: // The contents, or newer ones, will come.
+		m.Waits, m.link.stage, m.link.passedAfter = 0, lastTest, 0
+	default:
+		m.succeeded(stepConfirm)
+		if within, _ := m.patience(e); q.stage == lastTest || within <= settleTime {
+			m.pass()
+			return
+		}
+		m.Waits, m.link.stage, m.link.passedAfter = 0, lastTest, a.took
+	}
+}
+
+func (m *machine) failLink(err error) {
+	m.link.stage = firstTest
+	if to := m.fallback(true); to != nil {
+		m.goBack(*to, stepConfirm, describe(err), pending)
 		return
 	}
-	began, isFirst := time.Now(), r.Waits == 0 // After a hold or a restart, nothing shows when the link returned.
-	r.Waits = 1
-	a.saveOrNote()
-	err := a.reach(ctx, 0, limit)
-	switch a.hadLink = err == nil; {
-	case errors.Is(err, errInterrupted):
-	case err != nil && a.goBack("confirm", fmt.Errorf("no new connection reached the cluster within %s after going back to %s: %w", limit, r.name(), err)):
-	case err == nil && (time.Since(began) <= promptReturn && isFirst || r.Left.Late):
-		r.Waits = 0
-		r.reject()
-		a.saveOrNote()
-		a.Note("the link works again, so %s is rejected", r.Left.name())
+	if m.keeper.failedStep != stepConfirm {
+		m.note("%v; it stays, since there is nothing to go back to", err)
+	}
+	m.keeper.failedStep, m.keeper.failure = stepConfirm, describe(err)
+}
+
+// canGoBack reports whether there is a trial that may have something to go back to.
+func (s *state) canGoBack() bool {
+	e := s.trial()
+	return e != nil && (s.lastGood() != nil || e.Within > 0 && s.lastPassed() != nil)
+}
+
+// fallback returns what a failed trial can go back to now, or nil. That is the last good version. Only an appliance that
+// is cut off takes one that the cluster may have lost, since it could otherwise never get another.
+func (s *state) fallback(cutOff bool) *entry {
+	if e := s.lastGood(); s.has(e) && (cutOff || !e.Doubted) {
+		return e
+	} else if e := s.lastPassed(); s.has(e) && cutOff {
+		return e
+	}
+	return nil
+}
+
+// outOfRuns reports whether the hook has had all its runs. The agent then asks once more about the version to go back to.
+func (s *state) outOfRuns() bool { return s.Runs >= maxTries && s.keeper.run == idle && s.canGoBack() }
+
+// lastQuestion needs no answer, so it is brief. It is briefer still if the machine may not stay up for long with this version.
+func (s *state) lastQuestion() question {
+	q := question{kind: askBeforeGoingBack, about: s.trial().Head, limit: contactTimeout}
+	if e := s.lastGood(); e != nil && e.Version > 0 {
+		q.about = e.Head
+	}
+	if s.keeper.failure == "" {
+		q.limit = time.Second
+	}
+	return q
+}
+
+// giveUpOnHook deals with the answer to lastQuestion.
+func (m *machine) giveUpOnHook(a answered) {
+	e := m.trial()
+	why := cmp.Or(m.keeper.failure, fmt.Sprintf("the hook did not succeed for %s in %d runs, and the agent or its machine stopped at the last", e.name(), maxTries))
+	cutOff := e.Within > 0 && a.err != nil && !errors.Is(a.err, errCannotTell)
+	if to := m.fallback(cutOff); to != nil && !tellsOfLoss(a.err) {
+		m.goBack(*to, stepHook, why, blamed)
+		return
+	}
+	m.Runs--
+	m.note("%s; trying again, since there is nothing that is known to be good to go back to", why)
+}
+
+func (m *machine) goBack(to entry, step, why string, v verdict) {
+	switch {
+	case to.Status == lost || to.Doubted:
+		m.note("%s; going back to %s, though the cluster may have lost that, since the appliance would stay cut off otherwise", why, to.name())
+	case step == stepConfirm && to.Version > 0:
+		m.note("%s; going back to %s, which the cluster had when it was last reached", why, to.name())
 	default:
-		pause := limit
-		for i := 1; i < r.Left.Times && pause < maxPostponement; i++ {
-			pause *= 2
-		}
-		pause = min(pause, maxPostponement)
-		left := *r.Left // The saved record shares the old one.
-		left.Late = left.Late || err == nil
-		r.State, r.Left, r.Waits, a.nextTry = postponed, &left, 0, time.Now().Add(pause)
-		if a.saveOrNote(); err == nil {
-			a.Note("the link was slow to return, so %s may not have been at fault: it is tried again in %s", left.name(), pause)
+		m.note("%s; going back to %s", why, to.name())
+	}
+	m.reject(to, step, why, v)
+	m.wantedChanged()
+}
+
+// judge blames the version that the agent has left if the link works without it. After a hold or a restart, nothing shows when the link returned.
+func (m *machine) judge(a answered) {
+	e := m.left()
+	s := &e.Setback
+	if prompt := a.took <= promptReturn && m.Waits <= 1; a.err == nil && (prompt || s.Slow) {
+		s.Verdict, s.Pause = blamed, doubled(firstRejection, 2*s.Blames, maxRejection)
+		s.Blames++
+		m.note("the link works again, so %s is rejected: it is tried again in %s, in case that was an outage", e.name(), s.Pause)
+	} else {
+		_, limit := m.patience(e)
+		s.Verdict, s.Pause = excused, doubled(limit, s.Excuses, maxExcusedPause)
+		s.Excuses++
+		if a.err == nil {
+			s.Slow = true
+			m.note("the link was slow to return, so %s may not have been at fault: it is tried again in %s", e.name(), s.Pause)
 		} else {
-			a.Note("going back did not restore the link, so %s was not at fault: it is tried again in %s, or once the cluster is back", left.name(), pause)
+			m.note("going back did not restore the link, so %s was not at fault: it is tried again in %s, or once the cluster is back", e.name(), s.Pause)
 		}
 	}
+	m.Waits = 0
+	m.countDown(0)
 }
 
-// saveOrNote is for what a wait has shown. If that is lost, the next agent only waits again.
-func (a *agent) saveOrNote() {
-	if err := a.save(); err != nil {
-		a.Note("cannot write the agent's record: %v", err)
-	}
-}
-
-// reach waits for a delay, and then opens new connections until the cluster answers on one.
-func (a *agent) reach(ctx context.Context, delay, limit time.Duration) error {
-	return a.await(ctx, limit, func(ctx context.Context) error {
-		sleep(ctx, delay)
-		for pause := lookEvery; ; pause = min(2*pause, limit/4) {
-			_, err := a.source.connect(ctx)
-			if err == nil || tellsOfLoss(err) {
-				return nil
-			}
-			if !sleep(ctx, host.Jitter(pause)) {
-				return err
-			}
-		}
-	})
-}
-
-// goBack makes the good version the one to keep, and reports whether there is one.
-func (a *agent) goBack(step string, cause error) bool {
-	a.forgetEarlierAfterLoss()
-	r, good := a.record, a.good
-	if r.wentBack() {
-		good = a.takeEarlier(&r)
-	}
-	if r.Good == nil || good == nil || a.doubtsGood() {
-		return false
-	}
-	a.Note("%v; going back to %s", cause, r.Good.name())
-	r.goBack(step, describe(cause))
-	a.keep(kept{record: r, contents: good, good: good, inChain: a.vouched})
-	a.head, a.heldBack, a.hookEdits = cmp.Or(a.head, a.heldBack), nil, false
-	return true
-}
-
-// doubtsGood reports whether the agent has heard of a loss since the cluster last had the trial's good version.
-func (a *agent) doubtsGood() bool { return a.record.Good != nil && a.vouched != a.source.withdrawn() }
-
-// settleDoubt asks at once, since the link may be gone by the time that the answer is needed.
-func (a *agent) settleDoubt() error {
-	a.record.Doubted = true
-	a.saveOrNote()
-	return a.askAboutGood(context.Background(), contactTimeout)
-}
-
-// askAboutGood replaces the trial's good version if the cluster has lost it, and fetches it if its copy is damaged.
-func (a *agent) askAboutGood(ctx context.Context, limit time.Duration) error {
-	r, withdrawals := &a.record, a.source.withdrawn()
-	asking, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	lost, err := mayBeLost(asking, a.source, *r.Good, r.Epoch)
-	switch {
-	case errors.Is(err, errCannotTell): // A retention alone is no loss.
-		lost = a.doubtsGood() || a.source.lastLoss() > r.Epoch
-	case err != nil:
-		if tellsOfLoss(err) {
-			a.vouched = -1
-		}
-		return fmt.Errorf("cannot learn whether the cluster still has %s: %w", r.Good.name(), err)
-	}
-	if a.vouched, r.Doubted = withdrawals, false; lost {
-		a.noteLost(r.Good)
-		if r.Good = nil; r.Within > 0 {
-			fetching, cancel := context.WithTimeout(ctx, askTimeout)
-			defer cancel()
-			r.Good, a.good = lastSurvivor(fetching, a.source, r.Succeeded)
-		}
-		return a.save()
-	}
-	if a.good == nil && a.contents != nil && r.Good.Version.Version > 0 { // A record that the file does not fit may be from a snapshot.
-		fetching, cancel := context.WithTimeout(ctx, fetchTimeout)
-		defer cancel()
-		if o, err := a.source.fetch(fetching, r.Good.Version.Version); err == nil && o.Head == r.Good.Head {
-			a.good = o.contents
+// countDown takes some time off the pauses of the rejected versions. They are on record, so restarts can't make them last for ever.
+func (m *machine) countDown(passed time.Duration) {
+	m.link.slice = 0
+	for i := range m.Versions {
+		s := &m.Versions[i].Setback
+		s.Pause = max(s.Pause-passed, 0)
+		if s.Pause > 0 {
+			m.link.slice = min(s.Pause, cmp.Or(m.link.slice, maxSlice))
 		}
 	}
-	return a.save()
+	if m.link.slice > 0 {
+		m.setTimer(rejection, m.link.slice)
+	}
 }

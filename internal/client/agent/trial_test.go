@@ -3,7 +3,6 @@
 package agent
 
 import (
-	"encoding/json"
 	"os"
 	"strings"
 	"testing"
@@ -113,7 +112,8 @@ func TestAnAgentNeverGoesBackToALostVersion(t *testing.T) {
 				lose(s)
 				s.run(time.Minute)
 				s.run(time.Minute)
-				s.expect("it went back", !strings.Contains(s.file(), "fails"), false)
+				s.expect("the file", s.file() == "kept" || strings.Contains(s.file(), "fails"), true)
+				s.expect("the hook's runs on the lost version", s.runs["LEDGERLOCK_VERSION=2"], 1)
 			})
 		})
 	}
@@ -146,7 +146,8 @@ func TestAJumpOfTheClockDoesNotEndATrial(t *testing.T) {
 	atSite(t, time.Minute, func(s *site) {
 		s.apply("good")
 		s.duringHook(func() { s.outage(time.Hour) })
-		s.apply("new")
+		s.commit("new")
+		s.run(30 * time.Second)
 		time.Sleep(20 * 365 * 24 * time.Hour)
 		s.outage(30 * time.Second)
 		s.confirmWithin = 0 // The trial goes on even without its flag.
@@ -164,7 +165,7 @@ func TestALinkThatWorksWithAnotherFileConfirmsNothing(t *testing.T) {
 		atSite(t, within, func(s *site) {
 			s.apply("good")
 			s.onHook = func() {
-				s.expect("it was confirmed before its hook", s.agent.record.State == keeping, false)
+				s.expect("it was confirmed before its hook", s.agent.state.trial() == nil && s.file() == "cuts", false)
 			}
 			if s.commit("cuts"); stopped {
 				s.run(2 * time.Second)
@@ -226,28 +227,12 @@ func TestGoingBackAfterARestore(t *testing.T) {
 	}
 }
 
-func TestARecordOfThePreviousReleaseNamesAGoodVersionOnlyIfItIsDone(t *testing.T) {
-	for done, want := range map[bool]string{true: "first fails", false: "fails"} {
-		atSite(t, 0, func(s *site) {
-			s.apply("first fails")
-			var fields map[string]any
-			must.Do(json.Unmarshal(must.Get(os.ReadFile(s.agent.records.file())), &fields))
-			delete(fields, "state")
-			delete(fields, "crc32")
-			fields["done"] = done
-			s.byHand(os.WriteFile(s.agent.records.file(), must.Get(json.Marshal(fields)), 0o600))
-			s.apply("fails")
-			s.expect("the file", s.file(), want)
-		})
-	}
-}
-
 func TestADamagedCopyIsNeverInstalled(t *testing.T) {
 	atSite(t, 0, func(s *site) {
 		s.apply("good")
 		s.commit("fails")
 		s.run(2 * time.Second)
-		s.byHand(os.WriteFile(s.agent.target.copyFile(s.agent.record.Good.Contents), []byte("goad"), 0o600))
+		s.byHand(os.WriteFile(s.agent.target.folder()+"/copy-1", []byte("goad"), 0o600))
 		s.run(time.Minute)
 		s.ends("good", "good, fails, fails, fails, good", "2 failed hook, back to 1")
 	})
@@ -330,6 +315,22 @@ func TestAVersionThatFillsTheDiskIsTakenBack(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTheGoodVersionsHookRunsOnAFullDiskThoughTheAgentWasKilledBeforeIt(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("good")
+		s.duringHook(func() { s.disk.full = true })
+		s.onInstall = func(v Version) {
+			if v.Version == 1 {
+				s.onInstall = func(Version) {}
+				panic(killed)
+			}
+		}
+		s.edits = true // Going back uses up the copy.
+		s.apply("cuts")
+		s.ends("good", "good, cuts, good", "2 failed confirm, back to 1")
+	})
 }
 
 func TestOnlyARevertIsInstalledOnceNewConnectionsFail(t *testing.T) {

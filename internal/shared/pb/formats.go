@@ -58,7 +58,7 @@ const (
 	CursorFormat       = 1
 	SavedRequestFormat = 1
 
-	AgentRecordFormat = 2 // Format 1 is read too.
+	AgentRecordFormat = 3 // Format 1 is written outside trials, and format 2 is only read (agent/legacy.go).
 	ReportFormat      = 1
 	PlanFormat        = 2 // Format 1 is the record of a rollout from before Level2, which is only read (fleet/old_record.go).
 )

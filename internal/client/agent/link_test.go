@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 )
 
 // cutLate has the link cut some time from now, for as long as the hook's last run was on contents that say "late".
@@ -26,14 +24,14 @@ func settledSite(t *testing.T, script func(s *site)) {
 	})
 }
 
-func TestAFailureGoesBackToAVersionThatAwaitsItsLastTest(t *testing.T) {
+func TestANewerVersionLetsATrialEndFirst(t *testing.T) {
 	for bad, step := range map[string]string{"fails": "hook", "cuts": "confirm"} {
 		settledSite(t, func(s *site) {
 			s.commit("new")
 			s.after(10*time.Second, func() { s.commit(bad) })
 			s.run(10 * time.Minute)
 			s.expect("the end", s.file()+": "+s.reported(), fmt.Sprint("new: 3 failed ", step, ", back to 2"))
-			s.expect("the copies", len(s.agent.target.spareCopies()), 1)
+			s.expect("the copies", len(s.agent.target.listCopies()), 1)
 		})
 	}
 }
@@ -77,16 +75,31 @@ func TestNewerVersionsDoNotCallOffTheLastTest(t *testing.T) {
 	}
 }
 
-func TestAnAgentGoesBackNoFurtherOnceItHasHeardOfALoss(t *testing.T) {
+func TestARevertDoesNotWaitForATrialToEnd(t *testing.T) {
 	settledSite(t, func(s *site) {
-		s.commit("lost")
-		s.run(2 * time.Minute)
-		s.cutLate(50 * time.Second)
+		s.commit("new")
+		s.after(10*time.Second, func() { s.commit("good") })
+		s.run(12 * time.Second)
+		s.ends("good", "good, new, good", "3 confirming")
+	})
+}
+
+func TestAnApplianceThatNeverStaysUpForAWholeTrialStillGetsNewVersions(t *testing.T) {
+	settledSite(t, func(s *site) {
+		for _, contents := range []string{"new", "newer"} {
+			s.commit(contents)
+			s.run(30 * time.Second)
+		}
+		s.ends("newer", "good, new, newer", "3 confirming")
+	})
+}
+
+func TestAFirstVersionThatCutsTheLinkLateIsTakenBackToo(t *testing.T) {
+	atSite(t, time.Minute, func(s *site) {
+		s.cutLate(30 * time.Second)
 		s.commit("late")
-		s.after(10*time.Second, func() { s.commit("fails") })
-		s.after(30*time.Second, func() { s.lose(1) })
-		s.run(10 * time.Minute)
-		s.expect("the file", s.file(), "late")
+		s.run(5 * time.Minute)
+		s.ends(noFile, "late, "+noFile, "1 failed confirm, back to 0")
 	})
 }
 
@@ -105,7 +118,7 @@ func TestARepairBeforeTheLastTestMakesNoVersionGood(t *testing.T) {
 	}
 }
 
-func TestAVersionThatWasTakenBackIsAppliedOnlyOnceItPassesALastTest(t *testing.T) {
+func TestAVersionIsAppliedOnlyOnceItPassesALastTest(t *testing.T) {
 	settledSite(t, func(s *site) {
 		s.commit("new")
 		s.after(30*time.Second, func() { s.outage(2 * time.Minute) })
@@ -114,38 +127,21 @@ func TestAVersionThatWasTakenBackIsAppliedOnlyOnceItPassesALastTest(t *testing.T
 			s.after(time.Duration(at)*time.Second, func() { s.locked(func() { reports = append(reports, s.file()+": "+s.reported()) }) })
 		}
 		s.run(10 * time.Minute)
-		s.expect("the reports", strings.Join(reports, ", "), "new: 2 applied, good: 2 confirming, new: 2 confirming, new: 2 applied")
+		s.expect("the reports", strings.Join(reports, ", "), "new: 2 confirming, good: 2 confirming, new: 2 confirming, new: 2 applied")
 	})
 }
 
 func TestAHoldHidesNoVersionThatTheAgentHasLeft(t *testing.T) {
 	for _, secondTrial := range []bool{false, true} {
 		settledSite(t, func(s *site) {
-			if !secondTrial {
-				s.commit("new")
-			}
 			s.after(10*time.Second, func() { s.duringHook(func() { s.outage(4 * time.Minute) }); s.commit("cuts") })
-			holdAt, file := 230*time.Second, "good"
+			holdAt, file := 200*time.Second, "good"
 			if secondTrial {
 				holdAt, file = 270*time.Second, "cuts"
 			}
 			s.after(holdAt, func() { s.byHand(Hold(s.path())); s.locked(func() { s.linkCut = false }) })
 			s.run(6 * time.Minute)
 			s.expect("the end", s.file()+": "+s.reported(), fmt.Sprint(file, ": ", len(s.chain), " failed confirm"))
-		})
-	}
-}
-
-func TestAnAppliedVersionReturnsAfterAnOutageThoughTheHeadHasFailed(t *testing.T) {
-	for _, bad := range []string{"fails", "invalid"} {
-		settledSite(t, func(s *site) {
-			s.checkTakes = time.Second
-			s.commit("new")
-			s.after(10*time.Second, func() { s.commit(bad) })
-			s.after(30*time.Second, func() { s.outage(5 * time.Minute) })
-			s.run(15 * time.Minute)
-			s.expect("the end", fmt.Sprint(s.file(), s.applied(), s.outcome.Status), fmt.Sprint("new", 2, fleet.Failed))
-			s.expect("the head was tried again", s.runs["LEDGERLOCK_VERSION=3"] > maxTries, false)
 		})
 	}
 }

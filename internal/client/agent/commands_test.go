@@ -1,0 +1,101 @@
+//go:build unix
+
+package agent
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+)
+
+// offline returns a driver that runs real commands, and has no cluster.
+// No test of this file may run in parallel, since an agent reaps every child of the process.
+func offline(t *testing.T, hook string) *driver {
+	d := &driver{
+		Config: Config{Hook: hook, HookTimeout: time.Minute, HookOutput: io.Discard, Installed: func(Version) {}, Note: t.Logf},
+		source: new(follower), reporter: new(reporter), checkRunner: new(runner), hookRunner: new(runner),
+		target: must.Get(findTarget(filepath.Join(t.TempDir(), "config"))),
+	}
+	d.File, d.records = d.target.path, must.Get(openRecords(t.TempDir(), "cluster", "config", &d.target))
+	t.Cleanup(func() { d.records.close(); d.claim.release() })
+	d.handle(t.Context(), must.Get(d.open()))
+	return d
+}
+
+func (d *driver) give(t *testing.T, number ledgerlock.Version, contents string) {
+	head := ledgerlock.Head{Version: number, Hash: ledgerlock.Hash{byte(number)}}
+	d.offer = &offer{version: version{Head: head}, contents: []byte(contents)}
+	d.poll(t.Context())
+}
+
+func TestAHookThatMovesItsFileAsideComesToAnEnd(t *testing.T) {
+	// The first run waits until the agent has put the file back. A later one gives it two looks in which to do so.
+	const aside = `f=$LEDGERLOCK_FILE; mv "$f" "$f.aside"
+		if [ -e "$f.runs" ]; then sleep 2; else until [ -e "$f" ]; do sleep 0.1; done; fi
+		printf x >>"$f.runs"; `
+	for back, runs := range map[string]string{`mv "$f.aside" "$f"`: "x", `cp "$f.aside" "$f"`: "xx"} {
+		d := offline(t, aside+back)
+		d.give(t, 1, "one")
+		must.Equal(t, string(must.Get(os.ReadFile(d.File+".runs"))), runs)
+		must.Equal(t, string(must.Get(os.ReadFile(d.File))), "one")
+		must.Equal(t, d.state.Done && d.state.wanted().Status == good, true)
+	}
+}
+
+func TestAnEditThatKeepsTheFilesSizeAndTimeIsUndone(t *testing.T) {
+	d := offline(t, "")
+	d.give(t, 1, "one")
+	written := must.Get(os.Stat(d.File)).ModTime()
+	must.Do(os.WriteFile(d.File, []byte("two"), 0o600))
+	must.Do(os.Chtimes(d.File, written, written))
+	d.poll(t.Context())
+	must.Equal(t, string(must.Get(os.ReadFile(d.File))), "one")
+}
+
+func TestTheFileIsPutBackWhileTheHookWaitsForItsNextTry(t *testing.T) {
+	const count = `printf x >>"$LEDGERLOCK_FILE.runs"; `
+	for hook, runs := range map[string]string{"false": "xx", `echo edited >"$LEDGERLOCK_FILE"; false`: "x"} {
+		d := offline(t, count+hook)
+		d.give(t, 1, "one")
+		must.Equal(t, string(must.Get(os.ReadFile(d.File))), "one")
+		if hook == "false" { // No timer ends, so only the put-back can hurry the hook.
+			must.Do(os.Remove(d.File))
+			d.handle(t.Context(), d.look())
+		}
+		must.Equal(t, string(must.Get(os.ReadFile(d.File))), "one")
+		must.Equal(t, string(must.Get(os.ReadFile(d.File+".runs"))), runs)
+	}
+}
+
+func TestAVersionThatIsWithdrawnWhileItsWriteFailsIsNeverWritten(t *testing.T) {
+	d := offline(t, "")
+	d.give(t, 1, "one")
+	d.target.disk = &volatileDisk{full: true}
+	d.give(t, 2, "lost")
+	must.Equal(t, d.state.failures[admissionPause], 1)
+	d.target.disk = realDisk{}
+	d.source.(*follower).withdraw()
+	d.handle(t.Context(), timerEnded(admissionPause)) // The loss has come since the last poll.
+	must.Equal(t, string(must.Get(os.ReadFile(d.File))), "one")
+	must.Equal(t, d.state.Done, true)
+}
+
+func TestTheCheckFindsTheFilesNeighboursHoweverItLooksForThem(t *testing.T) {
+	for _, path := range []string{`"$1"`, `"$(realpath "$1")"`} {
+		d := offline(t, "")
+		dir := filepath.Dir(d.File)
+		must.Do(os.Mkdir(dir+"/conf.d", 0o700))
+		for name, text := range map[string]string{"beside": "a", "conf.d/below.conf": "b", "../above": "c", "config": "old"} {
+			must.Do(os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+		}
+		d.Check = `at=$(dirname ` + path + `); test "$(cat "$at/beside" "$at"/conf.d/*.conf "$at/conf.d/../beside" "$at/../above" "$1")" = abacnew`
+		d.contents[ledgerlock.Hash{2}] = []byte("new")
+		must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
+		must.Equal(t, len(must.Get(os.ReadDir(dir))), 3)
+	}
+}
