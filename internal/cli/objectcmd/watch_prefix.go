@@ -47,9 +47,6 @@ func (w *prefixWatch) checkArguments(cmd *cobra.Command, args []string) error {
 		return errors.New("a cursor can't stop after any version, so it does not go with --count: use --once")
 	case (given("cursor") || given("after")) && w.cursor+w.after == "":
 		return errors.New("the name of the cursor's file is empty")
-	case given("cursor") && printsToAnotherProcess():
-		return errors.New("--cursor would pass lines that are still in the pipe, and a reader that crashes would never get them. " +
-			"Append to a file with >>, or use --after FILE, which prints each cursor for the reader to store")
 	case strings.HasSuffix(w.query.Prefix, "*"):
 		return errors.New("a prefix is plain text, and covers every name that starts with it: leave out the *")
 	}
@@ -58,6 +55,10 @@ func (w *prefixWatch) checkArguments(cmd *cobra.Command, args []string) error {
 
 // run stops after so many versions, unless that is 0. With --once it has the usual time-out, and a signal is a failure.
 func (w *prefixWatch) run(cmd *cobra.Command, f *cli.FollowFlags, count uint) error {
+	if w.cursor != "" && printsToAnotherProcess() {
+		return cli.UsageErrorf("--cursor would pass lines that are still in the pipe, and a reader that crashes would never get them. " +
+			"Append to a file with >>, or use --after FILE, which prints each cursor for the reader to store")
+	}
 	talk := func(c *cli.Invocation) error { return w.print(c, count) }
 	if w.query.Once {
 		w.query.GiveUpAfter = f.Timeout
