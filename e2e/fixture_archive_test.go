@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/archive"
 	"github.com/ledgerlock/ledgerlock/internal/operator/place"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
@@ -96,7 +97,11 @@ func (c cluster) extendArchive() {
 // checkArchive makes a new cluster from that base, which must give the same answers, and have what came after them.
 func (f *facts) checkArchive(old cluster) {
 	survivor, keys := old.offSite()
-	restored := survivor.restored("--from", old.Path(fixtureArchive), "--root-keys", keys)
+	args := []string{"--from", old.Path(fixtureArchive), "--root-keys", keys}
+	if _, err := os.Stat(old.Path(adminrecord.DevelopmentDir)); err == nil { // The map may name the directory in which the fixture was made.
+		args = append(args, "--record", old.Path(adminrecord.DevelopmentDir))
+	}
+	restored := survivor.restored(args...)
 	f.checkAll(restored)
 	restored.admin().holds("store/late/note", "joined")
 	restored.admin().run(ok, "clients").says("a1", "late", "revoked")
