@@ -19,7 +19,7 @@ import (
 
 // requestFormat numbers a saved request's layout: the format (1 byte), the cluster (16), the object's
 // length (2), the object, the transaction as on the wire, and a CRC-32 of all that (4).
-const requestFormat = 1
+const requestFormat = pb.SavedRequestFormat
 
 const requestHeader = 1 + len(pki.ClusterID{}) + 2
 

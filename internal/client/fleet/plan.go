@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -19,7 +20,7 @@ import (
 
 const (
 	// planFormat numbers the format of a root, a header and a page. Format 1 is that of the old records.
-	planFormat = 2
+	planFormat = pb.PlanFormat
 	// maxUnpacked bounds a page before it is compressed, so that it fits an object however badly it compresses.
 	maxUnpacked = proof.MaxContents - 4<<10
 	// pagesAtOnce is how many pages are unpacked side by side. No call is under way meanwhile.

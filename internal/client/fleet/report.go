@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -22,7 +23,7 @@ import (
 // An agent writes the marker again when it starts under another name, so the report outlasts a replaced appliance.
 
 const (
-	reportFormat = 1
+	reportFormat = pb.ReportFormat
 	reportMark   = proof.ReportMark
 	keyBytes     = 8
 	// MaxReportName leaves room for the rest of the marker's name.

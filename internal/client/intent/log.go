@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
@@ -17,7 +18,7 @@ import (
 //
 // The edition is random, and new whenever the log is rewritten. Numbers are big-endian.
 // A reader passes over a kind of record that it doesn't know.
-const Format = 1
+const Format = pb.StateFormat
 
 const (
 	fileName   = "intents.log"

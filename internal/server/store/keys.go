@@ -37,7 +37,7 @@ import (
 //
 // Rows with a position are facts that never change, but may be dropped. A transfer that was cut short can leave some
 // that lie beyond the store's index, so look-ups pass over those.
-const Format = 1
+const Format = pb.StoreFormat
 
 const (
 	appliedRow     = 'a'
