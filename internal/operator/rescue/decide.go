@@ -105,7 +105,7 @@ func Decide(e Evidence) (_ *RestorePlan, err error) {
 	}
 	for _, step := range []func() error{d.weighRecord, d.mergeAccess, d.chooseRootKey, d.planEnding, d.followHistory, d.raiseCeiling} {
 		if err := step(); err != nil {
-			return nil, err
+			return nil, errors.Join(append(d.Objections, err)...)
 		}
 	}
 	return d.RestorePlan, nil
