@@ -93,7 +93,7 @@ func TestTheOldAnchorsProveWhetherARestoreLacksAChange(t *testing.T) {
 			check(t, local.CopyDir(record, before))
 			alice.run(ok, "revoke", "a1")
 			admin.run(ok, "shard", "split", "1") // A later map need not have later access.
-			if !noted { // The record is rolled back, which the backup can't show.
+			if !noted {                          // The record is rolled back, which the backup can't show.
 				check(t, errors.Join(os.RemoveAll(record), os.RemoveAll(c.Path("ca.register")), local.CopyDir(before, record)))
 			}
 			c.each(c.Nodes(), c.Kill)

@@ -1,9 +1,17 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
+	"github.com/ledgerlock/ledgerlock/internal/server/backup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 func TestAConfirmedRestoreRefusesAClientThatAnotherAdminRevoked(t *testing.T) {
@@ -36,4 +44,35 @@ func TestARestoreWithoutItsRecordNeedsTheAdminsWordAndSaysWhatIsUnknown(t *testi
 	client.at(restored).run(failed, "get", "a1/x", "--timeout", "3s").says("clients --confirm")
 	restored.confirmAccess()
 	restored.admin().run(ok, "revoke", "a1") // The record has been begun again.
+}
+
+func TestARestoreTakesNoForgedBackup(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, restore := c.admin(), c.restoreArgs()
+	client, place := must(profile.Load(admin.enroll("a1", "--write", "a1/").profile)), backup.InDir(host.DirAt(restore[2]))
+	c.each(c.Nodes(), c.Kill)
+	if plan := admin.run(failed, restore...).says("is signed by", "add --confirm"); plan.said("genuine") {
+		t.Errorf("a signed backup is doubted: %s", plan)
+	}
+	path, manifest := filepath.Join(restore[2], backup.Manifest), must(rescue.Load(place))
+	signed, combined := read(path), t.TempDir()
+	admin.run(ok, "backup", "combine", combined, restore[2], restore[2]).says("is signed by")
+
+	check(t, backup.SaveManifest(place, manifest, nil))
+	signature := signed[len(read(path)):]
+	manifest.Map.Settings.HistoryRetentionMs = 1
+	check(t, backup.SaveManifest(place, manifest, nil))
+	check(t, os.WriteFile(path, append(read(path), signature...), 0o600))
+	admin.run(failed, restore...).says("has been altered")
+	admin.run(failed, "backup", "verify", restore[2]).says("has been altered")
+
+	manifest.Map.SetRecord("", nil) // It poses as a backup of release 0.5.
+	stranger := must(must(pki.NewIssuer(time.Now())).Issue(pki.Identity{Role: pki.Admin, Name: pki.FirstAdminName}, time.Now()))
+	for _, forger := range []*pki.Credentials{nil, client.Credentials, stranger} {
+		check(t, backup.SaveManifest(place, manifest, forger))
+		admin.run(failed, restore...).says("may be forged", "--trust-unsigned")
+		admin.run(ok, "backup", "combine", t.TempDir(), restore[2], combined).says("is not signed")
+	}
+	admin.run(failed, append(restore, "--trust-unsigned")...).says("UNKNOWN: It is unknown whether the source is genuine", "add --confirm")
 }

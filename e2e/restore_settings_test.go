@@ -56,7 +56,7 @@ func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
 	// The first release's manifests name no root key.
 	manifest := must(rescue.Load(backup.InDir(folder.ReadOnly(during))))
 	manifest.RootKey = ""
-	check(t, backup.SaveManifest(backup.InDir(must(host.OpenDir(during))), manifest))
+	check(t, backup.SaveManifest(backup.InDir(must(host.OpenDir(during))), manifest, c.AdminProfile().Credentials))
 
 	// With a copy of the profile elsewhere, the record tells which key was in use. Without that, only the backup does.
 	noted := admin
@@ -81,10 +81,8 @@ func TestARestoreDoesNotGoBackOnARootKeyOrARetention(t *testing.T) {
 	plan(before, both, "--use-root-key", newID).says("will use the root key " + newID)
 	plan(before, file(t, old), "--profile", noted.profile).says("will use the root key "+oldID, "GIVEN UP for "+newID)
 
-	for kept, args := range map[string][]string{
-		"kept for 30d":  {"--from", during},
-		"kept for ever": {"--from", before, "--profile", noted.profile, "--history-retention", "0"},
-	} {
+	for i, args := range [][]string{{"--from", during}, {"--from", before, "--profile", noted.profile, "--history-retention", "0"}} {
+		kept := [...]string{"kept for 30d", "kept for ever"}[i]
 		restored := admin.restored(append(args, "--root-keys", both)...)
 		restored.admin().run(ok, "keys", "root", "status").says("Root key " + newID + " is in use")
 		restored.admin().run(ok, "retention").says(kept)

@@ -432,7 +432,7 @@ func TestACopyOfANewDevelopmentClusterDoesNotStartByItself(t *testing.T) {
 
 func TestResumeWithoutTheRecordNeedsAConfirmationOfThat(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Options{Production: true, Nodes: 1})
+	c := start(t, local.Options{Production: true})
 	admin := c.admin()
 	c.reboot(c.Machines()...)
 	c.allAnswer()

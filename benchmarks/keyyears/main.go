@@ -146,6 +146,6 @@ func addToBackup(place backup.Place, values map[string][]byte) *pb.Backup {
 		part.Sha256, part.Bytes = saved.Sha256, saved.Bytes
 	}
 	b.KeyGeneration = uint64(*rotations)
-	must.Do(backup.SaveManifest(place, b))
+	must.Do(backup.SaveManifest(place, b, nil))
 	return b
 }

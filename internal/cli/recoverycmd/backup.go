@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
@@ -133,9 +134,7 @@ func verifyBackup(f *cli.ClientFlags, cmd *cobra.Command, source rescue.Source) 
 	if gaps != "" {
 		text = fmt.Sprintf("%s\n%s%s is incomplete. What it holds passes every check.", &t, cli.Harmless(gaps)+unproven, subject)
 	}
-	if report.Archive != nil {
-		text += "\n" + describeSource(source, report.Taken)
-	}
+	text += "\n" + describeSource(source, b)
 	if slices.ContainsFunc(report.Parts, func(p partReport) bool { return p.LoggedCommits > 0 }) {
 		text += "\n\"Up to\" counts the commits that are still in a log. Any that was closed makes no receipt."
 	}
@@ -228,7 +227,8 @@ func backupCombineCommand() *cobra.Command {
 		Use:   "combine DEST SALVAGE BACKUP",
 		Short: "Fill a salvage's gaps from another backup, offline",
 		Long: `Write a new backup that has, for each shard, the part of two others that reaches further, with any damaged contents and
-records filled in from the other. Use it before a restore, if a salvage lacks anything that your last backup has. Neither of the two is changed.`,
+records filled in from the other. Use it before a restore, if a salvage lacks anything that your last backup has. Neither of the two is changed.
+With an admin's profile it signs the result, if both are signed under that profile's CA.`,
 		Args: cli.Arguments("DEST", "SALVAGE", "BACKUP"),
 	}
 	f := cli.AddClientFlags(cmd)
@@ -252,7 +252,11 @@ records filled in from the other. Use it before a restore, if a salvage lacks an
 		if err != nil {
 			return err
 		}
-		if err := rescue.Combine(dir, salvage, other, roots...); err != nil {
+		var signer *pki.Credentials
+		if admin, err := f.LoadProfile(); err == nil && admin.Credentials.Identity.Role == pki.Admin {
+			signer = admin.Credentials.Current()
+		}
+		if err := rescue.CombineAs(signer, dir, salvage, other, roots); err != nil {
 			return err
 		}
 		return verifyBackup(f, cmd, rescue.BackupIn(dir))

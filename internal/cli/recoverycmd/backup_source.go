@@ -14,6 +14,8 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // sourceFlags are those of a command that reads either a backup or an archive.
@@ -109,11 +111,15 @@ func reportArchive(source rescue.Source) *archiveReport {
 	return nil
 }
 
-// describeSource says what vouches for a source that has everything up to a time.
-func describeSource(source rescue.Source, whole time.Time) string {
-	a := reportArchive(source)
-	if a == nil {
-		return "This is a backup, which unlike an archive is not signed."
+const trustUnsignedUsage = "take a backup that lacks the admin's signature that it should have"
+
+// describeSource says what vouches for a source with that manifest.
+func describeSource(source rescue.Source, b *pb.Backup) string {
+	a, whole := reportArchive(source), time.UnixMilli(b.TakenMs)
+	if signer, signed := rescue.SignerOf(b); signed {
+		return fmt.Sprintf("This backup is signed by %s, under the CA %s.", cli.Harmless(signer.String()), pki.KeyID(b.Signature.Ca))
+	} else if a == nil {
+		return "This backup is not signed."
 	}
 	return fmt.Sprintf("The archive is whole up to %s, as the cluster's nodes have signed. It ends with %s.\n"+
 		"If the cluster ran after that, the follower was behind or idle, or later segments have been deleted.", cli.Date(whole), a.Segment)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 )
 
@@ -34,6 +35,7 @@ If the command is interrupted, run it again.`,
 	f := addSourceFlags(cmd)
 	from := cmd.Flags().String("from", "", cli.FromUsage)
 	confirm := cmd.Flags().String("confirm", "", "the `token` that was shown with what is missing")
+	trustUnsigned := cmd.Flags().Bool("trust-unsigned", false, trustUnsignedUsage)
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		shard, err := strconv.ParseUint(args[0], 10, 32)
@@ -52,8 +54,16 @@ If the command is interrupted, run it again.`,
 			if err != nil {
 				return err
 			}
+			if reportArchive(source) == nil {
+				doubt, suspect := rescue.JudgeSignature(plan.Backup, admin.CA, new(adminrecord.State))
+				if suspect && !*trustUnsigned {
+					return rescue.ErrSuspect(doubt)
+				} else if doubt != "" {
+					cli.Note(cmd, "UNKNOWN whether the source is genuine, since %s", doubt)
+				}
+			}
 			if !plan.ConfirmedBy(*confirm) {
-				flags := append(cli.GivenFlags(cmd, "from", "up-to", "trust-former-ca"), "--confirm", plan.Token())
+				flags := append(cli.GivenFlags(cmd, "from", "up-to", "trust-former-ca", "trust-unsigned"), "--confirm", plan.Token())
 				return errors.Join(f.Print(cmd, planJSON(plan), describePlan(plan)), cli.Unconfirmed(*confirm, cli.Suggest(cmd, "accept-loss", args, flags...)))
 			}
 			next, err := admin.Accept(c.Ctx, plan)

@@ -59,6 +59,7 @@ To practise, add --rehearsal. That cluster gets a CA of its own, so it may run b
 	cmd.Flags().BoolVar(&f.options.OldClusterIsOff, "old-cluster-is-off", false, "state that every machine of the old cluster is off, if its anchors can't be retired")
 	cmd.Flags().StringVar(&f.options.Record, "record", "", "the `place` of the admins' record (default: the one that the source names, or the topology's)")
 	cmd.Flags().BoolVar(&f.options.RecordIsLost, "record-is-lost", false, "state that the record has been destroyed, and begin it again")
+	cmd.Flags().BoolVar(&f.options.TrustUnsigned, "trust-unsigned", false, trustUnsignedUsage)
 	cmd.Flags().StringVar(&f.confirm, "confirm", "", "the `token` that was shown with what is missing")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("root-keys")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -124,7 +125,7 @@ func (f *restoreFlags) restore(cmd *cobra.Command, c *cli.Invocation, rescuer *r
 	}
 	defer r.Close()
 	// Unless the admin speaks for the rivals, each has to be retired, and then the token need not name them.
-	if exact := f.options.OldClusterIsOff || len(r.Shortened) > 0; !confirmed || exact && !f.options.Rehearsal && f.confirm != f.token(r) {
+	if exact := f.options.OldClusterIsOff || len(r.Shortened) > 0 || r.Unsigned != ""; !confirmed || exact && !f.options.Rehearsal && f.confirm != f.token(r) {
 		return f.preview(cmd, r, source, taken)
 	}
 	if err := errors.Join(r.Objections...); err != nil {
@@ -186,7 +187,7 @@ func (f *restoreFlags) preview(cmd *cobra.Command, r *deploy.Restore, source res
 	shown := f.Print(cmd, map[string]any{"backup_taken": taken.UTC(), "root_key": r.Backup.RootKey, "rehearsal": f.options.Rehearsal, "confirm": token,
 		"parts": reportParts(r), "archive": reportArchive(source), "unreached_anchors": append([]string{}, rescue.NamesOf(r.Unreached)...),
 		"shortened_shards": shortenedShards(r), "unknown": append([]string{}, r.Unknown...)},
-		missing+describeSalvage(r)+describeDoubts(r)+"\n"+describeSource(source, taken)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(f.layout, f.options.Topology)+"\n\n"+consequences)
+		missing+describeSalvage(r)+describeDoubts(r)+"\n"+describeSource(source, r.Evidence.Source)+"\n\n"+describeInherited(r)+"\n\n"+describePlace(f.layout, f.options.Topology)+"\n\n"+consequences)
 	return errors.Join(shown, errors.Join(r.Objections...), cli.Unconfirmed(f.confirm, "add --confirm "+token))
 }
 

@@ -27,12 +27,13 @@ func restoreToken(b *pb.Backup, rehearsal bool) string {
 	return fmt.Sprintf("%s%010d", time.UnixMilli(b.TakenMs).UTC().Format(restoreTokenTime), binary.BigEndian.Uint32(digest[:]))
 }
 
-// planToken ends the token of a restore that has found other clusters than the first, machines that it does not know, or verdicts to leave out.
+// planToken ends the token of a restore that has found other clusters than the first, machines that it does not know,
+// verdicts to leave out, or a source that may not be genuine.
 func planToken(p *rescue.RestorePlan) string {
-	if len(p.Rivals)+len(p.Shortened) == 0 && p.Strangers == "" {
+	if len(p.Rivals)+len(p.Shortened) == 0 && p.Strangers+p.Unsigned == "" {
 		return ""
 	}
-	shown := fmt.Append(nil, p.Rivals, p.Strangers)
+	shown := fmt.Append(nil, p.Rivals, p.Strangers, p.Unsigned)
 	for _, s := range p.Shortened {
 		shown = fmt.Append(shown, " ", s.Part, s.Earliest.Shard, s.Earliest.Index)
 	}

@@ -1,11 +1,9 @@
 package adminrecord
 
 import (
-	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"time"
@@ -39,10 +37,7 @@ func (e *Entry) Mark() *pb.RecordMark {
 // CA is the key of its author's CA.
 func (e *Entry) CA() ed25519.PublicKey { return e.Ca }
 
-// signedMessage can't be the start of a handshake's message, a certificate or a statement.
-func signedMessage(hash []byte) []byte {
-	return append([]byte("ledgerlock admins' record\x00"), hash...)
-}
+const purpose = "ledgerlock admins' record"
 
 // signEntry fills in the entry's author, and signs it.
 func signEntry(e *pb.RecordEntry, admin *pki.Credentials) (*Entry, error) {
@@ -52,11 +47,8 @@ func signEntry(e *pb.RecordEntry, admin *pki.Credentials) (*Entry, error) {
 	e.Format, e.Nonce, e.TimeMs = format, []byte(rand.Text()), time.Now().UnixMilli()
 	e.Certificate, e.Ca = admin.Certificate.Raw, admin.CA.Key()
 	encoded, _ := e.MarshalVT() // These messages have no field that can fail to encode.
-	hash, digest := sha256.Sum256(encoded), crypto.SHA256
-	if admin.Certificate.PublicKeyAlgorithm == x509.Ed25519 {
-		digest = 0
-	}
-	signature, err := crypto.SignMessage(admin.Key, rand.Reader, signedMessage(hash[:]), digest)
+	hash := sha256.Sum256(encoded)
+	signature, err := admin.SignFor(purpose, hash[:])
 	if err != nil {
 		return nil, err
 	}
@@ -73,16 +65,10 @@ func parseEntry(object []byte, cluster *pki.CA) (*Entry, error) {
 	if signed.UnmarshalVTUnsafe(object) != nil || e.UnmarshalVTUnsafe(signed.Entry) != nil {
 		return nil, errors.New("is no entry")
 	}
-	cert, err := x509.ParseCertificate(e.Certificate)
-	if err != nil || len(e.Ca) != ed25519.PublicKeySize || !ed25519.Verify(e.Ca, cert.RawTBSCertificate, cert.Signature) {
-		return nil, errors.New("has no valid certificate")
-	}
-	hash, algorithm := sha256.Sum256(signed.Entry), x509.ECDSAWithSHA256
-	if cert.PublicKeyAlgorithm == x509.Ed25519 {
-		algorithm = x509.PureEd25519
-	}
-	if cert.CheckSignature(algorithm, signedMessage(hash[:]), signed.Signature) != nil {
-		return nil, errors.New("has no valid signature")
+	hash := sha256.Sum256(signed.Entry)
+	cert, err := pki.CheckSigned(purpose, hash[:], signed.Signature, e.Certificate, e.Ca)
+	if err != nil {
+		return nil, err
 	}
 	author, err := pki.IdentityOf(cert)
 	if err != nil || author.Role != pki.Admin || !cluster.Kindred(cert) {

@@ -267,7 +267,7 @@ func (r *Record) Read(ctx context.Context) (*State, error) {
 	if !r.AnyCA && !s.admits(r.admin.CA) {
 		return nil, r.fail(ErrOtherCA, "use a profile of the newest CA. If that CA is not yours, shut its holder out of the place, and run: ledgerlock record restart")
 	}
-	if s.revokes(r.admin.Identity) {
+	if s.Revokes(r.admin.Identity) {
 		return nil, r.fail(ErrRevoked, "use another admin's profile")
 	}
 	return s, nil

@@ -66,7 +66,7 @@ func (s *State) Add(e *Entry) error {
 		return errors.New("does not begin a series")
 	case s.Head != nil && !bytes.Equal(e.Previous, s.Head.Hash):
 		return errors.New("does not follow the one before it")
-	case s.revokes(e.Author):
+	case s.Revokes(e.Author):
 		return fmt.Errorf("is from %s, who had been revoked", e.Author)
 	}
 	if !s.hasCA(e.CA()) {
@@ -165,7 +165,8 @@ func (s *State) noteRevocations(change *pb.AccessChange) {
 	}
 }
 
-func (s *State) revokes(admin pki.Identity) bool {
+// Revokes reports whether the record has the revocation of an admin.
+func (s *State) Revokes(admin pki.Identity) bool {
 	return admin.Revocable() && s.revoked[admin.Name] > admin.Enrolled
 }
 

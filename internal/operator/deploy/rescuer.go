@@ -29,6 +29,7 @@ func Rescuer(admin *profile.Profile, timeout time.Duration, progress func(step s
 	}
 	return rescue.New(rescue.Config{
 		Runtime: host.Real, Network: transport.ClientTLS(admin.Credentials), CA: admin.Credentials.CA, Addresses: admin.Addresses, Progress: progress,
+		Signer: admin.Credentials.Current(),
 		Record: func(ctx context.Context, pool *link.Pool, e *pb.RecordEntry) error {
 			return (&adminrecord.Keeper{Admin: admin, Pool: pool, Timeout: timeout}).Add(ctx, e)
 		},

@@ -85,7 +85,8 @@ func PlanRestore(ctx context.Context, admin *profile.Profile, rescuer *rescue.Ad
 
 func (r *Restore) gather(ctx context.Context) (err error) {
 	e := &r.Evidence
-	e.Statements, e.Old = r.options.Statements, new(rescue.OldMachines)
+	e.Statements, e.CA, e.Old = r.options.Statements, r.admin.Credentials.CA, new(rescue.OldMachines)
+	_, e.SignedByNodes = r.source.(*rescue.Archive)
 	if e.Issuer, err = restoreIssuer(r.admin, r.tag, e.Rehearsal); err != nil {
 		return err
 	}

@@ -138,4 +138,3 @@ func NoteRootKeyAsked(admin *profile.Profile, from, to string, now time.Time, ti
 	}
 	return writeRootNote(admin.Path+askedNoteSuffix, admin.Credentials.CA, to, now, now.Add(timeout).UTC().Format(time.RFC3339Nano))
 }
-

@@ -26,6 +26,8 @@ type Config struct {
 	Network   transport.Network
 	CA        *pki.CA
 	Addresses []string
+	// Signer signs the backups. They are unsigned if it is nil.
+	Signer *pki.Credentials
 	// As returns a network on which the admin is a node, to speak to its anchors in its place.
 	As func(node string) (transport.Network, error)
 	// Progress is called whenever the work has moved on, by one goroutine at a time.

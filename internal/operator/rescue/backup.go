@@ -110,7 +110,7 @@ func (a *Admin) copyAll(ctx context.Context, dir backup.Place, scope Scope, b *p
 		return errReshaped
 	}
 	b.RootKey, written = v.Keyring.GetRoot(), append(written, backup.Manifest)
-	return backup.SaveManifest(dir, b)
+	return backup.SaveManifest(dir, b, a.Signer)
 }
 
 // copyParts copies shards that all served when the backup began, side by side.

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/blob"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
@@ -23,10 +24,15 @@ type loaded struct {
 // A restore takes one backup, and a salvage may lack a shard that an earlier backup has.
 // The root keys are needed only to fill a hole from the entries with which a part ends.
 func Combine(dir, one, other backup.Place, roots ...seal.RootKey) error {
-	return blob.PastConflicts(func() error { return combine(dir, one, other, roots) })
+	return CombineAs(nil, dir, one, other, roots)
 }
 
-func combine(dir, one, other backup.Place, roots seal.RootKeys) (err error) {
+// CombineAs is Combine by an admin, who may be nil. It signs the result only if admins of that one's CA have signed all of both.
+func CombineAs(admin *pki.Credentials, dir, one, other backup.Place, roots seal.RootKeys) error {
+	return blob.PastConflicts(func() error { return combine(admin, dir, one, other, roots) })
+}
+
+func combine(admin *pki.Credentials, dir, one, other backup.Place, roots seal.RootKeys) (err error) {
 	newer, older := loaded{dir: one}, loaded{dir: other}
 	if newer.Backup, err = Load(one); err != nil {
 		return err
@@ -64,7 +70,10 @@ func combine(dir, one, other backup.Place, roots seal.RootKeys) (err error) {
 	if err := combineAccess(dir, newer, older); err != nil {
 		return err
 	}
-	return backup.SaveManifest(dir, b)
+	if admin != nil && !(newer.isSignedUnder(admin.CA) && older.isSignedUnder(admin.CA)) {
+		admin = nil
+	}
+	return backup.SaveManifest(dir, b, admin)
 }
 
 // combinePart writes a shard's file from a part of one of two backups, with the contents and the records that only the other has.

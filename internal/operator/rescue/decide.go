@@ -30,6 +30,8 @@ type Evidence struct {
 	Source    *pb.Backup
 	Censuses  []Census
 	SourceLog [][]byte
+	// SignedByNodes says that the source is an archive, whose signatures have been verified.
+	SignedByNodes bool
 	// Record has the admin's old files applied. It has no Head if none could be read, and RecordFailure then says why.
 	Record        *adminrecord.State
 	RecordFailure error
@@ -37,7 +39,8 @@ type Evidence struct {
 	RecordPlace string
 	// Old is what answers at the old clusters' addresses.
 	Old *OldMachines
-	// Issuer is the new cluster's CA, and RootKeys are the IDs in the admin's file.
+	// CA is the admin's, Issuer is the new cluster's, and RootKeys are the IDs in the admin's file.
+	CA       *pki.CA
 	Issuer   *pki.Issuer
 	RootKeys []string
 	Statements
@@ -51,6 +54,8 @@ type Statements struct {
 	OldClusterIsOff bool
 	// RecordIsLost says that the record has been destroyed. It has no effect if the record can be read.
 	RecordIsLost bool
+	// TrustUnsigned says that a backup is genuine, though it lacks the signature that it should have.
+	TrustUnsigned bool
 	// UseRootKey is the ID of the key to go on under. If it is empty, that is the last one known to have been in use.
 	UseRootKey string
 	// UseReplacedCA goes on under the profile's CA, though another has replaced it.
@@ -68,6 +73,8 @@ type RestorePlan struct {
 	SpareRootKeys []string
 	// LaterRootKey is the ID of a key that was put in use after the backup, if the file lacks it.
 	LaterRootKey string
+	// Unsigned says why nothing shows that the source is genuine, or is empty.
+	Unsigned string
 	Ending
 	// Unknown has a sentence for each thing that the evidence can't rule out.
 	Unknown []string
@@ -103,7 +110,7 @@ func Decide(e Evidence) (_ *RestorePlan, err error) {
 	if d.oldFiles, err = lineage.Merge(e.Record.OldLineages); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{d.weighRecord, d.mergeAccess, d.chooseRootKey, d.planEnding, d.followHistory, d.raiseCeiling} {
+	for _, step := range []func() error{d.weighRecord, d.weighSignature, d.mergeAccess, d.chooseRootKey, d.planEnding, d.followHistory, d.raiseCeiling} {
 		if err := step(); err != nil {
 			return nil, errors.Join(append(d.Objections, err)...)
 		}
@@ -144,6 +151,20 @@ func (d *decision) weighRecord() error {
 		return fmt.Errorf("%s began to start the cluster at %s, and has not recorded the end of that, so it may yet serve. Repeat that resume. "+
 			"If the command has ended and the cluster is gone, withdraw it: ledgerlock resume --withdraw --record %s",
 			starts[0].Author, starts[0].At.UTC().Format(time.RFC3339), d.RecordPlace)
+	}
+	return nil
+}
+
+func (d *decision) weighSignature() error {
+	if d.SignedByNodes {
+		return nil
+	}
+	doubt, suspect := JudgeSignature(d.Source, d.CA, d.Record)
+	if suspect && !d.TrustUnsigned {
+		return ErrSuspect(doubt)
+	}
+	if d.Unsigned = doubt; doubt != "" {
+		d.Unknown = append(d.Unknown, "It is unknown whether the source is genuine, since "+doubt+". By confirming, you state that nobody has forged it")
 	}
 	return nil
 }

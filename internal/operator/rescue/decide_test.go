@@ -260,8 +260,8 @@ const (
 func (w world) evidence(from, has int) Evidence {
 	b := w.sources[from]
 	e := Evidence{
-		Source: b.Backup, SourceLog: b.accessLog, Record: must.Get(adminrecord.Fold(nil)), Old: new(OldMachines), Issuer: testIssuer, RootKeys: []string{"key"},
-		Statements: Statements{OldClusterIsOff: true, RecordIsLost: true},
+		Source: b.Backup, SourceLog: b.accessLog, Record: must.Get(adminrecord.Fold(nil)), Old: new(OldMachines), CA: testIssuer.CA, Issuer: testIssuer, RootKeys: []string{"key"},
+		Statements: Statements{OldClusterIsOff: true, RecordIsLost: true}, SignedByNodes: true,
 	}
 	for _, log := range b.logs {
 		var c Census

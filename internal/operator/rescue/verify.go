@@ -24,13 +24,14 @@ import (
 
 // Load reads a backup's manifest.
 func Load(dir backup.Place) (*pb.Backup, error) {
-	b := new(pb.Backup)
+	var b *pb.Backup
 	r, err := backup.Open(dir, backup.Manifest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a finished backup: it has no %s, and no archive either", dir, backup.Manifest)
 	}
 	if err == nil {
-		err = errors.Join(r.Read(b), r.Close())
+		b, err = r.ReadManifest()
+		err = errors.Join(err, r.Close())
 	}
 	if err == nil && (len(b.Parts) == 0 || b.Map.GetSettings() == nil || len(b.Map.Shards) == 0 ||
 		slices.ContainsFunc(b.Parts, func(p *pb.Part) bool { return p.Shard == nil || p.Log == nil })) {

@@ -17,6 +17,7 @@ import (
 	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -75,12 +76,47 @@ func (w *Writer) Write(m transport.Outgoing) error {
 	return err
 }
 
-// SaveManifest finishes a backup.
-func SaveManifest(place Place, b *pb.Backup) error {
+const manifestPurpose = "ledgerlock backup's manifest"
+
+// SaveManifest finishes a backup. The manifest has the hashes of the other files, so an admin who signs it signs them all. Admin may be nil.
+func SaveManifest(place Place, b *pb.Backup, admin *pki.Credentials) error {
+	b = b.CloneVT()
+	b.Signature = nil
 	return place.Write(Manifest, func(file io.Writer) error {
-		_, err := begin(file, b)
-		return err
+		w, err := begin(file, b)
+		if err != nil || admin == nil {
+			return err
+		}
+		encoded, _ := b.MarshalVT() // The message has no field that can fail to encode, and none whose order varies.
+		hash, signed := sha256.Sum256(encoded), &pb.BackupSignature{Certificate: admin.Certificate.Raw, Ca: admin.CA.Key()}
+		if signed.Signature, err = admin.SignFor(manifestPurpose, hash[:]); err != nil {
+			return err
+		}
+		return w.Write(signed)
 	})
+}
+
+// ReadManifest reads the rest of a manifest's file. If that is signed, it verifies the signature, and leaves the caller to judge the signer.
+func (r *Reader) ReadManifest() (*pb.Backup, error) {
+	encoded, err := r.frame()
+	if err != nil {
+		return nil, err
+	}
+	b, hash := new(pb.Backup), sha256.Sum256(encoded)
+	if b.UnmarshalVTUnsafe(encoded) != nil || b.Signature != nil {
+		return nil, ErrDamaged
+	}
+	if _, err := r.in.Peek(1); errors.Is(err, io.EOF) {
+		return b, nil
+	}
+	b.Signature = new(pb.BackupSignature)
+	if err := r.Read(b.Signature); err != nil {
+		return nil, err
+	}
+	if _, err := pki.CheckSigned(manifestPurpose, hash[:], b.Signature.Signature, b.Signature.Certificate, b.Signature.Ca); err != nil {
+		return nil, fmt.Errorf("it %w, so it has been altered", err)
+	}
+	return b, nil
 }
 
 // Reader reads a file.
@@ -116,22 +152,30 @@ func open(place Place, name string, digest io.Writer) (*Reader, error) {
 
 // Read reads the next frame.
 func (r *Reader) Read(m transport.Incoming) error {
+	data, err := r.frame()
+	if err == nil && m.UnmarshalVTUnsafe(data) != nil {
+		return ErrDamaged
+	}
+	return err
+}
+
+func (r *Reader) frame() ([]byte, error) {
 	var header [8]byte
 	if _, err := io.ReadFull(r.in, header[:]); err != nil {
-		return cutShort(err)
+		return nil, cutShort(err)
 	}
 	size := binary.BigEndian.Uint32(header[:])
 	if size > transport.MaxFrame {
-		return ErrDamaged
+		return nil, ErrDamaged
 	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(r.in, data); err != nil {
-		return cutShort(err)
+		return nil, cutShort(err)
 	}
-	if crc32.ChecksumIEEE(data) != binary.BigEndian.Uint32(header[4:]) || m.UnmarshalVTUnsafe(data) != nil {
-		return ErrDamaged
+	if crc32.ChecksumIEEE(data) != binary.BigEndian.Uint32(header[4:]) {
+		return nil, ErrDamaged
 	}
-	return nil
+	return data, nil
 }
 
 func cutShort(err error) error {

@@ -16,7 +16,7 @@ import (
 func TestOnlyTheNewestFormatIsWrittenAndEveryOneIsRead(t *testing.T) {
 	path := t.TempDir()
 	place, file := InDir(host.DirAt(path)), filepath.Join(path, Manifest)
-	must.Do(SaveManifest(place, &pb.Backup{TakenMs: 7}))
+	must.Do(SaveManifest(place, &pb.Backup{TakenMs: 7}, nil))
 	first, rest, _ := strings.Cut(string(must.Get(os.ReadFile(file))), "\n")
 	must.Equal(t, first, "ledgerlock backup 4")
 	for format := 1; format <= 5; format++ {

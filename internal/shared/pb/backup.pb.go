@@ -32,6 +32,7 @@ type Backup struct {
 	KeyGeneration uint64                 `protobuf:"varint,4,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the highest that any group had
 	RootKey       string                 `protobuf:"bytes,160,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`                  // the ID of the one in use when it ended; empty if the control group did not say
 	Rehearsal     bool                   `protobuf:"varint,161,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`                            // it is of a rehearsed restore, so no real cluster may go on from it
+	Signature     *BackupSignature       `protobuf:"bytes,1060,opt,name=signature,proto3" json:"signature,omitempty"`                            // It is never in this frame. A reader sets it from the next, once it has verified that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +109,74 @@ func (x *Backup) GetRehearsal() bool {
 	return false
 }
 
+func (x *Backup) GetSignature() *BackupSignature {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// BackupSignature is an admin's, of the manifest's frame, which it follows. Releases up to 0.5 write none, and don't read it.
+type BackupSignature struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"` // in DER
+	Ca            []byte                 `protobuf:"bytes,2,opt,name=ca,proto3" json:"ca,omitempty"`                   // the public key that has signed that
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupSignature) Reset() {
+	*x = BackupSignature{}
+	mi := &file_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupSignature) ProtoMessage() {}
+
+func (x *BackupSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupSignature.ProtoReflect.Descriptor instead.
+func (*BackupSignature) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BackupSignature) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *BackupSignature) GetCa() []byte {
+	if x != nil {
+		return x.Ca
+	}
+	return nil
+}
+
+func (x *BackupSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Part is a committed prefix of one shard's log. It is the first frame of that shard's file, and Transfer frames follow.
 type Part struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -135,7 +204,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +216,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +229,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{1}
+	return file_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Part) GetCluster() []byte {
@@ -286,7 +355,7 @@ type Hole struct {
 
 func (x *Hole) Reset() {
 	*x = Hole{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +367,7 @@ func (x *Hole) String() string {
 func (*Hole) ProtoMessage() {}
 
 func (x *Hole) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +380,7 @@ func (x *Hole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hole.ProtoReflect.Descriptor instead.
 func (*Hole) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{2}
+	return file_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hole) GetFrom() uint64 {
@@ -333,14 +402,19 @@ var File_backup_proto protoreflect.FileDescriptor
 const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"\fbackup.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\x1a\rreplica.proto\"\xd7\x01\n" +
+	"ledgerlock\x1a\rcluster.proto\x1a\rreplica.proto\"\x93\x02\n" +
 	"\x06Backup\x12\x19\n" +
 	"\btaken_ms\x18\x01 \x01(\x03R\atakenMs\x12(\n" +
 	"\x03map\x18\x02 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12&\n" +
 	"\x05parts\x18\x03 \x03(\v2\x10.ledgerlock.PartR\x05parts\x12%\n" +
 	"\x0ekey_generation\x18\x04 \x01(\x04R\rkeyGeneration\x12\x1a\n" +
 	"\broot_key\x18\xa0\x01 \x01(\tR\arootKey\x12\x1d\n" +
-	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\"\xfe\x03\n" +
+	"\trehearsal\x18\xa1\x01 \x01(\bR\trehearsal\x12:\n" +
+	"\tsignature\x18\xa4\b \x01(\v2\x1b.ledgerlock.BackupSignatureR\tsignature\"a\n" +
+	"\x0fBackupSignature\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x0e\n" +
+	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xfe\x03\n" +
 	"\x04Part\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\rR\n" +
@@ -378,27 +452,29 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_backup_proto_goTypes = []any{
-	(*Backup)(nil),     // 0: ledgerlock.Backup
-	(*Part)(nil),       // 1: ledgerlock.Part
-	(*Hole)(nil),       // 2: ledgerlock.Hole
-	(*ClusterMap)(nil), // 3: ledgerlock.ClusterMap
-	(*ShardInfo)(nil),  // 4: ledgerlock.ShardInfo
-	(*Offer)(nil),      // 5: ledgerlock.Offer
+	(*Backup)(nil),          // 0: ledgerlock.Backup
+	(*BackupSignature)(nil), // 1: ledgerlock.BackupSignature
+	(*Part)(nil),            // 2: ledgerlock.Part
+	(*Hole)(nil),            // 3: ledgerlock.Hole
+	(*ClusterMap)(nil),      // 4: ledgerlock.ClusterMap
+	(*ShardInfo)(nil),       // 5: ledgerlock.ShardInfo
+	(*Offer)(nil),           // 6: ledgerlock.Offer
 }
 var file_backup_proto_depIdxs = []int32{
-	3, // 0: ledgerlock.Backup.map:type_name -> ledgerlock.ClusterMap
-	1, // 1: ledgerlock.Backup.parts:type_name -> ledgerlock.Part
-	4, // 2: ledgerlock.Part.shard:type_name -> ledgerlock.ShardInfo
-	5, // 3: ledgerlock.Part.log:type_name -> ledgerlock.Offer
-	2, // 4: ledgerlock.Part.holes:type_name -> ledgerlock.Hole
-	4, // 5: ledgerlock.Part.source:type_name -> ledgerlock.ShardInfo
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 0: ledgerlock.Backup.map:type_name -> ledgerlock.ClusterMap
+	2, // 1: ledgerlock.Backup.parts:type_name -> ledgerlock.Part
+	1, // 2: ledgerlock.Backup.signature:type_name -> ledgerlock.BackupSignature
+	5, // 3: ledgerlock.Part.shard:type_name -> ledgerlock.ShardInfo
+	6, // 4: ledgerlock.Part.log:type_name -> ledgerlock.Offer
+	3, // 5: ledgerlock.Part.holes:type_name -> ledgerlock.Hole
+	5, // 6: ledgerlock.Part.source:type_name -> ledgerlock.ShardInfo
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -414,7 +490,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

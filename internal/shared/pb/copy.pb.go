@@ -807,6 +807,10 @@ func (m *Backup) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }
 
+func (m *BackupSignature) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
 func (m *Part) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }

@@ -139,7 +139,9 @@ func (s *sim) finishArchive(c *caller) {
 
 // withoutGrowth leaves out the clients' growth, which an archive does not follow.
 func withoutGrowth(rows []*pb.Transfer_Row) []*pb.Transfer_Row {
-	return slices.DeleteFunc(rows, func(row *pb.Transfer_Row) bool { return row.Key[0] == store.FirstValueKey[0] && store.IsTally(string(row.Key[1:])) })
+	return slices.DeleteFunc(rows, func(row *pb.Transfer_Row) bool {
+		return row.Key[0] == store.FirstValueKey[0] && store.IsTally(string(row.Key[1:]))
+	})
 }
 
 // awaitArchive stops the followers once the archive has reached a map, and an entry of each of its shards.
