@@ -1,6 +1,6 @@
 # A restore overlooks an earlier one if nothing that it can reach knows of it
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,12 +16,12 @@ Only the old anchors and the admin's directory record a restore. The second one 
 
 ## Fix
 
-None is possible for the whole kind. The second restore sees exactly what it would see if there had been no first, so it could refuse only by refusing every restore. We considered a mark beside the source. A source may be read-only or a copy, and two restores need not share one. If the old anchors can't be reached, the plan says that it is unknown whether there has been another restore. Clients that hold a proof from one cluster refuse the other.
+We first held that none was possible, and rejected a mark beside the source, since sources get copied. The admins' record has one address, which the source names. [A restore claims its next number](../one-decision-for-a-restore.md), so the second one is shown the first, and must end that too.
 
 ## Test
 
-`e2e.TestARestoreNoticesAnotherThoughTheOldAnchorsAreGone` is expected to fail.
+`e2e.TestARestoreNoticesAnotherThoughTheOldAnchorsAreGone` and `rescue.TestNoInterleavingOfAdminsLetsTwoClustersServeOrUndoesAChange`.
 
 ## Cost
 
-None.
+A restore needs the record, or the admin's statement that it is lost.

@@ -169,7 +169,7 @@ func TestCombiningDropsNoRecordThatALaterStoresRetentionHasDropped(t *testing.T)
 	b := left.backUp(true)
 	// The closure is put in a hole, as if the salvage had scavenged it there.
 	b.Parts[0].Holes = []*pb.Hole{{From: closure.Index * store.MaxRecords, To: (closure.Index + 1) * store.MaxRecords}}
-	left.Do(adminID, patience, func(p *machine.Process) { must.Do(backup.SaveManifest(backup.InDir(p.Dir(left.disk)), b)) })
+	left.Do(adminID, patience, func(p *machine.Process) { must.Do(backup.SaveManifest(backup.InDir(p.Dir(left.disk)), b, nil)) })
 	c.combinesNoClosedID(object, left, later)
 }
 
