@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchoradmin"
@@ -225,19 +226,24 @@ func putAside(dir, name string) error {
 const unusedSetTimeout = 5 * time.Second
 
 // startUnusedSet gives the word for a set that no node uses, which has nothing to forget. M must be the control group's own map.
-// Whatever goes wrong here shows when the new node is registered.
-func (r *Resizer) startUnusedSet(ctx context.Context, m *pb.ClusterMap, anchorName string) {
+// It fails if the context ends while the set is filling. Whatever else goes wrong here shows when the new node is registered.
+func (r *Resizer) startUnusedSet(ctx context.Context, m *pb.ClusterMap, anchorName string) error {
 	used := func(m *pb.ClusterMap) bool {
 		return slices.ContainsFunc(m.Nodes, func(n *pb.NodeInfo) bool { return slices.Contains(n.Anchors, anchorName) })
 	}
 	if used(m) {
-		return
+		return nil
 	}
 	set, caller := m.AnchorSetOf(anchorName), anchoradmin.Caller{Runtime: host.Real, Network: transport.ClientTLS(r.profile.Credentials), Timeout: unusedSetTimeout}
-	for end := time.Now().Add(unusedSetTimeout); ; {
+	var unfilled error // This describes the last look that was not cut short, if the set was filling then.
+	for end := time.Now().Add(unusedSetTimeout); ; host.Sleep(ctx, host.Real, 50*time.Millisecond) {
 		reports, _ := caller.InspectAll(ctx, set.Anchors)
-		if now, err := r.send(ctx, nil); err != nil || used(now) { // So the word is only for lives that began before any use of the set.
-			return
+		now, err := r.send(ctx, nil)
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
+			return errors.Join(unfilled, err)
+		}
+		if used(now) { // So the word is only for lives that began before any use of the set.
+			return nil
 		}
 		warm, filling := 0, 0
 		for i, report := range reports {
@@ -253,8 +259,22 @@ func (r *Resizer) startUnusedSet(ctx context.Context, m *pb.ClusterMap, anchorNa
 		}
 		majority := len(set.Anchors)/2 + 1
 		needed := warm < majority && warm+filling >= majority
-		if filling == 0 || !needed && time.Now().After(end) || !host.Sleep(ctx, host.Real, 50*time.Millisecond) {
-			return
+		if filling == 0 || !needed && time.Now().After(end) {
+			return nil
+		}
+		unfilled = errUnfilled(set, reports)
+	}
+}
+
+// errUnfilled says which of its peers each anchor of a set has failed to reach.
+func errUnfilled(set *pb.AnchorSet, reports []*pb.AnchorReport) error {
+	text := "the new anchors answer, but are not warm, since they have yet to fill themselves from each other"
+	for i, report := range reports {
+		for _, peer := range report.GetPeers() {
+			if peer.Problem != "" {
+				text += "\n  " + link.Printable(fmt.Sprintf("%s can't reach %s: %s", set.Anchors[i].Name, peer.Name, peer.Problem))
+			}
 		}
 	}
+	return errors.New(text)
 }

@@ -129,7 +129,9 @@ func (r *Resizer) AddNode(ctx context.Context, dir string, node *topology.Machin
 	if err != nil {
 		return err
 	}
-	r.startUnusedSet(ctx, m, info.Anchors[0])
+	if err := r.startUnusedSet(ctx, m, info.Anchors[0]); err != nil {
+		return fmt.Errorf("cannot register %s: %w", node.Name, err)
+	}
 	for _, timeout := range []time.Duration{5 * time.Second, 15 * time.Second, transport.MaxDial} {
 		err = anchor.Introduce(ctx, anchor.SetConfig{
 			Runtime: host.Real, Network: transport.ClientTLS(credentials),

@@ -39,10 +39,10 @@ func TestNodeAddGivesNoWordToASetThatHasComeIntoUseMeanwhile(t *testing.T) {
 	unused, g := used.CloneVT(), &controlGroup{current: used}
 	unused.Nodes = nil
 	r := &Resizer{profile: admin, send: g.apply}
-	r.startUnusedSet(ctx, unused, "anchor-1")
+	must.Do(r.startUnusedSet(ctx, unused, "anchor-1"))
 	must.Equal(t, state(), pb.AnchorLifeState_LIFE_COLD)
 	g.current = unused
-	r.startUnusedSet(ctx, unused, "anchor-1")
+	must.Do(r.startUnusedSet(ctx, unused, "anchor-1"))
 	must.Equal(t, state(), pb.AnchorLifeState_LIFE_WARM)
 }
 
@@ -69,7 +69,17 @@ func TestNodeAddWaitsForANewSetThatFillsSlowly(t *testing.T) {
 		})
 	}
 
-	(&Resizer{profile: admin, send: (&controlGroup{current: m}).apply}).startUnusedSet(ctx, m, "anchor-1")
+	r := &Resizer{profile: admin, send: (&controlGroup{current: m}).apply}
+	looks := 0
+	hasty, giveUp := context.WithCancel(ctx)
+	impatient := &Resizer{profile: admin, send: func(ctx context.Context, change *pb.MapChange) (*pb.ClusterMap, error) {
+		if looks++; looks == 2 {
+			giveUp()
+		}
+		return r.send(ctx, change)
+	}}
+	must.Fail(t, impatient.startUnusedSet(hasty, m, "anchor-1"), "anchor-1 can't reach anchor-2")
+	must.Do(r.startUnusedSet(ctx, m, "anchor-1"))
 	reports, _ := anchoradmin.Caller{Runtime: host.Real, Network: transport.ClientTLS(admin.Credentials), Timeout: time.Minute}.InspectAll(ctx, m.Anchors)
 	warm := slices.DeleteFunc(reports, func(r *pb.AnchorReport) bool { return r.GetLife().GetState() != pb.AnchorLifeState_LIFE_WARM })
 	must.Equal(t, len(warm) >= 2, true)

@@ -96,7 +96,8 @@ func CompleteNode(m *pb.ClusterMap, node *Machine) (_ *pb.NodeInfo, err error) {
 		return nil, err
 	}
 	if i := slices.IndexFunc(t.Nodes, func(n Machine) bool { return n.Name == node.Name && n.Address == node.Address }); i >= 0 {
-		node.AnchorSet, t.Nodes = t.Nodes[i].AnchorSet, slices.Delete(t.Nodes, i, i+1) // An earlier try was cut short.
+		node.AnchorSet = t.Nodes[i].AnchorSet // An earlier try was cut short.
+		t.Nodes = slices.Delete(t.Nodes, i, i+1)
 	} else if node.AnchorSet == "" {
 		if node.AnchorSet, err = t.anchorSetFor(node.Zone); err != nil {
 			return nil, err

@@ -21,4 +21,10 @@ func TestANewNodeGetsNoAnchorsOfAnotherSite(t *testing.T) {
 	must.Equal(t, node.AnchorSet, "b")
 	_, err := CompleteNode(must.Get(load(t, text)).ClusterMap(), &Machine{Address: "192.0.2.99:7400", Zone: "d"})
 	must.Fail(t, err, "anchor add")
+
+	m := must.Get(load(t, text)).ClusterMap()
+	for _, added := range m.Nodes { // A repeat of an addition that the map has keeps its set.
+		again := must.Get(CompleteNode(m, &Machine{Name: added.Name, Address: added.Address, Zone: added.Zone}))
+		must.Equal(t, fmt.Sprint(again.Anchors), fmt.Sprint(added.Anchors))
+	}
 }
