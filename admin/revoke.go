@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -65,6 +66,10 @@ func (c *Client) CheckRevocable(ctx context.Context, names ...string) error {
 // ErrNotRevocable means that a name belongs to the first admin, or to a machine.
 var ErrNotRevocable = errors.New("can't be revoked")
 
+// ErrNotEverywhere means that a revocation is made, but that some shard or node has not shown that it enforces it.
+// One that is silent may be down, or cut off and still serving. Repeat the call once it answers.
+var ErrNotEverywhere = errors.New("the revocation is made, and spreads by itself, but whether it is in force everywhere is unknown")
+
 // RevokeNamesakes is Revoke for clients that were given the name of the first admin or of a machine. Those are not shut out.
 func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
@@ -78,7 +83,7 @@ func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 		return err
 	}
 	if err := c.awaitRevocations(ctx, m); err != nil {
-		return fmt.Errorf("the revocation is made, and spreads by itself, but %w", err)
+		return fmt.Errorf("%w: %w", ErrNotEverywhere, err)
 	}
 	return c.recorded(ctx, nil)
 }
@@ -106,7 +111,7 @@ func (c *Client) awaitRevocations(ctx context.Context, m *pb.ClusterMap) error {
 	var keyring keyringGoal
 	return c.awaitCluster(ctx, func(s *pb.ClusterStatus) error {
 		if !keyring.installed(s) {
-			return errors.New("some shard has not committed it")
+			return fmt.Errorf("some shard has not committed it%s", silentShards(s))
 		}
 		if i := slices.IndexFunc(s.Nodes, func(n *pb.NodeStatus) bool {
 			return n.Problem == "" && (n.MapVersion < m.Version || n.AccessNumber < m.Access.GetNumber())
@@ -115,4 +120,18 @@ func (c *Client) awaitRevocations(ctx context.Context, m *pb.ClusterMap) error {
 		}
 		return nil
 	})
+}
+
+// silentShards names, as an aside, the groups that do not serve the node that has given a status.
+func silentShards(s *pb.ClusterStatus) string {
+	var names []string
+	for _, shard := range s.Shards {
+		if !shard.Serving {
+			names = append(names, ShardStatus{ID: shard.Id}.Name())
+		}
+	}
+	if names == nil {
+		return ""
+	}
+	return " (not answering: " + strings.Join(names, ", ") + ")"
 }

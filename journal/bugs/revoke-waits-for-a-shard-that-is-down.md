@@ -1,6 +1,6 @@
 # `revoke` does not finish while any shard is down
 
-Status: open
+Status: fixed, in that the command says what it knows
 
 ## Who found it
 
@@ -16,12 +16,14 @@ The command records the revocation, which the other shards enforce, and then tim
 
 ## Fix
 
-Not made. Returning without the shard would break that promise. Only the anchors can reach such a shard: they would have to store the revocations' version, and refuse every node with an older map. That changes their protocol, and would stop a shard that is cut off from the control group for all of its clients.
+At its time-out the command exits 4, and names the shards that do not answer. The library returns `admin.ErrNotEverywhere`. A shard that returns takes the revocation by itself.
+
+It can't succeed instead. Returning without the shard would break that promise. Only the anchors can reach such a shard: they would have to store the revocations' version, and refuse every node with an older map. That changes their protocol, and would stop a shard that is cut off from the control group for all of its clients.
 
 ## Test
 
-`scenario.TestRevokeEndsThoughAShardIsDown` is expected to fail.
+`scenario.TestRevokeNamesAShardThatIsDownAsUnknown`.
 
 ## Cost
 
-None yet.
+None.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
@@ -97,12 +97,13 @@ func TestRevokeWaitsForEveryShard(t *testing.T) {
 	must.Fail(t, err, "some shard has not committed it")
 }
 
-func TestRevokeEndsThoughAShardIsDown(t *testing.T) {
+func TestRevokeNamesAShardThatIsDownAsUnknown(t *testing.T) {
 	c := newCluster(t, withGateway)
 	c.b.kill()
 	c.c.kill()
 	_, err := c.officer().revoke(applianceID.Name).wait()
-	known.Issue(t, "revoke-waits-for-a-shard-that-is-down", err)
+	must.Equal(t, errors.Is(err, admin.ErrNotEverywhere), true)
+	must.Fail(t, err, "(not answering: shard 1)")
 }
 
 func TestRevocationNeedsNoControlGroupToLast(t *testing.T) {
