@@ -1,6 +1,6 @@
-# `shard list --wait` waits for a split or a move that has no room
+# `shard list --wait` waited for a split or a move that had no room
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -16,12 +16,15 @@ The planner declines a copy that does not fit, but `control.Balanced` knows only
 
 ## Fix
 
-The time-out now names disk space as a possible reason. The command still waits for it, and can't say which node lacks room.
+Each node's status has what it tells the planner of its disk. Once the map has stood still for two seconds, the command runs the planner with those figures and without. If only the second has something to do, it fails, and names the nodes that lack room for that (`control.LackRoom`).
+The leader could have published what it declined, but it plans again only every 40 election time-outs, so its list would outlast the room that a finished move frees.
+
+The cluster is still not balanced. Only room ends that.
 
 ## Test
 
-`control.TestAClusterWithNothingLeftToPlanIsBalanced` is expected to fail.
+`control.TestTheNodesThatKeepAClusterFromBalanceAreNamed` and `TestANewNodeWithNoRoomForAReplicaIsNamed`.
 
 ## Cost
 
-None yet.
+A status every two seconds, while the command waits and the map stands still.

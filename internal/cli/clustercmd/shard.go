@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,7 +24,24 @@ func shardListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "Show each shard's share of the objects, its nodes, and any move", Args: cli.Arguments()}
 	wait := cmd.Flags().Bool("wait", false, "first follow the moves and splits until the cluster is balanced; every node must be running")
 	return resizeCommand(cmd, func(r *resizing, _ []string) error {
-		m, err := r.follow(func(m *pb.ClusterMap) (bool, error) { return !*wait || control.Balanced(m), nil })
+		const lookEvery = 2 * time.Second // A move that has just ended may yet free some room.
+		var version uint64
+		var lookAt time.Time
+		m, err := r.follow(func(m *pb.ClusterMap) (bool, error) {
+			if !*wait || control.Balanced(m) {
+				return true, nil
+			}
+			if m.Version == version && time.Now().Before(lookAt) {
+				return false, nil
+			}
+			if m.Version == version {
+				if full := r.resizer.LackRoom(r.Ctx, m); full != nil {
+					return false, fmt.Errorf("the cluster is not balanced, and stays so until there is more disk space on %s: the next move or split has no room for its copy", strings.Join(full, ", "))
+				}
+			}
+			version, lookAt = m.Version, time.Now().Add(lookEvery)
+			return false, nil
+		})
 		if err != nil {
 			return err
 		}

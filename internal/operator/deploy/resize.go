@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -91,6 +92,19 @@ func (r *Resizer) askCluster(ctx context.Context, change *pb.MapChange) (*pb.Clu
 		_ = enrolment.NoteMap(ctx, r.profile, r.pool, m)
 	}
 	return m, err
+}
+
+// LackRoom names the nodes whose disks are all that keeps the cluster of a map from being balanced. It names none if it can't tell.
+func (r *Resizer) LackRoom(ctx context.Context, m *pb.ClusterMap) (names []string) {
+	status, _ := r.pool.ClusterStatus(ctx) // A node that has said nothing is taken to have room.
+	spaces := control.Spaces{}
+	for _, node := range status.GetNodes() {
+		spaces[node.Id] = node.Space
+	}
+	for _, id := range control.LackRoom(m, spaces) {
+		names = append(names, m.Node(id).GetName())
+	}
+	return names
 }
 
 // AddNode registers a node with its anchors and with the control group, and writes its folder in dir.

@@ -72,5 +72,31 @@ func SplitsToCancel(m *pb.ClusterMap, health func(node uint32) Health, spaces Sp
 
 // fitsSplit reports whether each member has room to copy half of a shard.
 func (p *planner) fitsSplit(s *pb.ShardInfo) bool {
-	return !slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return p.spaces.room(m.Node) < p.sizes[s.Id]/2 })
+	return !slices.ContainsFunc(s.Members, func(m *pb.Member) bool { return !p.spaces.holdsHalf(m.Node, p.sizes[s.Id]) })
 }
+
+// LackRoom returns the nodes whose disks keep a cluster from being balanced, if no change is under way, and the planner has no other to make.
+func LackRoom(m *pb.ClusterMap, spaces Spaces) (nodes []uint32) {
+	if !atRest(m) || Plan(m, allAlive, spaces) != nil {
+		return nil
+	}
+	declined, sizes := Plan(m, allAlive, nil), spaces.sizes()
+	for _, s := range declined.GetShards() {
+		for _, member := range s.Members {
+			if m.Shard(s.Id).MemberOn(member.Node) == nil && spaces.room(member.Node) < sizes[s.Id] {
+				nodes = append(nodes, member.Node)
+			}
+		}
+	}
+	if id := declined.GetSplit(); id != 0 {
+		for _, member := range m.Shard(id).Members {
+			if !spaces.holdsHalf(member.Node, sizes[id]) {
+				nodes = append(nodes, member.Node)
+			}
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func (all Spaces) holdsHalf(node uint32, size int64) bool { return all.room(node) >= size/2 }

@@ -27,6 +27,7 @@ func (n *node) Status() *pb.NodeStatus {
 	n.describeCA(status.Identity)
 	n.shards.DescribeRoots(status.Identity)
 	n.hosting.DescribeSpace(status)
+	status.Space = n.Space()
 	if n.Runtime == host.Real {
 		cpu, memory := host.Usage()
 		status.CpuUs, status.MemoryBytes = cpu.Microseconds(), memory

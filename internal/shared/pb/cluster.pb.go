@@ -2051,6 +2051,7 @@ type NodeStatus struct {
 	Sightings     *Sightings             `protobuf:"bytes,710,opt,name=sightings,proto3" json:"sightings,omitempty"`
 	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`     // empty if the node answers and can anchor its writes
 	Unknown       bool                   `protobuf:"varint,1120,opt,name=unknown,proto3" json:"unknown,omitempty"` // the problem is only that it has not finished its tests in time
+	Space         *Space                 `protobuf:"bytes,1121,opt,name=space,proto3" json:"space,omitempty"`      // what it tells the planner of its disk
 	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Anchors       []*AnchorStatus        `protobuf:"bytes,4,rep,name=anchors,proto3" json:"anchors,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -2128,6 +2129,13 @@ func (x *NodeStatus) GetUnknown() bool {
 		return x.Unknown
 	}
 	return false
+}
+
+func (x *NodeStatus) GetSpace() *Space {
+	if x != nil {
+		return x.Space
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetIncarnation() uint64 {
@@ -2905,13 +2913,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12%\n" +
 	"\x0ekey_generation\x18\x05 \x01(\x04R\rkeyGeneration\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\bR\aunknown\"\xb1\x06\n" +
+	"\aunknown\x18\x06 \x01(\bR\aunknown\"\xdb\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x124\n" +
 	"\tsightings\x18\xc6\x05 \x01(\v2\x15.ledgerlock.SightingsR\tsightings\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x19\n" +
-	"\aunknown\x18\xe0\b \x01(\bR\aunknown\x12 \n" +
+	"\aunknown\x18\xe0\b \x01(\bR\aunknown\x12(\n" +
+	"\x05space\x18\xe1\b \x01(\v2\x11.ledgerlock.SpaceR\x05space\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x122\n" +
 	"\aanchors\x18\x04 \x03(\v2\x18.ledgerlock.AnchorStatusR\aanchors\x125\n" +
 	"\breplicas\x18\x05 \x03(\v2\x19.ledgerlock.ReplicaStatusR\breplicas\x12 \n" +
@@ -3064,22 +3073,23 @@ var file_cluster_proto_depIdxs = []int32{
 	35, // 38: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
 	5,  // 39: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
 	36, // 40: ledgerlock.NodeStatus.sightings:type_name -> ledgerlock.Sightings
-	23, // 41: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	24, // 42: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	37, // 43: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	38, // 44: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	39, // 45: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
-	40, // 46: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	40, // 47: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 48: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	41, // 49: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	42, // 50: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	14, // 51: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	12, // 41: ledgerlock.NodeStatus.space:type_name -> ledgerlock.Space
+	23, // 42: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	24, // 43: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	37, // 44: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	38, // 45: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	39, // 46: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	40, // 47: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	40, // 48: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 49: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	41, // 50: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	42, // 51: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	14, // 52: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

@@ -753,6 +753,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Sightings = m.Sightings.CloneVT()
 	r.Problem = m.Problem
 	r.Unknown = m.Unknown
+	r.Space = m.Space.CloneVT()
 	r.Incarnation = m.Incarnation
 	r.Connections = m.Connections
 	r.CpuUs = m.CpuUs
@@ -2084,6 +2085,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.Unknown != that.Unknown {
+		return false
+	}
+	if !this.Space.EqualVT(that.Space) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4370,6 +4374,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Space != nil {
+		size, err := m.Space.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.Unknown {
 		i--
 		if m.Unknown {
@@ -5699,6 +5715,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.Unknown {
 		n += 3
+	}
+	if m.Space != nil {
+		l = m.Space.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11771,6 +11791,42 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unknown = bool(v != 0)
+		case 1121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Space", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Space == nil {
+				m.Space = &Space{}
+			}
+			if err := m.Space.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
