@@ -174,11 +174,7 @@ func openRecoveredFixture(t *testing.T, archive string) {
 	c.neverLogged(signsOfDamage)
 
 	// The admin's files know of the later root key, so a restore refuses to go back to the former one.
-	refusal := "--use-root-key"
-	if !known.HasMachine { // Release 0.4 did not record what its restore kept, which rules out this source under any key.
-		refusal = "no record says how much it kept"
-	}
 	check(t, c.Close())
 	admin.run(failed, "restore", "--from", c.Path("sources/combined"), "--root-keys", c.Path("sources/former-root-keys"), "--dir", t.TempDir(), oldClusterIsOff).
-		says(refusal)
+		says("--use-root-key")
 }
