@@ -1,6 +1,235 @@
-# What the second and third releases changed
+# What releases 0.2 to 0.5 changed
 
 These lists are as those releases gave them. [The changelog](../CHANGELOG.md) has their upgrade steps.
+
+## Fifth release
+
+### Anchors and resuming
+
+- A cluster of 0.3 or earlier, or one of 0.4 whose upgrade is unfinished: stop every machine, install this release, start them, run `ledgerlock resume` once, and then `finish-upgrade`. It can't go back.
+- A development cluster whose anchors' folders were copied before its first start, are read-only, or were written by an earlier release and have never run, needs `ledgerlock resume` for that start.
+- Six anchors with `auto_resume` that have lost a site need `resume --without` after one more anchor's reboot. Use nine to avoid that.
+- `anchor add` and `anchor replace` pass `auto_resume` on if the other anchors have it. Add `--auto-resume=false` for disks that are snapshotted.
+- `status --strict` fails if an anchor can't reach a working peer or, on Linux, use its memory directory.
+- `status` shows a shard that does not answer in time as `UNKNOWN`, with `unknown` in its JSON, and still fails.
+- If an anchor loses its memory as it is upgraded from 0.4, `resume` can attest it only a minute after its start.
+- `move` on one anchor's folder is enough. An anchor that is replaced under its own address stays replaced (feature level 3).
+- For a lost site, `status` also names nodes without replicas, and replaces a set of anchors that only its nodes use. Its JSON has `new` and `anchor_set` for nodes, and `set` for anchors.
+- `node add` no longer picks a set of anchors that depends on another zone. **Upgrade step:** give `--anchor-set` if you want one.
+- `keys root use` ends however often keys rotate (feature level 3).
+- `keys rotate --emergency` always makes an emergency rotation, and is listed once (feature level 3).
+- `resume` counts anchors that were installed again from their first folders as empty, needs the evidence of every running node, leaves out sets that no node uses, and no longer refuses over a shard whose loss was accepted.
+- An anchor deletes a memory that a run has skipped, and writes its memory again if something deletes it.
+- `auto_resume` goes on refusing once it has seen proof of a rollback. A restored cluster keeps the old one from resuming by itself, while it can reach its anchors.
+- Snapshots no longer lose commits before an upgrade is finished, or undo one unasked.
+- Admins' changes of machines and zones name a version of the map, so that neither a race nor a late copy undoes another. **Upgrade step:** use this release's `anchor add`, since that of 0.4 is refused.
+- On loopback, a memory of 0.4 that a run has skipped no longer comes back with a snapshot. **Upgrade step:** with a memory directory outside `/dev/shm`, upgrade the anchors one at a time, or run `resume` once.
+- `resume --confirm` and `node add` wait until their time-out for anchors that are filling themselves.
+
+### Repair
+
+- A replica whose log lacks contents that its store points to, as after a restore of only `data/log` or `data/store`, stays out of its group until it has copied them. If no peer has them, the shard refuses service until a good disk returns or you accept the loss.
+- `status --strict` has every node read all of its stores, and passes only afterwards. **Upgrade step:** on a large cluster, give it a long enough `--wait`. Add `--quick` in monitoring, and before a restart that keeps the disk. Programs can call `Admin().CheckStores`.
+- A damaged store of a shard that has been split is kept as `shard-N.replaced`, and the store of its replica that has moved stays too, until the other shards have read their own. A removed node keeps such stores.
+- A new client tries a third node within a second if the first refuses its dial and the second hangs.
+- Once the upgrade is finished, a replica that moves takes over its predecessor's vote in one joint change, so a cluster in three sites survives the loss of one at every step.
+- The copy of each store's manifest is synced.
+- A replica that was down, paused or wiped no longer gives overdue keys a new lease.
+- A history retention, or deleting objects under a retention, frees a node that has filled up while its peers have room. It may delete its store and copy a smaller one, once it has read a whole copy from a majority of the shard.
+- A node waits for room if a full disk shows only when a file or a directory is synced.
+- From feature level 3, a restart or a new leader no longer forgets a client's growth.
+
+### Salvages and losses
+
+- The tokens of `accept-loss` and `restore` now bind their source, and that of `accept-loss` all that its plan showed. If a disk returns or goes in between, the new plan is shown. A rehearsal's token confirms no real restore. **Upgrade step:** a script must take the token from the plan, and not build it.
+- An interrupted `accept-loss` goes on only from the same source. To change it, accept the loss of the new shard, whose salvage now reads the old shard's kept stores. **Upgrade step:** finish any `accept-loss` before you upgrade. After `finish-upgrade`, the command of 0.4 can't accept a loss.
+- `accept-loss --json` has `parts`, `lost_child`, `spared_child` and `unborn`, and lists former replicas.
+- `accept-loss` no longer acknowledges an earlier loss for its admin.
+- If a shard is lost during a split, and the source has the child's log, the child is no longer given up with it. Accept its loss next.
+- A salvage asks the anchors what lost disks had, follows a split that no map is left of, and keeps a head whose row and receipt are both damaged. `restore` refuses a salvage of 0.4 in which a shard has given up some of its range: salvage again.
+- `backup combine` fills holes from before a split or a loss. `backup extract` never gives a version that was given up.
+- After a restore that needed `clients --confirm`, newly enrolled names are told of the loss too, until `acknowledge --all`. Every name is told of a loss, unless an admin acknowledges for it.
+- A restore hands on the notes of issued certificates, and a restored cluster can finish an inherited removal.
+- No set of anchors can be removed while an unfinished `accept-loss` may need it.
+- A store that a loss or a split has made can be salvaged even if its node's map files are gone. Without warm anchors, a salvage names its unproven last entries under `UNKNOWN` (`unproven_entries` in JSON).
+- `backup combine --root-keys` fills a hole from the log entries with which the other backup ends.
+- The admin log's `accepted_loss` has `log_of_shard` if the shard goes on from an ancestor's log.
+- `accept-loss` refuses an ancestor's backup after a loss that went on from an empty shard.
+
+### Clients and connectors
+
+- Contents are no longer compressed by default, and readers get differences only between versions whose writers asked. **Upgrade step:** add `--compress`, `WithCompression()` or `Compressed()` where contents hold no secret beside an attacker's text. The options that turn it off still work. Release 0.4's clients still compress, and its nodes still send differences, so upgrade both. Differences need `finish-upgrade`.
+- `Open` and `reconcile` close every write that a process with the same state directory has begun, even a `commit` that is still reading its input. They need that directory's lock. Upgrade every program that shares it.
+- The gateway answers 503 to a write whose connection is older than its object's last `reconcile` or `Open`, unless it has made the ID since. Send it again as usual. On a full disk, `reconcile` and `Open` fail while a gateway uses the state directory.
+- `verify --contents` exits 1 for a `reused` verdict, and accepts a closure by `resolve`. To check the contents that won, verify the verdict from `lookup`.
+- `commit` and `delete` with `--id-file` exit 4, not 1, in an outage before the file has an ID. That JSON has no `id`.
+- A running program or gateway is told once of a lost version, even if another process has acknowledged it. Each call first reads what other processes have stored.
+- An `Update` or a loop of `Commit` on a slow link keeps its turn while its contents arrive, for up to 5 minutes. **Upgrade step:** other writers of such an object need deadlines that allow for it.
+- A running `Commit` always gets its one reseal, from feature level 3 on. One connection may have all 131,072 watches of its name.
+- `reconcile --acknowledge-loss` gets past a lost cursor. A watch that is behind obeys `--timeout`. A repeated `delete` gets its receipt. `NewID` tries for a second to reconnect.
+- The gateway acknowledges a listing's loss on any object, and its watch serves healthy shards while one is down.
+- TypeScript: shows its proofs to a cluster that waits to resume; keeps a refused ID in `pending()`; allows a second `acknowledgeLoss`; resolves an ID whose intent is damaged; refuses to resolve a known ID on a misspelt object; takes turns in a loop with `expect`; keeps uploads going while another shard is down.
+- Each machine that shares a name is told of a loss, from feature level 3 on. `AcknowledgeLoss`, `reconcile --acknowledge-loss`, the gateway and TypeScript acknowledge only for their state directory. **Upgrade step:** to cover other directories, or a client that keeps no state, run `ledgerlock acknowledge`. `list` now reads the state directory.
+- A follower notices a rollback even after a history retention has passed its cursor, from feature level 3 on.
+- The gateway refuses a resolve on a misspelt object with 400, not 404. **Upgrade step:** test the body's `code`, which is still `not_found`.
+- `verify` refuses a `reused` verdict that names the committed contents beside a change.
+- `reconcile` lists the versions that only a Go program of release 0.3 had seen.
+- A write pauses at most 4 s between attempts, and a rotation no longer closes a `Put`.
+- In an overload, rare writers and the TypeScript client hold commits back too, and nodes drop reads whose callers have gone. A node's queue of pushes has a bound.
+- A distant shell loop of `get` and `commit --expect` gets turns. A TypeScript loop keeps its turn through a slow transfer.
+- A write that is under way while its state directory is restored or lost may be closed, and the gateway may then answer 503 once on an older connection. Send it again as usual.
+- A call that times out names the last refusal that it got.
+
+### Waves and reverts
+
+- A wave excuses an appliance as off only while every node vouches that it has had no contact since before its commit. If a node restarts, joins or leaves during a rollout, those appliances count as silent (`maybe_off`). So do off agents of 0.3. **Upgrade step:** finish rollouts in waves before you restart the nodes, or carry them on with a higher `--max-failed`.
+- A held appliance is excused only while it is online. An unreadable report, or one that clones share, counts as silent. `silence` has the new values `after_hold`, `cloned` and `unreadable`. A hold, a clone or later versions no longer erase a failure.
+- Waves count every run's commits and any loss at each gate, and canaries from a run without waves must pass one. `--watch` needs a heartbeat from the appliances of all waves.
+- A report counts only if its marker was made by a reader of the object. **Upgrade step:** upgrade any agents of 0.2, whose markers prove nothing.
+- `rollouts abort` stops a running rollout or revert within about 3,000 commits. Below feature level 2, `abort` and `revert` exit 3.
+- `rollout` exits 3 if the rollout has been aborted or reverted, and has the new count `reverted`. With `--from`, an object that was unchanged at the plan and has changed since is `moved` (exit 3). A commit with the ID outside the plan is `reused` (exit 5). **Upgrade step:** scripts that repeat such rollouts must expect those codes.
+- `rollouts plan` exits 5 if it gives other waves, or another limit, watch or message, than the stored plan has.
+- `rollouts revert` undoes a canary that was committed under the ID before the plan. It keeps an object that the rollout made again after a deletion (`created`, exit 3): run `delete` to remove it. It spends `--rate` only on commits, and saves no intents, so a suspended rollout can't block it.
+- A run or an abort deletes the pages that killed or outrun runs of its ID left behind.
+- `rollouts list` goes by when each plan was stored.
+- `fleet status` keeps showing a clone, no longer shows a dead connection as online after a key rotation, and says `unknown` after a loss until the agent has checked its report.
+- After a loss or a restore, a plan reads its objects, so that it skips reports whose markers were lost.
+- `rollouts abort` of a rollout whose plan is lost is final, and exits 0, from feature level 3 on.
+- Nodes show a plan's prefix only to clients that may read it.
+- After a loss or halt of the shard that would record an earlier run's waves, a plan without waves goes on only with `--waves`.
+- An agent that can't commit its report, as over a quota, counts as silent in a wave, and as `unknown` in `fleet status`. A report that clones share has the worse of their outcomes.
+- The state directory that made a lost plan can show, abort and revert it.
+- An appliance is `unknown`, and silent in a wave, while its report is over 2 s late, or if it is off and its report's shard has had a loss since.
+
+### Agents
+
+- The agent keeps its copies of the contents, and a mirror of its record, in a hidden folder beside the file (`.ledgerlock-*-recovery`), and none in the state directory. Going back needs neither free space nor the state directory. **Upgrade step:** a program that loads everything below the file's directory must skip that folder.
+- `--check` gets a symbolic link to its copy. **Upgrade step:** a check that can't follow it should read standard input.
+- A run of the hook during which the file changes does not count, and a second in a row fails. **Upgrade step:** a hook must leave the file as it found it.
+- With `--confirm-within D`, the agent tests the link once more D after the hook, and can take back a version that it has reported as applied. If the link takes over 10 s to return after going back, the version gets a second trial. If the good version was lost, the agent goes back to an earlier one that succeeded.
+- Restarts alone no longer reject a version, and a rejection on a full disk outlasts a restart.
+- The agent skips a version that is replaced during its check, and a release skips to a newer head. A release undoes edits after a restart too, without the cluster.
+- After a failed first version, the agent undoes edits of the file that it put back. **Upgrade step:** run `local hold` first.
+- A new agent no longer exits for a wrong certificate or an expired profile. **Upgrade step:** pass `--timeout` if a script relies on that exit.
+- After an accepted loss, a missing or empty file gets the head, and so does a file that never had the lost version.
+- A report gives the version that the appliance has now, with the new field `none_applied`. While a failed appliance is held, its report says `held`, and keeps `step` and `error`.
+- `local hold` waits for the agent's write outside Linux too.
+- The agent's record has the new fields `serial`, `succeeded`, `doubted`, `late`, `earlier`, `older`, `undone` and `suspect`. It has format 2 during a trial and after going back, which earlier agents refuse. Let a version succeed before a downgrade.
+- The last test of the link outlasts a restart, a hold and newer versions, for which the agent makes up to eight more connections. A version that it has taken back is reported as `confirming`.
+- `local hold` leaves its copy in a hidden file beside the kept one, named `.ledgerlock-*`.
+- The agent tries an applied version again if an outage took it back, and the next one failed.
+- A link that returns during a hold or a restart gets the version one more trial. A hold does not hide a hook or a test of the link that ended with the agent.
+
+### Certificates and names
+
+- `renew` keeps a joined name's token, and the rights that a client got by renewing. A repeated `join` keeps a renewed certificate. If 0.4's `clients` showed a joined name as `lapses`, repeat its last `enroll --joined`.
+- `enroll` of a name that has joined always needs `--joined`.
+- The agent keeps the renewal of a read-only profile in the shared state directory, and copies an earlier one there.
+- `keys ca rotate` lists the rights that clients got by renewing, ends the tokens before its wait, and no longer refuses over clients that the last replacement shut out. It refuses rights that `admin.toml` did not give. If it refuses over a client that 0.4 enrolled, give its profiles with `--clients`.
+- From feature level 3, `keys ca retire` waits until each joined appliance has shown a certificate of the new CA, or connected with a new profile. The access log records both.
+- A restore keeps appliances that renewed after the backup, joined appliances during a replacement of the CA, and the admin's notes of certificates. It refuses a CA that has been replaced, unless `--use-replaced-ca` is given.
+- A root key from during a node's removal does not finish it. `status --strict` also fails for a node that 0.3 or earlier removed, if the root key was never changed: run `node remove NAME --folder-destroyed`, or change the key.
+- A node that reaches no majority of any shard gives only the first admin a status, and seals nothing for an archiver.
+- A machine's open connections end when its certificate expires. Renew any that has expired before you upgrade.
+- `revoke` no longer waits for a shard that is only a rotation behind.
+- `enroll` needs `--open-prefix` for `fleet/a` if another client has `fleet/a17/`.
+- So do `enroll` and `token create` for `fleet/a17/` if a client or a token has `fleet/a`, with any right. **Upgrade step:** add that flag where you mean such an overlap.
+- `keys ca retire` needs the control group, even with `--force`. A restore lets no retired CA's joined profiles back in unasked. `keys ca status` says whether the old CA still counts (`old_ca_counts`): check it before `clients --confirm`.
+- `keys ca rotate` ends no token if it can't write its files. A restore keeps the joined appliances even if it was still waiting, provided that it began at feature level 3.
+- A client tries again to save a renewed certificate, and `keys ca retire` waits until it has. A running client takes up the profile of a new CA within 30 s.
+- An enrolled client tries to renew before it gives up on an object that its certificate does not cover. `join` retries the renewal of an expired certificate until its time-out.
+- The cluster checks such pairs of prefixes too, from feature level 3 even for two admins at once. **Upgrade step:** a program that means an overlap must set `TokenTerms.OpenPrefix`.
+- `enroll --offline` refuses a new name that a valid token could take. **Upgrade step:** enroll such names with the cluster running.
+- With an old copy of a profile, every command and the agent get back the rights that the client had gained by renewing. An admin's `renew` includes them.
+- `enroll`, `revoke` and renewals finish on disks whose writes take seconds.
+
+### Archives, restores and placement
+
+- The archive's lag counts only what the archiver has read back, and is `+Inf` while that is unknown. The archiver reads its whole base daily, and prunes a full disk.
+- An archiver of a directory needs a state directory, and waits if its archive is gone. **Upgrade step:** add `--new-base` to start again there.
+- After an accepted loss, healthy shards can be restored while another refuses. **Upgrade step:** read such an archive with this release's commands.
+- Of two restores that overlap, at most one makes a cluster. If most old anchors have rebooted, `restore` needs `--old-cluster-is-off`.
+- A backup fails if a bucket may still carry out a deletion of one of its files. Use another place then.
+- Nodes refuse the admin's calls of 0.3 and earlier. **Upgrade step:** upgrade admins' and monitors' commands.
+- Moves and automatic splits need room on their nodes, and a removal waits for a node that keeps the zones apart. A wiped node waits for room to start.
+- A move that has run out of room is not repeated without end, and replicas avoid a node that lacks inodes. From feature level 3 on, a split that has run out of room is cancelled if its shard can move to other nodes.
+- `restore` refuses a source with verdicts that an accepted loss or an earlier restore has given up, even one that was never started. It also refuses if the old anchors show a loss that `ca.register/` lacks. **Upgrade step:** add `--undo-losses` if you mean to bring them back.
+- With `--old-cluster-is-off`, a restore's token holds only while there is no other restore than those that its plan named. **Upgrade step:** take a new token for a second restore.
+- Repeating an interrupted `restore` finishes it. **Upgrade step:** don't empty its directory first.
+- `backup create` and `backup combine` start again if a bucket's conflict ends a large upload.
+- The archiver waits at a directory that is a copy from before its last start, unless given `--new-base`. It prunes old bases while it has no ready one.
+- The archiver's lag counts only what a shard's quorum has confirmed. Idle shards therefore get reads while they are archived.
+- A restore has the healthy shards' later commits if a shard was lost during a change of base. It keeps a retirement of the CA that only the old anchors know of.
+- A split that waits for room holds up neither backups nor `retention`.
+- A `shard split` that was refused no longer makes a later one do nothing.
+
+## Fourth release
+
+### New
+
+For safety and recovery:
+
+- An anchor answers only from its memory, so a snapshot of its disk can't cause a wrong answer. A rebooted, emptied or replaced anchor fills itself from its peers. A set may have six or nine anchors.
+- `backup follow` keeps a signed archive within seconds of the cluster, in a directory or an S3 bucket. You can restore from it.
+- A restore retires the old cluster's anchors, so that only one of the two can serve.
+- Every client is told of an accepted loss, even if it has lost its state directory.
+- A salvage goes past records that no disk can read, and names the missing versions. `backup combine` fills them in, and `backup extract` reads one version from a backup.
+- A shard recovers even if the heads are damaged on all of its replicas.
+- In three sites, `init` and `status` say what the loss of each would leave. `leader_zone` and `zone prefer` keep the leaders in one.
+- Calls go round a broken link between nodes. `status`, a metric and an alert name each such link.
+
+For fleets:
+
+- A rollout follows one stored plan, so it never replaces a later version. `rollouts plan --diff` stores one for review, and `show`, `abort` and `revert` need only the ID. `rollout` takes `--list` and `--template`.
+- An agent goes back from a bad change, and with `--confirm-within` from one that cuts its link. `local hold`, `release` and `retry` are for technicians.
+- Waves don't wait for appliances that are off, and `--watch` waits for late failures.
+- Appliances join by a token, and renew their own certificates.
+- `fleet status` and the status page give each appliance's versions and last contact, and show clones.
+- Contents are compressed, and an agent fetches only the difference from the version that it has. Earlier clients still read and verify every version. Quotas count the full size.
+
+For scripts and programs:
+
+- `--id-file` makes `commit`, `delete`, `rollout` and `rollouts revert` safe to repeat. `id --from TEXT --at TIME` derives an ID.
+- `watch --prefix --cursor`, `Client.Follow` and the gateway's `/v1/watch` give every version under a prefix.
+- `resolve --creation` closes an ID on an object that has no version.
+- The gateway serves HEAD and conditional reads, and every duration flag takes days, as in `2d`.
+
+For admins:
+
+- `log --admin` lists what admins have done, and when. The register of names has no size limit any more.
+- A client's key may be P-256, in a TPM, or any `crypto.Signer`. A KMS can encrypt the root keys and the CA's key.
+- `status` answers within its time-out with what it has. It shows a pending removal, which `node remove --cancel` stops.
+- There are seven new alerts, a page for security reviews, and a command reference. The protocol and its test vectors have moved to `docs/internals/`.
+
+For speed:
+
+- From the leader's site, a commit and a read each take one round trip between sites, in place of three.
+- A failed node's shards are spread over the survivors. They admit its clients at full pace. If it returns within a minute, it catches up from their logs.
+- A busy node tells its clients that it is alive, paces their handshakes, and drops the requests whose callers have given up. Clients resume their TLS sessions, and spread out again when a site returns.
+- Idle shards cost almost no processor time, and `keys root use` takes seconds even after years.
+- Backups, restores and listings work on many shards at once, and a large rollout takes far less memory.
+- On Linux, a node asks for huge pages. `serve` also sets a timer slack of 500 µs, unless the unit has `TimerSlackNSec`, and executes itself again with the same process ID.
+
+### Fixed
+
+Each loss and wrong answer has an entry in the journal.
+
+- One restored anchor and a starting copy of a node could lose a confirmed commit. This fix does not wait for `finish-upgrade`.
+- A salvage, a repair or `backup combine` that borrowed from another copy could commit an ID that had been closed.
+- A salvage could leave out commits from just before an election or a change of the voters, or apply a deposed leader's entry. Start the nodes with this release before you salvage.
+- Restoring a backup from before a cluster's first key rotation could leave all contents unreadable, with "the key wrap does not open". The backup is intact, so restore it again.
+- `status --strict` passed a node that could not read its root keys or certificates, and so could not have started again.
+- After a loss, `rollouts revert` overlooked the objects whose versions had been lost.
+- A `Commit` was closed as `key_retired` if its node had missed two rotations.
+- Repairs, splits and backups could take most of a slow disk from commits.
+- A follower that kept stalling had to copy its store each time, and a node whose clock drifted kept long time-outs.
+- A look-up or retry of an old ID held up commits while it read the disk.
+- A node deleted a log segment that an operator had added, without searching it for lost contents.
+- An interrupted split kept keys under an old root key.
+- Nodes now work on CephFS, wait under a disk quota, and repair past a damaged inode. Anchors and clients go on when XFS or btrfs is full.
+- Clients now work behind an ingress that routes by server name, and say so if a load balancer adds a PROXY header.
+- A revoked or expired agent now backs off, and one whose profile or state directory can never work exits. `--timeout` of `agent` and `watch` counts from the start of an outage.
+- Every file that users save may now have a byte order mark.
 
 ## Third release
 

@@ -47,5 +47,5 @@ func TestEachOpenBugHasATestAndALineAmongTheKnownIssues(t *testing.T) {
 	issues := text("docs/known-issues.md")
 	must.Equal(t, sorted(marked), sorted(open))
 	must.Equal(t, sorted(matches(`journal/bugs/([\w-]+)\.md`, issues)), sorted(open))
-	must.Equal(t, sorted(matches(`\(bugs/([\w-]+)\.md\)`, text("journal/README.md"))), sorted(all))
+	must.Equal(t, sorted(matches(`\(bugs/([\w-]+)\.md\)`, text("journal/bugs.md"))), sorted(all))
 }
