@@ -8,15 +8,17 @@ for name in "$@"; do
 done
 
 logs=$(mktemp -d)
-touch "$logs/results"
+touch "$logs/results" "$logs/disks"
 set -m # Each background job gets a process group, so that an interrupt can end all of it.
-disk=$(mktemp -d -t XXXX) # A short name leaves room for the paths of sockets.
 clean_up() {
-	local job
+	local job disk
 	for job in $(jobs -pr); do kill -- "-$job" || true; done
 	wait
-	! mountpoint -q "$disk" || umount --lazy "$disk"
-	rm -rf "$logs" "$disk"
+	while read -r disk; do
+		! mountpoint -q "$disk" || umount --lazy "$disk"
+		rm -rf "$disk"
+	done <"$logs/disks"
+	rm -rf "$logs"
 }
 trap clean_up EXIT
 trap 'exit 130' INT TERM HUP
@@ -82,10 +84,12 @@ finish() {
 # share prints a percentage of the cores that this job may use, rounded up.
 share() { echo $((($(nproc) * $1 + 99) / 100)); }
 
-# use_own_disk keeps temporary files on an ext4 in memory, which takes root and 16 GB. The tests run dozens of clusters at once,
+# use_own_disk keeps this job's temporary files on an ext4 in memory, which takes root and 16 GB. The tests run dozens of clusters at once,
 # and on one real disk each of their syncs can wait for seconds. Either way, all that the tests leave behind goes at the end.
 use_own_disk() {
-	local image gigabytes
+	local disk image gigabytes
+	disk=$(mktemp -d -p "$(dirname "$logs")" XXXX) # A short name leaves room for the paths of sockets.
+	echo "$disk" >>"$logs/disks"
 	image=$(mktemp -p /dev/shm) gigabytes=$(df -BG --output=avail /dev/shm | tr -d -c 0-9)
 	if ! { ((gigabytes >= 16)) && mkfs.ext4 -q -O ^has_journal "$image" "${gigabytes}G" && mount -o loop,discard,nobarrier "$image" "$disk"; }; then
 		echo "The tests share this machine's disk, and fail if that is slow."

@@ -28,7 +28,7 @@ type trial struct {
 type breaker struct {
 	root      string
 	command   string // This is the package of the command that tests start.
-	baseline  bool   // If set, each test must pass with no rule broken.
+	baseline  bool   // If set, a simulated test must pass with no rule broken, as any other must.
 	jobs      int    // So many rules with simulated tests are tried at once.
 	realJobs  int    // So many with tests on the real clock are.
 	realCores string // If set, taskset keeps the tests on the real clock to these.
@@ -188,7 +188,7 @@ func (b *breaker) catch(t *trial) (err error) {
 }
 
 func (b *breaker) passesUnbroken(t test) error {
-	if !b.baseline {
+	if !b.baseline && t.simulated() {
 		return nil
 	}
 	once, _ := b.baselines.LoadOrStore(t, sync.OnceValue(func() error {

@@ -21,7 +21,7 @@ import (
 var (
 	only      = flag.String("run", "", "break only the rules whose names match this regular expression")
 	with      = flag.String("with", "", "try this package and test in place of each rule's own, such as './internal/testing/sim TestSeeds'")
-	baseline  = flag.Bool("baseline", true, "check that each test passes with no rule broken")
+	baseline  = flag.Bool("baseline", true, "check that each simulated test passes with no rule broken, as is always done for the others")
 	jobs      = flag.Int("j", (runtime.GOMAXPROCS(0)+1)/2, "how many simulated tests to run at once")
 	realJobs  = flag.Int("real", 0, "how many tests on the real clock to run at once (default: as for -j)")
 	realCores = flag.String("real-cores", "", "run the tests on the real clock on this `list` of cores, as taskset writes it")
