@@ -97,11 +97,7 @@ func (c *Client) Clients(ctx context.Context, prefix string) (all []Holder, _ er
 
 // LookUp returns a Holder for each name. It has only the name if the register lacks that.
 func (c *Client) LookUp(ctx context.Context, names ...string) ([]Holder, error) {
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
-	if err != nil {
-		return nil, err
-	}
-	known, err := c.pool.LookUp(ctx, m, names)
+	known, err := c.pool.LookUp(ctx, names)
 	if err != nil {
 		return nil, err
 	}

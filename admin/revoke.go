@@ -72,13 +72,10 @@ var ErrNotEverywhere = errors.New("the revocation is made, and spreads by itself
 
 // RevokeNamesakes is Revoke for clients that were given the name of the first admin or of a machine. Those are not shut out.
 func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
+	if err := c.revokeInLog(ctx, names); err != nil {
+		return err
+	}
 	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
-	if err == nil {
-		err = c.revokeInLog(ctx, m, names)
-	}
-	if err == nil {
-		m, err = c.pool.ChangeMap(ctx, new(pb.MapChange))
-	}
 	if err != nil {
 		return err
 	}
@@ -89,8 +86,8 @@ func (c *Client) RevokeNamesakes(ctx context.Context, names ...string) error {
 }
 
 // revokeInLog gives each revocation its number here, so a copy of the request that arrives late ends no later certificate.
-func (c *Client) revokeInLog(ctx context.Context, m *pb.ClusterMap, names []string) error {
-	known, err := c.pool.LookUp(ctx, m, names)
+func (c *Client) revokeInLog(ctx context.Context, names []string) error {
+	known, err := c.pool.LookUp(ctx, names)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ timed "revoke $(wc -l <"$state/stolen")" 1 revoke --list "$state/stolen"
 timed "enroll one" 9 enroll 'new-{}' --write 'fleet/{name}/' --out "$state/new-{}.toml"
 timed "enroll one, prefix ends in a word" 3 enroll 'word-{}' --write 'fleet/{name}/config' --out "$state/word-{}.toml"
 timed "revoke one" 9 revoke 'new-{}'
-timed "enroll one, offline" 3 enroll 'offline-{}' --write 'fleet/{name}/' --offline --out "$state/offline-{}.toml"
+timed "record check" 3 record check
 timed "clients, by prefix" 3 clients 'new-{}'
 timed "clients" 3 clients
 echo "clients lists $(($(wc -l <"$state/out") - 1)) names"

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -17,37 +18,20 @@ func brokenIf(broken bool, text string) error {
 	return nil
 }
 
-func TestATokenTakesNoNameThatWasEnrolledOffline(t *testing.T) {
+func TestNoCertificateIsWrittenThatTheRegisterLacks(t *testing.T) {
 	t.Parallel()
-	admin := start(t, local.Options{Nodes: 1}).admin()
-	admin.enroll("before", "--write", "fleet/before/", "--offline")
-	token := admin.makesToken()
-	token.refuses("before", "in use")
-	admin.cannotEnroll("after", "--write", "fleet/after/", "--offline").says(`could join as "after"`)
-	admin.enroll("before", "--write", "fleet/before/", "--offline")
-	admin.enroll("monitor", "--read", "fleet/", "--offline")
-	admin.enroll("after", "--write", "fleet/after/")
-	token.refuses("after", "in use")
-}
-
-func TestAnotherAdminsTokenTakesNoNameThatWasEnrolledOffline(t *testing.T) {
-	t.Parallel()
-	admin := start(t, local.Options{Nodes: 1}).admin()
+	c := start(t, local.Options{Nodes: 1})
+	admin := c.admin()
 	alice := admin.enroll("alice", "--role", "admin")
-	admin.enroll("after", "--write", "fleet/after/", "--offline")
-	token := alice.makesToken()
-	_, join := token.tries("after")
-	known.Issue(t, "token-takes-unregistered-name", brokenIf(join.code() == ok, "the token's holder has the name and its objects"))
-}
+	admin.run(usage, "enroll", "a1", "--write", "fleet/a1/", "--offline", "--out", c.Path("a1.toml")).says("while the cluster runs", "token create")
+	check(t, c.Stop("node-1"))
+	admin.cannotEnroll("after", "--write", "fleet/after/", "--timeout", "1s").says("only once the running cluster has registered it")
+	check(t, c.Restart("node-1"))
+	check(t, c.WaitHealthy(patient(t)))
 
-func TestAPrefixThatWasEnrolledOfflineCoversNoJoinerOfAnotherAdmin(t *testing.T) {
-	t.Parallel()
-	admin := start(t, local.Options{Nodes: 1}).admin()
-	alice := admin.enroll("alice", "--role", "admin")
-	gateway := admin.enroll("gateway", "--write", "fleet/a", "--offline")
-	alice.makesToken().joins("a17")
-	commit := gateway.with("v1").spawn("commit", "fleet/a17/config", "-", "--timeout", patience.String())
-	known.Issue(t, "prefix-covers-later-neighbour", brokenIf(commit.code() == ok, "the gateway has written its neighbour's object"))
+	admin.enroll("before", "--write", "fleet/before/")
+	alice.makesToken().refuses("before", "in use")
+	admin.cannotEnroll("gateway", "--write", "fleet/a").says("--open-prefix")
 }
 
 func TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced(t *testing.T) {
@@ -85,10 +69,14 @@ func TestTheAccessLogDoesNotGrowWhileTheRegisterDoesNot(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})
 	a1 := c.admin().enroll("a1", "--write", "a1/", "--valid-for", "1d")
-	before := len(read(c.accessCopy()))
+	size := func() int {
+		backup := t.TempDir()
+		c.admin().run(ok, "backup", "create", backup)
+		return len(read(filepath.Join(backup, "access")))
+	}
+	before := size()
 	for days := range 20 {
 		c.admin().run(ok, "renew", a1.profile, "--valid-for", fmt.Sprint(days+2, "d"))
-		c.admin().run(ok, "clients")
 	}
-	known.Issue(t, "access-log-only-grows", brokenIf(len(read(c.accessCopy())) > before+1000, "the log keeps every renewal of one name"))
+	known.Issue(t, "access-log-only-grows", brokenIf(size() > before+1000, "the log keeps every renewal of one name"))
 }

@@ -20,10 +20,6 @@ func (s shell) at(restored cluster) shell {
 	return newShell(s.t, file(s.t, p.Marshal()))
 }
 
-func (c cluster) accessCopy() string {
-	return filepath.Join(c.Path(profile.RegisterDir), c.AdminProfile().Credentials.CA.FileTag()+".access")
-}
-
 func TestTheRegisterOutgrowsTheMap(t *testing.T) {
 	t.Parallel()
 	c, backup := start(t, local.Options{}), t.TempDir()
@@ -111,27 +107,4 @@ func TestTheOldAnchorsProveWhetherARestoreLacksAChange(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestTheAdminsCopyOfTheAccessLogMendsItselfAndTheCluster(t *testing.T) {
-	t.Parallel()
-	c, backup := start(t, local.Options{Nodes: 1}), t.TempDir()
-	admin := c.admin()
-	stolen := admin.enroll("a1", "--write", "a1/")
-	elsewhere := c.adminElsewhere()
-	admin.run(ok, "backup", "create", backup)
-	admin.run(ok, "revoke", "a1")
-	whole := read(c.accessCopy())
-	check(t, os.WriteFile(c.accessCopy(), whole[:len(whole)-3], 0o600))
-	admin.run(ok, "clients")
-	if string(read(c.accessCopy())) != string(whole) {
-		t.Error("a copy that was cut short has not been mended")
-	}
-	c.each(c.Machines(), c.Kill)
-
-	// The cluster is restored without that copy, which then turns up.
-	restored := elsewhere.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
-	check(t, os.WriteFile(restored.accessCopy(), whole, 0o600))
-	restored.admin().run(ok, "clients", "--json").says(`"revoked":true`)
-	stolen.at(restored).isRevoked("a1/x")
 }

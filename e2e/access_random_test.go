@@ -188,7 +188,13 @@ func (f *actingFleet) retire() {
 	eventually(f.t, "the last commands' connections have closed", func() bool {
 		return !f.first.run(ok, "keys", "ca", "status", "--json").said(`"examples"`)
 	})
-	f.first.run(ok, "keys", "ca", "retire")
+	f.checkAll()
+	if slices.ContainsFunc(f.appliances, func(a *actingAppliance) bool { return a.off && a.token == nil && !a.revoked }) {
+		f.first.run(ok, "keys", "ca", "retire", "--force") // The cluster can't know that one which is off has its new profile.
+	} else {
+		f.first.awaitArrivals()
+		f.first.run(ok, "keys", "ca", "retire")
+	}
 	f.rotating = false
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
 )
@@ -42,7 +43,7 @@ func TestAReplacedCACountsOnlyForListedKeys(t *testing.T) {
 	widened.Credentials = must(must(must(profile.Load(leaked.profile)).Issuer()).Certify(id, key.Public().(ed25519.PublicKey), time.Now()))
 	widened.Credentials.Key = key
 	for _, unlisted := range []shell{
-		leaked.enroll("new", "--write", "a1/", "--offline"), leaked.enroll("a1", "--write", "a1/", "--offline"), newShell(t, file(t, widened.Marshal())), early,
+		leaked.forges("new", "a1/"), leaked.forges("a1", "a1/"), newShell(t, file(t, widened.Marshal())), early,
 	} {
 		unlisted.failsWith("denied", "get", "a1/x")
 	}
@@ -74,4 +75,9 @@ func TestACopyOfAnOlderCertificateDoesNotListItsClient(t *testing.T) {
 	c.admin().run(failed, "keys", "ca", "rotate", "--clients", older.profile).says(`such as "a1"`)
 	c.admin().run(ok, "keys", "ca", "rotate", "--clients", current.profile)
 	current.commits("a1/x")
+}
+
+// forges returns a client that the holder of a CA's key has made with no cluster.
+func (s shell) forges(name string, write ...string) shell {
+	return newShell(s.t, file(s.t, must(enrolment.Enroll(must(profile.Load(s.profile)), name, nil, write)).Marshal()))
 }

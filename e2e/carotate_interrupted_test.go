@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -53,8 +54,8 @@ func TestARestoreRefusesARetiredCAThoughTheRetirementStillWaited(t *testing.T) {
 	stolen.at(c.admin().restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")).failsWith("denied", "renew", "--self")
 }
 
-// restoreFromBeforeRetiring retires the CA, kills some machines, and restores with files that lack the retirement.
-func (c cluster) restoreFromBeforeRetiring(killed []string) (restored cluster, stolen shell) {
+// restoreFromBeforeRetiring retires the CA, kills some machines, and restores from an earlier backup, with the record or without.
+func (c cluster) restoreFromBeforeRetiring(killed []string, flags ...string) (restored cluster, stolen shell) {
 	backup := c.t.TempDir()
 	stolen = c.admin().makesToken().joins("a1")
 	c.admin().run(ok, "keys", "ca", "rotate")
@@ -62,13 +63,24 @@ func (c cluster) restoreFromBeforeRetiring(killed []string) (restored cluster, s
 	offSite := c.adminElsewhere()
 	c.admin().run(ok, "keys", "ca", "retire", "--force")
 	c.each(killed, c.Kill)
-	return offSite.restoredAsItIs("--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1"), stolen
+	if slices.Contains(flags, recordIsLost) {
+		c.loseRecord()
+	}
+	return offSite.restoredAsItIs(append(flags, "--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1")...), stolen
+}
+
+func TestARestoreTakesARetirementOfTheCAFromTheRecord(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	restored, stolen := c.restoreFromBeforeRetiring(c.Machines())
+	restored.confirmAccess()
+	stolen.at(restored).failsWith("denied", "renew", "--self")
 }
 
 func TestARestoreTakesARetirementOfTheCAFromTheOldAnchors(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})
-	restored, stolen := c.restoreFromBeforeRetiring(c.Nodes())
+	restored, stolen := c.restoreFromBeforeRetiring(c.Nodes(), recordIsLost)
 	restored.confirmAccess()
 	stolen.at(restored).failsWith("denied", "renew", "--self")
 }
@@ -76,7 +88,7 @@ func TestARestoreTakesARetirementOfTheCAFromTheOldAnchors(t *testing.T) {
 func TestARestoreThatLacksARetirementOfTheCASaysSo(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})
-	restored, stolen := c.restoreFromBeforeRetiring(c.Machines())
+	restored, stolen := c.restoreFromBeforeRetiring(c.Machines(), recordIsLost)
 	if !must(restored.client().Admin().Access(patient(t))).Unconfirmed {
 		t.Fatal("the restore has not noticed that a change is missing")
 	}

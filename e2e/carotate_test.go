@@ -113,8 +113,7 @@ func TestReplacingALeakedCA(t *testing.T) {
 	alice.run(ok, "status")
 	admin.run(failed, "renew", c.Path("node-1")).says("keys ca retire")
 	admin.run(failed, "node", "add", "--dir", c.Path("")).says("keys ca retire")
-	widened := filepath.Join(t.TempDir(), "busy.toml")
-	leaked.run(ok, "enroll", "busy", "--write", "", "--offline", "--out", widened)
+	widened := leaked.forges("busy", "").profile
 	admin.run(failed, "renew", widened).says("register does not bear it out")
 
 	admin.run(ok, "renew", busy.profile)
@@ -139,7 +138,7 @@ func TestReplacingALeakedCA(t *testing.T) {
 	c.each(c.Machines(), c.restart)
 	admin.run(ok, "status", "--wait", patience.String(), "--strict")
 	admin.run(ok, "keys", "ca", "rotate")
-	admin.run(ok, "keys", "ca", "retire")
+	admin.run(ok, "keys", "ca", "retire", "--force").says("away")
 	verify(ok, oldVerdict, ca)
 	verify(ok, newVerdict, ca)
 	verify(failed, unlisted, ca)
@@ -197,6 +196,8 @@ func TestReplacingTheCAOfMachinesElsewhere(t *testing.T) {
 	admin.run(ok, "keys", "ca", "rotate")
 
 	admin.run(ok, "enroll", "a1", "--write", "a1/", "--out", appliance.profile)
+	appliance.commits("a1/config")
+	admin.awaitArrivals()
 	retire := admin.spawn("keys", "ca", "retire").willSay("node-1, node-2, node-3")
 	for _, name := range c.Nodes() {
 		deliver(filepath.Join(home, name), name, "certificate.pem", "signer-certificate.pem", profile.CAFile)
@@ -204,4 +205,12 @@ func TestReplacingTheCAOfMachinesElsewhere(t *testing.T) {
 	}
 	retire.exits(ok)
 	admin.run(ok, "status", "--wait", patience.String(), "--strict")
+}
+
+// awaitArrivals waits until the cluster has recorded that every enrolled client has connected under the new CA.
+func (s shell) awaitArrivals() {
+	s.t.Helper()
+	eventually(s.t, "the clients are seen with the new CA", func() bool {
+		return s.run(ok, "keys", "ca", "status", "--json").said(`"enrolled_with_old_ca":[]`)
+	})
 }

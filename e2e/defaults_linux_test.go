@@ -17,7 +17,7 @@ func TestEnrollRefusesAPrefixThatReachesOtherClients(t *testing.T) {
 	for _, args := range [][]string{
 		{"a1", "--write", "fleet/a1"},
 		{"a1", "--write", "fleet/a1/", "--read", "secrets/{name}"},
-		{"alpha", "--write", "fleet/alpha", "--offline"},
+		{"alpha", "--write", "fleet/alpha"},
 		{"site-7", "--read", "site/7"},
 		{"appliance-1", "--write", "fleet/a1"},
 		{"gateway", "--read", "fleet/b2"},

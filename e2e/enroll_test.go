@@ -44,9 +44,8 @@ func TestEnrollAList(t *testing.T) {
 
 func TestEnrollReplacesOnlyTheSameClientsProfile(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	admin, own := newShell(t, filepath.Join(dir, "admin.toml")), file(t, nil)
-	admin.run(ok, "init", "--dir", dir)
+	c := start(t, local.Options{Nodes: 1})
+	admin, own, dir := c.admin(), file(t, nil), c.Path("")
 	admin.run(ok, "enroll", "a1", "--write", "a1/", "--out", own)
 	admin.run(ok, "enroll", "a1", "--write", "a1/", "--read", "shared/", "--out", own)
 	for path, cause := range map[string]string{

@@ -183,9 +183,8 @@ func startFixture(t *testing.T, archive string) (c cluster, known facts, launche
 	if known.HasGrowth {
 		checkStoredGrowth(t, dir)
 	}
-	if known.Fleet != nil { // Only ca.register can know this now. A running cluster would replace a copy that can't be read.
-		enroll := []string{"enroll", "revoked", "--offline", "--read", "", "--out", filepath.Join(t.TempDir(), "unused")}
-		newShell(t, filepath.Join(dir, profile.AdminFile)).run(ok, enroll...).says("has been revoked")
+	if known.Fleet != nil { // Only the old files can know this now.
+		checkOldFiles(t, dir)
 	}
 	launched = time.Now()
 	c = adopt(t, must(local.LaunchApart(dir, must(local.Binary()), ownMemory(t))))

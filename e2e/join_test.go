@@ -223,10 +223,9 @@ func TestANameThatJoinsAgainIsToldOfTheRestoreThatLostIt(t *testing.T) {
 	token := first.makesToken()
 	first.put("fleet/a1/x", "kept")
 	first.run(ok, "backup", "create", backup)
-	older, a1 := textOf(c.accessCopy()), token.joins("a1")
+	a1 := token.joins("a1")
 	a1.put("fleet/a1/x", "lost")
 	c.each(c.Machines(), c.Kill)
-	check(t, os.WriteFile(c.accessCopy(), []byte(older), 0o600))
 	source := []string{"--from", backup, "--root-keys", c.Path("node-1/root-keys"), "--nodes", "1"}
 
 	restored := first.restored(source...)

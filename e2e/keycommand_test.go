@@ -87,9 +87,8 @@ func TestInitWritesNoKeyInTheClear(t *testing.T) {
 		t.Errorf("two keys took %d calls to encrypt and check", calls)
 	}
 	noKeyInTheClear(t, dir)
-	enroll := []string{"enroll", "a1", "--offline", "--write", "a1/", "--out", filepath.Join(t.TempDir(), "a1.toml")}
-	plain.run(failed, enroll...).says("set LEDGERLOCK_DECRYPT")
-	admin.run(ok, enroll...)
+	plain.run(failed, "renew", filepath.Join(dir, "node-1")).says("set LEDGERLOCK_DECRYPT")
+	admin.run(ok, "renew", filepath.Join(dir, "node-1"))
 }
 
 // TestKeysStayEncrypted follows docs/deploying.md for a cluster that has plain keys, and then uses every command that writes a key.

@@ -17,11 +17,10 @@ func TestCommandsTakeAProfileThroughAPipe(t *testing.T) {
 	piped.wrapper = []string{
 		"/bin/sh", "-c", `cd "$1" && export LEDGERLOCK_CA_KEY="$2" && shift 2 && cat "$0" | "$@" --profile /dev/fd/0`, piped.profile, home, c.Path("ca.key"),
 	}
-	const unrecorded = "ca.register can't be brought up to date"
 
-	c.admin().run(ok, "enroll", "gone", "--read", "gone/", "--out", c.Path("gone.toml"))
-	piped.run(ok, "retention", "--history", "30d").says(unrecorded)
-	piped.run(ok, "revoke", "gone").says("Revoked", unrecorded)
+	piped.run(ok, "enroll", "gone", "--read", "gone/", "--out", c.Path("gone.toml")).says("the keys can't be noted in ca.register")
+	piped.run(ok, "retention", "--history", "30d")
+	piped.run(ok, "revoke", "gone").says("Revoked")
 	piped.run(ok, "shard", "list")
 
 	keys := filepath.Join(c.Path("node-1"), "root-keys")

@@ -37,7 +37,7 @@ func TestEnrollRefusesAPrefixThatGoesOnWithAnotherClientsWord(t *testing.T) {
 	admin.enroll("gateway", "--write", "fleet/a")
 	admin.enroll("below", "--write", "fleet/a/below/")
 	admin.run(failed, "enroll", "a17", "--write", "fleet/a17/", "--out", filepath.Join(t.TempDir(), "out")).says(`"gateway" has the prefix "fleet/a"`)
-	admin.run(failed, "enroll", "--list", names(t, "b1", "a18"), "--write", "fleet/{name}/", "--offline", "--out", t.TempDir()).says("fleet/a18/")
+	admin.run(failed, "enroll", "--list", names(t, "b1", "a18"), "--write", "fleet/{name}/", "--out", t.TempDir()).says("fleet/a18/")
 	admin.enroll("a17", "--write", "fleet/a17/", "--open-prefix")
 	admin.enroll("a17", "--write", "fleet/a17/")
 	admin.run(ok, "revoke", "gateway")

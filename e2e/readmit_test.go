@@ -39,7 +39,7 @@ func (s shell) isRevoked(object string) {
 	s.run(failed, "get", object).says("has been revoked")
 }
 
-// adminElsewhere is the first admin on another machine, which has the CA's key and no copy of the register.
+// adminElsewhere is the first admin on another machine, which has the CA's key and none of its notes.
 func (c cluster) adminElsewhere() shell {
 	dir := c.t.TempDir()
 	for _, name := range []string{profile.AdminFile, profile.CAKeyFile} {
@@ -90,14 +90,11 @@ func TestReadmittingTakesTheFlag(t *testing.T) {
 
 	list(failed, out).says(`"a1" has been revoked`, "--readmit")
 	list(failed, t.TempDir()).says(`"a1" has been revoked`)
-	list(ok, out, "--offline")
 	admin.run(ok, "renew", out)
 	a1.isRevoked("a1/config")
 	admin.cannotEnroll("a1", "--write", "a1/").says("--readmit")
 	admin.cannotEnroll("a1", "--role", "admin").says("--readmit")
-	admin.cannotEnroll("a1", "--write", "a1/", "--readmit", "--offline").says("running cluster")
 	c.adminElsewhere().cannotEnroll("a1", "--write", "a1/").says("--readmit")
-	c.adminElsewhere().enroll("a1", "--write", "a1/", "--offline").isRevoked("a1/config")
 
 	list(ok, out, "--readmit").says("Wrote 1 profiles")
 	a1.commits("a1/config")
@@ -117,7 +114,6 @@ func TestNarrowingIsRefusedOrTakesEffect(t *testing.T) {
 	} {
 		admin.cannotEnroll("a1", narrower...).says("would stay valid")
 		admin.cannotEnroll("a1", append(narrower, "--readmit")...).says("would stay valid")
-		admin.cannotEnroll("a1", append(narrower, "--offline")...).says("would stay valid")
 		c.adminElsewhere().cannotEnroll("a1", narrower...).says("would stay valid")
 	}
 	admin.with("a1\n").run(failed, "enroll", "--list", "-", "--write", "{name}/", "--out", t.TempDir()).says("would stay valid")
@@ -129,8 +125,8 @@ func TestNarrowingIsRefusedOrTakesEffect(t *testing.T) {
 	admin.enroll("a1", "--write", "a1/x", "--readmit").commits("a1/x")
 	wide.isRevoked("a1/x")
 
-	admin.enroll("offline", "--role", "admin", "--offline")
-	admin.cannotEnroll("offline", "--role", "operator").says("would stay valid")
+	admin.enroll("bob", "--role", "admin")
+	admin.cannotEnroll("bob", "--role", "operator").says("would stay valid")
 
 	// No register knows these, so only the file that would be replaced can show the command what it narrows.
 	old, alike := c.unrecorded("old", "old/"), c.unrecorded("old", "old/x")

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -33,25 +32,6 @@ func TestARehearsalsProfileBesideTheRealOneSharesNoRegister(t *testing.T) {
 	admin.run(failed, append([]string{"restore", "--dir", t.TempDir()}, from...)...).says("kept for 90d")
 }
 
-func TestAChangeThatTheAdminsCopyCannotTakeFails(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 1})
-	admin := c.admin()
-	a1 := admin.enroll("a1", "--write", "a1/")
-	// The copy of the access log can't be made again under this name, as on a full disk.
-	obstacle := filepath.Join(c.Path(profile.RegisterDir), c.AdminProfile().Credentials.CA.FileTag()+".access.tmp")
-	check(t, os.Remove(strings.TrimSuffix(obstacle, ".tmp")))
-	check(t, os.MkdirAll(filepath.Join(obstacle, "inside"), 0o700))
-	for _, change := range [][]string{{"revoke", "a1"}, {"retention", "--history", "30d"}, {"quota", "--live", "5MiB"}} {
-		admin.run(failed, change...).says("the change is in force", "cannot bring ca.register up to date")
-	}
-	a1.isRevoked("a1/x")
-	admin.run(failed, "clients").says("a1", "cannot bring ca.register up to date")
-	admin.run(ok, "enroll", "a2", "--write", "a2/", "--out", filepath.Join(t.TempDir(), "a2.toml")).says("only the cluster has a record")
-	check(t, os.RemoveAll(obstacle))
-	admin.run(ok, "clients")
-}
-
 func TestRootLeavesTheAdminsNotesToTheirOwner(t *testing.T) {
 	t.Parallel()
 	const user = 4711
@@ -61,10 +41,7 @@ func TestRootLeavesTheAdminsNotesToTheirOwner(t *testing.T) {
 	if os.Geteuid() != 0 || os.Chown(home, user, user) != nil || os.Chown(root.profile, user, user) != nil {
 		t.Skip("only root can give a file away")
 	}
-	c.admin().run(ok, "quota", "--live", "5MiB") // This gives the map something to note.
-	for _, args := range [][]string{{"shard", "list"}, {"status"}, {"keys", "root", "status"}, {"clients"}} {
-		root.run(ok, args...)
-	}
+	root.makesToken()
 	files := 0
 	check(t, filepath.Walk(home, func(path string, info fs.FileInfo, err error) error {
 		if files++; err == nil && host.OwnerOf(info) != user {
@@ -72,7 +49,7 @@ func TestRootLeavesTheAdminsNotesToTheirOwner(t *testing.T) {
 		}
 		return err
 	}))
-	if want := 7; files != want { // These are two directories, the profile, its root key's note, and three files of the register.
+	if want := 4; files != want { // These are two directories, the profile, and its notes.
 		t.Errorf("found %d files, want %d", files, want)
 	}
 }

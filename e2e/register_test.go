@@ -12,7 +12,7 @@ func TestClientsListsTheRegister(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
 	admin := c.admin()
-	admin.enroll("site-1", "--write", "fleet/{name}/", "--read", "shared/", "--offline")
+	admin.enroll("site-1", "--write", "fleet/{name}/", "--read", "shared/")
 	admin.enroll("site-2", "--write", "fleet/{name}/")
 	alice := admin.enroll("alice", "--role", "admin", "--valid-for", "1d")
 	admin.run(ok, "revoke", "site-2")

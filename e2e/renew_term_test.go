@@ -6,19 +6,19 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
 func TestARenewedCertificateLastsAsLongAsItDid(t *testing.T) {
 	t.Parallel()
-	dir, profiles := t.TempDir(), t.TempDir()
-	admin := newShell(t, filepath.Join(dir, profile.AdminFile))
-	admin.run(ok, "init", "--dir", dir)
+	c, profiles := start(t, local.Options{Nodes: 1}), t.TempDir()
+	admin := c.admin()
 	terms := map[string]time.Duration{"2160h": 2160 * time.Hour, "12h": 12 * time.Hour}
 	for name := range terms {
-		admin.run(ok, "enroll", "a"+name, "--write", "a/", "--valid-for", name, "--out", filepath.Join(profiles, name+".toml"), "--offline")
+		admin.run(ok, "enroll", "a"+name, "--write", "a/", "--valid-for", name, "--out", filepath.Join(profiles, name+".toml"))
 	}
-	admin.run(ok, "renew", profiles)
+	c.each(c.Machines(), c.Kill)
+	admin.run(ok, "renew", profiles).says("the cluster can't be asked")
 	for name, term := range terms {
 		left := time.Until(must(ledgerlock.LoadProfile(filepath.Join(profiles, name+".toml"))).Credentials.Certificate.NotAfter)
 		if left > term || left < term-time.Hour {

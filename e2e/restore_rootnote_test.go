@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,8 +21,14 @@ func TestEveryRestoreFollowsAChangeOfRootKeyThatWasInterrupted(t *testing.T) {
 	oldID, newID, both := strings.Fields(string(old))[2], strings.Fields(made)[2], file(t, append(old, made...))
 	colleague.profile = c.Path("colleague.toml")
 	check(t, os.WriteFile(colleague.profile, read(admin.profile), 0o600))
-	change := colleague.spawn("keys", "root", "use", newID) // It waits, since no node has the key.
-	eventually(t, "the change has been asked for", func() bool { return change.said("takes a few seconds") })
+	for _, node := range c.Nodes() {
+		check(t, os.WriteFile(c.Path(node+"/root-keys"), append(old, made...), 0o600))
+	}
+	change := colleague.spawn("keys", "root", "use", newID) // It takes seconds, since it waits for each replica's next checkpoint.
+	eventually(t, "the change has been asked for", func() bool {
+		s := c.recordAt(c.Path("record"))
+		return s.AskedRootKey == newID || bytes.Contains(slices.Concat(s.Log...), []byte(newID))
+	})
 	check(t, change.Signal(syscall.SIGKILL))
 	c.each(c.Machines(), c.Kill)
 

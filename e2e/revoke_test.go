@@ -39,7 +39,8 @@ func TestRevokeUnderLoad(t *testing.T) {
 	for i := range 5000 {
 		fmt.Fprintf(&list, "a%d\r\n", i)
 	}
-	admin.with(list.String()).run(failed, "revoke", "--list", "-", "--unregistered").says("never heard of 4999 of the names")
+	admin.run(usage, "revoke", "a1", "--unregistered").says("--certificate")
+	admin.with(list.String()).run(failed, "revoke", "--list", "-").says("never heard of 4999 of the names")
 	shutOut()
 	sh.with("x").run(failed, "commit", "a1/config", "-").says(`client "a1" has been revoked`)
 	sh.run(failed, "revoke", "a2").says("may not administer")
@@ -69,7 +70,6 @@ func TestOldRequestDoesNotUndoARevocation(t *testing.T) {
 	admin.run(ok, enroll...)
 	admin.run(ok, "revoke", "a1")
 	admin.run(failed, enroll...).says("has been revoked", "--readmit")
-	admin.run(ok, append(enroll, "--offline")...)
 	newShell(t, filepath.Join(dir, "a1.toml")).run(failed, "get", "a1/config").says("has been revoked")
 	c.requested("a1", "--readmit").with("x").run(ok, "commit", "a1/config", "-")
 	admin.cannotEnroll("a1", "--request", request, "--write", "a1/").says("for a new key") // even now that the name is back

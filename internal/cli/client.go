@@ -101,12 +101,11 @@ func (f *ClientFlags) AwaitProfile(cmd *cobra.Command) {
 type Invocation struct {
 	*ledgerlock.Client
 	*ClientFlags
-	Cmd        *cobra.Command
-	Ctx        context.Context // This ends with the time-out, or a signal.
-	Timer      *time.Timer
-	firstAdmin bool // The profile is that of the first admin.
-	Directory  *intent.Directory
-	FenceOf    setup.FenceOf
+	Cmd       *cobra.Command
+	Ctx       context.Context // This ends with the time-out, or a signal.
+	Timer     *time.Timer
+	Directory *intent.Directory
+	FenceOf   setup.FenceOf
 }
 
 // WithClient runs talk with a client, within the time-out.
@@ -126,7 +125,7 @@ func (f *ClientFlags) WithClient(cmd *cobra.Command, talk func(*Invocation) erro
 	if err != nil {
 		return err
 	}
-	c := &Invocation{Client: client, ClientFlags: f, Cmd: cmd, Directory: directory, FenceOf: fenceOf, firstAdmin: profile.Credentials.Identity.FirstAdmin()}
+	c := &Invocation{Client: client, ClientFlags: f, Cmd: cmd, Directory: directory, FenceOf: fenceOf}
 	defer func() {
 		if err := client.Close(); err != nil {
 			Note(cmd, "%v", err)

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,12 +20,12 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
-func OpenRegistrar(cmd *cobra.Command, admin *ledgerlock.Profile) (*enrolment.Registrar, error) {
-	if admin.Path == "" && admin.Credentials.Identity.FirstAdmin() {
-		Note(cmd, "%v, so %s can't be brought up to date, and a restore may lack the latest revocations and settings. Run ledgerlock clients with admin.toml itself",
-			ErrPiped, profile.RegisterDir)
+// NewRegistrar is enrolment.NewRegistrar for a command.
+func (f *ClientFlags) NewRegistrar(cmd *cobra.Command, admin *ledgerlock.Profile) *enrolment.Registrar {
+	if admin.Path == "" {
+		Note(cmd, "%v, so the keys can't be noted in %s. Keep these profiles, since keys ca rotate would need them", ErrPiped, profile.RegisterDir)
 	}
-	return enrolment.OpenRegistrar(admin, func(format string, args ...any) { Note(cmd, format, args...) })
+	return enrolment.NewRegistrar(cmd.Context(), admin, f.Timeout, func(format string, args ...any) { Note(cmd, format, args...) })
 }
 
 // Keeper keeps the admins' record. The time-out starts afresh at each step of a long job.
@@ -42,62 +40,41 @@ func (c *Invocation) Admin() *admin.Client {
 	return admin.On(host.Real, c.keeper.Admin.Credentials.CA.Cluster, c.keeper.Pool, c.Keeper())
 }
 
-// SyncRegister brings the first admin's copy of the register and the cluster's up to date with each other, with a time-out of its own.
-// If a repeat could never succeed, because the copy is read-only or the cluster refuses its news, that gets a note and is no failure.
-func (c *Invocation) SyncRegister(ctx context.Context) error {
-	if !c.firstAdmin {
-		return nil
-	}
-	var registrar *enrolment.Registrar
-	admin, err := c.LoadProfile()
-	if err == nil {
-		registrar, err = OpenRegistrar(c.Cmd, admin)
-	}
-	if err == nil {
-		defer registrar.Close()
-		if err = registrar.Connect(ctx, c.Timeout); err == nil {
-			err = registrar.Unsaved()
-		}
-	}
-	if err == nil {
-		return nil
-	}
-	err = fmt.Errorf("cannot bring %s up to date, so a restore may lack the latest revocations and settings: %w", profile.RegisterDir, err)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, link.ErrInvalid) {
-		Note(c.Cmd, "%v", err)
-		return nil
-	}
-	return fmt.Errorf("%w. Mend that, and run ledgerlock clients", err)
-}
+// recordGrace is how long a command spends on the record when its result does not depend on that.
+const recordGrace = 5 * time.Second
 
-// SyncRegisterAfterChange is syncRegister for a command whose change may have been recorded, even if its time is up or it was interrupted.
-// A restore knows of a revocation or a setting that is newer than its backup only from the admin's copy. It returns the change's failure, or else its own.
-func (c *Invocation) SyncRegisterAfterChange(failure error) error {
-	if failure == nil {
-		if err := c.SyncRegister(c.Cmd.Context()); err != nil {
-			return inForce(err)
-		}
-		return nil
-	}
-	const grace = 5 * time.Second
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.Ctx), grace)
-	defer cancel()
-	if err := c.SyncRegister(ctx); err != nil {
-		Note(c.Cmd, "%v", err)
+// RecordAfter takes the result of a change of access, and returns it. A change that has failed or was interrupted may have been made
+// all the same, so this tries to record it.
+func (c *Invocation) RecordAfter(failure error) error {
+	if failure != nil && !errors.Is(failure, admin.ErrNotRecorded) && !errors.Is(failure, ledgerlock.ErrDenied) {
+		c.NoteAccess()
 	}
 	return failure
 }
 
-// NoteAccess is syncRegister for a command that succeeds even if the copy can't be written.
+// NoteAccess brings the record up to date, for a command that succeeds even if that fails.
 func (c *Invocation) NoteAccess() {
-	if err := c.SyncRegister(c.Cmd.Context()); err != nil {
-		Note(c.Cmd, "%v", err)
+	if c.keeper.Admin.Credentials.Identity.Role != pki.Admin {
+		return
+	}
+	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(c.Ctx), recordGrace, link.Timeoutf("timed out after %s", recordGrace))
+	defer cancel()
+	if err := c.keeper.Sync(ctx); err != nil {
+		Note(c.Cmd, "the admins' record may lack the latest changes until you run ledgerlock record check: %v", err)
 	}
 }
 
-// inForce words the failure to record a change that the cluster has made.
-func inForce(unrecorded error) error {
-	return fmt.Errorf("the change is in force, but this command %w", unrecorded)
+// NoteMachines lets a later restore look for the machines where they are now, and imports this admin's old files.
+// It uses the record only if either is needed.
+func (c *Invocation) NoteMachines() {
+	if c.keeper.Admin.Credentials.Identity.Role != pki.Admin {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.Cmd.Context(), recordGrace)
+	defer cancel()
+	if m, err := c.keeper.Pool.ChangeMap(ctx, nil); err == nil && c.keeper.Lags(m) {
+		c.NoteAccess()
+	}
 }
 
 // operatorCommands are all that an operator may run. The nodes refuse its other calls. This list also covers

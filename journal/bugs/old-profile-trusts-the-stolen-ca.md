@@ -18,6 +18,8 @@ The old CA's key is all that the profile trusts.
 
 No fix is possible for an appliance that only the thief reaches: it has heard nothing since the key was good. Pinning the nodes' keys in a profile would shut out every node that is added later. See [the earlier attempts](ca-rotation-trusts-the-network.md).
 
+`keys ca retire` now refuses while any client, joined or enrolled, has not been seen with the new CA. With `--force` it names each, and says that the thief can pose as a node to it (`e2e.TestTheOldCAIsNotRetiredWhileAnEnrolledApplianceThatIsOffNeedsIt`).
+
 ## Test
 
 `e2e.TestAnOldProfileTrustsNoNodeThatARetiredCAHasMadeUp` is expected to fail.

@@ -1,6 +1,6 @@
 # A prefix without a separator covers a neighbour that is enrolled later
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,16 +22,15 @@ The second attempt checked only in the commands, so racing admins and `admin.Cre
 Independent testing showed that the names of one list were not compared with each other, as `register.TestTheNamesOfOneListAreKeptApartToo` does.
 Refusing the join itself would leave no admin there to overrule it. Requiring a separator would refuse the scripts that give an object's whole name.
 
-## What remains
+An offline `enroll` knew only the admin's copy of the register, so it could still make a pair with another admin's token. It [is deleted](token-takes-unregistered-name.md), and one check now sees every pair.
 
-An offline `enroll` knows only the admin's copy of the register, and the cluster does not know of it until the first admin next connects. So it can make a pair with another admin's token, or with an enrolment from another directory. Neither side has the fact, and only denying every certificate that the register lacks would end that.
-A pair that an earlier release has made stays, and a node of release 0.4 checks nothing.
+A pair that an earlier release has made stays. No release recorded whether `--open-prefix` was given, so an upgrade that refused such pairs would refuse the intended ones too.
 
 ## Test
 
 `e2e.TestEnrollRefusesAPrefixThatAnotherClientsNumberFollows`, `TestEnrollRefusesAPrefixThatGoesOnWithAnotherClientsWord` and `TestAPrefixCoversNoNeighbourThatJoinsUnasked`. The races are in `scenario.TestOfTwoRacingTokensOnlyOneWithANeighboursPrefixIsRefused` and `TestTwoRacingEnrolmentsMakeNoPairOfPrefixes`.
-`e2e.TestAPrefixThatWasEnrolledOfflineCoversNoJoinerOfAnotherAdmin` is expected to fail.
+`e2e.TestNoCertificateIsWrittenThatTheRegisterLacks` has the case of two admins.
 
 ## Cost
 
-Under a prefix that is open on purpose, later enrolments and tokens need `--open-prefix` too. `enroll --write` reads all of the admin's copy of the register, and a node reads all of its own for each new token. Neither was measured at a million names.
+Under a prefix that is open on purpose, later enrolments and tokens need `--open-prefix` too. `enroll` of a long list reads the whole register first, and a node reads all of its own for each new token.

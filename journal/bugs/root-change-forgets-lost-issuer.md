@@ -14,9 +14,14 @@ A restore had lost the issuer's key. The root key was then changed, and the old 
 
 Only a mark by the old root key shows that the lost issuer was the cluster's own. Without it, the date of the key's first record counts.
 
-## Fix
+## What was tried
 
-None. A root key is changed because it may have leaked, and its thief can make such marks, so keeping a way to check them would let that thief forge dates. Recording an issuer once it has been believed would help only if another of its appliances connects before the change. `issuer grace` lets such appliances back in.
+A root key is changed because it may have leaked, and its thief can make such marks, so keeping a way to check them would let that thief forge dates.
+
+[The record](../admins-record.md) now has every issuer that an admin's command makes, and `keys root use` makes the next one itself. The refusal says that the dates can't be verified, and no longer that the certificate has expired.
+
+One issuer is still made by a node: the first after a restore. So the bug now takes a restore, a renewal, a second restore with no admin's change in between, and then a change of the root key.
+Forbidding nodes to make it would refuse every renewal after a restore until an admin's command, which is the likelier lock-out. `issuer grace` lets the appliances back in.
 
 ## Test
 

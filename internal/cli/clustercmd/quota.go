@@ -50,7 +50,7 @@ A SIZE is a number of bytes with a unit, such as 500MB or 2GiB, or "unlimited", 
 						q.Growth = int64(growth)
 					}
 				})
-				err = c.SyncRegisterAfterChange(err)
+				err = c.RecordAfter(err)
 			}
 			if err != nil {
 				return err

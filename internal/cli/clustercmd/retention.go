@@ -42,7 +42,7 @@ So make that longer than any snapshot that a client may be restored from is old.
 						r.History = history.Duration()
 					}
 				})
-				err = c.SyncRegisterAfterChange(err)
+				err = c.RecordAfter(err)
 			}
 			if err != nil {
 				return err

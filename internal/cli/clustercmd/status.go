@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
-	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 )
 
@@ -59,7 +58,9 @@ A large cluster needs --wait for that. Add --quick to leave it out, if you will 
 			if err != nil {
 				return err
 			}
-			noteAddresses(f, status)
+			if status.Keys.Active != 0 { // The control group answers.
+				c.NoteMachines()
+			}
 			report := struct {
 				Healthy bool `json:"healthy"`
 				*admin.Status
@@ -99,20 +100,6 @@ func whyNot(s *admin.Status, strict bool) error {
 		return cli.CodeUnhealthy.Errorf("the cluster has problems")
 	}
 	return cli.CodeUnknown.Errorf("it is unknown whether the cluster is healthy, since some of it has not answered in time. Give it longer with --wait")
-}
-
-// noteAddresses lets a later restore look for the machines where they are now. The status stands even if they can't be noted.
-func noteAddresses(f *cli.ClientFlags, s *admin.Status) {
-	var nodes, anchors []string
-	for _, n := range s.Nodes {
-		nodes = append(nodes, n.Address)
-	}
-	for _, a := range s.Anchors {
-		anchors = append(anchors, a.Address)
-	}
-	if p, err := f.LoadProfile(); err == nil {
-		_ = enrolment.NoteAddresses(p, nodes, anchors)
-	}
 }
 
 func describeStatus(s *admin.Status) string {

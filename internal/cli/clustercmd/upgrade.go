@@ -26,7 +26,6 @@ cluster has a default place for that. See: ledgerlock record --help`,
 			if err != nil {
 				return err
 			}
-			c.NoteAccess()
 			return c.Print(cmd, map[string]uint32{"level": level}, "The upgrade is finished. No machine can go back to an earlier release.")
 		})
 	}

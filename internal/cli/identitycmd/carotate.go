@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
@@ -109,7 +110,7 @@ Until the old CA has been retired, running this again only repeats step 2, and l
 		if len(r.LeftBehind) > 0 {
 			cli.Note(cmd, "an earlier replacement has shut out %s. Enroll or revoke them. If you have renewed one from another directory, run this again with --clients", cli.SomeOf(r.LeftBehind))
 		}
-		if err := r.noteAccess(); err != nil {
+		if err := r.record(); err != nil {
 			return err
 		}
 		var signers []string
@@ -132,8 +133,8 @@ func caRetireCommand() *cobra.Command {
 		Long: `Write new certificates in each node's folder in --dir, and wait until every node has them. Copy them to the nodes
 that run elsewhere. A node then closes the connections of the old CA's clients, and refuses new ones.
 
-The command refuses while such a client is connected, or an appliance that has joined has yet to fetch the new CA.
-With --force, each of those needs a new profile from enroll.`,
+The command refuses while such a client is connected, or any other has not been seen with the new CA.
+With --force it names those. Each needs a new profile, and until it has one, the thief of the old CA can pose as a node to it.`,
 	}
 	force := cmd.Flags().Bool("force", false, "go on though that shuts out clients with old profiles, or a machine does not answer")
 	return rotationCommand(cmd, func(r *rotation) error {
@@ -147,8 +148,12 @@ With --force, each of those needs a new profile from enroll.`,
 		if err == nil && !*force && len(survey.In(deploy.ServesFormer)) > 0 { // The rotation may have been interrupted before it did this.
 			_, err = r.ListMoreClients(r.ctx, deploy.RotateOptions{})
 		}
+		var left deploy.Stragglers
+		if err == nil {
+			left, err = findStragglers(r.ctx, r.cmd, survey, r.Admin, r.Progress)
+		}
 		if err == nil && !*force {
-			err = r.checkStragglers(survey)
+			err = checkStragglers(left)
 		}
 		if err == nil {
 			_, err = r.Retire(r.ctx, survey)
@@ -163,22 +168,30 @@ With --force, each of those needs a new profile from enroll.`,
 			err = r.ReportRetired(r.ctx)
 		}
 		if err == nil {
-			err = r.noteAccess()
+			err = r.record()
 		}
 		if err != nil {
 			return err
 		}
-		return r.Print(cmd, map[string]any{"retired": true, "machines": survey}, "The old CA is retired on every machine.")
+		text, names := "The old CA is retired on every machine.", slices.Sorted(slices.Values(slices.Concat(left.Joined, left.Enrolled)))
+		if len(names) > 0 {
+			text += "\nThese clients have not been seen with the new CA. Until one has a new profile, it is shut out, and the old CA's thief can pose as a node to it:"
+		}
+		lines := []string{text}
+		for _, name := range names {
+			lines = append(lines, "  "+cli.Quote(name))
+		}
+		return r.Print(cmd, map[string]any{"retired": true, "machines": survey, "not_seen_with_new_ca": append([]string{}, names...)}, strings.Join(lines, "\n"))
 	})
 }
 
-// noteAccess brings the admin's copy of the access log up to date. Only that log has the new CA's list, and says which joined appliances
-// have taken the new CA. Both renew and restore must know.
-func (r *rotation) noteAccess() error {
-	return r.WithClient(r.cmd, func(c *cli.Invocation) error {
-		c.NoteAccess()
-		return nil
-	})
+// record ends both commands. A restore must have the new CA's list, and know that the former CA has been replaced or retired.
+func (r *rotation) record() error {
+	r.timer.Reset(r.Timeout)
+	if err := r.Record(r.ctx); err != nil {
+		return fmt.Errorf("%w: %w", admin.ErrNotRecorded, err)
+	}
+	return nil
 }
 
 func checkRetirable(survey deploy.CASurvey, force bool) error {
@@ -202,29 +215,32 @@ func checkRetirable(survey deploy.CASurvey, force bool) error {
 }
 
 // findStragglers shows its progress, and calls answered at each step, since a large fleet's access log may take longer than a time-out.
-func findStragglers(ctx context.Context, cmd *cobra.Command, survey deploy.CASurvey, admin *ledgerlock.Profile, answered func()) (names []string, unretired bool, err error) {
+func findStragglers(ctx context.Context, cmd *cobra.Command, survey deploy.CASurvey, admin *ledgerlock.Profile, answered func()) (deploy.Stragglers, error) {
 	bar, read := cli.NewProgressBar(cmd), 0
 	defer bar.Clear()
-	names, unretired, err = survey.Stragglers(ctx, admin, func() {
+	found, err := survey.Stragglers(ctx, admin, func() {
 		answered()
 		if read++; read%256 == 0 {
 			bar.Show("reading the access log", read, 0)
 		}
 	})
 	if err != nil {
-		return nil, false, fmt.Errorf("cannot tell which joined appliances lack the new CA: %w", err)
+		return found, fmt.Errorf("cannot tell which appliances lack the new CA: %w", err)
 	}
-	return names, unretired, nil
+	return found, nil
 }
 
-// checkStragglers refuses to shut out the joined appliances that have been off since the rotation.
-func (r *rotation) checkStragglers(survey deploy.CASurvey) error {
-	names, _, err := findStragglers(r.ctx, r.cmd, survey, r.Admin, func() { r.timer.Reset(r.Timeout) })
-	if err != nil || len(names) == 0 {
-		return err
+// checkStragglers refuses to shut out the appliances that have been off since the rotation.
+func checkStragglers(left deploy.Stragglers) error {
+	const advice = "keys ca status --json lists them. Wait until each has connected%s, or revoke those that are gone. To shut them out until you bring each a new profile, add --force"
+	switch {
+	case !left.Unretired:
+	case len(left.Joined) > 0:
+		return cli.CodeUnconfirmed.Errorf("nothing has changed, since the new CA has yet to reach %d of the joined appliances, such as %s. "+advice, len(left.Joined), cli.Quote(left.Joined[0]), "")
+	case len(left.Enrolled) > 0:
+		return cli.CodeUnconfirmed.Errorf("nothing has changed, since the new CA has yet to reach %d of the enrolled clients, such as %s. "+advice, len(left.Enrolled), cli.Quote(left.Enrolled[0]), " with a new profile")
 	}
-	return cli.CodeUnconfirmed.Errorf("nothing has changed, since the new CA has yet to reach %d of the joined appliances, such as %s. keys ca status --json lists them. "+
-		"Wait until each has connected, or revoke those that are gone. To shut them out until you bring each a new profile, add --force", len(names), cli.Quote(names[0]))
+	return nil
 }
 
 // await waits until every machine is in one of some states. After a while it says what is to be done for the others.
@@ -260,17 +276,26 @@ func caStatusCommand() *cobra.Command {
 				return err
 			}
 			text := strings.TrimSuffix(describeSurvey(survey), "\n")
-			stragglers, unretired, err := findStragglers(c.Ctx, cmd, survey, admin, func() { c.Timer.Reset(f.Timeout) })
+			left, err := findStragglers(c.Ctx, cmd, survey, admin, func() { c.Timer.Reset(f.Timeout) })
 			if err != nil { // The machines' states matter most when the cluster does not serve.
 				return errors.Join(f.Print(cmd, map[string]any{"machines": survey}, text), err)
 			}
-			if count := len(stragglers); count > 0 {
-				text += fmt.Sprintf("\nJoined appliances that have yet to fetch the new CA: %d, such as %s", count, strings.Join(stragglers[:min(count, 5)], ", "))
+			if !left.Unretired {
+				left = deploy.Stragglers{}
 			}
-			if unretired {
+			if count := len(left.Joined); count > 0 {
+				text += fmt.Sprintf("\nJoined appliances that have yet to fetch the new CA: %d, such as %s", count, strings.Join(left.Joined[:min(count, 5)], ", "))
+			}
+			if len(left.Enrolled) > 0 {
+				text += "\nEnrolled clients that have yet to connect with a new profile: " + cli.SomeOf(left.Enrolled)
+			}
+			if left.Unretired {
 				text += "\nThe old CA is not retired: a joined appliance's old profile still counts, until you run keys ca retire."
 			}
-			return f.Print(cmd, map[string]any{"machines": survey, "old_ca_counts": unretired, "joined_with_old_ca": append([]string{}, stragglers...)}, text)
+			return f.Print(cmd, map[string]any{
+				"machines": survey, "old_ca_counts": left.Unretired,
+				"joined_with_old_ca": append([]string{}, left.Joined...), "enrolled_with_old_ca": append([]string{}, left.Enrolled...),
+			}, text)
 		})
 	}
 	return cmd

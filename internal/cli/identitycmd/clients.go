@@ -3,7 +3,6 @@ package identitycmd
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -35,25 +34,24 @@ and the root key, and repeat what is missing. Then run this again, and give the 
 			return cli.UsageErrorf("--confirm is about every name, so it takes no prefix")
 		}
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
-			c.Timer.Stop() // The copy has time-outs of its own.
-			unrecorded := c.SyncRegister(c.Ctx)
+			c.NoteAccess()
 			c.Timer.Reset(c.Timeout)
 			access, err := c.Admin().Access(c.Ctx)
 			switch {
 			case err != nil:
-				return errors.Join(err, unrecorded)
+				return err
 			case confirming:
 				return confirmAccess(c, access, *confirm)
 			case cmd.Flags().Changed("token"):
 				if err := requireToken(c, tokenID(*token)); err != nil {
-					return errors.Join(err, unrecorded)
+					return err
 				}
 			}
 			if err = listHolders(c, strings.Join(args, ""), tokenID(*token)); err == nil && access.Unconfirmed {
 				cli.Note(cmd, "this cluster was restored, may lack changes of access, and serves only admin.toml. Check this list, `token list`, `issuer status`, `quota`, `retention` and `keys root status`, "+
 					"and repeat what is missing. If nothing is, run: ledgerlock clients --confirm %d", access.Number)
 			}
-			return errors.Join(err, unrecorded)
+			return err
 		})
 	}
 	return cmd
@@ -66,7 +64,7 @@ func confirmAccess(c *cli.Invocation, access admin.Access, number uint64) error 
 	if number != access.Number {
 		return fmt.Errorf("nothing is confirmed, since the last change of access has the number %d, not %d: check `ledgerlock clients` again", access.Number, number)
 	}
-	if err := c.SyncRegisterAfterChange(c.Admin().ConfirmAccess(c.Ctx, number)); err != nil {
+	if err := c.RecordAfter(c.Admin().ConfirmAccess(c.Ctx, number)); err != nil {
 		return err
 	}
 	return c.Print(c.Cmd, map[string]any{"confirmed": true}, "Confirmed. The cluster serves its clients.")

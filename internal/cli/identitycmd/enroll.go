@@ -1,29 +1,24 @@
 package identitycmd
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"net"
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 func EnrollCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "enroll {NAME | --list FILE} {[--write PREFIX]... [--read PREFIX]... [--follow PREFIX]... | --role ROLE} --out PATH",
 		Short: "Write the profile of a client, an admin, an operator or an archiver, or a whole fleet's",
-		Long: `Write the profile of a new client. It needs admin.toml and ca.key, and a running cluster only for --readmit.
+		Long: `Write the profile of a new client. It needs admin.toml, ca.key, a running cluster, and its record.
 With --list it writes PATH/NAME.toml for each name, and running it again finishes the job.
 
 A prefix is plain text. One such as fleet/a1, which would cover fleet/a10 too, needs --open-prefix.
@@ -52,7 +47,8 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 	cmd.Flags().BoolVar(&e.NoRenewal, "no-renewal", false, "the client can't renew by itself, so its access ends with --valid-for")
 	cmd.Flags().BoolVar(&e.Joined, "joined", false, "the name has joined by a token, and that appliance is to get these rights when it next renews")
 	cli.AddOpenPrefixFlag(cmd, &e.OpenPrefix)
-	offline := cmd.Flags().Bool("offline", false, "don't ask the cluster which names have been revoked; those stay shut out")
+	cli.RemovedFlag(cmd, "offline", errors.New("a certificate is now written only once the running cluster has registered it. "+
+		"Enroll while the cluster runs, or have the appliance join later with a token from ledgerlock token create"))
 	out := cmd.Flags().String("out", "", "the profile's file, or with --list the profiles' directory: a `path`")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	cmd.MarkFlagsOneRequired("write", "read", "follow", "role")
@@ -70,15 +66,8 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 		if _, err := e.Admin.Issuer(); err != nil {
 			return err
 		}
-		if e.Registrar, err = cli.OpenRegistrar(cmd, e.Admin); err != nil {
-			return err
-		}
+		e.Registrar = f.NewRegistrar(cmd, e.Admin)
 		defer e.Registrar.Close()
-		if !*offline {
-			if err := connect(f, cmd, &e); err != nil {
-				return fmt.Errorf("cannot learn which names have been revoked (--offline does without): %w", err)
-			}
-		}
 		e.Expires = lifetime.End()
 		return saveProfiles(f, cmd, &e, names, list.Path != "", *out)
 	}
@@ -121,33 +110,6 @@ func saveProfiles(f *cli.ClientFlags, cmd *cobra.Command, e *enrolment.Enrolment
 	kept := len(names) - written
 	return f.Print(cmd, map[string]any{"directory": out, "written": written, "kept": kept, "seconds": took.Seconds()},
 		fmt.Sprintf("Wrote %d profiles to %s in %s, and kept %d that were there. Each holds %s.", written, cli.Quote(out), took, kept, secrecy))
-}
-
-// connect does without the cluster if no node is running, as before its first start.
-func connect(f *cli.ClientFlags, cmd *cobra.Command, e *enrolment.Enrolment) error {
-	if !anyListens(cmd.Context(), e.Admin.Addresses) {
-		cli.Note(cmd, "no node answers, so a name that has been revoked stays shut out")
-		return nil
-	}
-	return e.Registrar.Connect(cmd.Context(), f.Timeout)
-}
-
-// anyListens gives each address a few seconds, counted from the end of its name's lookup.
-func anyListens(ctx context.Context, addresses []string) bool {
-	answers := make(chan bool, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			dialer := net.Dialer{Control: func(string, string, syscall.RawConn) error {
-				time.AfterFunc(3*time.Second, cancel)
-				return nil
-			}}
-			conn, err := transport.Proxied(&dialer)(ctx, address)
-			answers <- err == nil && conn.Close() == nil
-		}()
-	}
-	return slices.ContainsFunc(addresses, func(string) bool { return <-answers })
 }
 
 // anyNamePlace also matches the ways in which shells and templates write a variable.

@@ -27,12 +27,12 @@ that have expired already. An expired certificate can do nothing else. This star
 			return admin.Issuer{}, cli.UsageErrorf("the grace is 0, or else %v", err)
 		}
 		issuer, err := c.Admin().SetGrace(c.Ctx, grace.Duration().Truncate(time.Second))
-		return issuer, c.SyncRegisterAfterChange(err)
+		return issuer, c.RecordAfter(err)
 	})
 	replace := issuerCall(&cobra.Command{Use: "replace", Short: "Give it a new key, and ask its clients to renew", Args: cli.Arguments()},
 		func(c *cli.Invocation, _ []string) (admin.Issuer, error) {
 			issuer, err := c.Admin().ReplaceIssuer(c.Ctx)
-			return issuer, c.SyncRegisterAfterChange(err)
+			return issuer, c.RecordAfter(err)
 		})
 	retire := issuerCall(&cobra.Command{
 		Use:   "retire",
@@ -42,7 +42,7 @@ may be forged, the grace then counts from the expiry of the certificate with whi
 		Args: cli.Arguments(),
 	}, func(c *cli.Invocation, _ []string) (admin.Issuer, error) {
 		issuer, err := c.Admin().RetireIssuers(c.Ctx)
-		return issuer, c.SyncRegisterAfterChange(err)
+		return issuer, c.RecordAfter(err)
 	})
 	cmd := cli.ParentCommand("issuer", "Look after the online issuer, by which clients join and renew", status, grace, allowCommand(), replace, retire)
 	cmd.Long = `The online issuer certifies the clients that join or renew. The cluster makes its key, and never needs ca.key for it.
@@ -67,7 +67,7 @@ are none. Clients that have joined always renew, and those enrolled with --no-re
 	}
 	return issuerCall(cmd, func(c *cli.Invocation, args []string) (admin.Issuer, error) {
 		issuer, err := c.Admin().AllowRenewal(c.Ctx, args)
-		return issuer, c.SyncRegisterAfterChange(err)
+		return issuer, c.RecordAfter(err)
 	})
 }
 

@@ -1,13 +1,18 @@
 package identitycmd
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 func RenewCommand() *cobra.Command {
@@ -17,9 +22,8 @@ func RenewCommand() *cobra.Command {
 		Long: `Renew certificates in place. A PATH is a profile, a machine's folder, a copy of its certificate.pem or
 signer-certificate.pem, or a directory of profiles and folders. It needs admin.toml and ca.key, and no running cluster.
 
-The key and the name stay, and so does a revocation. A client keeps its prefixes, and gets those that renewing by itself would add.
-Put each file back where it came from:
-running machines and clients take it with no restart.
+The key and the name stay, and so does a revocation. A client keeps its prefixes. If the cluster runs, it also gets
+those that renewing by itself would add. Put each file back where it came from: running machines and clients take it with no restart.
 
 With --self a client has the running cluster renew its own profile now, with the rights that the register has for its name.`,
 	}
@@ -47,10 +51,9 @@ With --self a client has the running cluster renew its own profile now, with the
 		if err != nil {
 			return err
 		}
-		registrar, err := cli.OpenRegistrar(cmd, admin)
-		if err != nil {
-			return err
-		}
+		registrar := f.NewRegistrar(cmd, admin)
+		defer registrar.Close()
+		registrar.ClusterIsDown = admin.Credentials.Identity.Expires.Before(time.Now()) || !anyListens(cmd.Context(), admin.Addresses)
 		var expires time.Time
 		renewed, took, err := cli.ShowProgress(cmd, func(p *enrolment.Progress) (err error) {
 			expires, err = registrar.Renew(cmd.Context(), files, time.Duration(term), p)
@@ -75,4 +78,22 @@ func renewSelf(c *cli.Invocation) error {
 		return err
 	}
 	return c.Print(c.Cmd, map[string]any{"renewed": 1, "expires": expires.UTC()}, fmt.Sprintf("The new certificate expires at %s.", cli.Date(expires)))
+}
+
+// anyListens gives each address a few seconds, counted from the end of its name's lookup.
+func anyListens(ctx context.Context, addresses []string) bool {
+	answers := make(chan bool, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			dialer := net.Dialer{Control: func(string, string, syscall.RawConn) error {
+				time.AfterFunc(3*time.Second, cancel)
+				return nil
+			}}
+			conn, err := transport.Proxied(&dialer)(ctx, address)
+			answers <- err == nil && conn.Close() == nil
+		}()
+	}
+	return slices.ContainsFunc(addresses, func(string) bool { return <-answers })
 }

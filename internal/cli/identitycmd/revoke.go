@@ -23,17 +23,18 @@ func RevokeCommand() *cobra.Command {
 		Short: "Shut out a client, a named admin or an operator",
 		Long: `Revoke every certificate that has been enrolled under a name. It returns once no shard takes
 a new request from its holder, through any node. To let the name back in, enroll it with --readmit.
+If the admins' record can't be written, the revocation is in force but the command exits 4: repeat it.
 A name that the register lacks is revoked too, but the command then fails, since it may be misspelt.
 --certificate takes the name from a profile or a certificate instead, or from each profile in a directory.
 
+Revoking an admin ends its tokens, and names those who have joined by them, who stay.
 A request that a client has made already may still commit: reconcile its objects to fence it.
 The first admin holds the CA's key, and can't be revoked. To shut out a node, use node remove.`,
 	}
 	f, list := cli.AddClientFlags(cmd), cli.AddListFlags(cmd)
 	namesake := cmd.Flags().Bool("namesake", false, "revoke a client that has the name of the first admin or of a machine, and only that client")
 	certificates := cmd.Flags().StringArray("certificate", nil, "revoke the holder of the profile or certificate at this `path`; may be repeated")
-	cmd.Flags().Bool("unregistered", false, "") // A script that has it must still revoke.
-	cobra.CheckErr(cmd.Flags().MarkDeprecated("unregistered", "and has no effect: use --certificate"))
+	cli.RemovedFlag(cmd, "unregistered", errors.New("leave it out, since every name is revoked. For a name that the register lacks, --certificate avoids the error"))
 	cmd.MarkFlagsMutuallyExclusive("list", "certificate")
 	nameOrList := cmd.Args
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
@@ -62,9 +63,9 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 			unknown, err := revoke(c, names, roles, *namesake)
 			took := time.Since(start).Round(time.Millisecond)
 			c.Timer.Stop()
-			if err = c.SyncRegisterAfterChange(err); len(unknown) > 0 {
+			if err = c.RecordAfter(err); len(unknown) > 0 {
 				return errors.Join(cli.CodeNotFound.Errorf("the cluster has never heard of %s, so whoever you meant may still be served: check the spelling with ledgerlock clients. "+
-					"Every name has been revoked as it was given. For one that has not connected since it was enrolled offline or by release 0.1, use --certificate", cli.SomeOf(unknown)), err)
+					"Every name has been revoked as it was given. For one that has not connected since release 0.1 enrolled it, use --certificate", cli.SomeOf(unknown)), err)
 			} else if err != nil {
 				return err
 			}
@@ -72,14 +73,22 @@ The first admin holds the CA's key, and can't be revoked. To shut out a node, us
 			if list.Path != "" || len(names) > 1 {
 				text = fmt.Sprintf("Revoked %d clients in %s.", len(names), took)
 			}
-			return f.Print(cmd, map[string]any{"revoked": len(names), "seconds": took.Seconds(), "unknown": 0}, text)
+			admitted, err := admittedBy(c, names, roles)
+			if err != nil {
+				return fmt.Errorf("the revocation is in force and recorded, but cannot tell who has joined by the admin's tokens: %w", err)
+			}
+			for _, token := range slices.Sorted(maps.Keys(admitted)) {
+				text += fmt.Sprintf("\nThe admin's token %s is revoked too, but has admitted %s, which stay. Check them with: %s",
+					token, cli.SomeOf(admitted[token]), cli.Suggest(cmd, "clients", nil, "--token", token))
+			}
+			return f.Print(cmd, map[string]any{"revoked": len(names), "seconds": took.Seconds(), "unknown": 0, "joined_by_tokens": admitted}, text)
 		})
 	}
 	return cmd
 }
 
 // revoke revokes all the names, and returns those that may be misspelt. Roles has those of the names that need no check, and gets the others.
-func revoke(c *cli.Invocation, names []string, roles map[string]string, namesake bool) (unknown []string, _ error) {
+func revoke(c *cli.Invocation, names []string, roles map[string]string, namesake bool) (unknown []string, unrecorded error) {
 	const atOnce = 10_000
 	done := 0
 	for some := range slices.Chunk(names, atOnce) {
@@ -88,7 +97,10 @@ func revoke(c *cli.Invocation, names []string, roles map[string]string, namesake
 		if err == nil {
 			err = c.Admin().RevokeNamesakes(c.Ctx, some...)
 		}
-		if err != nil {
+		if errors.Is(err, admin.ErrNotRecorded) { // The other names must not wait for the record.
+			unrecorded = err
+			c.Timer.Reset(c.Timeout)
+		} else if err != nil {
 			return nil, fmt.Errorf("%w (%d of %d are known to be in force)", err, done, len(names))
 		}
 		for _, h := range holders {
@@ -104,7 +116,38 @@ func revoke(c *cli.Invocation, names []string, roles map[string]string, namesake
 			cli.Note(c.Cmd, "of %d: %d revoked", len(names), done)
 		}
 	}
-	return unknown, nil
+	return unknown, unrecorded
+}
+
+// admittedBy returns, for each token of the admins among some names, the names that have joined with it and are not revoked.
+func admittedBy(c *cli.Invocation, names []string, roles map[string]string) (map[string][]string, error) {
+	admitted := map[string][]string{}
+	admins := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return roles[name] != string(pki.Admin) })
+	if len(admins) == 0 {
+		return admitted, nil
+	}
+	c.Timer.Reset(c.Timeout)
+	defer c.Timer.Stop()
+	tokens, err := c.Admin().Tokens(c.Ctx)
+	used := map[string]bool{}
+	for _, token := range tokens {
+		if token.Used > 0 && slices.Contains(admins, token.Admin) {
+			used[token.ID] = true
+		}
+	}
+	if err != nil || len(used) == 0 {
+		return admitted, err
+	}
+	for h, err := range c.Admin().Holders(c.Ctx, "") {
+		if err != nil {
+			return nil, err
+		}
+		c.Timer.Reset(c.Timeout)
+		if used[h.Token] && !h.Revoked {
+			admitted[h.Token] = append(admitted[h.Token], h.Name)
+		}
+	}
+	return admitted, nil
 }
 
 // holdersOf returns the roles of the holders of the certificates at some paths, by name.

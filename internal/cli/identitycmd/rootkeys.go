@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/keycommand"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
@@ -76,7 +77,9 @@ func rootUseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "use ID",
 		Short: "Wrap all keys under a root key that every node has, and wait until none needs another",
-		Args:  cli.Arguments("ID"),
+		Long: `Wrap all keys under a root key that every node has, and wait until none needs another.
+It then replaces the keys that the old one could unwrap: it rotates twice, and replaces the issuer's key.`,
+		Args: cli.Arguments("ID"),
 	}
 	f := cli.AddClientFlags(cmd)
 	f.Timeout, cmd.Flag("timeout").DefValue = 2*time.Minute, "2m" // The command waits for every replica's next checkpoint.
@@ -101,15 +104,6 @@ func rootUseCommand() *cobra.Command {
 			for _, name := range removed {
 				cli.Note(cmd, "the folder of %s has this key too, so the change does not finish its removal", name)
 			}
-			warn := func(err error) {
-				if err != nil {
-					cli.Note(cmd, "to restore an earlier backup, you will have to give --use-root-key %s, since the change can't be noted beside the profile: %v", id, err)
-				}
-			}
-			if f.Piped != nil {
-				warn(cli.ErrPiped)
-			}
-			warn(deploy.NoteRootKeyAsked(profile, status.InUse, id, time.Now(), f.Timeout))
 			for _, n := range status.Nodes {
 				if !slices.Contains(n.Keys, id) {
 					cli.Note(cmd, "waiting for %s to have the root key %s", n.Name, id)
@@ -119,15 +113,41 @@ func rootUseCommand() *cobra.Command {
 				}
 			}
 			cli.Note(cmd, "once every node has the key, this takes a few seconds")
-			if err := c.Admin().UseRootKey(c.Ctx, id); err != nil {
+			if err := c.RecordAfter(c.Admin().UseRootKey(c.Ctx, id)); err != nil {
 				return err
 			}
-			warn(deploy.NoteRootKey(profile, id, time.Now()))
-			c.NoteAccess()
-			return f.Print(cmd, map[string]any{"in_use": id, "settled": true}, describeRoot(id, true))
+			issuer, err := replaceWrappedKeys(c)
+			if err != nil {
+				return fmt.Errorf("the root key is in use, but keys that the old one has wrapped still are too, until you run this again: %w", err)
+			}
+			text := describeRoot(id, true)
+			if len(issuer.Earlier) > 0 {
+				text += "\nThe issuer has a new key too. If the old root key has leaked, end the earlier certificates once their clients have renewed: " +
+					cli.Suggest(cmd, "issuer", []string{"retire"})
+			}
+			return f.Print(cmd, map[string]any{"in_use": id, "settled": true}, text)
 		})
 	}
 	return cmd
+}
+
+// replaceWrappedKeys ends the use of the keys that a thief of the old root key may have unwrapped: both key generations, and the issuer's.
+// A node would make a new key for the issuer by itself, but the admins' record would then lack that.
+func replaceWrappedKeys(c *cli.Invocation) (admin.Issuer, error) {
+	c.Timer.Reset(c.Timeout)
+	// An emergency rotation would close the requests in flight. With a pause before the second plain one, those are also sealed under the key that comes.
+	for _, pause := range []time.Duration{0, 2 * time.Second} {
+		host.Sleep(c.Ctx, host.Real, pause)
+		if _, err := c.Admin().RotateKeys(c.Ctx, false); err != nil {
+			return admin.Issuer{}, err
+		}
+	}
+	issuer, err := c.Admin().Issuer(c.Ctx)
+	if err != nil || issuer.Key == "" {
+		c.NoteAccess()
+		return issuer, err
+	}
+	return c.Admin().ReplaceIssuer(c.Ctx)
 }
 
 func rootStatusCommand() *cobra.Command {
@@ -138,9 +158,6 @@ func rootStatusCommand() *cobra.Command {
 			status, err := c.Admin().RootKeys(c.Ctx)
 			if err != nil {
 				return err
-			}
-			if profile, err := f.LoadProfile(); err == nil {
-				_ = deploy.NoteRootKeySeen(profile, status.InUse, time.Now()) // Whoever only looks may be unable to write there.
 			}
 			return f.Print(cmd, status, describeRootKeys(status))
 		})

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/renewal"
+	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -62,11 +63,7 @@ func createToken(c *cli.Invocation, terms admin.TokenTerms) error {
 	if err != nil {
 		return err
 	}
-	registrar, err := cli.OpenRegistrar(c.Cmd, p)
-	if err != nil {
-		return err
-	}
-	c.NoteAccess() // The token must not find the names vacant that were enrolled offline.
+	c.NoteAccess() // The token must not find the names vacant that release 0.5 enrolled offline.
 	before, err := c.Admin().Issuer(c.Ctx)
 	if err != nil {
 		return err
@@ -75,8 +72,9 @@ func createToken(c *cli.Invocation, terms admin.TokenTerms) error {
 	if err != nil {
 		return err
 	}
-	registrar.NoteTokens(c.Ctx, token.ID)
-	c.NoteAccess()
+	if err := (enrolment.Notes{Admin: p}).AddTokens(c.Ctx, token.ID); err != nil {
+		cli.Note(c.Cmd, "the token can't be noted in %s, so keys ca rotate would need it with --token: %v", profile.RegisterDir, err)
+	}
 	cli.Note(c.Cmd, "token %s lets %s join until %s, and each may %s. Keep it secret: it is not shown again",
 		token.ID, cli.Plural(int(min(token.Uses, 1<<31-1)), "name"), cli.Date(token.Expires), tokenRights(token))
 	if before.Key == "" {
@@ -125,7 +123,7 @@ Those that have joined stay. ledgerlock clients --token ID lists them, and ledge
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
 			token, err := c.Admin().RevokeToken(c.Ctx, tokenID(args[0]))
-			if err := c.SyncRegisterAfterChange(err); err != nil {
+			if err := c.RecordAfter(err); err != nil {
 				return err
 			}
 			return f.Print(cmd, token, fmt.Sprintf("Revoked token %s. Names that have joined with it, and stay: %d.", token.ID, token.Used))

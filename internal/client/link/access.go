@@ -23,8 +23,8 @@ func (p *Pool) AskAccess(ctx context.Context, call *pb.AccessCall) (*pb.AccessRe
 	return reply.GetAccess(), err
 }
 
-// LookUp returns a table with what the register has on some names, at least. M is a map that the control group has just given.
-func (p *Pool) LookUp(ctx context.Context, m *pb.ClusterMap, names []string) (*register.Table, error) {
+// LookUp returns a table with what the register has on some names, at least.
+func (p *Pool) LookUp(ctx context.Context, names []string) (*register.Table, error) {
 	t := register.NewTable()
 	for len(names) > 0 {
 		count := 0

@@ -6,6 +6,6 @@ const (
 	CAFile    = "ca.pem"
 )
 
-// RegisterDir is beside the first admin's profile. It holds a copy of the cluster's register and revocations, so that
-// names can be enrolled with no cluster running, and so that a restore forgets no revocation that the admin knew of.
+// RegisterDir is beside the first admin's profile. It holds the notes of the keys that this has issued, which a replacement
+// of the CA needs. Releases up to 0.5 also kept there what is now in the admins' record.
 const RegisterDir = "ca.register"

@@ -53,12 +53,14 @@ func (k *Keeper) AskRootKey(ctx context.Context, id string) error {
 	return k.Add(ctx, &pb.RecordEntry{AskedRootKey: id})
 }
 
-// NoteMachines is Sync if a map that the cluster has shown has other machines than the record. Otherwise it does no I/O.
-func (k *Keeper) NoteMachines(ctx context.Context, m *pb.ClusterMap) error {
-	if m.RecordPlace() == "" || m.RecordMark().GetAddresses() == m.AddressesHash() {
-		return nil
+// Lags reports whether the record lacks the machines of a map that the cluster has shown, or this admin's old files.
+// It does not use the record's place.
+func (k *Keeper) Lags(m *pb.ClusterMap) bool {
+	if m.RecordPlace() == "" {
+		return false
 	}
-	return k.Sync(ctx)
+	o, err := ReadOldFiles(k.Admin)
+	return m.RecordMark().GetAddresses() != m.AddressesHash() || err != nil || len(o.Paths) > 0
 }
 
 // Add is Sync that also appends an entry, which may be nil. A rehearsal records nothing.
@@ -70,8 +72,10 @@ func (k *Keeper) Add(ctx context.Context, e *pb.RecordEntry) error {
 	switch {
 	case err != nil:
 		return err
-	case m.RecordPlace() == "":
+	case m.LevelInUse() < pb.Level4:
 		return k.keepOldFiles(ctx)
+	case m.RecordPlace() == "":
+		return errUnfinished
 	}
 	r, err := For(k.Admin, m, "", k.Timeout)
 	if err != nil {
@@ -84,6 +88,16 @@ func (k *Keeper) Add(ctx context.Context, e *pb.RecordEntry) error {
 func (k *Keeper) syncTo(ctx context.Context, r *Record, m *pb.ClusterMap, e *pb.RecordEntry, isNew bool) error {
 	opened := r.Place()
 	head, err := k.copyLog(ctx, r, m, e)
+	if err != nil {
+		return err
+	}
+	imported, err := k.importOldFiles(ctx, r)
+	if imported && err == nil {
+		m, err = k.Pool.ChangeMap(ctx, new(pb.MapChange))
+	}
+	if imported && err == nil {
+		head, err = k.copyLog(ctx, r, m, nil)
+	}
 	if err != nil {
 		return err
 	}
@@ -145,7 +159,7 @@ func (k *Keeper) head(ctx context.Context, r *Record, m *pb.ClusterMap) (*Entry,
 	if self := r.admin.Identity; err == nil && self.Revocable() {
 		// The cluster had any revocation before the record did, and is quicker to ask.
 		var known *register.Table
-		known, err = k.Pool.LookUp(ctx, m, []string{self.Name})
+		known, err = k.Pool.LookUp(ctx, []string{self.Name})
 		if err == nil && known.Ends(&self) {
 			err = r.fail(ErrRevoked, "use another admin's profile")
 		}
@@ -209,13 +223,6 @@ const namesAtOnce = 5000
 
 // sendLacking gives the cluster those enrolments, revocations and ends of tokens in some changes that it lacks.
 func (k *Keeper) sendLacking(ctx context.Context, changes [][]byte) error {
-	if len(changes) == 0 {
-		return nil
-	}
-	m, err := k.Pool.ChangeMap(ctx, new(pb.MapChange))
-	if err != nil {
-		return err
-	}
 	all, tokens := register.NewTable(), []string(nil)
 	for _, encoded := range changes {
 		change := new(pb.AccessChange)
@@ -235,7 +242,7 @@ func (k *Keeper) sendLacking(ctx context.Context, changes [][]byte) error {
 		for i, e := range some {
 			names[i] = e.Name
 		}
-		known, err := k.Pool.LookUp(ctx, m, names)
+		known, err := k.Pool.LookUp(ctx, names)
 		if err == nil {
 			_, err = k.Pool.Record(ctx, known.Lacking(slices.Values(some)))
 		}

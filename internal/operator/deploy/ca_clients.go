@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -29,15 +30,12 @@ func (r *CARotation) takeCensus(ctx context.Context, pool *link.Pool, o RotateOp
 	if former {
 		key, signed = ca.Former, ca.FormerIssued
 	}
-	registrar, err := enrolment.OpenRegistrar(r.Admin, func(string, ...any) {})
+	notes := enrolment.Notes{Admin: r.Admin}
+	noted, tokens, err := notes.Issued(key)
 	if err != nil {
 		return nil, nil, err
 	}
-	noted, tokens, err := registrar.Issued(key)
-	if err != nil {
-		return nil, nil, err
-	}
-	others, err := registrar.IssuedByOthers(key)
+	others, err := notes.IssuedByOthers(key)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -45,13 +43,13 @@ func (r *CARotation) takeCensus(ctx context.Context, pool *link.Pool, o RotateOp
 	if err != nil {
 		return nil, nil, err
 	}
-	named, err := registrar.Tokens() // The rotation has noted those that it was given.
+	named, err := notes.Tokens() // The rotation has noted those that it was given.
 	if err != nil {
 		return nil, nil, err
 	}
 	tokens = slices.Compact(slices.Sorted(slices.Values(slices.Concat(tokens, named, o.Tokens))))
 	c := newClientCensus(key, tokens)
-	c.own, c.others, c.hasNotes = issuedByName(append(noted, given...)), issuedByName(others), registrar.HasNotes()
+	c.own, c.others, c.hasNotes = issuedByName(append(noted, given...)), issuedByName(others), notes.Exist()
 	if c.table.InBulk(func() { err = readAccessLog(ctx, pool, func(change *pb.AccessChange) { c.add(change); r.Progress() }) }); err != nil {
 		return nil, nil, err
 	}
@@ -61,23 +59,28 @@ func (r *CARotation) takeCensus(ctx context.Context, pool *link.Pool, o RotateOp
 	return c, tokens, nil
 }
 
-// syncRegister gives the cluster what was issued offline, and brings the admin's copy of the log up to date.
-func (r *CARotation) syncRegister(ctx context.Context) error {
-	registrar, err := enrolment.OpenRegistrar(r.Admin, func(string, ...any) {})
-	if err != nil {
-		return err
-	}
-	defer registrar.Close()
-	return registrar.Connect(ctx, time.Minute)
+// Record brings the admins' record up to date, under the admin's present CA.
+func (r *CARotation) Record(ctx context.Context) error {
+	k := adminrecord.Connect(r.Admin, adminrecord.DefaultTimeout)
+	defer k.Pool.Close()
+	k.Progress = r.Progress
+	return k.Sync(ctx)
 }
+
+// tryToRecord is Record in the middle of a command, which must shut a thief out even if the record is out of reach. Its end reports that.
+func (r *CARotation) tryToRecord(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, recordGrace)
+	defer cancel()
+	_ = r.Record(ctx)
+	r.Progress()
+}
+
+// recordGrace bounds a write to the record on which a command's result does not depend.
+const recordGrace = 10 * time.Second
 
 // noteTokens keeps the admin's word for some tokens under its present CA, for the next rotation.
 func (r *CARotation) noteTokens(ctx context.Context, tokens []string) error {
-	registrar, err := enrolment.OpenRegistrar(r.Admin, func(string, ...any) {})
-	if err == nil {
-		registrar.NoteTokens(ctx, tokens...)
-	}
-	return err
+	return enrolment.Notes{Admin: r.Admin}.AddTokens(ctx, tokens...)
 }
 
 // checkListed refuses to shut out any client.
@@ -95,12 +98,8 @@ func (l clientList) checkListed() error {
 
 // listClients has the cluster keep a new CA's list of some clients.
 func listClients(ctx context.Context, pool *link.Pool, issuer *pki.Issuer, keys []pki.ClientKey) error {
-	m, err := pool.ChangeMap(ctx, nil)
-	if err != nil {
-		return err
-	}
 	for _, change := range register.ListClients(issuer, keys) {
-		change.FormerClients.Tracked = m.LevelInUse() >= register.ArrivalLevel
+		change.FormerClients.Tracked = true
 		if _, err := pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}}); err != nil {
 			return fmt.Errorf("cannot store the list of the old CA's clients: %w", err)
 		}

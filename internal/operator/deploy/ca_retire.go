@@ -69,7 +69,8 @@ func (r *CARotation) endList(ctx context.Context, issuer *pki.Issuer) error {
 	if _, err := pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: register.EndList(issuer)}}); err != nil {
 		return err
 	}
-	return r.syncRegister(ctx)
+	r.tryToRecord(ctx)
+	return nil
 }
 
 // reissue returns the new certificate for a file. A holder that has shown no key gets the file's, or else the listed one.
@@ -100,11 +101,7 @@ func (r *CARotation) reissue(issuer *pki.Issuer, h pki.Holder, path string) ([]b
 func (r *CARotation) ReportRetired(ctx context.Context) error {
 	pool := connect(r.Admin)
 	defer pool.Close()
-	m, err := pool.ChangeMap(ctx, nil)
-	if err == nil && m.LevelInUse() >= register.Level {
-		err = pool.Report(ctx, register.RetiredCA(pki.KeyID(r.Admin.Credentials.CA.Key())))
-	}
-	if err != nil {
+	if err := pool.Report(ctx, register.RetiredCA(pki.KeyID(r.Admin.Credentials.CA.Key()))); err != nil {
 		return fmt.Errorf("the old CA is retired, but the admin log may not say so until you run this again: %w", err)
 	}
 	return nil

@@ -20,7 +20,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // Machines learn of a new CA only from their folders. The cluster itself can't carry the news, since a thief is an admin too.
@@ -127,12 +126,7 @@ func (r *CARotation) Rotate(ctx context.Context, o RotateOptions) (made bool, er
 	if !survey.isOf(m) {
 		return false, errors.New("nothing has changed, since the cluster's machines were changed meanwhile: run this again")
 	}
-	if err := m.RequireLevel(register.Level); err != nil {
-		return false, err
-	}
-	if err := r.syncRegister(ctx); err != nil {
-		return false, err
-	}
+	r.tryToRecord(ctx) // That also gives the register what release 0.5 enrolled offline.
 	census, tokens, err := r.takeCensus(ctx, pool, o, false)
 	if err != nil {
 		return false, err
@@ -155,12 +149,10 @@ func (r *CARotation) Rotate(ctx context.Context, o RotateOptions) (made bool, er
 	if err == nil {
 		err = listClients(ctx, pool, issuer, clients.keys)
 	}
-	if err == nil { // A restore under the new profile needs the list.
-		err = r.syncRegister(ctx)
-	}
 	if err != nil {
 		return false, err
 	}
+	r.tryToRecord(ctx) // A restore under the new profile needs the list.
 	if err := r.replace(issuer); err != nil {
 		return true, err
 	}

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"time"
 	"context"
 	"crypto/ed25519"
 	"maps"
@@ -12,35 +13,88 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
-// Stragglers returns the sorted names of the joined clients that have yet to take the admin's CA, and could still do so by connecting.
-// Retiring the former CA would shut them out. A name that has been revoked, or has connected with a new profile, is not among them.
-// Unretired says that the former CA still counts, which the nodes of a restored cluster don't show.
-// It calls progress for each change or revocation that it reads.
-func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile, progress func()) (names []string, unretired bool, _ error) {
+// Stragglers are the clients from before a replacement of the CA that have not been seen with the new one. A revoked name is not among them.
+type Stragglers struct {
+	// Joined would take the new CA by connecting, and Enrolled need a profile from the admin. Both are sorted.
+	Joined, Enrolled []string
+	// Unretired says that the former CA still counts, which the nodes of a restored cluster don't show. Retiring it shuts these clients out.
+	Unretired bool
+}
+
+// Stragglers reads the access log for the admin's CA, and calls progress for each change.
+func (s CASurvey) Stragglers(ctx context.Context, admin *profile.Profile, progress func()) (found Stragglers, _ error) {
 	ca := admin.Credentials.CA
 	if !ca.ListsClients {
-		return nil, false, nil
+		return found, nil
 	}
 	pool := connect(admin)
 	defer pool.Close()
-	joined := newJoinedKeys(ca.Key())
-	if err := readAccessLog(ctx, pool, func(change *pb.AccessChange) { joined.add(change); progress() }); err != nil {
-		return nil, false, err
+	joined, enrolled := newJoinedKeys(ca.Key()), newEnrolledNames(ca.Key())
+	var err error
+	enrolled.table.InBulk(func() {
+		err = readAccessLog(ctx, pool, func(change *pb.AccessChange) {
+			joined.add(change)
+			enrolled.add(change)
+			progress()
+		})
+	})
+	if err != nil {
+		return found, err
 	}
-	waiting := joined.listedAsFormer()
-	unretired = len(s.In(ServesFormer)) > 0 || joined.lists.RestoredBeforeRetiring(ca.Key())
-	if len(waiting) == 0 || !unretired {
-		return nil, unretired, nil
-	}
-	for entry, err := range pool.Entries(ctx, "", true) {
-		if err != nil {
-			return nil, false, err
+	found.Joined = slices.DeleteFunc(slices.Sorted(maps.Keys(joined.listedAsFormer())), func(name string) bool {
+		return enrolled.table.Lookup(name).Revoked != 0 // A readmission does not bring the joined key back.
+	})
+	found.Enrolled = enrolled.unseen(time.Now())
+	found.Unretired = len(s.In(ServesFormer)) > 0 || joined.lists.RestoredBeforeRetiring(ca.Key())
+	return found, nil
+}
+
+// enrolledNames is what the access log says of the enrolled clients and one CA.
+type enrolledNames struct {
+	ca    ed25519.PublicKey
+	table *register.Table
+	// earlier has the names from before the CA's list that have been neither revoked nor renewed under the CA since.
+	earlier map[string]bool
+	listed  bool
+}
+
+func newEnrolledNames(ca ed25519.PublicKey) *enrolledNames {
+	return &enrolledNames{ca: ca, table: register.NewTable(), earlier: map[string]bool{}}
+}
+
+func (n *enrolledNames) add(change *pb.AccessChange) {
+	n.table.Apply(change)
+	n.listed = n.listed || slices.Equal(change.FormerClients.GetCa(), n.ca)
+	mark := func(names []string, earlier bool) {
+		for _, name := range names {
+			n.earlier[name] = earlier
 		}
-		if progress(); entry.Revoked != 0 { // A readmission does not bring the joined key back.
-			delete(waiting, entry.Name)
+	}
+	if !n.listed {
+		mark(change.Connected, true)
+		for _, terms := range change.Enrolments {
+			mark(terms.Names, true)
+		}
+		return
+	}
+	for _, revocation := range change.Revocations {
+		mark(revocation.Names, false)
+	}
+	for _, c := range change.Certified {
+		if slices.Equal(c.Ca, n.ca) {
+			mark(c.Terms.Names, false)
 		}
 	}
-	return slices.Sorted(maps.Keys(waiting)), true, nil
+}
+
+// unseen comes after the last add.
+func (n *enrolledNames) unseen(now time.Time) (names []string) {
+	for e := range n.table.Entries("", "") {
+		if n.earlier[e.Name] && e.Token == "" && isServed(e, now) && !n.table.ConnectedUnder(n.ca, e.Name) {
+			names = append(names, e.Name)
+		}
+	}
+	return names
 }
 
 // joinedKeys is what the access log says of the joined clients and one CA.

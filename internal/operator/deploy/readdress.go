@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -41,7 +40,6 @@ type readdressing struct {
 	to      *topology.Topology
 	files   []rewrite
 	changed []Readdressed
-	admins  []*profile.Profile // These are the first admin's, beside which the new addresses are noted.
 }
 
 // Readdress prepares folders and profiles for machines that move to the addresses in a topology. It needs no running cluster.
@@ -58,19 +56,7 @@ func Readdress(to *topology.Topology, paths []string) ([]Readdressed, error) {
 			return nil, fmt.Errorf("%w. Once that is mended, run this again", err)
 		}
 	}
-	for _, admin := range r.admins {
-		if err := enrolment.NoteAddresses(admin, addressesOf(to.Nodes), addressesOf(to.Anchors)); err != nil {
-			return nil, fmt.Errorf("%w. Once that is mended, run this again", err)
-		}
-	}
 	return r.changed, nil
-}
-
-func addressesOf(machines []topology.Machine) (addresses []string) {
-	for _, m := range machines {
-		addresses = append(addresses, m.Address)
-	}
-	return addresses
 }
 
 func (r *readdressing) add(path string) error {
@@ -122,9 +108,6 @@ func (r *readdressing) addProfile(path string) error {
 	}
 	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return err
-	}
-	if p.Path = path; p.Credentials.Identity.FirstAdmin() {
-		r.admins = append(r.admins, p)
 	}
 	r.files, r.changed = append(r.files, rewrite{path, path, p.Marshal()}), append(r.changed, Readdressed{Path: path, Addresses: p.Addresses})
 	return nil

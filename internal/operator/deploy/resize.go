@@ -13,7 +13,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
-	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
@@ -88,8 +88,11 @@ func (r *Resizer) askCluster(ctx context.Context, change *pb.MapChange) (*pb.Clu
 		return status.GetMap(), err
 	}
 	m, err := r.pool.ChangeMap(ctx, change)
-	if err == nil { // A restore looks for the machines there. The change stands even if it can't be noted.
-		_ = enrolment.NoteMap(ctx, r.profile, r.pool, m)
+	keeper := &adminrecord.Keeper{Admin: r.profile, Pool: r.pool, Timeout: recordGrace}
+	if err == nil && change.SizeVT() > 0 { // A restore looks for the machines there. The change stands even if it can't be recorded.
+		ctx, cancel := context.WithTimeout(ctx, recordGrace)
+		defer cancel()
+		_ = keeper.Sync(ctx)
 	}
 	return m, err
 }

@@ -90,11 +90,7 @@ func (r *Restore) prepare(ctx context.Context, c *newCluster, scratch string) er
 	if c.clusterMap = m; rehearsal {
 		return nil
 	}
-	registrar, err := enrolment.OpenRegistrar(r.admin, func(string, ...any) {})
-	if err != nil {
-		return err
-	}
-	if err := registrar.HandOn(ctx, filepath.Join(r.options.Dir, profile.AdminFile), log); err != nil {
+	if err := (enrolment.Notes{Admin: r.admin}).HandOn(filepath.Join(r.options.Dir, profile.AdminFile)); err != nil {
 		return err
 	}
 	if err := r.claim(ctx, m, log); err != nil {

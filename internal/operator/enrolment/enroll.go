@@ -88,7 +88,7 @@ func (e *Enrolment) identity(name string) (pki.Identity, error) {
 			return id, fmt.Errorf("a prefix matches no object: %w", err)
 		}
 	}
-	return id, cmp.Or(checkName(name), e.checkLevel())
+	return id, checkName(name)
 }
 
 // profile makes the profile that is to be written to a path.

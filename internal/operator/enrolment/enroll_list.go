@@ -1,7 +1,6 @@
 package enrolment
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -17,10 +16,13 @@ const profileSuffix = ".toml"
 // SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
 // It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
 func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
-	if err := cmp.Or(e.checkApart(names), e.checkPrefixes(ctx, names)); err != nil {
+	if err := e.checkApart(names); err != nil {
 		return err
 	}
 	if err := e.lookUp(ctx, names); err != nil {
+		return err
+	}
+	if err := e.checkPrefixes(ctx, names); err != nil {
 		return err
 	}
 	certificates, issued := make([]pki.Identity, len(names)), make([]Issued, len(names))
@@ -34,7 +36,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 		switch {
 		case err != nil:
 			return nil, err
-		case old == nil, e.online() && e.revoked(old.Credentials.Identity), !p.Credentials.CA.Issued(old.Credentials.Certificate):
+		case old == nil, e.revoked(old.Credentials.Identity), !p.Credentials.CA.Issued(old.Credentials.Certificate):
 			certificates[i], issued[i] = p.Credentials.Identity, issuedOf(p.Credentials)
 			return &newFile{path: path, data: p.Marshal()}, e.checkEarlier(p, old)
 		case !sameTerms(old, p):

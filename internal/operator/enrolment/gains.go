@@ -12,8 +12,8 @@ import (
 
 // renewWithGains is pki.Issuer.Renew with such rights.
 func (r *Registrar) renewWithGains(issuer *pki.Issuer, old *pki.Credentials, now, expires time.Time) (*pki.Credentials, error) {
-	if id := old.Identity; id.Role == pki.Client && !id.NoRenewal {
-		all, err := r.wholeCopy()
+	if id := old.Identity; id.Role == pki.Client && !id.NoRenewal && !r.ClusterIsDown {
+		all, err := r.whole()
 		if err != nil {
 			return nil, err
 		}
@@ -31,7 +31,6 @@ func withGains(t *register.Table, ca *pki.CA, old *pki.Credentials) pki.Identity
 	if entry.Role != pki.Client || entry.Enrolled != id.Enrolled {
 		return id
 	}
-	// The admin's copy may be older than the client's renewal.
 	if t.LetsRenew(&id) && entry.Covers(id) && ca.Issued(old.Certificate) {
 		id = id.WithRights(entry.Identity)
 	}

@@ -15,15 +15,24 @@ import (
 	"strings"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
-// If the CA's key is stolen, nothing in the cluster can tell the owner's certificates from the thief's. So the first admin notes the key
-// of each client that it enrolls or renews, in a file for that CA which only grows. A line has a pki.ClientKey in hex, and the client's name.
+// If the CA's key is stolen, nothing in the cluster or in the admins' record can tell the owner's certificates from the thief's,
+// who can sign for both. So the first admin notes the key of each client that it enrolls or renews on its own disk,
+// in a file for that CA which only grows. A line has a pki.ClientKey in hex, and the client's name.
 // The next has subjectMark and the key's pki.Subject, unless release 0.4 or an earlier one wrote it.
 // For each token that it makes, a line has tokenMark and the token's ID.
+
+// Notes are those files, in ca.register/ beside a profile. Only the first admin's file has any.
+type Notes struct{ Admin *profile.Profile }
+
+func (n Notes) kept() bool { return n.Admin.Path != "" && n.Admin.Credentials.Identity.FirstAdmin() }
+
+func (n Notes) dir() string { return filepath.Join(filepath.Dir(n.Admin.Path), profile.RegisterDir) }
 
 const tokenMark, subjectMark = "token", "subject"
 
@@ -44,27 +53,37 @@ func issuedOf(c *pki.Credentials) Issued {
 
 const issuedInfix = ".issued-"
 
-func (r *Registrar) issuedName(ca []byte) string {
-	return fmt.Sprintf("%s%s%x", filepath.Base(r.copyPath()), issuedInfix, ca[:8])
+func (n Notes) issuedName(ca []byte) string {
+	return fmt.Sprintf("%s%s%x", n.Admin.Credentials.CA.FileTag(), issuedInfix, ca[:8])
 }
 
 // issuedNames returns the files of all the cluster's CAs.
-func (r *Registrar) issuedNames() ([]string, error) {
-	names, err := folder.ReadOnly(filepath.Dir(r.copyPath())).List()
+func (n Notes) issuedNames() ([]string, error) {
+	if !n.kept() {
+		return nil, nil
+	}
+	names, err := folder.ReadOnly(n.dir()).List()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	return slices.DeleteFunc(names, func(name string) bool {
-		ca, found := strings.CutPrefix(name, filepath.Base(r.copyPath())+issuedInfix)
+		ca, found := strings.CutPrefix(name, n.Admin.Credentials.CA.FileTag()+issuedInfix)
 		return !found || strings.Contains(ca, ".")
 	}), err
 }
 
-// handOnNotes copies those files into another directory.
-func (r *Registrar) handOnNotes(to host.Dir) error {
-	names, err := r.issuedNames()
+// HandOn copies those files beside a restored cluster's profile.
+func (n Notes) HandOn(adminPath string) error {
+	names, err := n.issuedNames()
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	to, err := host.OpenUsersDir(filepath.Join(filepath.Dir(adminPath), profile.RegisterDir))
+	if err != nil {
+		return err
+	}
 	for _, name := range names {
-		notes, failure := host.ReadFile(folder.ReadOnly(filepath.Dir(r.copyPath())), name)
+		notes, failure := host.ReadFile(folder.ReadOnly(n.dir()), name)
 		if failure == nil {
 			failure = host.WriteUsersFile(to, name, name+".tmp", notes)
 		}
@@ -73,81 +92,79 @@ func (r *Registrar) handOnNotes(to host.Dir) error {
 	return err
 }
 
-// noteIssued tells of a failure, which need not stop the command: the profiles themselves will do too.
-func (r *Registrar) noteIssued(ctx context.Context, all ...Issued) {
+func (n Notes) addIssued(ctx context.Context, all []Issued) error {
 	var lines bytes.Buffer
 	for _, issued := range all {
 		if issued.Name != "" {
 			fmt.Fprintf(&lines, "\n%x %s\n%s %s", issued.Key, issued.Name, subjectMark, issued.Subject) // A line that was cut short then spoils no other.
 		}
 	}
-	if err := r.appendIssued(ctx, &lines); err != nil {
-		r.note("keep these profiles, since their keys can't be noted in %s, and keys ca rotate would need them: %v", profile.RegisterDir, err)
-	}
+	return n.add(ctx, &lines)
 }
 
-// NoteTokens is noteIssued for the IDs of tokens.
-func (r *Registrar) NoteTokens(ctx context.Context, ids ...string) {
+// AddTokens notes the IDs of tokens.
+func (n Notes) AddTokens(ctx context.Context, ids ...string) error {
 	var lines bytes.Buffer
 	for _, id := range ids {
 		fmt.Fprintf(&lines, "\n%s %s", tokenMark, id)
 	}
-	if err := r.appendIssued(ctx, &lines); err != nil {
-		r.note("a token can't be noted in %s, so keys ca rotate would need it with --token: %v", profile.RegisterDir, err)
-	}
+	return n.add(ctx, &lines)
 }
 
-func (r *Registrar) appendIssued(ctx context.Context, lines *bytes.Buffer) error {
-	if lines.Len() == 0 {
+func (n Notes) add(ctx context.Context, lines *bytes.Buffer) error {
+	if lines.Len() == 0 || !n.kept() {
 		return nil
 	}
-	return r.withCopy(ctx, func(dir host.Dir) error {
-		name := r.issuedName(r.admin.Credentials.CA.Key())
-		f, err := dir.Open(name)
-		if errors.Is(err, fs.ErrNotExist) {
-			return host.WriteUsersFile(dir, name, name+".tmp", lines.Bytes())
-		} else if err != nil {
-			return err
-		}
-		size, err := f.Size()
-		if err == nil {
-			_, err = f.WriteAt(lines.Bytes(), size)
-		}
-		return errors.Join(err, f.Sync(), f.Close())
-	})
+	dir, lock, err := adminrecord.LockRegisterDir(ctx, n.Admin)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	name := n.issuedName(n.Admin.Credentials.CA.Key())
+	f, err := dir.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return host.WriteUsersFile(dir, name, name+".tmp", lines.Bytes())
+	} else if err != nil {
+		return err
+	}
+	size, err := f.Size()
+	if err == nil {
+		_, err = f.WriteAt(lines.Bytes(), size)
+	}
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 // Issued returns the clients' certificates and the tokens that the admin has noted under the CA with a key.
-func (r *Registrar) Issued(ca []byte) (all []Issued, tokens []string, _ error) {
-	return r.readIssued(r.issuedName(ca))
+func (n Notes) Issued(ca []byte) (all []Issued, tokens []string, _ error) {
+	return n.readIssued(n.issuedName(ca))
 }
 
 // Tokens returns those that it has noted under its present CA.
-func (r *Registrar) Tokens() ([]string, error) {
-	_, tokens, err := r.Issued(r.admin.Credentials.CA.Key())
+func (n Notes) Tokens() ([]string, error) {
+	_, tokens, err := n.Issued(n.Admin.Credentials.CA.Key())
 	return tokens, err
 }
 
 // IssuedByOthers returns the certificates that it has noted under the cluster's earlier CAs, but for the one with a key.
-func (r *Registrar) IssuedByOthers(ca []byte) (all []Issued, _ error) {
-	names, err := r.issuedNames()
+func (n Notes) IssuedByOthers(ca []byte) (all []Issued, _ error) {
+	names, err := n.issuedNames()
 	for _, name := range names {
-		if name != r.issuedName(ca) && name != r.issuedName(r.admin.Credentials.CA.Key()) {
-			some, _, failure := r.readIssued(name)
+		if name != n.issuedName(ca) && name != n.issuedName(n.Admin.Credentials.CA.Key()) {
+			some, _, failure := n.readIssued(name)
 			all, err = append(all, some...), errors.Join(err, failure)
 		}
 	}
 	return all, err
 }
 
-// HasNotes reports whether the admin has noted anything in this directory.
-func (r *Registrar) HasNotes() bool {
-	names, _ := r.issuedNames() // A directory that can't be read has none.
+// Exist reports whether the admin has noted anything in this directory.
+func (n Notes) Exist() bool {
+	names, _ := n.issuedNames() // A directory that can't be read has none.
 	return len(names) > 0
 }
 
-func (r *Registrar) readIssued(file string) (all []Issued, tokens []string, _ error) {
-	f, err := folder.ReadOnly(filepath.Dir(r.copyPath())).Open(file)
+func (n Notes) readIssued(file string) (all []Issued, tokens []string, _ error) {
+	f, err := folder.ReadOnly(n.dir()).Open(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil
 	} else if err != nil {

@@ -22,14 +22,6 @@ var trailingNumber = regexp.MustCompile(`[0-9]*$`)
 // Prefixes returns those of all the rights.
 func (e *Enrolment) Prefixes() []string { return slices.Concat(e.Read, e.Write, e.Follow) }
 
-// checkLevel refuses the rights that a cluster can't record until its upgrade is finished.
-func (e *Enrolment) checkLevel() error {
-	if e.Registrar == nil || e.Registrar.cluster == nil || len(e.Follow) == 0 && e.Role != pki.Archiver {
-		return nil
-	}
-	return e.Registrar.cluster.RequireLevel(register.Level)
-}
-
 // checkPrefixes refuses the prefixes that would give these names the objects of other clients, now or later.
 func (e *Enrolment) checkPrefixes(ctx context.Context, names []string) error {
 	if e.OpenPrefix {
@@ -51,11 +43,11 @@ func (e *Enrolment) checkPrefixes(ctx context.Context, names []string) error {
 			}
 		}
 	}
-	if e.Registrar == nil {
+	// The cluster checks each pair as it registers the names, but only a part of a long list at a time.
+	if e.Registrar == nil || len(names) <= register.MaxChange/(2*maxClientName) {
 		return nil
 	}
-	// The cluster checks this again, but only a part of a long list at a time.
-	all, err := e.Registrar.wholeCopy()
+	all, err := e.Registrar.whole()
 	if err != nil {
 		return err
 	}

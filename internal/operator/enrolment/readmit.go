@@ -2,14 +2,10 @@ package enrolment
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // This file decides what a new certificate means for a name's earlier ones. Enrolling never ends a certificate,
@@ -24,16 +20,9 @@ func (e *Enrolment) revocation(name string) (number uint64, stands bool) {
 	return entry.Revoked, entry.Revoked > entry.Enrolled
 }
 
-// online reports whether the revocations are the cluster's own, and up to date.
-func (e *Enrolment) online() bool { return e.Registrar != nil && e.Registrar.pool != nil }
-
-// enrolled returns the revocation number for a name's new certificate. Without the cluster,
-// a name that is revoked gets 0, and so stays shut out.
+// enrolled returns the revocation number for a name's new certificate.
 func (e *Enrolment) enrolled(name string) uint64 {
-	number, stands := e.revocation(name)
-	if !e.online() && (stands || e.Request != "") {
-		return 0
-	}
+	number, _ := e.revocation(name)
 	return number
 }
 
@@ -62,19 +51,12 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 	if id.Name == pki.FirstAdminName {
 		return fmt.Errorf("%q is the first admin's name, whose rights can't be changed: choose another", id.Name)
 	}
-	if e.Readmit && !e.online() {
-		return errors.New("--readmit needs a running cluster")
-	}
-	if e.revoked(id) {
-		e.Registrar.note("%q has been revoked, and stays shut out: readmitting it needs a running cluster", id.Name)
-		return nil
-	}
 	if err := e.checkNotEnded(p, old); err != nil {
 		return err
 	}
-	if entry := e.Registrar.entry(id.Name); entry.Token != "" && !e.revoked(entry.Identity) && (!e.Joined || !e.online() || id.Role != pki.Client) {
+	if entry := e.Registrar.entry(id.Name); entry.Token != "" && !e.revoked(entry.Identity) && (!e.Joined || id.Role != pki.Client) {
 		return fmt.Errorf("%q has joined with token %s, and whoever did that would get these rights too. If that is meant, add --joined, "+
-			"which needs a running cluster and a client's role. Otherwise revoke the name first, and then enroll it with --readmit", id.Name, entry.Token)
+			"which needs a client's role. Otherwise revoke the name first, and then enroll it with --readmit", id.Name, entry.Token)
 	}
 	number, stands := e.revocation(id.Name)
 	if old != nil {
@@ -105,29 +87,5 @@ func (e *Enrolment) checkEarlier(p, old *profile.Profile) error {
 
 // record enters certificates in the register, before any of them is written to a file.
 func (e *Enrolment) record(ctx context.Context, certificates []pki.Identity) error {
-	certificates = slices.DeleteFunc(certificates, e.revoked)
-	if err := e.checkNotOffered(certificates); err != nil {
-		return err
-	}
 	return e.Registrar.record(ctx, certificates, recording{joined: e.Joined, keepApart: !e.OpenPrefix})
-}
-
-// checkNotOffered refuses to enroll a name offline that a token's holder could take, or may have taken, since the cluster finds it vacant.
-func (e *Enrolment) checkNotOffered(certificates []pki.Identity) error {
-	if e.online() {
-		return nil
-	}
-	all, err := e.Registrar.wholeCopy()
-	if err != nil {
-		return err
-	}
-	for _, token := range all.ValidTokens(time.Now()) {
-		for _, id := range certificates {
-			if !e.Registrar.inLog.Lookup(id.Name).Issued() && register.Offers(token, id) {
-				return fmt.Errorf("whoever holds token %s could join as %q, and get its objects: enroll the name while the cluster runs, without --offline",
-					pki.KeyID(token.Key), id.Name)
-			}
-		}
-	}
-	return nil
 }

@@ -26,7 +26,7 @@ func TestARestoredClusterBelievesOnlyTheIssuersThatItsRootKeysHaveMarked(t *test
 	d := newDesk()
 	d.roots = seal.RootKeys{seal.NewRootKey()}
 	joined := must.Get(d.joins("a"))
-	must.Fail(t, failure(d.renews(d.renewedAfterBackup(joined, seal.RootKeys{seal.NewRootKey()}))), "beyond the grace")
+	must.Fail(t, failure(d.renews(d.renewedAfterBackup(joined, seal.RootKeys{seal.NewRootKey()}))), "can't be verified")
 	genuine := d.renewedAfterBackup(joined, d.roots)
 	must.Get(d.renews(genuine))
 	d.Apply(&pb.AccessChange{RetiredIssuers: [][]byte{publicOf(newKey())}})

@@ -99,7 +99,7 @@ func (f *facts) renew(old held) (decision, error) {
 			return decision{}, fmt.Errorf("the certificate of %s is from a CA that has been replaced, and counts no more", old.Identity)
 		}
 	}
-	entry, grant := f.Lookup(old.Name), register.Grant{Term: old.term}
+	entry, grant, claimed := f.Lookup(old.Name), register.Grant{Term: old.term}, old.Expires
 	if online := old.Online; online != nil {
 		record, found := f.recordOf(old)
 		if !found {
@@ -124,6 +124,9 @@ func (f *facts) renew(old held) (decision, error) {
 		return decision{}, fmt.Errorf("%s was enrolled, and renews by itself only once an admin has named it in ledgerlock issuer allow", old.Identity)
 	case entry.Role == "" && !old.Recorded: // Recording its rights could end a wider certificate of the name.
 		return decision{}, fmt.Errorf("the register has no rights for %s: enroll the name again", old.Identity)
+	case f.now.After(old.Expires.Add(f.Grace())) && claimed.After(old.Expires):
+		return decision{}, fmt.Errorf("the dates in the certificate of %s can't be verified, since its issuer is retired or unknown. The last that the register has "+
+			"expired at %s, which is beyond the grace of %s: an admin can raise that with ledgerlock issuer grace", old.Identity, date(old.Expires), f.Grace())
 	case f.now.After(old.Expires.Add(f.Grace())):
 		return decision{}, fmt.Errorf("the certificate of %s expired at %s, which is beyond the grace of %s: an admin can raise that with ledgerlock issuer grace",
 			old.Identity, date(old.Expires), f.Grace())
@@ -142,7 +145,7 @@ func (f *facts) renew(old held) (decision, error) {
 	}
 	key := pki.ClientKeyFor(old.public, d.id)
 	if recorded, found := f.Grant(d.ca, key); !found || recorded != grant {
-		if !entry.Joiner().Covers(d.id) { // It was enrolled offline, in ignorance of any join.
+		if !entry.Joiner().Covers(d.id) { // An earlier release has enrolled it offline, in ignorance of any join.
 			entry.Token = ""
 		}
 		d.record = register.Certifying(d.id, key, d.ca, grant, entry.Token)

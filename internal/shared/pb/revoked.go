@@ -40,10 +40,3 @@ func (m *ClusterMap) ValuesLimit() int {
 	}
 	return MaxValues
 }
-
-// RoomForNames is how many more bytes revocations and the register may take.
-// The rest is kept for the values without which an anchor can't be replaced, or a loss accepted.
-func (m *ClusterMap) RoomForNames() int {
-	const reserve = 64 << 10
-	return MaxValues - reserve - (&ClusterMap{Values: m.Values}).SizeVT()
-}

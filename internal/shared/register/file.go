@@ -2,7 +2,6 @@ package register
 
 import (
 	"bufio"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -73,14 +72,6 @@ func ReadFrame(in io.Reader) ([]byte, error) {
 	}
 }
 
-// checkHeading returns the size of a file that starts as it should.
-func checkHeading(f host.File) (size int64, err error) {
-	if size, err = f.Size(); err != nil {
-		return 0, err
-	}
-	return size, readHeading(bufio.NewReader(io.NewSectionReader(f, 0, 2*int64(len(Heading)))))
-}
-
 func readHeading(in *bufio.Reader) error {
 	text, err := in.ReadSlice('\n')
 	line := string(text)
@@ -125,30 +116,6 @@ func ReadStream(file io.Reader, visit func(change *pb.AccessChange, encoded []by
 		}
 		visit(change, encoded, state)
 	}
-}
-
-// ReadEnd returns a file's size, and the number and the hash of its last change. It reads no other.
-func ReadEnd(f host.File) (size int64, last *pb.AccessState, err error) {
-	if size, err = checkHeading(f); err != nil || size == int64(len(Heading)) {
-		return size, nil, err
-	}
-	var length [4]byte
-	if _, err := io.ReadFull(io.NewSectionReader(f, size-4, 4), length[:]); err != nil {
-		return 0, nil, err
-	}
-	start := size - int64(binary.BigEndian.Uint32(length[:])) - frameAdds
-	if start < int64(len(Heading)) {
-		return 0, nil, ErrDamaged
-	}
-	encoded, err := ReadFrame(io.NewSectionReader(f, start, size-start))
-	if err != nil {
-		return 0, nil, err
-	}
-	change, hash := new(pb.AccessChange), sha256.Sum256(encoded)
-	if change.UnmarshalVTUnsafe(encoded) != nil || start+FrameSize(encoded) != size {
-		return 0, nil, ErrDamaged
-	}
-	return size, &pb.AccessState{Number: change.Number, Hash: hash[:]}, nil
 }
 
 // WriteChanges writes frames from an offset on, after the heading if that is 0. It returns where they end, and does not sync.

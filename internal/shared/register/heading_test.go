@@ -15,7 +15,7 @@ func TestNoFlippedBitPassesForALaterFormat(t *testing.T) {
 		f := must.Get(dir.Create("access"))
 		defer f.Close()
 		must.Get(f.WriteAt(data, 0))
-		_, err := checkHeading(f)
+		err := ReadLog(f, nil)
 		return err
 	}
 	for bit := range 8 * len(Heading) {

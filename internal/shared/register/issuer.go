@@ -29,9 +29,6 @@ type Grant struct {
 	InTransit bool
 }
 
-// ArrivalLevel is the feature level from which the log records that a client has shown a certificate of a new CA.
-const ArrivalLevel = 3
-
 // issuance is the part of a Table that is about the online issuer. A snapshot shares its slices, so none is changed in place.
 type issuance struct {
 	issuers, retired [][]byte

@@ -88,29 +88,33 @@ func TestAFileYieldsOnlyWhatIsSound(t *testing.T) {
 	changes, end := logOf(fleet(12), 150)
 	must.Do(WriteFile(dir, "log", changes))
 	whole := must.Get(host.ReadFile(dir, "log"))
-	read := func(data []byte) (found [][]byte, last *pb.AccessState, err, endErr error) {
+	read := func(data []byte) (found [][]byte, last *pb.AccessState, err error) {
 		f := must.Get(dir.Create("copy"))
 		defer f.Close()
 		must.Get(f.WriteAt(data, 0))
-		err = ReadLog(f, func(_ *pb.AccessChange, encoded []byte, _ *pb.AccessState) { found = append(found, encoded) })
-		_, last, endErr = ReadEnd(f)
-		return found, last, err, endErr
+		err = ReadLog(f, func(_ *pb.AccessChange, encoded []byte, state *pb.AccessState) {
+			found, last = append(found, encoded), state
+		})
+		return found, last, err
 	}
-	found, last, err, endErr := read(whole)
-	must.Do(errors.Join(err, endErr))
+	found, last, err := read(whole)
+	must.Do(err)
 	must.Equal(t, len(found) == len(changes) && last.Number == end.Number && bytes.Equal(last.Hash, end.Hash), true)
 	for at := range whole {
 		flipped := slices.Clone(whole)
 		flipped[at] ^= 0x10
-		found, _, err, _ := read(flipped)
+		found, _, err := read(flipped)
 		must.Equal(t, err != nil && shared(found, changes) == len(found) && len(found) < len(changes), true)
 
-		found, last, err, endErr := read(whole[:at])
+		found, _, err = read(whole[:at])
 		must.Equal(t, shared(found, changes), len(found))
-		must.Equal(t, err == nil, endErr == nil)
-		must.Equal(t, endErr != nil || last.GetNumber() == uint64(len(found)), true)
+		sound := len(Heading)
+		for _, change := range found {
+			sound += int(FrameSize(change))
+		}
+		must.Equal(t, err == nil, at == sound)
 	}
-	_, _, err, _ = read(bytes.Replace(whole, []byte(Heading), []byte(headingOf(2)), 1))
+	_, _, err = read(bytes.Replace(whole, []byte(Heading), []byte(headingOf(2)), 1))
 	must.Equal(t, errors.Is(err, ErrNewerFormat), true)
 }
 

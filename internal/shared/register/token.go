@@ -154,13 +154,3 @@ func (t *Table) ValidTokens(now time.Time) (valid []*pb.Token) {
 	}
 	return valid
 }
-
-// Offers reports whether joining under a certificate's name would bring some of its objects that other names don't get.
-func Offers(token *pb.Token, id pki.Identity) bool {
-	return CheckJoinedName(id.Name) == nil && slices.ContainsFunc(patternsIn(token.Rights), func(pattern *pb.Enrolment_Prefix) bool {
-		offered := fillPattern(pattern, id.Name)
-		return len(pattern.Parts) > 1 && slices.ContainsFunc(prefixesOf(id), func(own string) bool {
-			return strings.HasPrefix(own, offered) || len(own) > len(pattern.Parts[0]) && strings.HasPrefix(offered, own)
-		})
-	})
-}
