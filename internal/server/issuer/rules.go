@@ -124,12 +124,8 @@ func (f *facts) renew(old held) (decision, error) {
 		return decision{}, fmt.Errorf("%s was enrolled, and renews by itself only once an admin has named it in ledgerlock issuer allow", old.Identity)
 	case entry.Role == "" && !old.Recorded: // Recording its rights could end a wider certificate of the name.
 		return decision{}, fmt.Errorf("the register has no rights for %s: enroll the name again", old.Identity)
-	case f.now.After(old.Expires.Add(f.Grace())) && claimed.After(old.Expires):
-		return decision{}, fmt.Errorf("the dates in the certificate of %s can't be verified, since its issuer is retired or unknown. The last that the register has "+
-			"expired at %s, which is beyond the grace of %s: an admin can raise that with ledgerlock issuer grace", old.Identity, date(old.Expires), f.Grace())
 	case f.now.After(old.Expires.Add(f.Grace())):
-		return decision{}, fmt.Errorf("the certificate of %s expired at %s, which is beyond the grace of %s: an admin can raise that with ledgerlock issuer grace",
-			old.Identity, date(old.Expires), f.Grace())
+		return decision{}, errExpired(old.Identity, claimed, f.Grace())
 	}
 	d := decision{id: old.Identity, ca: old.ca, term: grant.Term}
 	d.id.Expires = f.expiry(d.term)
@@ -159,6 +155,15 @@ func (f *facts) renew(old held) (decision, error) {
 // widens reports whether a name's rights add to those of one of its certificates.
 func widens(rights, old pki.Identity) bool {
 	return rights.Role == pki.Client && rights.Enrolled == old.Enrolled && rights.Covers(old) && !old.Covers(rights)
+}
+
+// errExpired is for a certificate whose expiry, as far as that is believed, is beyond the grace. It may claim a later one.
+func errExpired(who pki.Identity, claimed time.Time, grace time.Duration) error {
+	what := fmt.Sprintf("the certificate of %s", who)
+	if claimed.After(who.Expires) {
+		what = fmt.Sprintf("the dates in %s can't be verified, since its issuer is retired or unknown. The last that the register has", what)
+	}
+	return fmt.Errorf("%s expired at %s, which is beyond the grace of %s: an admin can raise that with ledgerlock issuer grace", what, date(who.Expires), grace)
 }
 
 func errNoRecord(who pki.Identity) error {
