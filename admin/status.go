@@ -51,6 +51,8 @@ type NodeStatus struct {
 	MemoryBytes uint64        `json:"memory_bytes"`
 	// ClockSkew is how far its clock is ahead of the cluster's time. It is 0 while they are within 30 seconds.
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
+	// TurnsClientsAway is set if it has had no room for a client in the last few seconds.
+	TurnsClientsAway bool `json:"turns_clients_away,omitempty"`
 	// Slow is set while it is much slower than its peers, or has lately been. It then leads nothing that they can.
 	Slow *Slowness `json:"slow,omitempty"`
 
@@ -126,9 +128,10 @@ type ReplicaStatus struct {
 	Unread bool `json:"unread,omitempty"`
 }
 
-// Healthy reports whether every shard serves and every replica has joined.
+// Healthy reports whether every shard serves, every replica has joined, and no node turns clients away.
 func (s *Status) Healthy() bool {
-	return len(s.Shards) > 0 && !slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
+	full := slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.TurnsClientsAway })
+	return len(s.Shards) > 0 && !full && !slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool {
 		return !shard.Serving || slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return !r.Joined })
 	})
 }
@@ -151,6 +154,7 @@ func (s *Status) findings(doubts bool) (problems []string) {
 	add := func(wrong bool, who, problem string) { addAs(false, wrong, who, problem) }
 	for _, n := range s.Nodes {
 		addAs(n.Unknown, n.Problem != "", n.Name, n.Problem)
+		add(n.TurnsClientsAway, n.Name, "it has no room for more clients, and turns them away: if that lasts, raise its limit on open files, or add nodes")
 	}
 	for _, a := range s.Anchors {
 		addAs(a.Unknown, a.Problem != "", a.Name, a.Problem)
@@ -229,7 +233,7 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		Connections: int(n.GetConnections()), CPU: time.Duration(n.GetCpuUs()) * time.Microsecond, MemoryBytes: n.GetMemoryBytes(),
 		Release: link.Printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
 		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(), DiskReserveBytes: f.GetDiskReserveBytes(), ShortOfSpace: f.GetShortOfSpace(),
-		Slow: slowness(n.GetSlowness()), Silent: n.GetClockMs() == 0, Unknown: n.GetUnknown(),
+		Slow: slowness(n.GetSlowness()), Silent: n.GetClockMs() == 0, Unknown: n.GetUnknown(), TurnsClientsAway: f.GetTurnsClientsAway(),
 	}
 	if at := n.GetIdentity().GetExpiresMs(); at > 0 && at < n.GetClockMs()-n.GetClockSkewMs() && s.Problem == "" {
 		s.Problem = fmt.Sprintf("its certificate expired at %s, so no new connection can be made: renew it", time.UnixMilli(at).UTC().Format(time.RFC3339))

@@ -21,7 +21,8 @@ var errSilent = errors.New("the node does not answer")
 // conn is one connection to a node.
 type conn struct {
 	address string
-	node    string // This is the node's name.
+	node    string           // This is the node's name.
+	id      *pb.ConnectionID // This is the node's name for the connection. It is nil before the greeting, and from release 0.5.
 	wire    *transport.Conn
 	stream  heardStream
 	leader  *leader          // This is nil for a main connection.
@@ -93,7 +94,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 		c.stream.at.Store(int64(p.rt.Elapsed()))
 		c.arrival.notePart(c.heardAt())
 	})
-	hello.ReportsProgress, hello.Place = true, p.place
+	hello.ReportsProgress, hello.PingsWhenAsked, hello.Place = true, true, p.place
 	c.wire = transport.NewConn(p.rt, &c.stream, hello)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -179,11 +180,13 @@ func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	defer p.mu.Unlock()
 	c.greeted, c.direct = true, hello.Address == c.address
 	c.renews = hello.Renews
+	c.id = hello.Connection.CloneVT()
 	p.setClock(hello.TimeMs, p.rt.Elapsed())
 	p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))
 	if c == p.main {
 		p.search.succeeded()
 		p.checkHome(c)
+		p.nameGivenUp()
 	}
 }
 
@@ -202,6 +205,9 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	p.earliest.Store(max(p.earliest.Load(), reply.EarliestMs))
 	if reply.Route != nil {
 		p.forwarded(reply.Route, now)
+	}
+	if reply.WantsPing {
+		p.sendPing(c, new(pb.Ping))
 	}
 	if reply.Receiving {
 		c.noteReport(now)
@@ -300,6 +306,13 @@ func (c *conn) slowness() time.Duration {
 	return min(expected, maxQuiet)
 }
 
+// sendPing returns the tag that the pong will have.
+func (p *Pool) sendPing(c *conn, ping *pb.Ping) uint64 {
+	p.lastTag++
+	c.wire.Send(&pb.Request{Tag: p.lastTag, Call: &pb.Request_Ping{Ping: ping}})
+	return p.lastTag
+}
+
 // watch pings a silent node, doubts one that stays silent, and returns how soon to look again.
 func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 	quiet, silence := p.timing.quiet(), now-max(c.heardAt(), c.owedSince, c.busyUntil)
@@ -315,12 +328,10 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 		if left := max(quiet, c.slowness()) - silence; left > 0 {
 			return left
 		}
-		p.lastTag++
-		c.ping.tag, c.ping.sentAt, c.ping.behind = p.lastTag, now, 0
+		c.ping.tag, c.ping.sentAt, c.ping.behind = p.sendPing(c, new(pb.Ping)), now, 0
 		for _, w := range c.pending {
 			c.ping.behind = max(c.ping.behind, w.size)
 		}
-		c.wire.Send(&pb.Request{Tag: c.ping.tag, Call: &pb.Request_Ping{Ping: &pb.Ping{}}})
 	}
 	// The time runs from the ping, so that a stall of this process is not held against the node.
 	if left := p.pongWait(c) - min(silence, now-c.ping.sentAt); left > 0 {
@@ -378,6 +389,7 @@ func (p *Pool) drop(c *conn, why error) {
 	c.pending = nil
 	c.gate.open()
 	c.wire.CloseWith(why)
+	p.noteGivenUp(c, why)
 	if p.keys.informant == c {
 		p.keys = keyNews{} // The next node may be in a cluster that was restored from a backup.
 	}

@@ -133,6 +133,7 @@ func (p *Pool) install(c *conn) {
 		p.drop(old, cmp.Or(old.doubt, errSilent))
 	}
 	p.main = c
+	p.nameGivenUp()
 	p.inTouch()
 	p.stopSearch()
 	p.release(nil)

@@ -156,9 +156,7 @@ func (g *gate) dooms(patience time.Duration) bool {
 // probe asks for the node's queue, which may have shrunk, no more often than the gate would have let a write through.
 func (h *Holdback) probe(now time.Duration) {
 	if g := &h.conn.gate; now-g.probedAt >= min(closedPatiences*h.patience, maxBusy) {
-		h.pool.lastTag++
-		g.probe, g.probedAt = h.pool.lastTag, now
-		h.conn.wire.Send(&pb.Request{Tag: g.probe, Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
+		g.probe, g.probedAt = h.pool.sendPing(h.conn, new(pb.Ping)), now
 	}
 }
 

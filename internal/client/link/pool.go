@@ -41,12 +41,13 @@ type Pool struct {
 
 	mu       sync.Mutex // This guards all fields below, and every conn and call.
 	closed   bool
-	main     *conn       // This is nil if there is no main connection.
-	waiting  []*Call     // These calls wait for a main connection.
-	absence  host.Signal // This wakes the goroutine that replaces a lost main connection. It is nil if none runs.
-	redials  int         // This counts that goroutine's tries since a connection last lasted.
-	closing  host.Signal // This ends the goroutine that tests an idle connection. It is nil until that runs.
-	searcher host.Signal // This wakes the goroutine that starts dials. It is nil if none runs.
+	main     *conn              // This is nil if there is no main connection.
+	waiting  []*Call            // These calls wait for a main connection.
+	absence  host.Signal        // This wakes the goroutine that replaces a lost main connection. It is nil if none runs.
+	redials  int                // This counts that goroutine's tries since a connection last lasted.
+	closing  host.Signal        // This ends the goroutine that tests an idle connection. It is nil until that runs.
+	searcher host.Signal        // This wakes the goroutine that starts dials. It is nil if none runs.
+	givenUp  []*pb.ConnectionID // Their nodes may still hold these connections.
 	lastTag  uint64
 	timing   timing
 	search   search

@@ -20,11 +20,9 @@ func (p *Pool) tryOut(ctx context.Context, a *attempt, c *conn) bool {
 	if !p.mainIsSilent() {
 		return false
 	}
-	p.lastTag++
 	signal := p.rt.NewSignal()
 	w := &Call{wake: signal, sentAt: p.rt.Elapsed()}
-	c.pending[p.lastTag] = w
-	c.wire.Send(&pb.Request{Tag: p.lastTag, Call: &pb.Request_Ping{Ping: new(pb.Ping)}})
+	c.pending[p.sendPing(c, new(pb.Ping))] = w
 	p.rt.Go(func() { p.read(c) })
 	p.unlocked(func() { signal.Wait(ctx, a.timeout) })
 	var err error

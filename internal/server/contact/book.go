@@ -79,6 +79,7 @@ type visit struct {
 	heard, noticed time.Duration
 	heartbeat      time.Duration
 	ended          time.Duration // This is 0 while it is open.
+	dismissed      bool          // The node has ended it, which says nothing about the agent. So it is judged as if it were open.
 	overlaps       []uint64
 	watchedReport  uint64
 	owesReport     bool
@@ -161,8 +162,10 @@ func (b *Book) visitOf(c *session.Session) visit {
 	if silence > overdueAfter(b.conns[c].heartbeat) { // A notice puts off no heartbeat that is overdue already.
 		noticed = 0
 	}
+	dismissed, replacedAt := c.Dismissed()
+	noticed = max(noticed, replacedAt) // The agent was alive then, and has a heartbeat's time to be seen on its new connection.
 	return visit{
-		Arrival: c.Source.Arrival, name: c.Who.Name,
+		Arrival: c.Source.Arrival, name: c.Who.Name, dismissed: dismissed,
 		heard: max(c.Heard(), c.Source.Opened), noticed: noticed, heartbeat: b.conns[c].heartbeat, overlaps: c.Source.Overlaps,
 		watchedReport: b.conns[c].watchedReport, owesReport: b.conns[c].owesReport,
 	}
@@ -254,7 +257,7 @@ func (b *Book) describe(index int, v visit) *pb.Sighting {
 	if v.Address != nil {
 		s.Address = v.Address.String()
 	}
-	switch open := v.ended == 0; {
+	switch open := v.ended == 0 || v.dismissed; {
 	case open && now-max(v.heard, v.noticed) <= overdue:
 		s.Presence = pb.Contact_ONLINE
 	case open && b.MayBeStale(now-overdue): // The node has been paused, so the silence may be its own.

@@ -57,6 +57,7 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 	f := status.Figures
 	s.gauge("connections", "Open connections that carry requests.", float64(status.Connections))
 	s.gauge("handshakes_waiting", "Clients that wait for their turn to connect.", float64(f.WaitingHandshakes))
+	s.counter("clients_turned_away_total", "Clients' connections for which this node had no room.", f.TurnedAway)
 	s.counter("handshakes_total", "TLS handshakes that this node has accepted.", f.FullHandshakes+f.ResumedHandshakes)
 	s.counter("handshakes_resumed_total", "Those that resumed a session.", f.ResumedHandshakes)
 	s.counter("joins_total", "Certificates that this node has issued for a token.", f.Joins)

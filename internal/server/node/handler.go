@@ -120,6 +120,7 @@ func (h *handler) unwatch(from *session.Session, c *call.Call) {
 
 // pong answers a ping. A client that was greeted without the time is sent that, or else sent on to another node.
 func (n *node) pong(from *session.Session, c *call.Call) {
+	from.Replace(c)
 	if c.Origin == call.Client && n.router.CutOff() {
 		c.Fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
 		return

@@ -177,6 +177,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.names.Run)
 	n.Goroutines.Go(n.clients.AnnounceRotations)
 	n.Goroutines.Go(n.clients.CloseEnded)
+	n.Goroutines.Go(n.clients.TestQuietConnections)
 	n.Goroutines.Go(n.issuer.Run)
 	n.Goroutines.Go(n.noteRootKeysOfLeavers)
 	n.Goroutines.Go(func() { n.clients.AnnounceRenewals(n.issuer.Edition, n.issuer.Outdated) })
@@ -235,6 +236,7 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	n.watches, n.names = watch.NewHub(env, n.router), notice.New(env, n.router.Ask)
 	n.cluster, n.time = cluster.New(env, n.router, n), cluster.NewTimekeeper(env)
 	n.agents, n.contacts = contact.NewBook(env, n.clients.Named), contact.NewService(env, n.cluster.SightingsAt)
+	n.clients.TellNode = func(node uint32, call *pb.SightingsCall) { n.cluster.SightingsAt(node, call) }
 	n.admin = adminapi.New(env, n.cluster, c.Credentials, c.RootKeys, n.log.AccessNumber)
 	n.issuer = issuer.New(issuer.Config{
 		Env: env, Credentials: c.Credentials, RootKeys: c.RootKeys,

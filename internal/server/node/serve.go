@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/session"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
@@ -28,6 +29,7 @@ func (n *node) accept(stream transport.Stream) {
 	greeting := &pb.Hello{
 		TimeMs: n.time.TimeFor(&who), EarliestMs: n.shards.Earliest(), Nodes: n.clients.NodeList(), Address: n.Map().Node(n.ID).GetAddress(),
 		ReportsProgress: true, Renews: n.issuer.Renews(&who), Renew: n.issuer.Outdated(&who),
+		Connection: &pb.ConnectionID{Node: n.ID, Number: host.Random() | 1},
 	}
 	conn := transport.NewConn(n.Runtime, stream, greeting)
 	c := n.clients.Add(conn, who, greeting)

@@ -88,6 +88,7 @@ func (n *node) describeMetrics() *pb.NodeFigures {
 	}
 	n.shards.DescribeMetrics(m)
 	n.clients.DescribeHandshakes(m)
+	n.clients.DescribeRoom(m)
 	n.issuer.DescribeMetrics(m)
 	for status := pb.Reply_BUSY; int(status) < len(f.failures); status++ {
 		if name, known := pb.Reply_Status_name[int32(status)]; known {
@@ -101,7 +102,10 @@ func (n *node) describeMetrics() *pb.NodeFigures {
 }
 
 // Sightings implements cluster.Local.
-func (n *node) Sightings(call *pb.SightingsCall) *pb.Sightings { return n.agents.Sightings(call) }
+func (n *node) Sightings(call *pb.SightingsCall) *pb.Sightings {
+	n.clients.EndReplaced(call.Replaced...)
+	return n.agents.Sightings(call)
+}
 
 // BeginCheck implements cluster.Local.
 func (n *node) BeginCheck(check uint64) { n.hosting.BeginCheck(check) }

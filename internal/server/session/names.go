@@ -79,7 +79,7 @@ func (all *quotas) add(key quotaKey, c *Session, limit int) {
 	q := all.byName[key]
 	if len(q.clients) >= limit {
 		evicted := q.quietest(func(*Session) bool { return true })
-		evicted.conn.Close()
+		evicted.dismiss()
 		q.forget(evicted)
 	}
 	c.quota, c.Watches = q, watch.NewConn(c, &q.watches)
@@ -92,6 +92,18 @@ func (all *quotas) remove(key quotaKey, c *Session) {
 	if c.quota.forget(c); len(c.quota.clients) == 0 && all.byName[key] == c.quota {
 		delete(all.byName, key)
 	}
+}
+
+// numbered returns a name's connection with a number, or nil.
+func (all *quotas) numbered(key quotaKey, number uint64) *Session {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if q := all.byName[key]; q != nil {
+		if i := slices.IndexFunc(q.clients, func(c *Session) bool { return c.number == number }); i >= 0 {
+			return q.clients[i]
+		}
+	}
+	return nil
 }
 
 func (q *quota) forget(c *Session) {
@@ -116,7 +128,7 @@ func (c *Session) CloseDeadSibling() *watch.Conn {
 	if dead == nil {
 		return nil
 	}
-	dead.conn.Close()
+	dead.dismiss()
 	return &dead.Watches
 }
 

@@ -3,7 +3,7 @@
 // All that relies on a lasting connection is here. Connected clients are told of new keys (rotations.go) and nodes (notices.go),
 // and those of other nodes may be invited to this one (invite.go). A slow node sends its clients away (slow.go). One with more
 // than its share asks some to move (spread.go). New clients give way to those that are connected (strain.go), and a name gets
-// only a share of the connections (names.go).
+// only a share of the connections (names.go). Dead connections make way for live ones (dead.go).
 //
 // A node has one Set, which any goroutine may use. A Session's Calling and Replying run on its event loop.
 package session
@@ -26,6 +26,7 @@ import (
 // Listener says how much room a node has for connections. It is a part of transport.Listener.
 type Listener interface {
 	ClientSlots() int
+	Room() transport.Room
 	ReserveFiles(files int) (enough bool)
 	SpareHandshakes() int
 	GiveWay(strain func() transport.Strain)
@@ -35,6 +36,8 @@ type Listener interface {
 // Set is all the connections that a node has accepted, from clients, admins and other nodes.
 type Set struct {
 	*nodeenv.Env
+	// TellNode passes a call on to another node's EndReplaced. It may wait, and must be set before the first connection.
+	TellNode func(node uint32, call *pb.SightingsCall)
 
 	guard        *access.Guard
 	listener     Listener
@@ -42,6 +45,8 @@ type Set struct {
 	quotas       quotas
 	invitations  invitations
 	lateness     lateness
+	untold       untold
+	shortage     shortage
 	draining     atomic.Bool  // The node is about to stop.
 	peersCrowded atomic.Bool  // Most of the nodes in its groups are crowded.
 	crowdEndsAt  atomic.Int64 // Until then it keeps its clients, even if it is slow.
@@ -82,6 +87,13 @@ type Session struct {
 	heard   atomic.Int64  // This is when its last request came.
 	// askAgainAt is when it may next be asked to move. It belongs to Spread.
 	askAgainAt time.Duration
+	// These are for dead.go. TestedAt belongs to TestQuietConnections.
+	number         uint64
+	stream         transport.Stream
+	pingsWhenAsked bool
+	testedAt       time.Duration
+	dismissed      atomic.Bool
+	replacedAt     atomic.Int64
 	// Source, and the feature level of the client's release, are set before an event loop has the connection.
 	Source *Source
 	Level  uint32
@@ -89,7 +101,7 @@ type Session struct {
 
 // Add counts a connection that has been greeted with hello. The caller must Release it in the end.
 func (s *Set) Add(conn *transport.Conn, who pki.Identity, hello *pb.Hello) *Session {
-	c := &Session{all: s, conn: conn, Sender: s.guard.NewSender(who, conn), Untimed: hello.TimeMs == 0}
+	c := &Session{all: s, conn: conn, Sender: s.guard.NewSender(who, conn), Untimed: hello.TimeMs == 0, number: hello.Connection.GetNumber()}
 	c.edition.Store(hello.Nodes.GetEdition())
 	forget, leave := s.Conns.Add(conn, c), s.enter(c)
 	c.release = func() {
@@ -113,6 +125,10 @@ func (c *Session) Serve(loops *frontend.Server, stream transport.Stream, hello *
 		return err
 	}
 	c.all.served.Add(1)
+	if c.Who.Role == pki.Client {
+		c.all.shortage.arrivals.Add(1)
+	}
+	c.stream, c.pingsWhenAsked = stream, hello.PingsWhenAsked
 	c.all.noteArrival(hello)
 	c.Source = sourceOf(stream, hello, c.all.Runtime.Elapsed())
 	c.Level, c.keys.warnsTwice = hello.Level, hello.Level > 0

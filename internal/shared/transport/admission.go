@@ -50,6 +50,7 @@ func (l *tlsListener) queue(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if unwelcome() {
 		return nil, errTooManyClients
 	}
+	accepted.noteQueued()
 	place := l.line.join(time.Now(), cap(l.limiter.slots))
 	if waits {
 		defer sendSigns(accepted, place.expectedWait, func() bool { return l.strain() != Slow })()

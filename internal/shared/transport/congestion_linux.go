@@ -43,6 +43,27 @@ func isCongested(conn net.Conn) (congested bool) {
 	return congested
 }
 
+func deliveryOn(conn net.Conn, silence time.Duration) (d Delivery) {
+	control(conn, func(fd int) { d = deliveryOf(fd, silence) })
+	return d
+}
+
+func deliveryOf(fd int, silence time.Duration) Delivery {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	lately := func(millisAgo uint32) bool { return time.Duration(millisAgo)*time.Millisecond < silence }
+	switch {
+	case err != nil:
+		return Delivered
+	case lately(info.Last_data_recv):
+		return Moving
+	case info.Unacked+info.Notsent_bytes == 0:
+		return Delivered
+	case (info.Unacked > 0 || info.Probes > 2) && !lately(info.Last_ack_recv): // TCP only probes if it can't send at all, and a live peer may skip an answer.
+		return Stalled
+	}
+	return Moving
+}
+
 // control reports whether the connection has an open socket.
 func control(conn any, do func(fd int)) bool {
 	socket, ok := conn.(syscall.Conn)

@@ -2,7 +2,10 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func suitLink(net.Conn) (isDistant bool) { return false }
 
@@ -11,3 +14,5 @@ func suitAgain(net.Conn) (isOpen bool) { return false }
 func delayAcks(any) {}
 
 func isCongested(net.Conn) bool { return false }
+
+func deliveryOn(net.Conn, time.Duration) Delivery { return Delivered }

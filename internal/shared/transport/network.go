@@ -22,6 +22,34 @@ func IsDistant(s Stream) bool {
 	return ok && d.Distant()
 }
 
+// Delivery says what has become of the bytes that were written to an accepted stream.
+type Delivery int
+
+const (
+	// Delivered means that the other end's system, or a proxy's, has acknowledged them all, or that this system can't tell.
+	Delivered Delivery = iota
+	// Moving means that the other end is sending, or is still taking them in.
+	Moving
+	// Stalled means that some have yet to arrive, and nothing has come back.
+	Stalled
+)
+
+// DeliveryOn asks the system, which has to have heard nothing for some time to call a stream stalled. Any goroutine may call it.
+func DeliveryOn(s Stream, silence time.Duration) Delivery {
+	if d, ok := s.(interface{ Delivery(time.Duration) Delivery }); ok {
+		return d.Delivery(silence)
+	}
+	return Delivered
+}
+
+// Room is a listener's room for clients.
+type Room struct {
+	// Left is how many more may connect now.
+	Left int
+	// TurnedAway counts the connections that have found none.
+	TurnedAway int64
+}
+
 // Network dials in the name of one identity.
 type Network interface {
 	// Dial connects to an address where a holder of the role must answer.
@@ -42,6 +70,8 @@ type Listener interface {
 	Handshakes() Handshakes
 	// ClientSlots is the number of clients that may be connected at once.
 	ClientSlots() int
+	// Room says how many more may connect.
+	Room() Room
 	// ReserveFiles keeps connections from taking the last so many of the files that the process may open.
 	// It reports false if the limit is too low for that.
 	ReserveFiles(files int) (enough bool)

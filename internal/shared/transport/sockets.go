@@ -16,19 +16,22 @@ import (
 type sockets struct {
 	files int // This is the process's limit.
 
-	mu              sync.Mutex
-	limit, slots    int // These bound all the sockets, and those of clients.
-	open            int
-	clients         int
-	unauthenticated list.List // These sockets are still in their handshake. The oldest is first.
-	admitted        list.List // These are the other sockets.
+	mu           sync.Mutex
+	limit, slots int // These bound all the sockets, and those of clients.
+	open         int
+	clients      int
+	turnedAway   int64
+	// Each socket is in one of these lists, which have the oldest first.
+	unauthenticated list.List // These have shown no certificate, and are in no line.
+	queued          list.List // These have joined the line of clients' handshakes.
+	admitted        list.List
 	warned          time.Time
 }
 
 type socket struct {
 	net.Conn
 	owner  *sockets
-	entry  *list.Element // This is its place in one of the owner's two lists.
+	entry  *list.Element // This is its place in one of the owner's lists.
 	client bool
 	closed bool
 	polled polledSocket // This ends the connection in place of Conn, once a poller has it.
@@ -40,7 +43,10 @@ type socket struct {
 	key    pki.ClientKey
 }
 
-type polledSocket interface{ shutdown() }
+type polledSocket interface {
+	shutdown()
+	delivery(silence time.Duration) Delivery
+}
 
 func newSockets() (*sockets, error) {
 	const maxFiles = 1 << 24
@@ -83,16 +89,20 @@ func (s *sockets) clientSlots() int {
 	return s.slots
 }
 
-// add counts a new connection. At the limit, the oldest that has not shown a certificate makes way.
+// add counts a new connection. At the limit, one that has not shown a certificate makes way. That is the last in the line
+// of clients if they are the more numerous, so that a crowd breaks off no handshake of a peer or an admin. Otherwise it is the oldest.
 func (s *sockets) add(conn net.Conn) *socket {
 	c := &socket{Conn: conn, owner: s}
 	s.mu.Lock()
 	c.entry = s.unauthenticated.PushBack(c)
 	s.open++
-	oldest, full := s.unauthenticated.Front().Value.(*socket), s.open > s.limit
+	surplus, full := s.unauthenticated.Front(), s.open > s.limit
+	if s.queued.Len() >= s.unauthenticated.Len() {
+		surplus = s.queued.Back()
+	}
 	s.mu.Unlock()
 	if full {
-		_ = oldest.Close()
+		_ = surplus.Value.(*socket).Close()
 	}
 	return c
 }
@@ -103,14 +113,61 @@ func (s *sockets) turnsClientsAway(log *slog.Logger) bool {
 	return s.full(log)
 }
 
-// full reports whether another client has to be turned away. The caller holds the lock.
+// full reports whether another client has to be turned away, and counts it. The caller holds the lock.
 func (s *sockets) full(log *slog.Logger) bool {
-	full := s.clients >= s.slots
+	full := s.left() <= 0
+	if full {
+		s.turnedAway++
+	}
 	if full && time.Since(s.warned) > time.Minute {
 		s.warned = time.Now()
 		log.Warn("turning clients away: raise the limit on open files, or add nodes", "clients", s.clients)
 	}
 	return full
+}
+
+// left is how many more clients have room. Tools with an admin's profile may have many connections too, and those
+// together with the clients must not shut out a peer, or an admin who asks for the status. The caller holds the lock.
+func (s *sockets) left() int {
+	return min(s.slots-s.clients, s.limit-leastForPeers/2-s.admitted.Len())
+}
+
+func (s *sockets) room() Room {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Room{Left: s.left(), TurnedAway: s.turnedAway}
+}
+
+// unlist takes the socket out of whichever list has it. The caller holds the lock.
+func (c *socket) unlist() {
+	c.owner.unauthenticated.Remove(c.entry)
+	c.owner.queued.Remove(c.entry)
+	c.owner.admitted.Remove(c.entry)
+}
+
+// noteQueued says that the socket has joined the line of clients' handshakes.
+func (c *socket) noteQueued() {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	if !c.closed {
+		c.unlist()
+		c.entry = c.owner.queued.PushBack(c)
+	}
+}
+
+// Delivery is for DeliveryOn.
+func (s *tlsStream) Delivery(silence time.Duration) Delivery {
+	c, accepted := s.raw.Conn.(*socket)
+	if !accepted {
+		return Delivered
+	}
+	c.owner.mu.Lock()
+	polled, conn := c.polled, c.Conn
+	c.owner.mu.Unlock()
+	if polled != nil {
+		return polled.delivery(silence)
+	}
+	return deliveryOn(conn, silence)
 }
 
 func (c *socket) isClosed() bool {
@@ -130,7 +187,7 @@ func (c *socket) admit(peer pki.Identity, issuer ed25519.PublicKey, key pki.Clie
 	if role == pki.Client && s.full(log) {
 		return false
 	}
-	s.unauthenticated.Remove(c.entry)
+	c.unlist()
 	c.entry, c.role, c.name, c.issuer, c.key = s.admitted.PushBack(c), role, peer.Name, issuer, key
 	if c.client = role == pki.Client; c.client {
 		s.clients++
@@ -143,8 +200,7 @@ func (c *socket) Close() error {
 	s.mu.Lock()
 	if !c.closed {
 		c.closed = true
-		s.unauthenticated.Remove(c.entry)
-		s.admitted.Remove(c.entry)
+		c.unlist()
 		if s.open--; c.client {
 			s.clients--
 		}
@@ -162,12 +218,13 @@ func (c *socket) Close() error {
 func (c *socket) handOver(polled polledSocket) error {
 	c.owner.mu.Lock()
 	c.polled = polled
-	closed := c.closed
+	closed, conn := c.closed, c.Conn
+	if !closed {
+		c.Conn = nil // Nothing uses it from now on, and a fleet's would add up.
+	}
 	c.owner.mu.Unlock()
 	if closed {
 		return net.ErrClosed
 	}
-	conn := c.Conn
-	c.Conn = nil // Nothing uses it from now on, and a fleet's would add up.
 	return conn.Close()
 }

@@ -37,6 +37,8 @@ type link struct {
 type linkState struct {
 	out, back weather
 	era       int // connections from earlier eras are dead: they carry nothing, and report nothing
+	// abandonedBefore keeps the sockets of earlier eras open for good, so that the other end never learns of their end.
+	abandonedBefore int
 }
 
 func (l *link) change(edit func(*linkState)) {
@@ -166,7 +168,7 @@ func (c *conn) Write(p []byte) (int, error) {
 
 // deliver sends what is held, and closes the socket once the connection is closed and nothing is left.
 func (c *conn) deliver(held chan packet) {
-	defer c.Conn.Close()
+	defer c.closeSocket()
 	for {
 		var p packet
 		select {
@@ -220,7 +222,18 @@ func (c *conn) Close() error {
 		}
 	})
 	if c.held == nil {
+		return c.closeSocket()
+	}
+	return c.SetReadDeadline(time.Now())
+}
+
+// abandoned holds the sockets that must stay open, since the collector would close them.
+var abandoned sync.Map
+
+func (c *conn) closeSocket() error {
+	if c.era >= c.link.now().abandonedBefore {
 		return c.Conn.Close()
 	}
+	abandoned.Store(c.Conn, true)
 	return c.SetReadDeadline(time.Now())
 }

@@ -34,6 +34,8 @@ const (
 	loseIntent             // restart them with empty state directories
 	powerOff               // end every appliance's process
 	powerOn                // start them all at once, and wait until each has its head and its verdicts
+	strand                 // cut every link, and leave its connections open at the nodes for good
+	comeBack               // heal the links, and wait as for powerOn
 	account                // only report
 	finish
 	abandon // finish with no audit
@@ -56,7 +58,7 @@ func ServeFleet(ctx context.Context, in io.Reader, out io.Writer) error {
 	f, err := startFleet(ctx, config)
 	for o := (order{}); ; {
 		r := report{Effort: effortSoFar()}
-		if err == nil && o.Do == powerOn {
+		if err == nil && (o.Do == powerOn || o.Do == comeBack) {
 			r.Returns = f.returns
 		}
 		if err == nil && o.Do >= finish {
@@ -86,6 +88,10 @@ func (f *fleet) obey(o order) {
 		f.hit(everyone, (*appliance).powerOff)
 	case powerOn:
 		f.hit(everyone, (*appliance).powerOn)
+	case strand:
+		f.hit(everyone, (*appliance).strand)
+	case comeBack:
+		f.hit(everyone, (*appliance).comeBack)
 	case commit:
 		if err := f.commitEverywhere(); err != nil {
 			f.fail(err)

@@ -81,11 +81,16 @@ func (a *appliance) powerOff() error {
 // powerOn returns once the appliance has a verdict for its pending change, and a verified head.
 func (a *appliance) powerOn() error {
 	defer a.busy.Unlock()
-	ctx, cancel := context.WithTimeout(a.fleet.working, a.fleet.Patience)
-	defer cancel()
 	if err := a.boot(); err != nil {
 		return err
 	}
+	return a.catchUp()
+}
+
+// catchUp is powerOn for an appliance that runs, and is busy.
+func (a *appliance) catchUp() error {
+	ctx, cancel := context.WithTimeout(a.fleet.working, a.fleet.Patience)
+	defer cancel()
 	for a.pending != nil && a.pending.ID != (ledgerlock.ID{}) && ctx.Err() == nil {
 		a.call(a.pursue)
 	}

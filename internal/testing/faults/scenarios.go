@@ -162,6 +162,10 @@ var Scenarios = []Scenario{
 		script: fleetReturn, victims: 0.2, timeout: usualTimeout, zoned: true,
 	},
 	{
+		Name: "dead-connections", About: "the fleet returns to nodes with few open files, which still hold its dead connections",
+		Size: Size{Clients: 1500, Rate: 500, Duration: 30 * time.Second, Nodes: 4}, script: deadConnections, timeout: usualTimeout,
+	},
+	{
 		Name: "collection", About: "old requests are replayed while a retention drops history, and then four fifths of the clients reconcile at once",
 		Size:   Size{Clients: 15000, Rate: peakRate, Duration: time.Hour},
 		script: collection, victims: 0.8, timeout: usualTimeout, replays: true,

@@ -47,13 +47,15 @@ func (w *World) Pipes() []*Pipe {
 }
 
 type listener struct {
-	process *Process
-	address string
-	pending []transport.Stream
-	closed  bool
-	waiter  *task
-	expired func(notAfter time.Time) bool // nil if it checks none
-	vouch   transport.Voucher
+	process    *Process
+	address    string
+	pending    []transport.Stream
+	clients    []*Pipe // These lead to the clients that it has taken, if it has a limit. Some may be closed.
+	turnedAway int64
+	closed     bool
+	waiter     *task
+	expired    func(notAfter time.Time) bool // nil if it checks none
+	vouch      transport.Voucher
 }
 
 // Listen takes an address. If several processes have it, as a clone and its original do, a dial reaches any one.
@@ -90,8 +92,13 @@ func (l *listener) JudgeExpiry(expired func(notAfter time.Time) bool) { l.expire
 
 func (l *listener) Vouch(vouch transport.Voucher) { l.vouch = vouch }
 
-// ClientSlots is what a real machine has with a low limit on open files. It is not enforced.
-func (l *listener) ClientSlots() int { return 1024 }
+// ClientSlots is by default what a real machine has with a low limit on open files. That default is not enforced.
+func (l *listener) ClientSlots() int { return cmp.Or(l.process.Machine.ClientSlots, 1024) }
+
+func (l *listener) Room() transport.Room {
+	l.clients = slices.DeleteFunc(l.clients, func(p *Pipe) bool { return p.closed })
+	return transport.Room{Left: l.ClientSlots() - len(l.clients), TurnedAway: l.turnedAway}
+}
 
 func (l *listener) SpareHandshakes() int { return cmp.Or(l.process.Machine.SpareHandshakes, 20) }
 
@@ -166,7 +173,15 @@ func (p *Process) dialAs(ctx context.Context, who pki.Identity, address string, 
 		if peer := l.process.Identity; peer.Role != role {
 			return nil, fmt.Errorf("%w at %s: it is %s, whose role is not %s", transport.ErrCertificate, address, peer, role)
 		}
+		takesSlot := who.Role == pki.Client && l.process.Machine.ClientSlots != 0
+		if takesSlot && l.Room().Left <= 0 {
+			l.turnedAway++
+			return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNRESET)
+		}
 		out := w.connect(p, l.process)
+		if takesSlot {
+			l.clients = append(l.clients, out.Back)
+		}
 		out.sender, out.Back.sender = who, l.process.Identity
 		l.pending = append(l.pending, stream{out.Back})
 		w.wake(l.waiter)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 const (
@@ -31,11 +32,14 @@ type Pipe struct {
 	OnWrite func([]byte)
 	// Rate, if set, is how many bytes it carries in a second.
 	Rate int
+	// Proxied says that a proxy acknowledges its bytes, whether or not they arrive.
+	Proxied bool
 
 	world          *World
 	sender         pki.Identity // who From has shown itself to be
 	flying         []chunk
 	arrived        []byte
+	arrivedAt      time.Duration
 	unread         int // flying and arrived
 	held           int
 	busyUntil      time.Duration // when all that is flying has left, at its Rate
@@ -72,6 +76,9 @@ func (p *Pipe) Hold() (release func()) {
 		p.advance()
 	}
 }
+
+// Closed reports whether From has closed its end.
+func (p *Pipe) Closed() bool { return p.closed }
 
 // Reset breaks the connection. Both ends learn of it at once, and what has not arrived is lost.
 func (p *Pipe) Reset() {
@@ -127,7 +134,7 @@ func (p *Pipe) advance() {
 			// Nobody reads. The answer is a reset, from a machine that is up, or once it is.
 			p.Back.send(chunk{end: syscall.ECONNRESET})
 		default:
-			p.arrived = append(p.arrived, c.data...)
+			p.arrived, p.arrivedAt = append(p.arrived, c.data...), w.now
 		}
 		w.wake(p.reader)
 	}
@@ -149,6 +156,19 @@ func (p *Pipe) close(tellPeer bool) {
 type stream struct{ out *Pipe }
 
 func (s stream) Peer() pki.Identity { return s.out.Back.sender }
+
+// Delivery is for transport.DeliveryOn.
+func (s stream) Delivery(silence time.Duration) transport.Delivery {
+	switch out := s.out; {
+	case out.world.now-out.Back.arrivedAt < silence:
+		return transport.Moving
+	case len(out.flying) == 0 || out.Proxied:
+		return transport.Delivered
+	case out.world.now-out.flying[0].due >= silence:
+		return transport.Stalled
+	}
+	return transport.Moving
+}
 
 func (s stream) Close() error {
 	s.out.close(true)

@@ -24,6 +24,8 @@ type Machine struct {
 	// HandshakeQueue is how long a client that dials it has to wait. SpareHandshakes is what its listeners report, unless it is 0.
 	HandshakeQueue  time.Duration
 	SpareHandshakes int
+	// ClientSlots bounds the clients that its listeners take, unless it is 0.
+	ClientSlots int
 	// Delay is added to all that it sends. Loss is the share of its packets, sent or received, that TCP must send again.
 	Delay time.Duration
 	Loss  float64
