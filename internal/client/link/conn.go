@@ -190,7 +190,7 @@ func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	}
 }
 
-// deliver takes in what a reply says, and returns the call that it answers, if that still waits.
+// deliver takes in a reply or a notice, and returns the call that it answers, if that still waits.
 func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	now := c.heardAt()
 	p.mu.Lock()
@@ -198,13 +198,48 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if c.pending == nil {
 		return nil
 	}
+	p.hearOfCluster(reply, now)
+	c.redirect(reply)
+	w := c.pending[reply.Tag]
+	served := w != nil && reply.Status == pb.Reply_OK
+	recovered := served && p.search.stuck.clearedBy(w, now)
+	p.hearOnConnection(c, reply, recovered, now)
+	if w == nil {
+		if late, ok := c.takeEnded(reply.Tag); ok {
+			p.judgeRefusal(c, reply, late.at, late.sentAt, now)
+		}
+		return nil
+	}
+	p.settle(c, w, reply, now)
+	switch {
+	case recovered:
+		c.trouble, c.holdUp, p.search.moves, p.search.stuck = nil, "", 0, stuck{}
+		fallthrough
+	case served:
+		c.servedAt = now
+	default:
+		p.judgeRefusal(c, reply, w.at, w.sentAt, now)
+	}
+	w.replied.Store(true)
+	return w
+}
+
+// hearOfCluster takes what a reply says of the cluster's keys, time and routes. That holds whatever has carried it.
+func (p *Pool) hearOfCluster(reply *pb.Reply, now time.Duration) {
 	if reply.KeyGeneration != 0 {
-		p.hearGeneration(c, reply, now)
+		p.hearGeneration(reply, now)
 	}
 	p.setClock(reply.Keys.GetTimeMs(), now)
 	p.earliest.Store(max(p.earliest.Load(), reply.EarliestMs))
 	if reply.Route != nil {
 		p.forwarded(reply.Route, now)
+	}
+}
+
+// hearOnConnection takes what a reply says of its connection, and of that node. Recovered says that it ends the client's trouble.
+func (p *Pool) hearOnConnection(c *conn, reply *pb.Reply, recovered bool, now time.Duration) {
+	if reply.KeyGeneration != 0 {
+		p.keys.informant, p.keys.informedAt = c, now
 	}
 	if reply.WantsPing {
 		p.sendPing(c, new(pb.Ping))
@@ -219,10 +254,6 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if reply.MoveTo != "" {
 		p.spreadTo(c, reply.MoveTo, now)
 	}
-	c.redirect(reply)
-	w := c.pending[reply.Tag]
-	served := w != nil && reply.Status == pb.Reply_OK
-	recovered := served && p.search.stuck.clearedBy(w, now)
 	if reply.SlowNode {
 		p.leaveSlowNode(c, now)
 	}
@@ -234,22 +265,21 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		p.stopSearch()
 	}
 	if reply.Tag != 0 && reply.Tag == c.ping.tag {
-		c.pongs, c.holdUp = c.pongs+1, reply.Detail
-		if c.ping.tag = 0; c.ping.behind <= large {
+		c.pongs, c.holdUp, c.ping.tag = c.pongs+1, reply.Detail, 0
+		if c.ping.behind <= large {
 			p.timing.measure(now - c.ping.sentAt)
 		}
 		if reply.Status != pb.Reply_OK {
 			p.unserved(c, reply, now)
 		}
 	}
-	if w == nil {
-		if late, ok := c.takeEnded(reply.Tag); ok {
-			p.judgeRefusal(c, reply, late.at, late.sentAt, now)
-		}
-		return nil
-	}
+}
+
+// settle gives a call its reply, and learns from how long that took. Only Call.Advance decides whether to try again.
+func (p *Pool) settle(c *conn, w *Call, reply *pb.Reply, now time.Duration) {
 	delete(c.pending, reply.Tag)
-	if w.reply, c.pongs = reply, 0; reply.CiphertextKept && w.request != nil {
+	w.reply, c.pongs = reply, 0
+	if reply.CiphertextKept && w.request != nil {
 		c.noteKept(w, now)
 	}
 	if !w.held() {
@@ -257,22 +287,12 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 		c.withdraw(w)
 		c.took, c.tookAt = now-w.sentAt, now
 		c.upload.arrivedTo = max(c.upload.arrivedTo, w.sentAt)
-		if c.fastest = min(c.fastest, c.took); served && w.request.Object != "" {
+		c.fastest = min(c.fastest, c.took)
+		if reply.Status == pb.Reply_OK && w.request.Object != "" {
 			p.tally(c, reply, now)
 		}
 	}
 	p.timing.answered(w.size, max(now-w.sentAt, 0), now)
-	switch {
-	case recovered:
-		c.trouble, c.holdUp, p.search.moves, p.search.stuck = nil, "", 0, stuck{}
-		fallthrough
-	case served:
-		c.servedAt = now
-	default:
-		p.judgeRefusal(c, reply, w.at, w.sentAt, now)
-	}
-	w.replied.Store(true)
-	return w
 }
 
 // judgeRefusal leaves a node if its reply says that it can't reach the shard of the object with this hash.

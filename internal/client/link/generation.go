@@ -16,7 +16,7 @@ type keyNews struct {
 	afterLoss  bool          // The generation came with a floor that is far ahead of the clock, so a loss has been accepted.
 }
 
-func (p *Pool) hearGeneration(c *conn, reply *pb.Reply, now time.Duration) {
+func (p *Pool) hearGeneration(reply *pb.Reply, now time.Duration) {
 	k := &p.keys
 	if generation := proof.KeyGeneration(reply.KeyGeneration); generation > k.generation {
 		k.generation, k.dueAt, k.afterLoss = generation, 0, false
@@ -27,7 +27,6 @@ func (p *Pool) hearGeneration(c *conn, reply *pb.Reply, now time.Duration) {
 	if due := reply.Keys.GetDueInMs(); due > 0 && proof.KeyGeneration(reply.KeyGeneration) == k.generation {
 		k.dueAt = now + time.Duration(due)*time.Millisecond
 	}
-	k.informant, k.informedAt = c, now
 }
 
 // CurrentGeneration returns the newest key generation, or 0 if a rotation may have passed unnoticed. A connection may have

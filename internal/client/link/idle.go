@@ -93,22 +93,8 @@ func (p *Pool) staysWith(c *conn, d time.Duration) bool {
 
 // ping makes a call for as long as one dial may take. Like any other, that replaces a connection which is dead or missing.
 func (p *Pool) ping() {
-	until := p.rt.Elapsed() + p.timing.dial(p.search.dials)
+	limit := p.timing.dial(p.search.dials)
 	p.unlocked(func() {
-		ctx, cancel := context.WithCancel(context.Background())
-		defer cancel()
-		signal := p.rt.NewSignal()
-		w := p.NewCall(ctx, &pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}}, nil, signal)
-		for {
-			reply, wait, err := w.Advance(ctx)
-			if reply != nil || err != nil {
-				return
-			}
-			if left := until - p.rt.Elapsed(); left > 0 {
-				await(ctx, signal, min(wait, left))
-			} else {
-				cancel()
-			}
-		}
+		_, _ = p.CallWithin(context.Background(), &pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}}, limit)
 	})
 }

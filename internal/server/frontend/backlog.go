@@ -19,15 +19,15 @@ type backlog struct {
 // tooManyReplies is the detail of a reply that is refused for its size.
 const tooManyReplies = "the connection has too many replies to read"
 
-func (c *Conn) countBuilt(size int) {
-	if c.account.built.Add(int64(size)); c.account.limited() {
-		c.loop.budget.built.Add(int64(size))
+func (p *payer) countBuilt(size int) {
+	if p.account.built.Add(int64(size)); p.account.limited() {
+		p.budget.built.Add(int64(size))
 	}
 }
 
 // builtTooMuch reports whether the name has had its share. Once a quarter of the node's budget has been built, that is one reply.
-func (c *Conn) builtTooMuch() bool {
-	b, a := &c.loop.budget, c.account
+func (p *payer) builtTooMuch() bool {
+	b, a := p.budget, p.account
 	built := int(a.built.Load())
 	return built > a.shares*b.Name || built > 0 && a.limited() && int(b.built.Load()) > b.Node/4
 }
@@ -37,7 +37,7 @@ func (r *received) countReply() {
 	if r.Reply == nil || !r.Request.BringsHistory() {
 		return
 	}
-	size, b := r.Reply.SizeVT(), &r.conn.loop.budget
+	size, b := r.Reply.SizeVT(), r.conn.budget
 	switch {
 	case size <= r.charge:
 	case r.conn.builtTooMuch(), r.conn.account.limited() && int(b.built.Load()) > b.Node/2:
@@ -48,9 +48,9 @@ func (r *received) countReply() {
 	}
 }
 
-func (c *Conn) countParked(charge int) {
-	if c.account.parked.Add(int64(charge)); c.account.limited() {
-		c.loop.budget.parked.Add(int64(charge))
+func (p *payer) countParked(charge int) {
+	if p.account.parked.Add(int64(charge)); p.account.limited() {
+		p.budget.parked.Add(int64(charge))
 	}
 }
 
@@ -61,6 +61,6 @@ func (r *received) NoteParked() (crowded bool) {
 		r.parked = true
 		r.conn.countParked(r.charge)
 	}
-	b, a := &r.conn.loop.budget, r.conn.account
+	b, a := r.conn.budget, r.conn.account
 	return int(a.parked.Load())-r.charge > a.shares*b.Conn/2 || a.limited() && int(b.parked.Load())-r.charge > b.Node/8
 }

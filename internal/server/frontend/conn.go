@@ -15,26 +15,17 @@ type Conn struct {
 	WantsProgress bool
 	loop          *loop
 	stream        transport.Stream
-	// overdrawn is set while the connection's replies are refused for want of credit.
-	overdrawn atomic.Bool
-	closed    atomic.Bool
+	closed        atomic.Bool
 
 	// The rest belongs to the loop.
 	adopted bool
 	socket  transport.Socket // This is nil before the loop has the connection, and after it is closed.
 	token   uint32
-	account *account // This is nil before the loop has the connection, and once it is closed and holds nothing.
-	held    int      // These bytes are charged to the connection.
-	settled int      // This much of held is also in the account's and the node's totals.
-	// turnReads has, for each object, the one read of an Update that is charged for its reply.
-	turnReads map[string]*received
-	// reads has the calls under way that bring history, by tag.
-	reads     map[uint64][]*received
+	payer
 	footprint footprint
 
 	input        []byte // These bytes have been read, and are not yet calls. See inputCharge.
 	needs        int    // Invariant: this is positive exactly while the connection is paused, and is the credit that it waits for.
-	replyGuess   int    // This is the expected size of a reply that brings history.
 	withinRecord bool   // The last read ended within a TLS record.
 	upload       upload
 	kept         []kept // The oldest is first.

@@ -83,7 +83,7 @@ func Start(ctx context.Context, goroutines *host.Group, c Config) (*Server, erro
 
 // NewConn prepares to serve a stream whose Hellos have been exchanged. Owner is for the Handler.
 func (s *Server) NewConn(stream transport.Stream, owner any) *Conn {
-	return &Conn{Owner: owner, stream: stream, loop: s.loops[s.next.Add(1)%uint64(len(s.loops))], replyGuess: firstReplyGuess}
+	return &Conn{Owner: owner, stream: stream, loop: s.loops[s.next.Add(1)%uint64(len(s.loops))], payer: payer{budget: &s.budget, replyGuess: firstReplyGuess}}
 }
 
 // Held is the number of bytes that the node's clients make it hold.

@@ -51,11 +51,10 @@ func (l *loop) reportToLeader(c *Conn) {
 	if err != nil {
 		return
 	}
-	if r.charge = c.chargeOf(r); !c.affords(r.charge) {
+	if !c.take(r, 0) {
 		r.recycle(l.Poison)
 		return
 	}
-	c.held += r.charge
 	c.settle()
 	l.begin(r)
 }

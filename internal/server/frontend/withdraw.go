@@ -40,8 +40,8 @@ func (r *received) Unwanted() string {
 const givenUp = "the caller has given up"
 
 // withdraw takes the news that nobody waits for the reads with a tag, which may be several copies.
-func (c *Conn) withdraw(tag uint64) {
-	for _, r := range c.reads[tag] {
+func (p *payer) withdraw(tag uint64) {
+	for _, r := range p.reads[tag] {
 		if r.withdrawal.done.Swap(true) {
 			continue
 		}
@@ -51,24 +51,24 @@ func (c *Conn) withdraw(tag uint64) {
 	}
 }
 
-func (c *Conn) withdrawAll() {
-	for _, tag := range slices.Sorted(maps.Keys(c.reads)) {
-		c.withdraw(tag)
+func (p *payer) withdrawAll() {
+	for _, tag := range slices.Sorted(maps.Keys(p.reads)) {
+		p.withdraw(tag)
 	}
 }
 
-func (c *Conn) noteRead(r *received) {
-	if c.reads == nil {
-		c.reads = map[uint64][]*received{}
+func (p *payer) noteRead(r *received) {
+	if p.reads == nil {
+		p.reads = map[uint64][]*received{}
 	}
-	c.reads[r.Request.Tag] = append(c.reads[r.Request.Tag], r)
+	p.reads[r.Request.Tag] = append(p.reads[r.Request.Tag], r)
 }
 
-func (c *Conn) forgetRead(r *received) {
+func (p *payer) forgetRead(r *received) {
 	tag := r.Request.Tag
-	if rest := slices.DeleteFunc(c.reads[tag], func(other *received) bool { return other == r }); len(rest) > 0 {
-		c.reads[tag] = rest
-	} else if delete(c.reads, tag); len(c.reads) == 0 {
-		c.reads = nil
+	if rest := slices.DeleteFunc(p.reads[tag], func(other *received) bool { return other == r }); len(rest) > 0 {
+		p.reads[tag] = rest
+	} else if delete(p.reads, tag); len(p.reads) == 0 {
+		p.reads = nil
 	}
 }
