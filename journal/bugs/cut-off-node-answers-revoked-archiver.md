@@ -1,6 +1,6 @@
-# A node that is cut off answers a revoked archiver's poll that has no news
+# A node that is cut off answered a revoked archiver's poll that had no news
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,16 +12,16 @@ A node was cut off during `revoke`. It still told the archiver the version of it
 
 ## Cause
 
-A page without news passes no group's fence.
+A page without news passed no group's fence.
 
-## What was tried
+## Fix
 
-[The earlier fix](isolated-node-serves-revoked-staff.md) first asked a group for every page, which kept an idle cluster awake. Asking the other nodes for their maps' versions, as a status does, was not tried.
+Such a page needs the map versions of a majority of some group, as a status does, and none may be newer than the node's own. That wakes no group. [The earlier fix](isolated-node-serves-revoked-staff.md) first asked a group for every page, which kept an idle cluster awake.
 
 ## Test
 
-`scenario.TestANodeThatIsCutOffAnswersNoPollOfARevokedArchiver` is expected to fail.
+`scenario.TestANodeThatIsCutOffAnswersNoPollOfARevokedArchiver`
 
 ## Cost
 
-None.
+Each poll takes a round trip to the control group's nodes.

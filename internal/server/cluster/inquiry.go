@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/reach"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -42,6 +43,8 @@ func (c *Cluster) AnswerStatus(call *pb.NodeStatusCall) *pb.Reply {
 		return p.ask(&pb.NodeStatusCall{TestLinks: call.TestLinks, Sightings: call.Sightings, Check: call.Check, WithinMs: call.WithinMs}, c.statusTimeout(call))
 	case call.GetSightings() != nil:
 		return &pb.Reply{NodeStatus: &pb.NodeStatus{Id: c.ID, Sightings: c.local.Sightings(call.Sightings)}}
+	case call.GetOnlyMapVersion():
+		return &pb.Reply{NodeStatus: &pb.NodeStatus{Id: c.ID, MapVersion: c.Map().Version}}
 	case call.GetTestLinks():
 		if call.Check != 0 {
 			c.local.BeginCheck(call.Check)
@@ -64,6 +67,42 @@ func (c *Cluster) testLinks(call *pb.NodeStatusCall) (report *pb.LinkReport) {
 // testTime is how long a node waits for its tests.
 func (c *Cluster) testTime(call *pb.NodeStatusCall) time.Duration {
 	return max(reach.TestTimeouts*c.Timeout(), time.Duration(call.GetWithinMs())*time.Millisecond)
+}
+
+// CompareMap asks a majority of some group for their maps' versions, which wakes no group. It reports whether so many
+// have answered, and whether none that has is ahead of a map. It asks the control group's nodes, and only then all the others.
+func (c *Cluster) CompareMap(m *pb.ClusterMap) (answered, latest bool) {
+	answers, asked, heard := host.NewMailbox[*pb.NodeStatus](c.Runtime), map[uint32]bool{}, map[uint32]bool{}
+	hasMajority := func(group *pb.ShardInfo) bool {
+		silent := slices.DeleteFunc(slices.Clone(group.Members), func(member *pb.Member) bool { return heard[member.Node] })
+		return 2*len(silent) < len(group.Members)
+	}
+	call := &pb.NodeStatusCall{OnlyMapVersion: true}
+	for _, groups := range [][]*pb.ShardInfo{{m.Shard(control.Group)}, m.Shards} {
+		owed := 0
+		for _, group := range groups {
+			for _, member := range group.GetMembers() {
+				if p := c.member(member.Node); p != nil && !asked[p.Id] {
+					asked[p.Id] = true
+					owed++
+					c.Runtime.Go(func() { answers.Put(p.ask(call, c.statusTimeout(call)).NodeStatus) })
+				}
+			}
+		}
+		for owed > 0 && answers.Wait(c.Ctx, host.Forever) {
+			for _, status := range answers.Take() {
+				owed--
+				if status.GetMapVersion() > m.Version {
+					return true, false
+				}
+				heard[status.GetId()] = true // No node has the ID 0.
+			}
+			if slices.ContainsFunc(m.Shards, hasMajority) {
+				return true, true
+			}
+		}
+	}
+	return false, false
 }
 
 // statusTimeout is how long a node may take over a call.

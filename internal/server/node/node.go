@@ -244,8 +244,8 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 	})
 	n.shards = shard.NewSet(shard.Config{
 		Env: env, Router: n.router, Names: n.names, Time: n.time, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
-		HandlerOf: func(request *pb.Request) shard.Handler { return kindOf(request).atLeader },
-		Budget:    c.Limits.Node, Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
+		CompareMap: n.cluster.CompareMap, HandlerOf: func(request *pb.Request) shard.Handler { return kindOf(request).atLeader },
+		Budget: c.Limits.Node, Cluster: ca.Cluster, Verifier: n.verifier, RootKeys: c.RootKeys, Log: n.log, LogDir: c.LogDir, Rounds: n.rounds,
 	}, c.Map)
 	n.router.Attach(c.Map, n.shards)
 	n.cluster.FollowMap(c.Map)

@@ -72,11 +72,14 @@ func (s *Set) answerControlCall(c *call.Call, state *pb.ControlState, entry uint
 		c.Unavailable(access.OldRevocations)
 	default:
 		s.nameArchive(m, c.Request.GetReadControl().ArchivePlace)
-		// A page without news asks no group, so that an idle cluster stays dormant.
-		if page := s.controlPage(c, m, state, entry); state != nil || page.Map == nil && len(page.AccessChanges) == 0 {
+		page := s.controlPage(c, m, state, entry)
+		switch {
+		case state != nil:
 			s.attestControlPage(c, page)
-		} else {
+		case page.Map != nil || len(page.AccessChanges) > 0:
 			s.afterAnyFence(c, func() { s.attestControlPage(c, page) })
+		case !revocable || s.vouchesForMap(c, m): // A page without news asks no group, so that an idle cluster stays dormant.
+			s.attestControlPage(c, page)
 		}
 	}
 }

@@ -31,6 +31,19 @@ func (s *Set) afterAnyFence(c *call.Call, then func()) {
 	})
 }
 
+// vouchesForMap reports whether a majority of some group knows of no newer map, and so of no other revocation. If not, it has answered the call.
+func (s *Set) vouchesForMap(c *call.Call, m *pb.ClusterMap) bool {
+	answered, latest := s.CompareMap(m)
+	switch {
+	case !answered:
+		c.Unavailable(access.Isolated)
+	case !latest:
+		s.Router.OldMap().Notify()
+		c.Busy("this node has not heard of the latest map")
+	}
+	return latest
+}
+
 // askFences returns the first answer of some groups, to a request with this mark of its revocations.
 func (s *Set) askFences(checked uint64, groups []*pb.ShardInfo) (answered, passes bool) {
 	type answer struct {

@@ -50,6 +50,8 @@ type Config struct {
 	// ChangeMap has the control group make a change, and NoteRotation tells the node's clients of new keys.
 	ChangeMap    func(change *pb.MapChange, done func(*pb.Reply))
 	NoteRotation func(generation uint64, atMillis int64)
+	// CompareMap is cluster.Cluster.CompareMap.
+	CompareMap func(*pb.ClusterMap) (answered, latest bool)
 	// HandlerOf returns the handler of a call that the router has brought here.
 	HandlerOf func(*pb.Request) Handler
 

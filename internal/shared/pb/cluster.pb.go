@@ -1785,14 +1785,15 @@ func (x *ClusterStatusCall) GetWithinMs() uint32 {
 }
 
 type NodeStatusCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OfNode        uint32                 `protobuf:"varint,410,opt,name=of_node,json=ofNode,proto3" json:"of_node,omitempty"`          // if this is another node, the call is passed on to it
-	TestLinks     bool                   `protobuf:"varint,411,opt,name=test_links,json=testLinks,proto3" json:"test_links,omitempty"` // the answer has only the ID and the links, once they have been tested
-	Check         uint64                 `protobuf:"fixed64,581,opt,name=check,proto3" json:"check,omitempty"`                         // with test_links, and unless 0, the node begins this check of its stores
-	WithinMs      uint32                 `protobuf:"varint,1120,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"`   // with test_links: the node may wait this long for its anchors
-	Sightings     *SightingsCall         `protobuf:"bytes,710,opt,name=sightings,proto3" json:"sightings,omitempty"`                   // the answer has only the ID and the sightings
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	OfNode         uint32                 `protobuf:"varint,410,opt,name=of_node,json=ofNode,proto3" json:"of_node,omitempty"`                            // if this is another node, the call is passed on to it
+	TestLinks      bool                   `protobuf:"varint,411,opt,name=test_links,json=testLinks,proto3" json:"test_links,omitempty"`                   // the answer has only the ID and the links, once they have been tested
+	Check          uint64                 `protobuf:"fixed64,581,opt,name=check,proto3" json:"check,omitempty"`                                           // with test_links, and unless 0, the node begins this check of its stores
+	WithinMs       uint32                 `protobuf:"varint,1120,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"`                     // with test_links: the node may wait this long for its anchors
+	Sightings      *SightingsCall         `protobuf:"bytes,710,opt,name=sightings,proto3" json:"sightings,omitempty"`                                     // the answer has only the ID and the sightings
+	OnlyMapVersion bool                   `protobuf:"varint,1020,opt,name=only_map_version,json=onlyMapVersion,proto3" json:"only_map_version,omitempty"` // the answer needs only the ID and the map_version
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatusCall) Reset() {
@@ -1858,6 +1859,13 @@ func (x *NodeStatusCall) GetSightings() *SightingsCall {
 		return x.Sightings
 	}
 	return nil
+}
+
+func (x *NodeStatusCall) GetOnlyMapVersion() bool {
+	if x != nil {
+		return x.OnlyMapVersion
+	}
+	return false
 }
 
 type ClusterStatus struct {
@@ -2889,14 +2897,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"test_links\x18\x9a\x03 \x01(\bR\ttestLinks\x12\x15\n" +
 	"\x05check\x18\xc5\x04 \x01(\x06R\x05check\x12\x1c\n" +
-	"\twithin_ms\x18\xc4\x04 \x01(\rR\bwithinMs\"\xb9\x01\n" +
+	"\twithin_ms\x18\xc4\x04 \x01(\rR\bwithinMs\"\xe4\x01\n" +
 	"\x0eNodeStatusCall\x12\x18\n" +
 	"\aof_node\x18\x9a\x03 \x01(\rR\x06ofNode\x12\x1e\n" +
 	"\n" +
 	"test_links\x18\x9b\x03 \x01(\bR\ttestLinks\x12\x15\n" +
 	"\x05check\x18\xc5\x04 \x01(\x06R\x05check\x12\x1c\n" +
 	"\twithin_ms\x18\xe0\b \x01(\rR\bwithinMs\x128\n" +
-	"\tsightings\x18\xc6\x05 \x01(\v2\x19.ledgerlock.SightingsCallR\tsightings\"\xe7\x02\n" +
+	"\tsightings\x18\xc6\x05 \x01(\v2\x19.ledgerlock.SightingsCallR\tsightings\x12)\n" +
+	"\x10only_map_version\x18\xfc\a \x01(\bR\x0eonlyMapVersion\"\xe7\x02\n" +
 	"\rClusterStatus\x12(\n" +
 	"\x03map\x18\x01 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.ledgerlock.NodeStatusR\x05nodes\x12/\n" +

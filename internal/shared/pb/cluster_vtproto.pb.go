@@ -669,6 +669,7 @@ func (m *NodeStatusCall) CloneVT() *NodeStatusCall {
 	r.Check = m.Check
 	r.WithinMs = m.WithinMs
 	r.Sightings = m.Sightings.CloneVT()
+	r.OnlyMapVersion = m.OnlyMapVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1859,6 +1860,9 @@ func (this *NodeStatusCall) EqualVT(that *NodeStatusCall) bool {
 		return false
 	}
 	if !this.Sightings.EqualVT(that.Sightings) {
+		return false
+	}
+	if this.OnlyMapVersion != that.OnlyMapVersion {
 		return false
 	}
 	if this.WithinMs != that.WithinMs {
@@ -4119,6 +4123,18 @@ func (m *NodeStatusCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.OnlyMapVersion {
+		i--
+		if m.OnlyMapVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Sightings != nil {
 		size, err := m.Sightings.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5553,6 +5569,9 @@ func (m *NodeStatusCall) SizeVT() (n int) {
 	if m.Sightings != nil {
 		l = m.Sightings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlyMapVersion {
+		n += 3
 	}
 	if m.WithinMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithinMs))
@@ -10722,6 +10741,26 @@ func (m *NodeStatusCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyMapVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyMapVersion = bool(v != 0)
 		case 1120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithinMs", wireType)

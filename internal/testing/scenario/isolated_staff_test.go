@@ -1,11 +1,14 @@
 package scenario
 
 import (
+	"math"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 func TestANodeThatReachesNoInformedPeerServesNoRevokedStaff(t *testing.T) {
@@ -33,4 +36,36 @@ func TestANodeThatReachesNoInformedPeerServesNoRevokedStaff(t *testing.T) {
 			must.Equal(t, served(), false)
 		})
 	}
+}
+
+func TestANodeThatIsCutOffAnswersNoPollOfARevokedArchiver(t *testing.T) {
+	c := newCluster(t)
+	poll := func() pb.Reply_Status {
+		call := &pb.ReadControl{MapVersion: new(uint64(math.MaxUint64)), AccessAfter: math.MaxUint64}
+		return c.send(followerID, c.c, &pb.Request{Call: &pb.Request_ReadControl{ReadControl: call}}).wait().Status
+	}
+	must.Equal(t, poll(), pb.Reply_OK)
+	heal := c.c.part(c.a, c.b)
+	must.Get(c.officer().revoke(followerID.Name).wait())
+	must.Equal(t, poll(), pb.Reply_UNAVAILABLE)
+
+	// The other nodes' answers get through, but no map does.
+	c.OnConnect = func(out *machine.Pipe) {
+		out.OnWrite = func(frame []byte) {
+			out.OnWrite = nil
+			hello, size := new(pb.Hello), must.Get(transport.FrameSize(frame, transport.MaxFrame))
+			must.Do(hello.UnmarshalVT(frame[transport.FrameHeader:size]))
+			if hello.Purpose != pb.Hello_REQUESTS {
+				out.Hold()
+				out.Back.Hold()
+			}
+		}
+	}
+	for _, p := range c.Pipes() {
+		if p.From == c.c.process {
+			p.Reset()
+		}
+	}
+	heal()
+	must.Equal(t, poll(), pb.Reply_BUSY)
 }
