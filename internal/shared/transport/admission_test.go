@@ -139,7 +139,7 @@ func TestHandshakeThatWasCutShortIsNoRefusal(t *testing.T) {
 	go func() {
 		await(func() bool { return p.line.length() == 1 })
 		p.sockets.mu.Lock()
-		waiting := p.sockets.unauthenticated.Front().Value.(*socket)
+		waiting := p.sockets.queued.Front().Value.(*socket)
 		p.sockets.mu.Unlock()
 		await(waiting.hungUp)
 		<-p.limiter.entrance
