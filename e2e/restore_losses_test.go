@@ -80,3 +80,43 @@ func TestARestoreLeavesOutWhatAnEarlierOneHasGivenUp(t *testing.T) {
 		t.Errorf("an object that was given up has returned: %s", listed)
 	}
 }
+
+func TestARestoreLeavesOutOfAnArchiveWhatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	c, dest := start(t, local.Options{Shards: 1}), t.TempDir()
+	admin := c.admin()
+	admin.put("config", "kept")
+	monday := c.restoreArgs()
+	admin.put("config", "given up")
+	follower := admin.archiveTo(dest)
+	follower.catchesUp()
+	check(t, follower.Kill())
+	c.each(c.Nodes(), c.Kill)
+	admin.run(ok, append(monday, "--confirm", admin.token(monday...))...)
+	admin.restoresOnly([]string{"restore", "--from", dest, "--root-keys", c.Path("node-1/root-keys"), oldClusterIsOff}, "kept")
+}
+
+func TestARestoreLeavesOutWhatOneByThePreviousReleaseHasGivenUp(t *testing.T) {
+	t.Parallel()
+	released, _ := buildPreviousRelease(t)
+	dir, monday, tuesday := t.TempDir(), t.TempDir(), t.TempDir()
+	newShell(t, "").using(released).run(ok, "init", "--dir", dir, "--shards", "1")
+	c := launchBinary(t, dir, released)
+	old, keys := c.admin().using(released), c.Path("node-1/root-keys")
+	old.run(ok, "status", "--wait", patience.String())
+	old.put("config", "kept")
+	old.run(ok, "backup", "create", monday)
+	old.put("config", "given up")
+	old.run(ok, "backup", "create", tuesday)
+	c.each(c.Machines(), c.PowerOff)
+	first := []string{"restore", "--from", monday, "--root-keys", keys, "--dir", t.TempDir(), oldClusterIsOff}
+	old.run(ok, append(first, "--confirm", old.token(first...))...)
+
+	second := []string{"restore", "--from", tuesday, "--root-keys", keys, oldClusterIsOff}
+	c.admin().run(failed, append(second, "--dir", t.TempDir())...).says("The source names no record", "no admin has signed the backup", "ANY EARLIER RESTORE")
+	restored := c.admin().restoresOnly(second, "kept")
+	restored.admin().run(ok, "record", "check")
+	c.each(c.Machines(), c.restart)
+	c.allAnswer()
+	c.admin().run(failed, "resume").says("a restore replaced this cluster")
+}

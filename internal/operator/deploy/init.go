@@ -104,11 +104,9 @@ func create(dir string, t *topology.Topology, begin func(scratch string) (newClu
 	if err != nil {
 		return nil, err
 	}
-	if c.attempt != nil {
+	err = moveAll(scratch, dir, caFiles()) // No machine can start from these.
+	if err == nil && c.attempt != nil {
 		err = c.announce()
-	}
-	if err == nil {
-		err = moveAll(scratch, dir, caFiles())
 	}
 	if err == nil {
 		err = moveAll(scratch, dir, usable)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
@@ -146,11 +147,14 @@ func (r *Restore) readRecord(ctx context.Context) error {
 		if err == nil {
 			e.Record, e.RecordFailure = r.openRecord(ctx, where)
 		} else if e.RecordFailure = err; !o.Rehearsal {
-			return errors.Join(err, errors.New(adminrecord.HowToName))
+			return fmt.Errorf("%w, and the new cluster needs one. %s", err, adminrecord.HowToName)
 		}
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
+	}
+	if r.record == nil && !o.Rehearsal && (!named || o.RecordIsLost) { // It could not be begun there.
+		return e.RecordFailure
 	}
 	if e.RecordFailure != nil {
 		e.Record, _ = adminrecord.Fold(nil) // No entries can't fail.
@@ -171,7 +175,7 @@ func (r *Restore) openRecord(ctx context.Context, where string) (s *adminrecord.
 	if r.record, err = adminrecord.For(r.admin, r.Evidence.Source.Map, where, cmp.Or(r.options.Timeout, adminrecord.DefaultTimeout)); err != nil {
 		return nil, err
 	}
-	r.record.AnyCA = r.options.UseReplacedCA
+	r.record.AnyCA = r.options.UseReplacedCA && !r.options.RecordIsLost // With both, the other CA's entries are given up.
 	s, err = r.record.Read(ctx)
 	r.Evidence.RecordPlace = r.record.Place()
 	return s, err

@@ -70,7 +70,7 @@ func combine(admin *pki.Credentials, dir, one, other backup.Place, roots seal.Ro
 	if err := combineAccess(dir, newer, older); err != nil {
 		return err
 	}
-	if admin != nil && !(newer.isSignedUnder(admin.CA) && older.isSignedUnder(admin.CA)) {
+	if admin != nil && (!newer.isSignedUnder(admin.CA) || !older.isSignedUnder(admin.CA)) {
 		admin = nil
 	}
 	return backup.SaveManifest(dir, b, admin)

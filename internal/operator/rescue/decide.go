@@ -132,7 +132,7 @@ func (d *decision) weighRecord() error {
 		"After a loss or a restore, this cluster may have verdicts that were given up. Ask every admin"
 	own := adminrecord.FindCluster(d.clusters, d.Source.Map.RestoreTag())
 	switch lost := d.RecordWasLost(); {
-	case errors.Is(d.RecordFailure, adminrecord.ErrOtherCA) && !d.Rehearsal:
+	case errors.Is(d.RecordFailure, adminrecord.ErrOtherCA) && !d.Rehearsal && !d.UseReplacedCA:
 		return errReplacedCA
 	case lost && !d.RecordIsLost && !d.Rehearsal:
 		return fmt.Errorf("%w. It has the revocations, losses and restores that followed the source. If it is elsewhere, name that place with --record. "+
@@ -160,7 +160,7 @@ func (d *decision) weighSignature() error {
 		return nil
 	}
 	doubt, suspect := JudgeSignature(d.Source, d.CA, d.Record)
-	if suspect && !d.TrustUnsigned {
+	if suspect && !d.TrustUnsigned && !d.Rehearsal {
 		return ErrSuspect(doubt)
 	}
 	if d.Unsigned = doubt; doubt != "" {

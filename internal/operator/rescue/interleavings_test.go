@@ -68,7 +68,8 @@ func (x *interleaver) run(name, record, read string, step func(*adminrecord.Reco
 		return o
 	}
 	store, before := memstore.New(), 0
-	for object := range x.stores[record].List(ctx, "", "") {
+	for object, err := range x.stores[record].List(ctx, "", "") {
+		must.Do(err)
 		must.Do(blob.Put(ctx, store, object.Name, must.Get(io.ReadAll(must.Get(x.stores[record].Open(ctx, object.Name))))))
 		before++
 	}
@@ -135,7 +136,7 @@ func (x *interleaver) next(m moment, admin int) (_ moment, ok bool) {
 		})
 		ok = o.ok
 		for i, up := range m.up {
-			ok = ok && !(up && o.mustBeOff[i])
+			ok = ok && (!up || !o.mustBeOff[i])
 		}
 	case step == 2:
 		o := write("restore", m.read[admin], func(r *adminrecord.Record, s *adminrecord.State, o *outcome) error {

@@ -48,6 +48,9 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 		case shard == nil || p.checkSource(v, shard) != nil:
 			return nil, errors.New("another admin has replaced the shard meanwhile")
 		case v.shard(shard.Id).GetServing():
+			if min(v.Map.LevelInUse(), p.Backup.Map.LevelInUse()) < pb.Level4 {
+				a.Unvouched = append(a.Unvouched, "release 0.5")
+			}
 			return shard, a.acknowledge(ctx, v.Map, shard.Loss)
 		default:
 			waitingFor = fmt.Sprintf("shard %d to serve (%q)", shard.Id, v.shard(shard.Id).GetProblem())
@@ -233,9 +236,7 @@ func (a *Admin) floorAfterLoss(ctx context.Context, v view) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if a.Unvouched = survey.GetUnvouchedNodes(); v.Map.LevelInUse() < pb.Level4 {
-		a.Unvouched = []string{"release 0.5"}
-	}
+	a.Unvouched = survey.GetUnvouchedNodes()
 	_, earliest := control.LatestLoss(v.Map)
 	var clock int64
 	for _, node := range v.Map.Nodes {

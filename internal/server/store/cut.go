@@ -19,9 +19,6 @@ var ErrCannotCut = errors.New("a retention has dropped the version that came bef
 // The result will do only for a new epoch, which fences every session, and whose floor makes the IDs that have gone too old to tell.
 // It must see all the rows twice: first in Survey, and then in Apply.
 type Cutter struct {
-	// Dropped counts the records that go.
-	Dropped int
-
 	keeps   func(object string, shard uint32, index uint64) bool
 	sizes   map[position]int32 // These are the contents whose receipt has yet to come.
 	objects map[string]*cutObject
@@ -73,7 +70,6 @@ func (c *Cutter) judge(r *Found) error {
 		return nil
 	}
 	c.dropped[r.position] = true
-	c.Dropped++
 	if !r.isLink() || o.shortened {
 		return nil
 	}

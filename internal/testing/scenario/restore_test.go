@@ -284,13 +284,17 @@ func TestASeedThatIsCutServesOnlyWhatCameBefore(t *testing.T) {
 		for version := 1; version <= 7; version++ {
 			verdicts = append(verdicts, c.ends(witness.put(fmt.Sprint("v", version)), fmt.Sprint("v", version)))
 			if version == stored {
-				c.RunFor(10 * time.Minute)
+				c.RunFor(time.Minute)
 			}
 		}
+		each(c.servers(), (*server).kill) // A shard that serves would first store all that it has.
+		each(c.nodes, (*server).start)
 		d := c.newDesk()
-		b := d.backUp(false)
+		b := d.backUp(true)
 		part, kept := b.Parts[0], verdicts[2]
-		must.Equal(t, part.Log.StoreIndex >= verdicts[stored-1].Receipt.Index, true)
+		for i, v := range verdicts {
+			must.Equal(t, [2]bool{v.Receipt.Index <= part.Log.StoreIndex, v.Receipt.Index <= part.Log.LastIndex}, [2]bool{i < stored, true})
+		}
 		d.Do(adminID, patience, func(p *machine.Process) {
 			history := rescue.History{{Heir: 9, Last: math.MaxUint64, Shard: kept.Receipt.Shard, Index: kept.Receipt.Index}}
 			must.Get(rescue.CutSeed(backup.InDir(p.Dir(d.disk)), part, history))
