@@ -90,7 +90,7 @@ func (f fleetClient) List(ctx context.Context, prefix string) iter.Seq2[fleet.He
 		prefixes, err := f.client.seekReadable(ctx, prefix)
 		for more := true; more && err == nil && len(prefixes) > 0; prefixes = prefixes[1:] {
 			more, err = f.shards().Each(ctx, &pb.List{Prefix: []byte(prefixes[0]), RolloutRecords: true, Deleted: true}, func(e *pb.Listing_Entry) bool {
-				return yield(fleet.Head{Object: strings.Clone(e.Object), Version: Version(e.Version), Hash: proof.HashOf(e.Hash), Deleted: e.Deleted}, nil)
+				return yield(fleet.Head{Object: strings.Clone(e.Object), Version: Version(e.Version), Hash: proof.HashOf(e.Hash), Deleted: e.Deleted, Damaged: e.Damaged}, nil)
 			})
 		}
 		if err != nil {

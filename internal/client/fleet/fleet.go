@@ -84,6 +84,7 @@ type Head struct {
 	Version proof.Version
 	Hash    proof.Hash
 	Deleted bool
+	Damaged bool // A salvage may have lost a later version.
 }
 
 // Authored is a version's contents and head, and who committed it when, as the cluster attests.

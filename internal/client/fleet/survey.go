@@ -48,6 +48,15 @@ type wanted struct {
 	object  string
 	version proof.Version
 	hash    shortHash
+	damaged bool
+}
+
+// qualify makes an appliance Unknown if its object's head may not be the last.
+func (w wanted) qualify(a Appliance) Appliance {
+	if w.damaged {
+		a.State, a.Error = Unknown, "a salvage may have lost its object's last version: commit a new one"
+	}
+	return a
 }
 
 type shortHash [8]byte
@@ -75,7 +84,7 @@ func (f Fleet) Survey(ctx context.Context, q Survey) error {
 			heads = append(heads, nil)
 			q.Progress("listing", total, 0)
 		}
-		heads[len(heads)-1], total = append(heads[len(heads)-1], wanted{h.Object, h.Version, shortHash(h.Hash[:])}), total+1
+		heads[len(heads)-1], total = append(heads[len(heads)-1], wanted{h.Object, h.Version, shortHash(h.Hash[:]), h.Damaged}), total+1
 	}, nil)
 	if err != nil {
 		return err
@@ -184,11 +193,11 @@ func (q *inquiry) describeAll(ctx context.Context, heads []wanted, listed report
 				if row.owesReport && (row.State == Current || row.State == Held) {
 					row.State, row.Error = Unknown, "its agent has news that it can't commit to its report, as over a quota"
 				}
-				each(row)
+				each(head.qualify(row))
 			}
 		}
 		if !found && head.version > 0 {
-			each(Appliance{Object: head.object, State: Unreported, Wanted: head.version, Contact: Contact{Presence: Unknown, Detail: "no agent reports on it"}})
+			each(head.qualify(Appliance{Object: head.object, State: Unreported, Wanted: head.version, Contact: Contact{Presence: Unknown, Detail: "no agent reports on it"}}))
 		}
 	}
 	return nil

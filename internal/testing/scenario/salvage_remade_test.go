@@ -313,6 +313,16 @@ func TestALossFromASourceWithDoubtfulHeadsWaitsForTheUpgrade(t *testing.T) {
 	must.Equal(t, slices.Contains(c.doubted(), 17), true)
 }
 
+func TestTheFleetsStatusVouchesForNoDoubtfulHead(t *testing.T) {
+	c, left, _ := withAHeadPutBack(t)
+	c.switchTo(c.writeFolders(left, left.backUp(true)))
+	k, unknown := c.officer(), map[string]bool{}
+	get(k, func(ctx context.Context) (any, error) {
+		return nil, k.FleetStatus(ctx, ledgerlock.FleetQuery{}, func(a ledgerlock.Appliance) { unknown[a.Object] = a.State == "unknown" })
+	})
+	must.Equal(t, [2]bool{unknown[site(17)], unknown[site(6)]}, [2]bool{true, false})
+}
+
 func TestAWatchVouchesForNoDoubtfulHead(t *testing.T) {
 	c, left, _ := withAHeadPutBack(t)
 	c.switchTo(c.writeFolders(left, left.backUp(true)))
