@@ -172,7 +172,7 @@ func (d *decision) weighSignature() error {
 // mergeAccess takes the access log, and weighs what the old anchors say of it.
 func (d *decision) mergeAccess() (err error) {
 	m := d.Backup.Map
-	if len(d.Record.Log) == 0 && m.LevelInUse() < register.Level && d.Record.HasLaterSettings(m) {
+	if len(d.Record.Log) == 0 && m.LevelInUse() < pb.Level2 && d.Record.HasLaterSettings(m) {
 		carrySettings(m, d.Record.OldSettings)
 	}
 	if d.Access, err = MergeAccess(d.Backup, d.SourceLog, d.Record.Log, d.Record.Outside); err != nil {
@@ -265,7 +265,7 @@ func (d *decision) lastRootKey(backedUp string) (id string, doubt error) {
 		return logged, nil
 	case asked == "" || asked == backedUp:
 		return backedUp, nil
-	case lastRootKeyIn(d.SourceLog[common:]) != "" || d.Source.Map.LevelInUse() < register.Level && len(d.Record.Log) == 0:
+	case lastRootKeyIn(d.SourceLog[common:]) != "" || d.Source.Map.LevelInUse() < pb.Level2 && len(d.Record.Log) == 0:
 		doubt = fmt.Errorf("the backup has the root key %s in use, an admin has asked for %q, and either may be the later one. Name the key with --use-root-key", backedUp, asked)
 	}
 	return asked, doubt

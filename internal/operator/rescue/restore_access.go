@@ -53,7 +53,7 @@ func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table) (
 		a.Changes, copied = copied, nil
 	}
 	table, retentions := register.NewTable(), register.RetentionsOf(b.Map)
-	a.complete = head == nil && (b.Map.LevelInUse() >= register.Level || len(a.Changes) > 0)
+	a.complete = head == nil && (b.Map.LevelInUse() >= pb.Level2 || len(a.Changes) > 0)
 	for _, encoded := range a.Changes {
 		change, state, err := register.Follow(a.State, encoded)
 		if err != nil {
@@ -71,7 +71,7 @@ func MergeAccess(b *pb.Backup, own, copied [][]byte, unlogged *register.Table) (
 	a.Latest = max(a.Latest, a.State.GetNumber())
 
 	outside := register.TableOf(b.Map)
-	if len(a.Changes) == 0 && b.Map.LevelInUse() < register.Level {
+	if len(a.Changes) == 0 && b.Map.LevelInUse() < pb.Level2 {
 		a.others, table, outside = register.Upgrade(b.Map, ""), outside, register.NewTable()
 	}
 	for _, encoded := range copied[min(common, len(copied)):] { // These are of another cluster with the same past.

@@ -60,14 +60,6 @@ func (m *ClusterMap) RaftPurpose() Hello_Purpose {
 // HowToUpgrade ends the error for a feature that the cluster does not have yet.
 const HowToUpgrade = `upgrade every machine, and then run "ledgerlock finish-upgrade"`
 
-// RequireLevel returns an error unless a level is in use.
-func (m *ClusterMap) RequireLevel(level uint32) error {
-	if m.LevelInUse() < level {
-		return fmt.Errorf("this needs feature level %d: %s", level, HowToUpgrade)
-	}
-	return nil
-}
-
 func (m *ClusterMap) level(name string) uint32 {
 	level, _ := binary.Uvarint(m.Value(name))
 	return uint32(level)

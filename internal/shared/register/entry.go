@@ -17,9 +17,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
-// Level is the feature level from which the cluster has an access log.
-const Level = 2
-
 // Entry is what is known of a name.
 type Entry struct {
 	// Identity has only the name, unless that has been enrolled.

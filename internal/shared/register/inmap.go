@@ -1,7 +1,6 @@
 package register
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -11,7 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
-// Below feature level 2, the register and the revocations are values of the map, which the previous release reads and writes too.
+// Below feature level 2, the register and the revocations were values of the map. Old maps, backups and admins' files still have them.
 
 // Prefix starts the names of the register's values.
 const Prefix = "enrolled/"
@@ -52,7 +51,7 @@ func entries(m *pb.ClusterMap, page int) (all []pki.Identity) {
 	return all
 }
 
-// Add returns the values that must change for a map to record some certificates.
+// Add returns the values that must change for a map to record some certificates. Only tests still make such a map.
 func Add(m *pb.ClusterMap, certificates []pki.Identity) (changed []*pb.Value) {
 	var added [pages][]pki.Identity
 	for _, id := range certificates {
@@ -73,25 +72,6 @@ func Add(m *pb.ClusterMap, certificates []pki.Identity) (changed []*pb.Value) {
 		}
 		if grown {
 			changed = append(changed, writePage(page, slices.SortedFunc(maps.Values(all), byName)))
-		}
-	}
-	return changed
-}
-
-// Missing returns the values that must change for a map to have all the revocations and entries of another.
-func Missing(m, other *pb.ClusterMap) (changed []*pb.Value) {
-	for _, v := range other.ValuesUnder(pb.RevokedPrefix) {
-		if name := strings.TrimPrefix(v.Name, pb.RevokedPrefix); other.Revoked(name) > m.Revoked(name) {
-			changed = append(changed, v)
-		}
-	}
-	for page := range pages {
-		switch ours, theirs := m.Value(pageName(page)), other.Value(pageName(page)); {
-		case len(theirs) == 0 || bytes.Equal(ours, theirs):
-		case len(ours) == 0:
-			changed = append(changed, &pb.Value{Name: pageName(page), Data: theirs})
-		default:
-			changed = append(changed, Add(m, entries(other, page))...)
 		}
 	}
 	return changed

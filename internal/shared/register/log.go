@@ -116,7 +116,7 @@ func (b *batch) add(e Entry, terms *pb.Enrolment, key string) {
 	b.last = e.Name
 }
 
-// Upgrade returns the first changes of the log of a cluster that had a map from before Level: its settings, and then its register.
+// Upgrade returns the first changes of the log of a cluster that had a map of feature level 1: its settings, and then its register.
 func Upgrade(m *pb.ClusterMap, rootKey string) []*pb.AccessChange {
 	const quotasAtOnce = 200 // Even those of the longest names then fit in a change.
 	changes := []*pb.AccessChange{{Retentions: RetentionsOf(m), RootKey: rootKey, Machines: MachinesOf(m)}}

@@ -1,7 +1,6 @@
 package register
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 func client(name string, enrolled uint64, write ...string) pki.Identity {
@@ -40,12 +38,6 @@ func TestCopiesMergeAlikeInEitherOrder(t *testing.T) {
 		{client("a", 0, "x/"), admin, admin},
 	} {
 		for _, pair := range [][2]pki.Identity{{c.one, c.other}, {c.other, c.one}} {
-			m, other := of(pair[0]), of(pair[1])
-			m.Values = With(m.Values, Missing(m, other))
-			if got := InMap(m, "a").Identity; !reflect.DeepEqual(got, c.want) {
-				t.Errorf("%s and %s make %s", pair[0].Rights(), pair[1].Rights(), got.Rights())
-			}
-			must.Equal(t, len(Missing(m, other)), 0)
 			table := NewTable()
 			for _, id := range pair {
 				for change := range Batches(slices.Values([]Entry{{Identity: id}}), MaxChange) {
@@ -57,25 +49,4 @@ func TestCopiesMergeAlikeInEitherOrder(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestMergingLowersNoRevocation(t *testing.T) {
-	early, late := new(pb.ClusterMap), new(pb.ClusterMap)
-	early.Values, late.Values = []*pb.Value{early.Revocation("a", 5)}, []*pb.Value{late.Revocation("a", 9)}
-	must.Equal(t, len(Missing(late, early)), 0)
-	early.Values = With(early.Values, Missing(early, late))
-	must.Equal(t, early.Revoked("a"), 9)
-}
-
-// Every node gets the whole map after each change.
-func TestFleetTakesAFewBytesAName(t *testing.T) {
-	var fleet []pki.Identity
-	for i := range 60_000 {
-		name := fmt.Sprintf("appliance-%06d", i)
-		fleet = append(fleet, client(name, 0, "fleet/"+name+"/"))
-	}
-	m := of(fleet...)
-	must.Equal(t, TableOf(m).Len(), len(fleet))
-	t.Log(m.SizeVT(), "bytes")
-	must.Equal(t, m.SizeVT() < 5*len(fleet), true)
 }
