@@ -168,7 +168,7 @@ func (c *conn) Write(p []byte) (int, error) {
 
 // deliver sends what is held, and closes the socket once the connection is closed and nothing is left.
 func (c *conn) deliver(held chan packet) {
-	defer c.closeSocket()
+	defer func() { _ = c.closeSocket() }()
 	for {
 		var p packet
 		select {
