@@ -248,7 +248,7 @@ export class Connection {
     const certificate = this.#socket.getPeerX509Certificate();
     check(certificate, "the node has no certificate");
     profile.trust.checkCertificate(certificate, "node");
-    this.#socket.write(frame(HelloSchema, { wireFormat: 1, level: 1, reportsProgress: true }));
+    this.#socket.write(frame(HelloSchema, { wireFormat: 1, level: 1, reportsProgress: true, pingsWhenAsked: true }));
 
     let hello: Hello | undefined;
     for await (const message of messages(this.#socket)) {
@@ -275,6 +275,7 @@ export class Connection {
     this.#deliveredAt = this.#bytesRead;
     this.#gate.hear(reply);
     if (reply.receiving) this.#kept.delayed();
+    if (reply.wantsPing) void this.#probe();
     this.#onReply(reply);
     this.#awaited.get(reply.tag)?.(reply);
     // This node can't reach the shard. That holds even if the call has given up meanwhile.

@@ -359,3 +359,19 @@ test("other work goes on while the proofs for a waiting cluster are read", async
   assert.equal(proofs.length, 1);
   assert.ok(turns >= 20);
 });
+
+test("a node that is short of room gets the ping that it asks for", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  await client.get("app/tested");
+  const asked = new Promise<void>((resolve) => {
+    relay.onReply = (reply, request) => {
+      reply.wantsPing = request.call.case === "read";
+      relay.onRequest = (next) => {
+        if (next.call.case === "ping") resolve();
+      };
+    };
+  });
+  await client.get("app/tested");
+  assert.equal(await Promise.race([asked.then(() => "a ping"), sleep(30_000, "none", { ref: false })]), "a ping");
+});
