@@ -2,13 +2,17 @@ package e2e
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 func outlive(expiry time.Time) { time.Sleep(time.Until(expiry) + 100*time.Millisecond) }
@@ -145,4 +149,41 @@ func TestAClientThatIsBothRevokedAndExpiredIsDenied(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The profile was dated by a clock that was ahead, so its renewal, which has more rights, has expired first.
+func TestAnExpiredRenewalDoesNotHideTheProfilesValidCertificate(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	a1 := admin.enroll("a1", "--write", "a1/")
+	stored, issuer := a1.ownCredentials(), must(must(profile.Load(admin.profile)).Issuer())
+	id := stored.Identity
+	id.Write, id.Expires = []string{"a1/", "more/"}, time.Now().Add(-time.Minute)
+	expired := must(issuer.Certify(id, stored.Key.Public(), time.Now().Add(-time.Hour)))
+	a1.state = t.TempDir()
+	saved := filepath.Join(a1.state, "renewed-"+pki.KeyID(stored.Certificate.Raw))
+	check(t, os.WriteFile(saved, slices.Concat(stored.CA.Certificate.Raw, expired.Certificate.Raw), 0o600))
+	a1.put("a1/x", "one")
+	admin.run(ok, "revoke", "a1")
+	a1.failsWith("denied", "get", "a1/x")
+}
+
+// The snapshot has the same private key as the profile that has moved, so refusing it would protect nothing.
+func TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced(t *testing.T) {
+	t.Parallel()
+	admin := start(t, local.Options{Nodes: 1}).admin()
+	token := admin.makesToken("--uses", "3")
+	moved, revoked, absent := token.joins("a1"), token.joins("a2"), token.joins("a3")
+	snapshotOf := func(s shell) shell { return newShell(t, file(t, read(s.profile))) }
+	snapshot, revokedSnapshot := snapshotOf(moved), snapshotOf(revoked)
+	admin.put("fleet/a1/config", "one")
+	admin.run(ok, "keys", "ca", "rotate")
+	moved.run(ok, "renew", "--self")
+	revoked.run(ok, "renew", "--self")
+	admin.run(ok, "keys", "ca", "retire", "--force")
+	admin.run(ok, "revoke", "a2")
+
+	snapshot.run(ok, "get", "fleet/a1/config")
+	revokedSnapshot.run(failed, "renew", "--self").says("revoked")
+	absent.run(failed, "renew", "--self").says("counts no more")
 }

@@ -20,11 +20,13 @@ The first trusts only a CA that counts no more. For the second, the restored nod
 Joined appliances [now survive such a restore](restore-during-ca-replacement.md), and [a lost reply](renew-hides-appliance-from-ca-retire.md).
 Independent testing showed the same for a read-only profile whose state directory is emptied, as the manual advised after a forged proof. That step now keeps the renewed certificate.
 
-The snapshot has the same bytes as a stolen copy of the old profile, which the retirement must refuse. Moving an enrolled key to the new CA without the admin would do that for a stolen one too.
+A joined appliance whose key has moved to the new CA now returns from its snapshot. We had thought that this would let in a stolen copy of the old profile, but a renewal keeps the private key, so such a copy is as good as the new one anyway. The client believes the new CA by the old one's endorsement, which is missing if the old `ca.key` was lost.
+
+Two cases remain. A joined key that never moved stays out, since `keys ca retire --force` promises to deny it. An enrolled key is moved only by the admin, who may have replaced it because it leaked, and the register does not say whether it did.
 
 ## Test
 
-`e2e.TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced`
+`e2e.TestAnEnrolledApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced` is expected to fail. `e2e.TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced` shows what was fixed.
 
 ## Cost
 

@@ -116,6 +116,19 @@ func TestARenameThatAKillLeftUnsyncedIsNotReliedOn(t *testing.T) {
 	}
 }
 
+func TestGoingBackToNoFileIsDurableBeforeTheHook(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.onHook = func() {
+			if len(s.hooks) == 2 {
+				s.disk.losePower(func(string) bool { return true })
+				s.expect("the file", s.file(), noFile)
+			}
+		}
+		s.apply("cuts")
+		s.expect("the hook's runs", len(s.hooks), 2)
+	})
+}
+
 // breaks are the cuts in one play of a story, by their moments.
 type breaks struct {
 	cuts   map[int]cut

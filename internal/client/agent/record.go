@@ -49,8 +49,9 @@ var errDamaged = errors.New("the agent's record is damaged")
 type records struct {
 	path            string
 	cluster, object string
-	kept            *target // Its recovery folder has the copies and the mirror.
-	serial          uint64  // This is the highest that has been read or written.
+	kept            *target           // Its recovery folder has the copies and the mirror.
+	serial          uint64            // This is the highest that has been read or written.
+	copied          []ledgerlock.Hash // The last save has made these copies durable.
 	disk            disk
 	lock            io.Closer
 	seen            fs.FileInfo // This is the record's file as it was when saved. It is nil until then.
@@ -205,7 +206,13 @@ func (r *records) save(next record, copies []ledgerlock.Hash, contents map[ledge
 	r.seen = nil
 	data := r.encode(next)
 	for _, sum := range copies {
-		result.err = cmp.Or(result.err, t.saveCopy(sum, contents[sum]))
+		if !slices.Contains(r.copied, sum) || t.copyNames()[sum] == "" {
+			result.err = cmp.Or(result.err, t.saveCopy(sum, contents[sum]))
+		}
+	}
+	r.copied = nil
+	if result.err == nil {
+		r.copied = copies
 	}
 	store := func(write func() error) {
 		if result.err == nil || !next.installs() {

@@ -236,19 +236,22 @@ func TestAnOutageThatEndsJustAfterGoingBackRejectsAGoodVersionOnlyForAnHour(t *t
 func TestAVersionThatCutsTheLinkIsTriedEverMoreRarelyAndStaysFailed(t *testing.T) {
 	atSite(t, time.Minute, func(s *site) {
 		s.apply("good")
-		s.commit("cuts")
+		s.commit("cuts soon")
 		var hours []int
 		began := time.Now()
 		s.onHook = func() {
-			if s.file() == "cuts" {
-				hours = append(hours, int(time.Since(began).Hours()))
+			if s.file() == "good" {
+				return
 			}
-			s.expect("a later trial has withdrawn the failure", len(hours) > 1 && s.outcome.Status != fleet.Failed, false)
+			hours = append(hours, int(time.Since(began).Hours()))
+			s.after(2*time.Second, func() {
+				s.locked(func() { s.expect("it has failed", s.outcome.Status == fleet.Failed, len(hours) > 1) })
+			})
 		}
 		s.run(6 * time.Hour)
 		s.expect("the hours of the trials", fmt.Sprint(hours), "[0 1 5]")
 		s.expect("the pause", s.agent.state.left().Setback.Pause.Round(2*time.Hour), 16*time.Hour)
-		s.ends("good", "good, cuts, good, cuts, good, cuts, good", "2 failed confirm, back to 1")
+		s.ends("good", "good, cuts soon, good, cuts soon, good, cuts soon, good", "2 failed confirm, back to 1")
 	})
 }
 

@@ -30,6 +30,13 @@ func TestAnAgentWithdrawsItsHoldBeforeItTakesAChangeThatCutsItOff(t *testing.T) 
 }
 
 func TestAHoldDoesNotEraseAFailure(t *testing.T) {
+	atSite(t, 0, func(s *site) { // Only the report knows of this one.
+		s.checkTakes = time.Second
+		s.apply("good", "invalid")
+		s.byHand(Hold(s.path()))
+		s.run(time.Minute)
+		s.ends("good", "good", "2 failed check")
+	})
 	atSite(t, 0, func(s *site) {
 		s.edit("")
 		s.apply("fails")

@@ -197,6 +197,19 @@ func TestATrialThatHasLostItsFileAndItsLinkGoesBack(t *testing.T) {
 	})
 }
 
+func TestAnEditAfterAPowerCutDoesNotHideAVersionThatWasWritten(t *testing.T) {
+	atSite(t, within, func(s *site) {
+		s.apply("good")
+		s.commit("cuts")
+		s.onInstall = func(Version) { panic(losesBytes) }
+		s.expect("the agent has lasted", s.boot(time.Minute), false)
+		s.onInstall, s.linkCut = func(Version) {}, true // The appliance has booted with that version.
+		s.edit("edited")
+		s.run(time.Minute)
+		s.ends("good", "good, good", "2 failed confirm, back to 1")
+	})
+}
+
 func TestAPostponedVersionGivesWayToANewerOne(t *testing.T) {
 	atSite(t, within, func(s *site) {
 		s.apply("good")

@@ -42,6 +42,8 @@ type Renewal struct {
 	path   string
 	held   atomic.Pointer[heldRenewal]
 	last   atomic.Pointer[pki.Credentials]
+	// dropped is a renewed certificate that the cluster has refused for good, or nil.
+	dropped atomic.Pointer[x509.Certificate]
 }
 
 // heldRenewal counts for as long as the profile has the certificate that it had then.
@@ -92,7 +94,23 @@ func (r *Renewal) Stored() *pki.Credentials { return r.stored.Current() }
 
 // Hold puts renewed credentials in the place of stored ones, in this process.
 func (r *Renewal) Hold(stored, renewed *pki.Credentials) {
-	r.held.Store(&heldRenewal{stored.Certificate, renewed})
+	if !renewed.Certificate.Equal(r.dropped.Load()) {
+		r.held.Store(&heldRenewal{stored.Certificate, renewed})
+	}
+}
+
+// Drop gives up renewed credentials that the cluster refuses for good, if the stored ones are from the same CA, and last longer.
+// It reports whether the stored ones count from now on.
+func (r *Renewal) Drop(refused *pki.Credentials) bool {
+	stored := r.Stored()
+	if !stored.CA.Key().Equal(refused.CA.Key()) || !stored.Identity.Expires.After(refused.Identity.Expires) {
+		return false
+	}
+	r.dropped.Store(refused.Certificate)
+	if held := r.held.Load(); held != nil && held.renewed.Certificate.Equal(refused.Certificate) {
+		r.held.CompareAndSwap(held, nil)
+	}
+	return true
 }
 
 // Write does so in the profile's file, atomically, and keeps its comments and its access. It leaves a file alone that has

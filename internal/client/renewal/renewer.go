@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -114,6 +115,9 @@ func (r *Renewer) Refused(shown *pki.Credentials) (final bool, err error) {
 		err = r.Replace(context.Background(), shown)
 	}
 	if _, unsaved := err.(unsavedError); unsaved { //nolint:errorlint // Replace does not wrap it.
+		return false, nil
+	}
+	if errors.Is(err, link.ErrDenied) && r.Profile.Drop(shown) { // A renewal with more rights may expire before the profile's own certificate.
 		return false, nil
 	}
 	return isFinal(err), err

@@ -133,9 +133,10 @@ func TestOnlyTheFormerCAsListedClientsRenewAndOnlyThoseThatJoinedLeaveIt(t *test
 	d := newDesk()
 	joined, enrolled := must.Get(d.joins("joined")), d.issues(reader("enrolled", "e/"))
 	unlisted := []*pki.Credentials{must.Get(d.joins("intruder")), d.issues(reader("thief", ""))}
+	absent := must.Get(d.joins("absent"))
 	next := must.Get(d.ca.CA.Successor([]pki.Holder{must.Get(pki.HolderOf(d.own.Certificate))}, d.now))
 	d.own = must.Get(pki.NewCredentials(next.CA, d.own.Certificate.Raw, nil))
-	d.Apply(register.ListClients(next, []pki.ClientKey{joined.Identity.Online.Key, pki.ClientKeyOf(enrolled.Certificate, enrolled.Identity)})[0])
+	d.Apply(register.ListClients(next, []pki.ClientKey{joined.Identity.Online.Key, absent.Identity.Online.Key, pki.ClientKeyOf(enrolled.Certificate, enrolled.Identity)})[0])
 	for _, c := range unlisted {
 		must.Fail(t, failure(d.renews(c)), "not listed")
 	}
@@ -144,6 +145,7 @@ func TestOnlyTheFormerCAsListedClientsRenewAndOnlyThoseThatJoinedLeaveIt(t *test
 	must.Equal(t, must.Get(d.renews(enrolled)).CA, d.ca.CA)
 
 	d.own = must.Get(next.Issue(d.own.Identity, d.now))
-	must.Fail(t, failure(d.renews(joined)), "replaced")
+	must.Equal(t, must.Get(d.renews(joined)).CA, next.CA) // Its key has moved, so only its disk can have gone back.
+	must.Fail(t, failure(d.renews(absent)), "replaced")
 	must.Fail(t, failure(d.renews(enrolled)), "replaced")
 }
