@@ -3,8 +3,9 @@
 # A step is a function whose name starts with "step_". If a script is given names, it runs only those steps.
 
 wanted=("$@")
+mapfile -t steps < <(compgen -A function step_ | cut -c 6-)
 for name in "$@"; do
-	declare -F "step_$name" >/dev/null || { echo "There is no step $name. The steps are: $(compgen -A function step_ | cut -c 6- | xargs)" && exit 2; }
+	declare -F "step_$name" >/dev/null || { echo "There is no step $name. The steps are: ${steps[*]}" && exit 2; }
 done
 
 logs=$(mktemp -d)
@@ -69,10 +70,13 @@ after() {
 	done
 }
 
-# finish waits for every step, and ends the script if any has failed.
+# finish waits for every job, and ends the script if a step has failed, or one of these has not ended.
 finish() {
-	local job
-	for job in $(jobs -p); do wait "$job"; done
+	local name
+	wait
+	for name in "$@"; do
+		[[ -e $logs/ended.$name ]] || echo "-- $name never ended" >>"$logs/failures"
+	done
 	echo "==== after $SECONDS s"
 	cat "$logs/results"
 	if [[ -e $logs/failures ]]; then
