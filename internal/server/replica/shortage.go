@@ -162,7 +162,10 @@ func (s *peerSpace) declines(message *raftpb.Message) bool {
 	}
 	// Reads and resolves go on beside a checkpoint that can't begin, so they get a little room whatever that is owed.
 	measured := s.Log.Disk()
-	room := max(disk.Free+disk.Ballast, min(measured.Free+measured.Ballast, disk.Reserve/8))
+	room := max(disk.Free+disk.Ballast, min(measured.Free+measured.Ballast, disk.Reserve/32))
+	if int64(size) > room/3 { // They may not be committed yet. They take room twice, and a sweep needs some after them.
+		return true
+	}
 	behind := int64(message.GetCommit()) - int64(last.Index)
 	return cmp.Or(int64(message.GetRejectHint()), behind*int64(size/len(message.Entries))) > room/2
 }

@@ -121,3 +121,25 @@ func TestAFollowerLeavesRoomToStoreEveryEntryThatItTakes(t *testing.T) {
 		})
 	}
 }
+
+// Each time the other follower falls silent, a commit is under way that only the full one can complete.
+func TestAFollowerThatIsNeededAgainAndAgainNeverFillsItsDisk(t *testing.T) {
+	c := newCluster(t)
+	c.sizes.Segment, c.sizes.Checkpoint, c.sizes.Keep = 32<<20, 16<<20, 16<<20
+	c.c.countTables()
+	each(c.nodes, (*server).restart)
+	c.awaitLeader(c.a)
+	c.leave(exhausted, c.c)
+	k := c.newClient()
+	c.ends(k.put("v1"), "v1")
+	for range 10 {
+		resume := c.b.process.Pause()
+		k.put(strings.Repeat("x", 250<<10))
+		c.RunFor(3 * time.Second)
+		resume()
+		c.RunFor(time.Minute)
+		if _, left := c.c.disk.Space(); left-c.c.tableBytes.Load() < diskSize/64 {
+			t.Fatalf("the follower has %d KiB left", (left-c.c.tableBytes.Load())>>10)
+		}
+	}
+}
