@@ -238,22 +238,30 @@ func TestAnOlderHeadDoesNotPassForOneOfWhichNothingIsLeft(t *testing.T) {
 	}
 }
 
-// The store only points to large contents, so its own rows of them are intact.
+// The store only points to large contents. A replica that has been copied since they were lost has a placeholder, which names no object.
 func TestARequestThatIsLostFromTheLogLeavesNoTraceEither(t *testing.T) {
-	c := newChronicle(t)
-	k, contents := c.newClient(), make([]byte, 100<<10)
-	must.Get(rand.NewChaCha8([32]byte{}).Read(contents))
-	for i := 10; i < 25; i++ {
-		c.verdicts[i] = c.ends(begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Put(ctx, site(i), contents) }), "v2")
+	for name, copied := range map[string]bool{"a pointer": false, "a placeholder": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newChronicle(t)
+			k, contents := c.newClient(), make([]byte, 100<<10)
+			must.Get(rand.NewChaCha8([32]byte{}).Read(contents))
+			for i := 10; i < 25; i++ {
+				c.verdicts[i] = c.ends(begin(k, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Put(ctx, site(i), contents) }), "v2")
+			}
+			piece := c.ciphertext(17)[1000:1032]
+			c.stopWithShortLogs()
+			each(c.nodes, func(s *server) { s.rotInLog(piece) })
+			if copied {
+				c.a.data = c.empty()
+			}
+			each(c.servers(), (*server).start)
+			c.RunFor(time.Minute)
+			c.leaveOnlyAWithoutHead(17, inRecord(c.verdicts[17].Receipt))
+			d := c.newDesk()
+			c.switchTo(c.writeFolders(d, d.backUp(true)))
+			must.Equal(t, slices.Contains(c.doubted(), 17), true)
+		})
 	}
-	piece := c.ciphertext(17)[1000:1032]
-	c.leaveOnlyAWithoutHead(17, inRecord(c.verdicts[17].Receipt))
-	c.a.kill()
-	c.a.rotInLog(piece)
-	c.a.start()
-	d := c.newDesk()
-	c.switchTo(c.writeFolders(d, d.backUp(true)))
-	must.Equal(t, slices.Contains(c.doubted(), 17), true)
 }
 
 func TestOnlyTheNamesNearADamagedHeadAreInDoubt(t *testing.T) {
