@@ -126,7 +126,14 @@ func (e *Enrolment) profile(name, path string) (*profile.Profile, error) {
 
 // Save enrolls a client, and writes its profile. The only file that it replaces is an earlier profile of that client.
 func (e *Enrolment) Save(ctx context.Context, name, path string) error {
-	if err := e.lookUp(ctx, []string{name}); err != nil {
+	old, err := e.earlierProfile(path, name)
+	if err == nil { // A mistake is refused with no wait for the cluster.
+		_, err = e.identity(name)
+	}
+	if err == nil {
+		err = e.lookUp(ctx, []string{name})
+	}
+	if err != nil {
 		return err
 	}
 	p, err := e.profile(name, path)
@@ -134,10 +141,6 @@ func (e *Enrolment) Save(ctx context.Context, name, path string) error {
 		return err
 	}
 	if err := e.checkPrefixes(ctx, []string{name}); err != nil {
-		return err
-	}
-	old, err := earlierProfile(path, p)
-	if err != nil {
 		return err
 	}
 	if err := e.checkEarlier(p, old); err != nil {
@@ -151,7 +154,7 @@ func (e *Enrolment) Save(ctx context.Context, name, path string) error {
 }
 
 // earlierProfile returns the profile of the same client that is at path, or nil if nothing is. Anything else is an error.
-func earlierProfile(path string, p *profile.Profile) (*profile.Profile, error) {
+func (e *Enrolment) earlierProfile(path, name string) (*profile.Profile, error) {
 	switch info, err := os.Lstat(path); {
 	case errors.Is(err, fs.ErrNotExist) && path != "" && !strings.HasSuffix(path, "/"):
 		return nil, nil
@@ -165,7 +168,7 @@ func earlierProfile(path string, p *profile.Profile) (*profile.Profile, error) {
 		return nil, fmt.Errorf("%s exists and is not a profile, so it is not replaced", path)
 	case old.Credentials.Identity.FirstAdmin():
 		return nil, fmt.Errorf("%s is the profile that goes with a CA's key, and is not replaced", path)
-	case !old.Credentials.CA.SameCluster(p.Credentials.CA) || old.Credentials.Identity.Name != p.Credentials.Identity.Name:
+	case !old.Credentials.CA.SameCluster(e.Admin.Credentials.CA) || old.Credentials.Identity.Name != name:
 		return nil, fmt.Errorf("%s is the profile of %s in cluster %s, and is not replaced", path, old.Credentials.Identity, old.Credentials.CA.Cluster)
 	default:
 		return old, nil

@@ -32,7 +32,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", names[i], err)
 		}
-		old, err := earlierProfile(path, p)
+		old, err := e.earlierProfile(path, names[i])
 		switch {
 		case err != nil:
 			return nil, err
