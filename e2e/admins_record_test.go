@@ -197,7 +197,10 @@ func TestOldFilesAreImportedWhenTheirAdminNextRunsACommand(t *testing.T) {
 
 	elsewhere.run(ok, "status")
 	c.recordRevokes(c.Path("record"), "a1")
-	eventually(t, "the revocation is enforced", func() bool { return stolen.spawn("get", "a1/x").said("has been revoked") })
+	eventually(t, "the revocation is enforced", func() bool {
+		get := stolen.spawn("get", "a1/x")
+		return get.code() == failed && get.said("has been revoked")
+	})
 	c.admin().makesToken().refuses("waiting", "in use")
 	if left := must(adminrecord.ReadOldFiles(must(profile.Load(elsewhere.profile)))).Paths; len(left) > 0 {
 		t.Errorf("%v would be imported again", left)

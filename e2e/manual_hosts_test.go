@@ -65,11 +65,13 @@ func TestTheOperatorsGuidesRunAsWritten(t *testing.T) {
 		after: "serve prod/node-1; until ledgerlock status | grep '10.0.0.21:7400 *ok'; do sleep 0.2; done",
 	}, {
 		page: "docs/disaster.md",
-		// Neither the backup nor the first admin's register has the revocation, so the restored cluster's access needs confirming.
+		// The backup lacks the revocation, and the record is rolled back, so the restored cluster's access needs confirming.
 		before: productionCluster + `ledgerlock enroll alice --role admin --out alice.toml
 ledgerlock enroll a17 --write fleet/a17/ --out a17.toml
 ledgerlock backup create backups/sunday
+cp -a shared sunday
 ledgerlock revoke a17 --profile alice.toml
+rm -r shared; mv sunday shared
 cp prod/node-1/root-keys .
 stop node-{1,2,3}`,
 		edits: map[string]string{

@@ -1,11 +1,11 @@
 package deploy
 
 import (
-	"time"
 	"context"
 	"crypto/ed25519"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
@@ -40,6 +42,9 @@ type readdressing struct {
 	to      *topology.Topology
 	files   []rewrite
 	changed []Readdressed
+	// admin is the first admin's profile among the files, and newest the newest map of their nodes. Either may be nil.
+	admin  *profile.Profile
+	newest *pb.ClusterMap
 }
 
 // Readdress prepares folders and profiles for machines that move to the addresses in a topology. It needs no running cluster.
@@ -56,7 +61,31 @@ func Readdress(to *topology.Topology, paths []string) ([]Readdressed, error) {
 			return nil, fmt.Errorf("%w. Once that is mended, run this again", err)
 		}
 	}
+	if err := r.record(); err != nil {
+		return nil, fmt.Errorf("the files are ready, but a restore would not look for the machines at their new addresses: %w. Once that is mended, run this again", err)
+	}
 	return r.changed, nil
+}
+
+// record tells a later restore where the machines will be, if the first admin's profile and a map that names the record are at hand.
+// Otherwise any admin's next status does that.
+func (r *readdressing) record() error {
+	if r.admin == nil || r.newest.RecordPlace() == "" {
+		return nil
+	}
+	record, err := adminrecord.For(r.admin, r.newest, "", adminrecord.DefaultTimeout)
+	if err != nil {
+		return err
+	}
+	e := new(pb.RecordEntry)
+	for _, node := range r.to.Nodes {
+		e.NodeAddresses = append(e.NodeAddresses, node.Address)
+	}
+	for _, anchor := range r.to.Anchors {
+		e.AnchorAddresses = append(e.AnchorAddresses, anchor.Address)
+	}
+	_, err = record.Append(context.Background(), r.newest.RestoreTag(), e)
+	return err
 }
 
 func (r *readdressing) add(path string) error {
@@ -108,6 +137,9 @@ func (r *readdressing) addProfile(path string) error {
 	}
 	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return err
+	}
+	if p.Credentials.Identity.FirstAdmin() {
+		p.Path, r.admin = path, p
 	}
 	r.files, r.changed = append(r.files, rewrite{path, path, p.Marshal()}), append(r.changed, Readdressed{Path: path, Addresses: p.Addresses})
 	return nil
@@ -166,6 +198,9 @@ func (r *readdressing) addAddresses(path, name string, m *pb.ClusterMap) (noData
 		return false, err
 	} else if saved.GetVersion() > m.Version {
 		m = saved
+	}
+	if m.Version >= r.newest.GetVersion() {
+		r.newest = m
 	}
 	if m.Removed(name) {
 		return false, nil
