@@ -82,7 +82,6 @@ type op struct {
 	cause   error         // This is why the application has given the change up.
 
 	underWay    intent.Write
-	askedFence  proof.Writer  // Its first request replaces this fence. For a rollout, its latest does.
 	begunEarly  *intent.Write // This is nil unless the write has waited for its rights.
 	provisional provisional
 	reuse       reuse
@@ -148,9 +147,6 @@ func (w *op) enter(ctx context.Context) {
 			ctx = w.begunEarly.Within(ctx)
 		}
 		w.underWay = w.known.heads.BeginWrite(ctx, w.view.fence)
-		if w.kind == kindPutAt { // It commits only on its planned head, and can't be made again under another ID.
-			w.underWay.PassOtherDirectories()
-		}
 	}
 }
 
@@ -304,9 +300,6 @@ func (w *op) send(r *Request) action {
 	if w.sent == nil && w.underWay.IsCallerGone() {
 		return w.fail(intent.ErrCallerGone)
 	}
-	if w.sent == nil || w.kind == kindPutAt {
-		w.askedFence = r.replaces
-	}
 	if w.sending = r; r.attempt > 0 {
 		w.chooseTurnForAttempt(len(r.saved))
 	} else if w.kind == kindCommit || w.kind == kindSession {
@@ -386,8 +379,14 @@ func (w *op) answered(r result) action {
 	return w.next(result{})
 }
 
-// overtaken ends a write that the shard has turned back, since its name has made an Open that it did not know of when it began.
+// overtaken takes an Open of the write's name that it did not know of when it began, and for which the shard has turned it back.
 func (w *op) overtaken(open proof.Writer) action {
+	// A rollout commits only on its planned head, and can't be made again under another ID.
+	answered := open.Compare(w.first.fence) > 0 && w.kind != kindPutAt
+	if !w.underWay.IsRelayed() && !w.underWay.IsStoppedBy(open, answered) {
+		w.underWay.Pass(open)
+		return w.send(w.sent)
+	}
 	w.known.heads.LearnOpen(open)
 	if w.underWay.IsRelayed() {
 		return w.fail(intent.ErrMayPrecedeOpen)

@@ -181,7 +181,7 @@ func (d *driver) save() (result, time.Duration) {
 		return result{err: context.Cause(d.ctx)}, 0
 	}
 	d.fitTurn(d.ctx)
-	request := &pb.Request{WouldReseal: d.wouldReseal(), Beginning: d.underWay.Beginning(d.askedFence, d.sending.replaces)}
+	request := &pb.Request{WouldReseal: d.wouldReseal(), Beginning: d.underWay.Beginning(d.sending.replaces)}
 	d.link = d.pool.NewCall(d.ctx, d.complete(request), d.sending.transaction(), d.wake)
 	if !d.usesDirectory() {
 		return d.block(func() result {

@@ -68,7 +68,6 @@ func TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt(t *testing.T) {
 		"unsent, and the mark erased":           {holds: anyRequest, erased: true},
 		"sent, and the mark erased":             {holds: isCommit, erased: true},
 		"an own store, the mark erased":         {holds: anyRequest, ownStore: true, erased: true},
-		"unsent, and the Open elsewhere":        {holds: anyRequest, elsewhere: true},
 		"sent, and the Open elsewhere":          {holds: isCommit, elsewhere: true},
 		"a new state, unsent":                   {holds: anyRequest, unknown: true},
 		"a new state, unsent, the mark erased":  {holds: anyRequest, unknown: true, erased: true},
@@ -224,22 +223,59 @@ func TestBelowLevel4TheStateDirectoryAloneStopsARunningWrite(t *testing.T) {
 	})
 }
 
-func TestAWriteThatKnowsOfTheLastOpenCommits(t *testing.T) {
+func TestAWriteThatBeginsAfterAnOpenCommits(t *testing.T) {
 	play(t, func(s *stage) {
-		disk := s.NewDisk("state")
-		beside, reader := s.clientOn(disk), s.client()
-		s.put(beside, "first")
-		s.put(reader, "second")
+		disk, other := s.NewDisk("state"), s.NewDisk("other")
+		beside, warm, ended := s.clientOn(disk), s.client(), s.clientOn(other)
+		s.put(ended, "first")
+		s.is(ended.Close(), nil)
+		s.put(beside, "second")
+		s.put(warm, "third")
 		must.Get(s.clientOn(disk).Open(s.ctx, object))
 		s.put(beside, "with the Open's directory")
-		must.Get(reader.Head(s.ctx, object))
-		s.put(reader, "after a read")
-		s.put(s.client(), "with a new directory")
+		s.put(warm, "with another, and an old hint")
+		s.put(s.clientOn(other), "with another, and an old proof")
+		s.put(s.client(), "with a new one")
 	})
 }
 
-// The shard can't tell such a write from one that began before the Open.
-func TestAnOpenThatADirectoryHasMissedClosesOnlyItsNextWrite(t *testing.T) {
+func TestAWriteThatBeginsAfterFailedOpensCommits(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.client()
+		s.put(c, "first")
+		for _, arrives := range []bool{true, false} {
+			s.script = func(_ string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+				if arrives || request.GetOpen() == nil {
+					if reply := decide(); request.GetOpen() == nil {
+						return reply
+					}
+				}
+				return nil
+			}
+			_, err := c.Open(s.within(time.Second), object)
+			s.is(err, context.DeadlineExceeded)
+		}
+		s.script = nil
+		s.put(c, "second")
+	})
+}
+
+func TestTheHintOfAReplacedLeaderClosesNoWrite(t *testing.T) {
+	play(t, func(s *stage) {
+		must.Get(s.client().Open(s.ctx, object))
+		s.script = func(_ string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
+			reply := decide()
+			if request.GetPrepare() != nil {
+				reply.Fence, reply.Tenure = new(pb.Writer), 7
+			}
+			return reply
+		}
+		s.put(s.client(), "first")
+	})
+}
+
+// Nothing tells such a write from one that began before the Open.
+func TestAnOpenThatItsDirectoryHasForgottenClosesOnlyTheNextWrite(t *testing.T) {
 	play(t, func(s *stage) {
 		disk := s.NewDisk("state")
 		run := func(outcome Outcome) {
@@ -248,7 +284,10 @@ func TestAnOpenThatADirectoryHasMissedClosesOnlyItsNextWrite(t *testing.T) {
 			s.is(c.Close(), nil)
 		}
 		run(Committed)
-		must.Get(s.client().Open(s.ctx, object))
+		snapshot, opener := disk.Copy(), s.clientOn(disk)
+		must.Get(opener.Open(s.ctx, object))
+		s.is(opener.Close(), nil)
+		snapshot.CopyFile("intents.log", disk)
 		run(Closed)
 		run(Committed)
 	})

@@ -31,7 +31,8 @@ type Session struct {
 }
 
 // Open fences every earlier writer of the object, so that its history is final up to the session's Head.
-// A write that is still running, with this state directory or this profile's name, closes its ID unless it has committed.
+// A write that is still running, with this state directory, closes its ID unless it has committed.
+// So does one of this name with another directory, if the shard had answered it by then.
 // Open also resolves the intents that it finds. See Settled and MissedSince for what the application may not know.
 // After an error the fence may have moved all the same, and opening again is safe.
 func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
@@ -39,23 +40,14 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := c.state.Identity()
-	if err := k.known.heads.MarkOpened(ctx, proof.Writer{}); err != nil {
-		return nil, err
-	}
-	state, recorded, err := k.takeFence(ctx, directory)
-	if err == nil { // More writes may have begun while the fence was on its way.
-		err = k.known.heads.MarkOpened(ctx, state.Fence)
-	}
+	state, recorded, err := k.markAndTakeFence(ctx)
 	var settled []Verdict
 	if err == nil {
 		settled, err = k.settleAll(ctx)
 	}
 	// One of those may even have passed the fence before it was stopped.
 	if err == nil && slices.ContainsFunc(settled, func(v Verdict) bool { return v.Receipt.Head().Version > state.Head.Version }) {
-		if state, recorded, err = k.takeFence(ctx, directory); err == nil {
-			err = k.known.heads.MarkOpened(ctx, state.Fence)
-		}
+		state, recorded, err = k.markAndTakeFence(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -66,8 +58,21 @@ func (c *Client) Open(ctx context.Context, object string) (*Session, error) {
 	return &Session{client: c, object: object, known: k.known, writer: state.Fence, head: state.Head, settled: settled, recorded: recorded}, nil
 }
 
+// markAndTakeFence is takeFence between the two marks that stop this state directory's writes.
+func (k *call) markAndTakeFence(ctx context.Context) (state *fact, recorded bool, _ error) {
+	token, err := k.known.heads.MarkOpening(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	state, recorded, err = k.takeFence(ctx, token)
+	if err == nil { // More writes may have begun while the fence was on its way.
+		err = k.known.heads.MarkOpened(ctx, state.Fence)
+	}
+	return state, recorded, err
+}
+
 // takeFence returns the state that names a new writer generation as the fence, and whether the shard has recorded that as this name's Open.
-func (k *call) takeFence(ctx context.Context, directory uint64) (_ *fact, recorded bool, _ error) {
+func (k *call) takeFence(ctx context.Context, token uint64) (_ *fact, recorded bool, _ error) {
 	if k.view.keys.Active == 0 || k.hasDisplaced() {
 		if err := k.prepare(ctx); err != nil {
 			return nil, false, err
@@ -78,7 +83,7 @@ func (k *call) takeFence(ctx context.Context, directory uint64) (_ *fact, record
 			k.turn.AskForOpen(k.rt, k.pool, k.known.getRace())
 		}
 		writer := successor(k.view.fence)
-		open := &pb.Open{Replaces: k.view.fence.Message(), Writer: writer.Message(), Nonce: newNonce(), Directory: directory}
+		open := &pb.Open{Replaces: k.view.fence.Message(), Writer: writer.Message(), Nonce: newNonce(), Token: token}
 		reply, facts, err := k.ask(ctx, &pb.Request{Call: &pb.Request_Open{Open: open}})
 		if err != nil {
 			k.abandon(ctx, ID{})

@@ -25,12 +25,12 @@ What remains is a choice, since two histories look alike to everyone. In one, a 
 
 | Writer | What it does about an `Open` that it did not know of |
 |---|---|
-| The library, if its process or directory knows a fence of the object | It closes the ID, and stores that `Open`, so this happens once. |
-| The library, if it knows none | It passes other directories' `Open`s up to the first fence that it hears of. Each directory has a random number, which the shard keeps with an `Open`. |
-| A rollout | It passes all of those, since it commits only on its planned head. At first it did as the library does, and a session that opened meanwhile closed its ID for good. |
+| The library, if the `Open` is its own directory's | It closes the ID, and stores that `Open`, so this happens once. An `Open` has a token, which names its directory and its mark, so a write also knows the `Open`s that failed before it began. |
+| The library, if it is another directory's | It closes the ID only if the shard had answered the write before that `Open`. A hint may be behind, so it counts only if the same leader then answers from the log. Otherwise it sends the request again, past that `Open`. |
+| A rollout | It passes every other directory's, since it commits only on its planned head. At first it did as the library does, and a session that opened meanwhile closed its ID for good. |
 | `commit` and `delete` | They ask for the fence before they read their input, in the round trip that fetches the keys. Without an answer in a second, they go by the directory. |
 | The gateway | It answers 503, and the caller's retry on a new connection shows that the write is still wanted. |
-| The TypeScript client | It has no `Open`, and counts from its first request's fence. |
+| The TypeScript client | It has no `Open`, and counts from its first refusal. |
 
 The marks stay. They stop a write of another name or of release 0.5 in the same directory, and any write below feature level 4. There `reconcile` says that a restore of the directory can free a running write.
 
@@ -44,6 +44,7 @@ The marks stay. They stop a write of another name or of release 0.5 in the same 
 | One last `Open` for all names, in the object's row | An appliance's `reconcile` at boot would close an operator's next write. |
 | The shard closes the ID itself | A gateway with a new directory would close writes that are wanted, and 0.5's clients, which name no beginning, would lose writes with an old hint. |
 | Every write without a known `Open` is closed | A job with a new directory for each run would never commit again after one `reconcile`. |
+| A write is closed for any `Open` of its name that it has not heard of | This was built first. In a recorded round of 62,000 calls, whose writers shared a name and objects, it closed 28 writes that had begun after the `Open` had returned. I had guessed that such writers were rare. |
 | Every write asks first | A write that is cut off while it asks passes an erased `Open`, which 0.5 stopped. |
 | The gateway goes by the last fence that it has heard of | A read on another connection can bring the new fence while the old write waits in its socket. |
 
@@ -52,7 +53,9 @@ The marks stay. They stop a write of another name or of release 0.5 in the same 
 An `Open` leaves two records, and each name that has opened an object takes a row, which is about 150 bytes of a replica's memory and counts toward its million cached objects.
 The check is one look-up in that cache. It reads the disk only in a store with more rows than that, and only for a write whose fence another writer has moved.
 
-A library write is closed once if its name has made an `Open` that neither its process nor its directory has heard of. That includes an `Open` whose own call failed after it had taken the fence.
-A write with a directory that is new to the object, which has heard nothing from the shard before another directory's `Open`, counts as having begun after that.
+A library write is closed once after a restore that has erased an `Open`. One that passes another directory's `Open` takes a round trip more.
+
+Two limits remain. A library write with another directory, which the shard has not answered before the `Open`, sends and gets the same messages as one that begins after it, and so commits.
+And the shard has only a name's last `Open`, so one from another directory hides an erased one before it.
 
 Ten `reconcile`s on a file system with whole seconds now take 0.4 s.

@@ -16,8 +16,11 @@ An `Open` stopped running writes only through a mark in its own state directory.
 
 ## Fix
 
-[The shard keeps each name's last `Open`](../opens.md), and turns back that name's writes which began before it.
-This entry once rejected that for closing the first write from every new directory. It doesn't, since such a write counts from the first fence that it hears of.
+[The shard keeps each name's last `Open`](../opens.md), and turns back that name's writes which don't know of it. A write closes its ID if the shard had answered it before that `Open`.
+A command asks before it reads its input, and a gateway answers 503, so both are always stopped.
+
+What is left is a limit, which [the manual](../../docs/internals/client.md#opens) states. Take two runs of a library write with another directory, which is cut off while the `Open` is made. In the first it begins just before the `Open`, and in the second just after it.
+The client and the cluster send and get the same messages in both. The second must commit, so the first does too. No request from before the `Open` commits, which is what `reconcile` says.
 
 ## Test
 
@@ -25,4 +28,4 @@ This entry once rejected that for closing the first write from every new directo
 
 ## Cost
 
-One write of the same name may be closed though it began after the `Open`, if nothing has told its process or directory of that.
+A write that passes another directory's `Open` takes a round trip more.

@@ -81,9 +81,8 @@ export class Calls {
 
   /** A provisional transaction may be turned back. With `wouldReseal`, so may one whose keys are retired. */
   async commit(transaction: Transaction, wouldReseal: boolean): Promise<Answer | TurnedBack | "overtaken"> {
-    // A later attempt replaces a later fence, so it names the first. The shard turns it back if this name has opened the object since.
-    const beginning = this.#firstFence && { known: this.#firstFence };
-    this.#firstFence ??= transaction.replaces;
+    // An attempt names the fence of the first refusal. The shard turns it back if this name has opened the object since.
+    const beginning = this.#firstFence;
     const ownKey = this.#keys && firstKeyOf(transaction, this.#keys);
     const [{ races }, expected, began] = [this.cluster, transaction.expected?.version ?? 0n, performance.now()];
     const turn = transaction.attempt === 0 ? races.turnFor(this.object, expected) : {};
@@ -94,6 +93,7 @@ export class Calls {
         : this.#decision(reply, seen, transaction.id, ["receipt", "closure", "refusal"]);
     }, { wouldReseal, beginning, ...turn });
     if (answer === "overtaken") return answer;
+    if ("statement" in answer) this.#firstFence ??= answer.reply.fence;
     if (transaction.attempt === 0 && "statement" in answer) races.noteVerdict(answer.statement, expected, performance.now() - began);
     return answer;
   }

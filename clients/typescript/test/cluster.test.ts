@@ -14,6 +14,7 @@ import { hex } from "../src/bytes.js";
 import { PrepareSchema, type Reply, Reply_Status as Status } from "../src/gen/client_pb.js";
 import { Heads } from "../src/heads.js";
 import { Client, type Verdict, VerificationError, matchesContents, stringify, verify } from "../src/index.js";
+import { Intents } from "../src/intents.js";
 import { Trust } from "../src/trust.js";
 import { Cluster, newFile, newPath, openClient } from "./cluster.js";
 import { Relay, signedLoss, signedState } from "./relay.js";
@@ -710,12 +711,18 @@ test("reads work where the state directory can't be made, and a commit sends not
   assert.match((await cluster.run(["lookup", object, id], 4)).toString(), /^unknown/);
 });
 
-test("a commit is closed if its name has opened the object since the fence that it began with", async (t) => {
+test("a commit is closed if its name opens the object after one of its attempts has been refused", async (t) => {
   const client = await openClient(t, cluster.profile);
+  const reconcile = (): Promise<Buffer> => cluster.run(["reconcile", "app/opened", "--profile", cluster.profile]);
   expectOutcome(await client.commit("app/opened", ONE), "committed");
-  await cluster.run(["reconcile", "app/opened"]); // The admin is another name.
+  await reconcile();
   expectOutcome(await client.commit("app/opened", TWO), "committed");
-  await cluster.run(["reconcile", "app/opened", "--profile", cluster.profile]);
+  await reconcile();
+  // The second attempt is saved between the first refusal and its own request.
+  const save = Object.getOwnPropertyDescriptor(Intents.prototype, "save")?.value as Intents["save"];
+  t.mock.method(Intents.prototype, "save", async function (this: Intents, intent: Parameters<Intents["save"]>[0]) {
+    if (intent.transaction.attempt === 2) await reconcile();
+    return save.call(this, intent);
+  });
   assert.equal(expectOutcome(await client.commit("app/opened", ONE), "closed").closure.reason, "resolved");
-  expectOutcome(await client.commit("app/opened", ONE), "committed");
 });

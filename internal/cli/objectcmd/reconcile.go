@@ -19,8 +19,8 @@ func ReconcileCommand() *cobra.Command {
 		Short: "Fence older writers, settle intents, and list what this client missed",
 		Long: `Fence every older writer of the object, settle the intents in the state directory, and list
 the versions after those that it has printed before. Run it after a crash, or a restore from a snapshot.
-A write that a command, program or gateway with this state directory, or this profile's name, has begun is stopped,
-unless it has committed.
+A write that a command, program or gateway with this state directory has begun is stopped, unless it has committed.
+So is one of this profile's name with another directory, if the cluster had answered it.
 With --acknowledge-loss, a profile that may only read the object acknowledges the loss, and does nothing else.`,
 		Args: cli.Arguments("OBJECT"),
 	}

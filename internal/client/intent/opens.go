@@ -15,7 +15,7 @@ import (
 
 // A fence stops the requests that were made before it, but a write that is still running can fetch the new fence, and make another.
 // So a write notes the newest fence that was known when it began, and its requests name that. The shard turns them back
-// if their name has opened the object since (ledger/opens.go). That holds whatever becomes of the directory meanwhile.
+// if their name has opened the object since (ledger/opens.go), and IsStoppedBy judges that Open. That holds whatever becomes of the directory meanwhile.
 //
 // Each Open also leaves a random mark on its object in the log, and a write sends a request only if the mark is still the one that it began with.
 // That stops the writes which the shard can't judge: those of another name or of release 0.5, and all below feature level 4.
@@ -54,10 +54,10 @@ type Write struct {
 	opens opens // These are the object's, as they stood when the write began.
 	err   error // This says why other processes can't see the write. It may then save nothing.
 
-	known proof.Writer // This fence had been taken by then.
-	// directory is not 0 if the write also takes the first fence that it hears of as known, but for this directory's own Opens.
-	directory uint64
-	caller    context.Context // This is nil unless the write is relayed.
+	known    proof.Writer    // No Open up to this fence stops the write.
+	identity uint64          // This is the directory's.
+	asked    bool            // The write has asked for the fence before reading its input, so every later Open stops it.
+	caller   context.Context // This is nil unless the write is relayed.
 }
 
 type writeKey struct{}
@@ -75,11 +75,9 @@ func (h *Heads) BeginWrite(ctx context.Context, heard proof.Writer) Write {
 	d := h.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	w := Write{heads: h, opens: h.opens, known: newer(heard, h.opens.last)}
+	w := Write{heads: h, opens: h.opens, known: newer(heard, h.opens.last), identity: d.identify()}
 	if outer, ok := ctx.Value(writeKey{}).(Write); ok && outer.heads == h {
 		w = outer
-	} else if w.known.Number == 0 { // A directory that is new to the object can't have forgotten what other directories have done.
-		w.directory = d.identify()
 	}
 	d.writes.count++
 	if w.err = nil; d.writes.lock == nil && d.open != nil {
@@ -106,19 +104,32 @@ func (h *Heads) provenFence() proof.Writer {
 }
 
 // Know is for a write that has asked the shard for the fence, and has yet to read its input.
-func (w *Write) Know(fence proof.Writer) { w.known, w.directory = newer(w.known, fence), 0 }
+func (w *Write) Know(fence proof.Writer) { w.known, w.asked = newer(w.known, fence), true }
 
-// PassOtherDirectories lets a write go on past the Opens that other directories have made. See Beginning.
-func (w *Write) PassOtherDirectories() {
-	if w.heads != nil {
-		w.directory = w.heads.directory.Identity()
+// An Open's token has the high bits of its directory's identity, and the low bits of its first mark. That mark is one step above the one before.
+// So a write knows the Opens that had begun before it did, though they may have failed without learning their fences.
+const (
+	tokenMarkBits  = 1<<40 - 1
+	markStep       = 2 // This keeps a mark odd, and so not 0.
+	maxFailedOpens = 512
+)
+
+// IsStoppedBy judges an Open for which the shard has turned the write back. Its nonce is its token.
+// Answered reports whether the shard is known to have answered the write before that Open.
+func (w *Write) IsStoppedBy(open proof.Writer, answered bool) bool {
+	if (open.Nonce^w.identity)&^tokenMarkBits != 0 {
+		return w.asked || answered // Another directory's Open can't be told from one that came before the write, but by an answer.
 	}
+	return (w.opens.mark-open.Nonce)&tokenMarkBits > markStep*maxFailedOpens
 }
+
+// Pass lets the write go on past an Open that does not stop it.
+func (w *Write) Pass(open proof.Writer) { w.known = newer(w.known, open) }
 
 // Relay is for a write that a caller may have sent long before it began. The context ends when that caller hangs up.
 // Any fence that was heard of may be newer than such a write, so it knows only of the Opens that LastOpen has counted.
 func (w *Write) Relay(caller context.Context) {
-	w.known, w.directory, w.caller = newer(w.opens.last, w.opens.relayed), 0, caller
+	w.known, w.caller = newer(w.opens.last, w.opens.relayed), caller
 }
 
 // IsRelayed reports whether Relay has been called.
@@ -127,18 +138,12 @@ func (w *Write) IsRelayed() bool { return w.caller != nil }
 // IsCallerGone reports whether the caller of a relayed write has hung up.
 func (w *Write) IsCallerGone() bool { return w.caller != nil && w.caller.Err() != nil }
 
-// Beginning returns what a request that replaces a fence must tell the shard, or nil. A write that passes
-// other directories' Opens does so up to the fence asked.
-func (w *Write) Beginning(asked, replaces proof.Writer) *pb.Beginning {
+// Beginning returns what a request that replaces a fence must tell the shard, or nil.
+func (w *Write) Beginning(replaces proof.Writer) *pb.Writer {
 	if w.heads == nil || replaces.Compare(w.known) <= 0 || replaces.Number == 0 {
 		return nil
 	}
-	b := &pb.Beginning{Known: &pb.Writer{Epoch: w.known.Epoch, Number: w.known.Number}}
-	if w.directory != 0 {
-		asked = newer(asked, w.known)
-		b.Asked, b.Directory = &pb.Writer{Epoch: asked.Epoch, Number: asked.Number}, w.directory
-	}
-	return b
+	return &pb.Writer{Epoch: w.known.Epoch, Number: w.known.Number}
 }
 
 // Took notes the fence that the write's request has just taken by committing.
@@ -228,14 +233,31 @@ func (w *Write) overtaken() error {
 	return nil
 }
 
-// MarkOpened returns once no write to the object that any process has begun will send a request that it has yet to save.
-// Taken is the fence that the Open has taken, or zero if it has yet to take one.
+// MarkOpening comes before an Open takes the fence, and returns its token. It is otherwise like MarkOpened.
+func (h *Heads) MarkOpening(ctx context.Context) (token uint64, _ error) {
+	d := h.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	mark := h.opens.mark + markStep
+	if h.opens.mark == 0 {
+		mark = host.Random() | 1
+	}
+	token = d.identify()&^tokenMarkBits | mark&tokenMarkBits
+	return token, d.markOpen(ctx, change{opened: h, mark: mark})
+}
+
+// MarkOpened follows an Open that has taken a fence. It returns once no write to the object that any process has begun
+// will send a request that it has yet to save.
 func (h *Heads) MarkOpened(ctx context.Context, taken proof.Writer) error {
 	d := h.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	return d.markOpen(ctx, change{opened: h, mark: host.Random() | 1, fence: taken})
+}
+
+func (d *Directory) markOpen(ctx context.Context, c change) error {
 	for pause := lockPoll; ; pause = min(2*pause, hintLockTimeout) {
-		err := d.storeMark(ctx, change{opened: h, mark: host.Random() | 1, fence: taken})
+		err := d.storeMark(ctx, c)
 		if !isUnwritable(err) {
 			return err
 		} else if d.log.dir == nil { // There is no directory, so no write has been able to lock a number.
@@ -310,17 +332,10 @@ func parseFence(fields []byte) proof.Writer {
 	return proof.Writer{Epoch: binary.BigEndian.Uint32(fields), Number: binary.BigEndian.Uint64(fields[4:])}
 }
 
-// identity is a random number that tells a directory, and its copies, from other directories. The shard keeps it with an Open.
+// identity is a random number that tells a directory, and its copies, from other directories. An Open's token names it.
 type identity struct {
 	number   uint64 // This is 0 until one is needed.
 	unlogged bool
-}
-
-// Identity returns that number. It follows a Refresh.
-func (d *Directory) Identity() uint64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.identify()
 }
 
 func (d *Directory) identify() uint64 {

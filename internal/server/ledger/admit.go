@@ -124,7 +124,9 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	a.binding = proof.Binding(env.Cluster, object, admitted)
 	a.request.Object, a.request.Call, a.commit.Commit, admitted.Binding = object, &a.commit, admitted, a.binding[:]
 	logAuthor(&a.request, request.Caller)
-	a.request.Beginning = loggedBeginning(request.Beginning)
+	if b := request.Beginning; b != nil {
+		a.request.Beginning = &pb.Writer{Epoch: b.Epoch, Number: b.Number}
+	}
 	a.request.WouldReseal = request.WouldReseal
 	switch seen := proof.HeadOf(request.Seen); {
 	case seen == proof.Head{}:

@@ -10,58 +10,41 @@ import (
 // If its author has opened the object since, the request is turned back with no verdict, and so is every copy of it.
 //
 // A request that replaces the very fence that its write began with needs none of this, since any later Open has moved that.
-// So the usual commit has no Beginning, and reads no opener.
+// So the usual commit has no beginning, and reads no opener.
 
-// keepOpen records that an author has taken the object's fence. The opener's nonce is the state directory that has asked.
-func (d decision) keepOpen(author string, directory uint64) error {
+// keepOpen records that an author has taken the object's fence. The opener's nonce is the Open's token.
+func (d decision) keepOpen(author string, token uint64) error {
 	if !d.keepsOpens(author) {
 		return nil
 	}
 	opener := d.Statement
-	opener.Object, opener.Head, opener.Fence.Nonce = proof.Opener(d.object, author), proof.Head{}, directory
+	opener.Object, opener.Head, opener.Fence.Nonce = proof.Opener(d.object, author), proof.Head{}, token
 	return d.ledger.store.RecordState(opener, false)
 }
 
 // keepsOpens is false for an Open that a leader of release 0.5 has logged, which has no author.
 func (d decision) keepsOpens(author string) bool { return d.shard.Level >= pb.Level4 && author != "" }
 
-// lastOpen returns the fence that an author's last Open has taken, with no nonce, and that Open's state directory. Both are zero if there is none.
-func (d decision) lastOpen(author string) (fence proof.Writer, directory uint64, _ error) {
+// lastOpen returns the fence that an author's last Open has taken, with its token as the nonce, or zero.
+func (d decision) lastOpen(author string) (proof.Writer, error) {
 	if !d.keepsOpens(author) {
-		return proof.Writer{}, 0, nil
+		return proof.Writer{}, nil
 	}
 	opener, err := d.ledger.store.Object(proof.Opener(d.object, author))
-	return proof.Writer{Epoch: opener.Fence.Epoch, Number: opener.Fence.Number}, opener.Fence.Nonce, err
+	return opener.Fence, err
 }
 
 // overtaken reports whether a commit's author may have opened the object since its write began. If so, the result names that Open.
 func (d decision) overtaken(request *pb.Request) (bool, error) {
-	began := request.Beginning
-	if began == nil {
+	if request.Beginning == nil {
 		return false, nil
 	}
-	open, directory, err := d.lastOpen(loggedAuthor(request))
-	known := proof.WriterOf(began.Known)
-	if began.Asked != nil && directory != began.Directory {
-		known = proof.WriterOf(began.Asked)
-	}
-	if err != nil || open.Compare(known) <= 0 {
+	open, err := d.lastOpen(loggedAuthor(request))
+	if err != nil || open.Compare(proof.WriterOf(request.Beginning)) <= 0 {
 		return false, err
 	}
 	d.LastOpen = open
 	return true, nil
-}
-
-// loggedBeginning returns what the log keeps of a Beginning, which may be nil.
-func loggedBeginning(b *pb.Beginning) *pb.Beginning {
-	if b == nil {
-		return nil
-	}
-	logged := &pb.Beginning{Known: &pb.Writer{Epoch: b.Known.GetEpoch(), Number: b.Known.GetNumber()}}
-	if b.Asked != nil {
-		logged.Asked, logged.Directory = &pb.Writer{Epoch: b.Asked.Epoch, Number: b.Asked.Number}, b.Directory
-	}
-	return logged
 }
 
 // openerRead returns the name of the opener that applying a request may read, or "".

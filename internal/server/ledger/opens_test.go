@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -14,39 +15,31 @@ func (s *shard) keepOpens() {
 	must.Do(s.apply(restate))
 }
 
-func openAs(name string, directory uint64, by, replacing string) *pb.Request {
+func openAs(name string, token uint64, by, replacing string) *pb.Request {
 	request := open(by, replacing)
-	request.Caller, request.GetOpen().Directory = name, directory
+	request.Caller, request.GetOpen().Token = name, token
 	return request
 }
 
 // commitSince is a name's commit of a write that began so.
-func (s *shard) commitSince(name string, began *pb.Beginning, x tx) *pb.Request {
+func (s *shard) commitSince(name string, began *pb.Writer, x tx) *pb.Request {
 	request := s.commit(x)
 	request.Caller, request.Beginning = name, began
 	return request
 }
 
-func knowing(fence string) *pb.Beginning { return &pb.Beginning{Known: writer(fence)} }
-
 func TestACommitIsTurnedBackIfItsNameHasOpenedTheObjectSinceItBegan(t *testing.T) {
-	asked := func(fence string, directory uint64) *pb.Beginning {
-		return &pb.Beginning{Known: writer("0-"), Asked: writer(fence), Directory: directory}
-	}
 	for name, c := range map[string]struct {
 		by        string
-		began     *pb.Beginning
+		began     *pb.Writer
 		overtaken bool
 	}{
-		"it knew an earlier fence":               {"app", knowing("1a"), true},
-		"it knew no fence":                       {"app", knowing("0-"), true},
-		"it knew the Open's fence":               {"app", knowing("2b"), false},
-		"it is of a name that has opened before": {"other", knowing("1a"), false},
-		"it is of a name that has never opened":  {"third", knowing("0-"), false},
+		"it knew an earlier fence":               {"app", writer("1a"), true},
+		"it knew no fence":                       {"app", writer("0-"), true},
+		"it knew the Open's fence":               {"app", writer("2b"), false},
+		"it is of a name that has opened before": {"other", writer("1a"), false},
+		"it is of a name that has never opened":  {"third", writer("0-"), false},
 		"it is of release 0.5":                   {"app", nil, false},
-		"it asked after another's Open":          {"app", asked("2b", 8), false},
-		"it asked before another's Open":         {"app", asked("1a", 8), true},
-		"it asked after its own forgotten Open":  {"app", asked("2b", 7), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *shard) {
@@ -60,7 +53,7 @@ func TestACommitIsTurnedBackIfItsNameHasOpenedTheObjectSinceItBegan(t *testing.T
 					return
 				}
 				s.want(commit, "no verdict")
-				must.Equal(t, s.last.LastOpen.Number, 2)
+				must.Equal(t, s.last.LastOpen, proof.Writer{Number: 2, Nonce: 7})
 				s.want(resolve(1), "closed resolved")
 			})
 		})
@@ -71,7 +64,7 @@ func TestAnOpenHidesNoReceiptFromARetry(t *testing.T) {
 	s := newShard(t)
 	s.keepOpens()
 	s.want(openAs("other", 9, "1a", "0-"), "head v0, fence 1a")
-	commit := s.commitSince("app", knowing("0-"), tx{id: 1, attempt: 1, by: "2b", replacing: "1a"})
+	commit := s.commitSince("app", writer("0-"), tx{id: 1, attempt: 1, by: "2b", replacing: "1a"})
 	receipt := s.want(commit, "v1 under key 1")
 	s.want(openAs("app", 7, "3c", "2b"), "head v1, fence 3c")
 	must.Equal(t, s.want(commit, "v1 under key 1"), receipt)
@@ -135,8 +128,8 @@ func TestEveryCopyOfAStoreHasItsOpens(t *testing.T) {
 			on := copyOf(s)
 			c := &shard{Ledger: must.Get(Open(heir, on, roots)), t: t, index: on.Stored().Index, after: func(*shard) {}, keyring: s.keyring, issued: s.issued}
 			next := tx{id: 5000, attempt: 1, on: 2, by: "2b", replacing: "1a"}
-			c.want(c.commitSince("app", knowing("0-"), next), "no verdict")
-			c.want(c.commitSince("other", knowing("0-"), next), "v3 under key 1")
+			c.want(c.commitSince("app", writer("0-"), next), "no verdict")
+			c.want(c.commitSince("other", writer("0-"), next), "v3 under key 1")
 		})
 	}
 }

@@ -20,6 +20,14 @@ func (l *Ledger) Snapshot() Snapshot { return Snapshot{l, l.state.Load()} }
 // Generation is the active key generation.
 func (s Snapshot) Generation() proof.KeyGeneration { return s.state.generation() }
 
+// Tenure changes with each leader (tenures.go).
+func (s Snapshot) Tenure() uint64 {
+	if n := len(s.state.Tenures); n > 0 {
+		return s.state.Tenures[n-1].Index
+	}
+	return 0
+}
+
 // Earliest is as for the Ledger.
 func (s Snapshot) Earliest() int64 { return max(s.state.floorMillis(), s.state.Retention.GetClockMs()) }
 

@@ -44,7 +44,7 @@ func (d decision) commit(request *pb.Request, encoded []byte) (err error) {
 		return nil
 	}
 	if overtaken, err := d.overtaken(request); overtaken || err != nil {
-		return err // Nothing is decided. The client closes the ID, or asks its own caller.
+		return err // Nothing is decided. The client judges that Open.
 	}
 
 	active := d.shard.generation()
@@ -142,10 +142,10 @@ func (d decision) open(o *pb.Open, author string) (err error) {
 	case d.shard.Level < pb.Level2:
 		err = d.ledger.store.SetFence(d.object, d.Object.Fence)
 	default:
-		err = cmp.Or(d.ledger.store.RecordState(*s, d.Object.Deleted), d.keepOpen(author, o.Directory))
+		err = cmp.Or(d.ledger.store.RecordState(*s, d.Object.Deleted), d.keepOpen(author, o.Token))
 	}
 	if err == nil {
-		d.LastOpen, _, err = d.lastOpen(author)
+		d.LastOpen, err = d.lastOpen(author)
 	}
 	return err
 }

@@ -33,6 +33,7 @@ func (s *Set) replyTo(c *call.Call) {
 	}
 	if !result.Committed {
 		reply.Head, reply.Fence = result.Object.Head.Message(), result.Object.Fence.Message()
+		reply.Tenure = result.Shard.Tenure()
 	}
 	if result.LastOpen.Number != 0 {
 		reply.LastOpen = result.LastOpen.Message()

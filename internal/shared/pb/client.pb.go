@@ -168,7 +168,7 @@ func (x Reply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Status.Descriptor instead.
 func (Reply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16, 0}
+	return file_client_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Hello is the first frame in each direction. Neither side waits for the other's.
@@ -562,9 +562,9 @@ type Request struct {
 	// or this open takes the fence, the caller will follow it with another, and wants a turn for that.
 	// With a read: the caller may have such a turn.
 	Persists bool `protobuf:"varint,27,opt,name=persists,proto3" json:"persists,omitempty"`
-	// With a commit that replaces a later fence than its write knew when it began. If the caller's name has opened the object
-	// since then, and the ID has no answer yet, the reply has last_open in place of a verdict. That needs feature level 4.
-	Beginning *Beginning `protobuf:"bytes,1100,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	// With a commit that replaces a later fence: the one that its write knew when it began, with no nonce. If the caller's name has
+	// opened the object since that, and the ID has no answer yet, the reply has last_open in place of a verdict. That needs feature level 4.
+	Beginning *Writer `protobuf:"bytes,1100,opt,name=beginning,proto3" json:"beginning,omitempty"`
 	// With a commit: the client still has the contents. If scheduled rotations have retired all of its wraps,
 	// and its ID has no answer yet, the reply brings keys in place of a verdict. It is logged from feature level 3 on.
 	WouldReseal bool `protobuf:"varint,770,opt,name=would_reseal,json=wouldReseal,proto3" json:"would_reseal,omitempty"`
@@ -798,7 +798,7 @@ func (x *Request) GetPersists() bool {
 	return false
 }
 
-func (x *Request) GetBeginning() *Beginning {
+func (x *Request) GetBeginning() *Writer {
 	if x != nil {
 		return x.Beginning
 	}
@@ -1341,68 +1341,6 @@ func (*Request_Restate) isRequest_Call() {}
 
 func (*Request_Acknowledgements) isRequest_Call() {}
 
-// Beginning says which of its name's Opens a write is known to follow. Its fences need no nonces.
-type Beginning struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Known *Writer                `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"` // this fence had been taken when the write began
-	// If this is present, the write also follows the Opens up to this fence, apart from those of its own state directory.
-	Asked         *Writer `protobuf:"bytes,2,opt,name=asked,proto3" json:"asked,omitempty"`
-	Directory     uint64  `protobuf:"fixed64,3,opt,name=directory,proto3" json:"directory,omitempty"` // with asked: as in Open
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Beginning) Reset() {
-	*x = Beginning{}
-	mi := &file_client_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Beginning) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Beginning) ProtoMessage() {}
-
-func (x *Beginning) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Beginning.ProtoReflect.Descriptor instead.
-func (*Beginning) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Beginning) GetKnown() *Writer {
-	if x != nil {
-		return x.Known
-	}
-	return nil
-}
-
-func (x *Beginning) GetAsked() *Writer {
-	if x != nil {
-		return x.Asked
-	}
-	return nil
-}
-
-func (x *Beginning) GetDirectory() uint64 {
-	if x != nil {
-		return x.Directory
-	}
-	return 0
-}
-
 // Ping is answered by the node that receives it.
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1417,7 +1355,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1367,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1380,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ping) GetPadding() []byte {
@@ -1476,7 +1414,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1426,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1439,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Probe) GetAsRead() bool {
@@ -1525,7 +1463,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1475,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1488,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Split) GetChild() uint32 {
@@ -1599,7 +1537,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1549,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1562,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Prepare) GetTransferring() bool {
@@ -1659,7 +1597,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1609,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1622,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Transaction) GetId() []byte {
@@ -1789,7 +1727,7 @@ type Wrap struct {
 
 func (x *Wrap) Reset() {
 	*x = Wrap{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1739,7 @@ func (x *Wrap) String() string {
 func (*Wrap) ProtoMessage() {}
 
 func (x *Wrap) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1752,7 @@ func (x *Wrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wrap.ProtoReflect.Descriptor instead.
 func (*Wrap) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Wrap) GetGeneration() uint64 {
@@ -1842,16 +1780,16 @@ func (x *Wrap) GetHash() []byte {
 type Open struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replaces      *Writer                `protobuf:"bytes,1,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	Writer        *Writer                `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`            // its number is one above that of replaces
-	Nonce         []byte                 `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`              // 16 bytes, for the statement
-	Directory     uint64                 `protobuf:"fixed64,1100,opt,name=directory,proto3" json:"directory,omitempty"` // the random number of the caller's state directory, or 0
+	Writer        *Writer                `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`    // its number is one above that of replaces
+	Nonce         []byte                 `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`      // 16 bytes, for the statement
+	Token         uint64                 `protobuf:"fixed64,1100,opt,name=token,proto3" json:"token,omitempty"` // the caller's own, by which its writes know this Open in Reply.last_open
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1801,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1814,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Open) GetReplaces() *Writer {
@@ -1900,9 +1838,9 @@ func (x *Open) GetNonce() []byte {
 	return nil
 }
 
-func (x *Open) GetDirectory() uint64 {
+func (x *Open) GetToken() uint64 {
 	if x != nil {
-		return x.Directory
+		return x.Token
 	}
 	return 0
 }
@@ -1917,7 +1855,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1867,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +1880,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resolve) GetId() []byte {
@@ -1962,7 +1900,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +1912,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +1925,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lookup) GetId() []byte {
@@ -2018,7 +1956,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +1968,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +1981,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Read) GetNonce() []byte {
@@ -2121,9 +2059,11 @@ type Reply struct {
 	// The object's head and fence, as a hint. Absent when a receipt for this very request says the same.
 	Head  *Head   `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
 	Fence *Writer `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
-	// The fence that the last Open of the caller's name has taken, with no nonce. It answers an Open, from feature level 4 on,
-	// and a commit that it has overtaken (see Request.beginning).
-	LastOpen             *Writer        `protobuf:"bytes,1100,opt,name=last_open,json=lastOpen,proto3" json:"last_open,omitempty"`
+	// The fence that the last Open of the caller's name has taken, with that Open's token as its nonce. It answers an Open,
+	// from feature level 4 on, and a commit that it has overtaken (see Request.beginning).
+	LastOpen *Writer `protobuf:"bytes,1100,opt,name=last_open,json=lastOpen,proto3" json:"last_open,omitempty"`
+	// With fence: this changes with each leader. If a later reply from the log has the same, this one's hints were not behind.
+	Tenure               uint64         `protobuf:"varint,1101,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	KeyGeneration        uint64         `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"` // the shard's active generation
 	Keys                 *Keys          `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
 	Contents             []*Sealed      `protobuf:"bytes,11,rep,name=contents,proto3" json:"contents,omitempty"`                                     // one for each receipt, if asked for
@@ -2169,7 +2109,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2121,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2134,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -2258,6 +2198,13 @@ func (x *Reply) GetLastOpen() *Writer {
 		return x.LastOpen
 	}
 	return nil
+}
+
+func (x *Reply) GetTenure() uint64 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
 }
 
 func (x *Reply) GetKeyGeneration() uint64 {
@@ -2552,7 +2499,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2511,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2524,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Proof) GetStatement() []byte {
@@ -2668,7 +2615,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2627,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2640,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Keys) GetSecret() []byte {
@@ -2770,7 +2717,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2729,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2742,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sealed) GetTransaction() *Transaction {
@@ -2834,7 +2781,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2793,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2806,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Route) GetFirst() uint64 {
@@ -2918,7 +2865,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +2877,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[21]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +2890,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{21}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Growth) GetClient() uint64 {
@@ -3031,7 +2978,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xd9\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xd6\x14\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -3059,8 +3006,8 @@ const file_client_proto_rawDesc = "" +
 	"\asent_ms\x18\xcc\x03 \x01(\aR\x06sentMs\x12\x1c\n" +
 	"\tabandoned\x18\x19 \x01(\fR\tabandoned\x12#\n" +
 	"\rciphertext_of\x18\x1a \x01(\x04R\fciphertextOf\x12\x1a\n" +
-	"\bpersists\x18\x1b \x01(\bR\bpersists\x124\n" +
-	"\tbeginning\x18\xcc\b \x01(\v2\x15.ledgerlock.BeginningR\tbeginning\x12\"\n" +
+	"\bpersists\x18\x1b \x01(\bR\bpersists\x121\n" +
+	"\tbeginning\x18\xcc\b \x01(\v2\x12.ledgerlock.WriterR\tbeginning\x12\"\n" +
 	"\fwould_reseal\x18\x82\x06 \x01(\bR\vwouldReseal\x12+\n" +
 	"\x06growth\x18\x8e\a \x01(\v2\x12.ledgerlock.GrowthR\x06growth\x12\x1d\n" +
 	"\tunhurried\x18\xe6\x01 \x01(\bR\tunhurried\x12\x15\n" +
@@ -3103,11 +3050,7 @@ const file_client_proto_rawDesc = "" +
 	"\arelease\x18= \x01(\v2\x13.ledgerlock.ReleaseH\x00R\arelease\x120\n" +
 	"\arestate\x18\xf4\x03 \x01(\v2\x13.ledgerlock.RestateH\x00R\arestate\x12K\n" +
 	"\x10acknowledgements\x18\xf3\x02 \x01(\v2\x1c.ledgerlock.AcknowledgementsH\x00R\x10acknowledgementsB\x06\n" +
-	"\x04call\"}\n" +
-	"\tBeginning\x12(\n" +
-	"\x05known\x18\x01 \x01(\v2\x12.ledgerlock.WriterR\x05known\x12(\n" +
-	"\x05asked\x18\x02 \x01(\v2\x12.ledgerlock.WriterR\x05asked\x12\x1c\n" +
-	"\tdirectory\x18\x03 \x01(\x06R\tdirectory\"~\n" +
+	"\x04call\"~\n" +
 	"\x04Ping\x12\x19\n" +
 	"\apadding\x18\x9a\x03 \x01(\fR\apadding\x12$\n" +
 	"\rwants_padding\x18\x9b\x03 \x01(\bR\fwantsPadding\x125\n" +
@@ -3147,12 +3090,12 @@ const file_client_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x19\n" +
 	"\bdata_key\x18\x02 \x01(\fR\adataKey\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x97\x01\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x8f\x01\n" +
 	"\x04Open\x12.\n" +
 	"\breplaces\x18\x01 \x01(\v2\x12.ledgerlock.WriterR\breplaces\x12*\n" +
 	"\x06writer\x18\x02 \x01(\v2\x12.ledgerlock.WriterR\x06writer\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x1d\n" +
-	"\tdirectory\x18\xcc\b \x01(\x06R\tdirectory\"\x19\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x15\n" +
+	"\x05token\x18\xcc\b \x01(\x06R\x05token\"\x19\n" +
 	"\aResolve\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x18\n" +
 	"\x06Lookup\x12\x0e\n" +
@@ -3166,7 +3109,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\x9f\x10\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xb8\x10\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3176,7 +3119,8 @@ const file_client_proto_rawDesc = "" +
 	"\fcertificates\x18\x06 \x03(\fR\fcertificates\x12$\n" +
 	"\x04head\x18\a \x01(\v2\x10.ledgerlock.HeadR\x04head\x12(\n" +
 	"\x05fence\x18\b \x01(\v2\x12.ledgerlock.WriterR\x05fence\x120\n" +
-	"\tlast_open\x18\xcc\b \x01(\v2\x12.ledgerlock.WriterR\blastOpen\x12%\n" +
+	"\tlast_open\x18\xcc\b \x01(\v2\x12.ledgerlock.WriterR\blastOpen\x12\x17\n" +
+	"\x06tenure\x18\xcd\b \x01(\x04R\x06tenure\x12%\n" +
 	"\x0ekey_generation\x18\t \x01(\x04R\rkeyGeneration\x12$\n" +
 	"\x04keys\x18\n" +
 	" \x01(\v2\x10.ledgerlock.KeysR\x04keys\x12.\n" +
@@ -3299,7 +3243,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_client_proto_goTypes = []any{
 	(Hello_Purpose)(0),         // 0: ledgerlock.Hello.Purpose
 	(Reply_Status)(0),          // 1: ledgerlock.Reply.Status
@@ -3308,138 +3252,135 @@ var file_client_proto_goTypes = []any{
 	(*Head)(nil),               // 4: ledgerlock.Head
 	(*Writer)(nil),             // 5: ledgerlock.Writer
 	(*Request)(nil),            // 6: ledgerlock.Request
-	(*Beginning)(nil),          // 7: ledgerlock.Beginning
-	(*Ping)(nil),               // 8: ledgerlock.Ping
-	(*Probe)(nil),              // 9: ledgerlock.Probe
-	(*Split)(nil),              // 10: ledgerlock.Split
-	(*Prepare)(nil),            // 11: ledgerlock.Prepare
-	(*Transaction)(nil),        // 12: ledgerlock.Transaction
-	(*Wrap)(nil),               // 13: ledgerlock.Wrap
-	(*Open)(nil),               // 14: ledgerlock.Open
-	(*Resolve)(nil),            // 15: ledgerlock.Resolve
-	(*Lookup)(nil),             // 16: ledgerlock.Lookup
-	(*Read)(nil),               // 17: ledgerlock.Read
-	(*Reply)(nil),              // 18: ledgerlock.Reply
-	(*Proof)(nil),              // 19: ledgerlock.Proof
-	(*Keys)(nil),               // 20: ledgerlock.Keys
-	(*Sealed)(nil),             // 21: ledgerlock.Sealed
-	(*Route)(nil),              // 22: ledgerlock.Route
-	(*Growth)(nil),             // 23: ledgerlock.Growth
-	(*Place)(nil),              // 24: ledgerlock.Place
-	(*ConnectionID)(nil),       // 25: ledgerlock.ConnectionID
-	(*OwnAcknowledgement)(nil), // 26: ledgerlock.OwnAcknowledgement
-	(*List)(nil),               // 27: ledgerlock.List
-	(*Watch)(nil),              // 28: ledgerlock.Watch
-	(*Unwatch)(nil),            // 29: ledgerlock.Unwatch
-	(*ContactsCall)(nil),       // 30: ledgerlock.ContactsCall
-	(*Acknowledge)(nil),        // 31: ledgerlock.Acknowledge
-	(*Follow)(nil),             // 32: ledgerlock.Follow
-	(*ClusterStatusCall)(nil),  // 33: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),         // 34: ledgerlock.RotateKeys
-	(*MapChange)(nil),          // 35: ledgerlock.MapChange
-	(*UseRoot)(nil),            // 36: ledgerlock.UseRoot
-	(*Resume)(nil),             // 37: ledgerlock.Resume
-	(*AccessCall)(nil),         // 38: ledgerlock.AccessCall
-	(*ReadRecords)(nil),        // 39: ledgerlock.ReadRecords
-	(*ReadControl)(nil),        // 40: ledgerlock.ReadControl
-	(*NodeStatusCall)(nil),     // 41: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),       // 42: ledgerlock.EvidenceCall
-	(*Keyring)(nil),            // 43: ledgerlock.Keyring
-	(*ControlCall)(nil),        // 44: ledgerlock.ControlCall
-	(*Retention)(nil),          // 45: ledgerlock.Retention
-	(*Release)(nil),            // 46: ledgerlock.Release
-	(*Restate)(nil),            // 47: ledgerlock.Restate
-	(*Acknowledgements)(nil),   // 48: ledgerlock.Acknowledgements
-	(*Versions)(nil),           // 49: ledgerlock.Versions
-	(*Acknowledged)(nil),       // 50: ledgerlock.Acknowledged
-	(*Listing)(nil),            // 51: ledgerlock.Listing
-	(*Followed)(nil),           // 52: ledgerlock.Followed
-	(*Contacts)(nil),           // 53: ledgerlock.Contacts
-	(*ClusterStatus)(nil),      // 54: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),         // 55: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),         // 56: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),       // 57: ledgerlock.NodeEvidence
-	(*ControlState)(nil),       // 58: ledgerlock.ControlState
-	(*AccessReply)(nil),        // 59: ledgerlock.AccessReply
+	(*Ping)(nil),               // 7: ledgerlock.Ping
+	(*Probe)(nil),              // 8: ledgerlock.Probe
+	(*Split)(nil),              // 9: ledgerlock.Split
+	(*Prepare)(nil),            // 10: ledgerlock.Prepare
+	(*Transaction)(nil),        // 11: ledgerlock.Transaction
+	(*Wrap)(nil),               // 12: ledgerlock.Wrap
+	(*Open)(nil),               // 13: ledgerlock.Open
+	(*Resolve)(nil),            // 14: ledgerlock.Resolve
+	(*Lookup)(nil),             // 15: ledgerlock.Lookup
+	(*Read)(nil),               // 16: ledgerlock.Read
+	(*Reply)(nil),              // 17: ledgerlock.Reply
+	(*Proof)(nil),              // 18: ledgerlock.Proof
+	(*Keys)(nil),               // 19: ledgerlock.Keys
+	(*Sealed)(nil),             // 20: ledgerlock.Sealed
+	(*Route)(nil),              // 21: ledgerlock.Route
+	(*Growth)(nil),             // 22: ledgerlock.Growth
+	(*Place)(nil),              // 23: ledgerlock.Place
+	(*ConnectionID)(nil),       // 24: ledgerlock.ConnectionID
+	(*OwnAcknowledgement)(nil), // 25: ledgerlock.OwnAcknowledgement
+	(*List)(nil),               // 26: ledgerlock.List
+	(*Watch)(nil),              // 27: ledgerlock.Watch
+	(*Unwatch)(nil),            // 28: ledgerlock.Unwatch
+	(*ContactsCall)(nil),       // 29: ledgerlock.ContactsCall
+	(*Acknowledge)(nil),        // 30: ledgerlock.Acknowledge
+	(*Follow)(nil),             // 31: ledgerlock.Follow
+	(*ClusterStatusCall)(nil),  // 32: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),         // 33: ledgerlock.RotateKeys
+	(*MapChange)(nil),          // 34: ledgerlock.MapChange
+	(*UseRoot)(nil),            // 35: ledgerlock.UseRoot
+	(*Resume)(nil),             // 36: ledgerlock.Resume
+	(*AccessCall)(nil),         // 37: ledgerlock.AccessCall
+	(*ReadRecords)(nil),        // 38: ledgerlock.ReadRecords
+	(*ReadControl)(nil),        // 39: ledgerlock.ReadControl
+	(*NodeStatusCall)(nil),     // 40: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),       // 41: ledgerlock.EvidenceCall
+	(*Keyring)(nil),            // 42: ledgerlock.Keyring
+	(*ControlCall)(nil),        // 43: ledgerlock.ControlCall
+	(*Retention)(nil),          // 44: ledgerlock.Retention
+	(*Release)(nil),            // 45: ledgerlock.Release
+	(*Restate)(nil),            // 46: ledgerlock.Restate
+	(*Acknowledgements)(nil),   // 47: ledgerlock.Acknowledgements
+	(*Versions)(nil),           // 48: ledgerlock.Versions
+	(*Acknowledged)(nil),       // 49: ledgerlock.Acknowledged
+	(*Listing)(nil),            // 50: ledgerlock.Listing
+	(*Followed)(nil),           // 51: ledgerlock.Followed
+	(*Contacts)(nil),           // 52: ledgerlock.Contacts
+	(*ClusterStatus)(nil),      // 53: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),         // 54: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),         // 55: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),       // 56: ledgerlock.NodeEvidence
+	(*ControlState)(nil),       // 57: ledgerlock.ControlState
+	(*AccessReply)(nil),        // 58: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
 	3,  // 1: ledgerlock.Hello.nodes:type_name -> ledgerlock.NodeList
-	24, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
-	25, // 3: ledgerlock.Hello.connection:type_name -> ledgerlock.ConnectionID
+	23, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
+	24, // 3: ledgerlock.Hello.connection:type_name -> ledgerlock.ConnectionID
 	4,  // 4: ledgerlock.Request.seen:type_name -> ledgerlock.Head
-	26, // 5: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
-	7,  // 6: ledgerlock.Request.beginning:type_name -> ledgerlock.Beginning
-	23, // 7: ledgerlock.Request.growth:type_name -> ledgerlock.Growth
-	8,  // 8: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
-	11, // 9: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
-	12, // 10: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
-	14, // 11: ledgerlock.Request.open:type_name -> ledgerlock.Open
-	15, // 12: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
-	16, // 13: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
-	17, // 14: ledgerlock.Request.read:type_name -> ledgerlock.Read
-	19, // 15: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
-	27, // 16: ledgerlock.Request.list:type_name -> ledgerlock.List
-	28, // 17: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
-	29, // 18: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
-	30, // 19: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
-	19, // 20: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
-	31, // 21: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
-	32, // 22: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	33, // 23: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	34, // 24: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	35, // 25: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	36, // 26: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	37, // 27: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	38, // 28: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	39, // 29: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
-	40, // 30: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
-	41, // 31: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	42, // 32: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	43, // 33: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	44, // 34: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	9,  // 35: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	10, // 36: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	45, // 37: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	46, // 38: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	47, // 39: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	48, // 40: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	5,  // 41: ledgerlock.Beginning.known:type_name -> ledgerlock.Writer
-	5,  // 42: ledgerlock.Beginning.asked:type_name -> ledgerlock.Writer
-	25, // 43: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
-	4,  // 44: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 45: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 46: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	13, // 47: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 48: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 49: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	4,  // 50: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	1,  // 51: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	19, // 52: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 53: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 54: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	5,  // 55: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
-	20, // 56: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	21, // 57: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	22, // 58: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	49, // 59: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	50, // 60: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	51, // 61: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	52, // 62: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	53, // 63: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	54, // 64: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	55, // 65: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	56, // 66: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	57, // 67: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	58, // 68: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	59, // 69: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 70: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	12, // 71: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	25, // 5: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
+	5,  // 6: ledgerlock.Request.beginning:type_name -> ledgerlock.Writer
+	22, // 7: ledgerlock.Request.growth:type_name -> ledgerlock.Growth
+	7,  // 8: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
+	10, // 9: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
+	11, // 10: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
+	13, // 11: ledgerlock.Request.open:type_name -> ledgerlock.Open
+	14, // 12: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
+	15, // 13: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
+	16, // 14: ledgerlock.Request.read:type_name -> ledgerlock.Read
+	18, // 15: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
+	26, // 16: ledgerlock.Request.list:type_name -> ledgerlock.List
+	27, // 17: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
+	28, // 18: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
+	29, // 19: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
+	18, // 20: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
+	30, // 21: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
+	31, // 22: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	32, // 23: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	33, // 24: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	34, // 25: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	35, // 26: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	36, // 27: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	37, // 28: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	38, // 29: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
+	39, // 30: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
+	40, // 31: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	41, // 32: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	42, // 33: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	43, // 34: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	8,  // 35: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	9,  // 36: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	44, // 37: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	45, // 38: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	46, // 39: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	47, // 40: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	24, // 41: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
+	4,  // 42: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	5,  // 43: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	5,  // 44: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	12, // 45: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	5,  // 46: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	5,  // 47: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	4,  // 48: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	1,  // 49: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	18, // 50: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	4,  // 51: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	5,  // 52: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	5,  // 53: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
+	19, // 54: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	20, // 55: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	21, // 56: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	48, // 57: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	49, // 58: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	50, // 59: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	51, // 60: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	52, // 61: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	53, // 62: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	54, // 63: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	55, // 64: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	56, // 65: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	57, // 66: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	58, // 67: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 68: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	11, // 69: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3498,7 +3439,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

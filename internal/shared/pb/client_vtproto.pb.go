@@ -464,25 +464,6 @@ func (m *Request_Acknowledgements) CloneVT() isRequest_Call {
 	return r
 }
 
-func (m *Beginning) CloneVT() *Beginning {
-	if m == nil {
-		return (*Beginning)(nil)
-	}
-	r := new(Beginning)
-	r.Known = m.Known.CloneVT()
-	r.Asked = m.Asked.CloneVT()
-	r.Directory = m.Directory
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Beginning) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *Ping) CloneVT() *Ping {
 	if m == nil {
 		return (*Ping)(nil)
@@ -660,7 +641,7 @@ func (m *Open) CloneVT() *Open {
 	r := new(Open)
 	r.Replaces = m.Replaces.CloneVT()
 	r.Writer = m.Writer.CloneVT()
-	r.Directory = m.Directory
+	r.Token = m.Token
 	if rhs := m.Nonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -760,6 +741,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Head = m.Head.CloneVT()
 	r.Fence = m.Fence.CloneVT()
 	r.LastOpen = m.LastOpen.CloneVT()
+	r.Tenure = m.Tenure
 	r.KeyGeneration = m.KeyGeneration
 	r.Keys = m.Keys.CloneVT()
 	r.Route = m.Route.CloneVT()
@@ -2079,31 +2061,6 @@ func (this *Request_Contacts) EqualVT(thatIface isRequest_Call) bool {
 	return true
 }
 
-func (this *Beginning) EqualVT(that *Beginning) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Known.EqualVT(that.Known) {
-		return false
-	}
-	if !this.Asked.EqualVT(that.Asked) {
-		return false
-	}
-	if this.Directory != that.Directory {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Beginning) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Beginning)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *Ping) EqualVT(that *Ping) bool {
 	if this == that {
 		return true
@@ -2321,7 +2278,7 @@ func (this *Open) EqualVT(that *Open) bool {
 	if string(this.Nonce) != string(that.Nonce) {
 		return false
 	}
-	if this.Directory != that.Directory {
+	if this.Token != that.Token {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2597,6 +2554,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if !this.LastOpen.EqualVT(that.LastOpen) {
+		return false
+	}
+	if this.Tenure != that.Tenure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4253,65 +4213,6 @@ func (m *Request_Contacts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Beginning) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Beginning) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Beginning) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Directory != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Directory))
-		i--
-		dAtA[i] = 0x19
-	}
-	if m.Asked != nil {
-		size, err := m.Asked.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x12
-	}
-	if m.Known != nil {
-		size, err := m.Known.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *Ping) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4752,9 +4653,9 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Directory != 0 {
+	if m.Token != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Directory))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Token))
 		i--
 		dAtA[i] = 0x44
 		i--
@@ -5006,6 +4907,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Tenure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tenure))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.LastOpen != nil {
 		size, err := m.LastOpen.MarshalToSizedBufferVT(dAtA[:i])
@@ -6543,27 +6451,6 @@ func (m *Request_Contacts) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Beginning) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Known != nil {
-		l = m.Known.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Asked != nil {
-		l = m.Asked.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Directory != 0 {
-		n += 9
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *Ping) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6738,7 +6625,7 @@ func (m *Open) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Directory != 0 {
+	if m.Token != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -6993,6 +6880,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.LastOpen != nil {
 		l = m.LastOpen.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Tenure != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tenure))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9923,145 +9813,12 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Beginning == nil {
-				m.Beginning = &Beginning{}
+				m.Beginning = &Writer{}
 			}
 			if err := m.Beginning.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Beginning) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Beginning: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Beginning: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Known", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Known == nil {
-				m.Known = &Writer{}
-			}
-			if err := m.Known.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Asked == nil {
-				m.Asked = &Writer{}
-			}
-			if err := m.Asked.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
-			}
-			m.Directory = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Directory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11194,13 +10951,13 @@ func (m *Open) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 1100:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
 			}
-			m.Directory = 0
+			m.Token = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Directory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -12998,6 +12755,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenure", wireType)
+			}
+			m.Tenure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tenure |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -631,10 +631,6 @@ func (m *Request) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }
 
-func (m *Beginning) UnmarshalVT(data []byte) error {
-	return m.UnmarshalVTUnsafe(bytes.Clone(data))
-}
-
 func (m *Ping) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }

@@ -8,11 +8,11 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
-// openWatcher checks that no write commits after an Open that its name sent later than the write's first request.
+// openWatcher checks that no write commits after an Open that its name sent after the write had had a refusal.
 // Some Opens come from another state directory, so that only the shard can stop the write.
 type openWatcher struct {
 	sentSoFar  int
-	firstSent  map[proof.ID]sending // This has each commit's first request, by its ID, and each Open, by its nonce.
+	firstSent  map[proof.ID]sending // This has each write's first request after a refusal, by its ID, and each Open, by its nonce.
 	keptOpens  map[opener][]keptOpen
 	openersYet map[opener]bool // These have sent an Open.
 }

@@ -73,7 +73,9 @@ func (s *sim) request(at scene, request *pb.Request) {
 			s.counts["provisional requests"]++
 		}
 		s.countCompression(call.Commit)
-		s.sawSent(at.actor.credentials.Identity.Name, request, id)
+		if call.Commit.Attempt > 1 { // So the shard has answered the write.
+			s.sawSent(at.actor.credentials.Identity.Name, request, id)
+		}
 		s.reach(commitSent, at)
 	case *pb.Request_Resolve:
 		at.actor.resolved = append(at.actor.resolved, proof.ID(call.Resolve.Id))
