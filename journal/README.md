@@ -21,6 +21,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [a-change-is-its-id](a-change-is-its-id.md): Why a command without an ID is always a new change, and how an ID file works.
 - [kept-keys](kept-keys.md): Keeping only the key generations that a shard has used.
 - [compression](compression.md): Two forms of contents with one binding, and what unpacking may cost.
+- [opens](opens.md): An `Open` as a fact in the shard, in place of a guess from a file's change time.
 
 ## Rollback protection
 
@@ -55,6 +56,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [dormant-groups](dormant-groups.md): How a node repeats the heartbeats of its idle replicas.
 - [many-nodes](many-nodes.md): Keeping the nodes of one crowded machine in step.
 - [huge-pages](huge-pages.md): Huge pages for a node's heap.
+- [calls](calls.md): A call states its origin, only `access` makes its caller, and one table has every kind.
 
 ## Clients and connections
 
@@ -75,6 +77,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [resuming-tls](resuming-tls.md): What resumption and remembered certificates gain.
 - [spreading-connections](spreading-connections.md): Evening out connections after a site returns.
 - [following-a-prefix](following-a-prefix.md): Waiting at no cost, exposing a rollback, and what a follower may know.
+- [dead-connections](dead-connections.md): How a node sheds dead connections, so that a fleet can return.
 
 ## Overload and slow machines
 
@@ -129,6 +132,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [restoring-an-archive](restoring-an-archive.md): What the admin is told, and what the test of a total loss found.
 - [what-a-salvage-reads](what-a-salvage-reads.md): Every place in which a salvage looks for data.
 - [archive-throughput](archive-throughput.md): Reading a shard ahead, annexes, compression, and the reader's memory.
+- [one-decision-for-a-restore](one-decision-for-a-restore.md): A restore as gathering, deciding and executing, and the ceiling on IDs.
 
 ## Changing and running a cluster
 
@@ -140,7 +144,8 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [daemons-and-their-surroundings](daemons-and-their-surroundings.md): Daemons with slow readers, odd files and containers.
 - [warnings-and-defaults](warnings-and-defaults.md): Replacing the manual's warnings with safe defaults.
 - [operators-manual](operators-manual.md): Organising the operator's manual by task.
-- [earlier-releases](earlier-releases.md): Every change of the second and third releases.
+- [earlier-releases](earlier-releases.md): Every change of releases 0.2 to 0.5.
+- [one-served-level](one-served-level.md): Serving only the previous release's feature level, and keeping one decoder.
 
 ## Identity and secrets
 
@@ -154,6 +159,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [admin-log](admin-log.md): Why the admin log is the access log.
 - [keys-in-a-tpm](keys-in-a-tpm.md): P-256 keys, and how the agent keeps one in a TPM.
 - [joining](joining.md): Tokens, the online issuer, and renewals that don't grow the access log.
+- [admins-record](admins-record.md): One signed series outside the cluster, in place of the files beside a profile.
 
 ## Fleets
 
@@ -170,6 +176,8 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [last-contact](last-contact.md): Nodes record each agent's last contact, and tell clones from reconnects.
 - [absent-appliances](absent-appliances.md): Waves record who was off, need one success each, and can be watched.
 - [revert-speed](revert-speed.md): Reverting a million objects with two calls each.
+- [agent-machine](agent-machine.md): The agent as a state machine, and what its exhaustive search found.
+- [what-a-fleet-records](what-a-fleet-records.md): Who owns a report, who ran a rollout, and what is a hotfix.
 
 ## Testing
 

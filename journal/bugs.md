@@ -341,6 +341,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `client/profile`
 
+- [expired-renewal-hides-valid-certificate](bugs/expired-renewal-hides-valid-certificate.md): An expired renewal hides the profile's valid certificate.
 - [secrets-stay-exposed](bugs/secrets-stay-exposed.md): Some secrets stay exposed.
 
 ## `client/renewal`
@@ -430,6 +431,9 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 - [renew-lengthens-certificates](bugs/renew-lengthens-certificates.md): `renew` turned a certificate of 90 days into one of ten years.
 - [restore-misses-moved-anchors](bugs/restore-misses-moved-anchors.md): `restore` did not look for anchors that had moved since the backup.
+- [retire-overlooks-enrolled-appliances](bugs/retire-overlooks-enrolled-appliances.md): Retiring the CA shut out enrolled appliances that were off.
+- [revoked-admins-joiners-unnamed](bugs/revoked-admins-joiners-unnamed.md): Revoking an admin said nothing of those who had joined by its tokens.
+- [root-change-keeps-leaked-keys](bugs/root-change-keeps-leaked-keys.md): A change of the root key left the keys that it had wrapped in use.
 - [second-restore-forgets-carried-retention](bugs/second-restore-forgets-carried-retention.md): A second restore readmitted a client that the first had kept out.
 - [total-row-counts-as-appliance](bugs/total-row-counts-as-appliance.md): A spreadsheet's row of totals counted as an appliance.
 
@@ -727,7 +731,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 - [commits-total-misses-failover](bugs/commits-total-misses-failover.md): `commits_total` lost commits at a failover.
 - [commits-total-misses-restart](bugs/commits-total-misses-restart.md): `commits_total` missed the commits of a leader that restarts before it applies them.
-- [cut-off-node-answers-revoked-archiver](bugs/cut-off-node-answers-revoked-archiver.md) (open): A node that is cut off answers a revoked archiver's poll that has no news.
+- [cut-off-node-answers-revoked-archiver](bugs/cut-off-node-answers-revoked-archiver.md): A node that is cut off answered a revoked archiver's poll that had no news.
 - [isolated-node-serves-revoked-staff](bugs/isolated-node-serves-revoked-staff.md): A node that had missed a revocation served the revoked archiver, admin or operator.
 - [nested-request-holds-the-event-loop](bugs/nested-request-holds-the-event-loop.md): Requests that were costly to decode delayed every client.
 - [one-request-cuts-the-link-to-the-leader](bugs/one-request-cuts-the-link-to-the-leader.md): One client's request cut a node's link to the leader.
@@ -832,12 +836,12 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [expired-certificate-stays-served](bugs/expired-certificate-stays-served.md): An expired certificate went on committing.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
 - [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md) (open): An appliance whose profile is from a replaced CA can be shut out.
-- [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md) (open): A prefix without a separator covers a neighbour that is enrolled later.
+- [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
 - [rejoined-name-is-not-told](bugs/rejoined-name-is-not-told.md): A name that joined again after a restore was not told of the loss.
 - [restore-during-ca-replacement](bugs/restore-during-ca-replacement.md): A restore during a replacement of the CA shut out the joined appliances.
 - [restore-revives-retired-ca](bugs/restore-revives-retired-ca.md): A restore brought back a CA that had been retired.
 - [revocations-run-out-of-room](bugs/revocations-run-out-of-room.md): A full map left a stolen appliance in.
-- [token-takes-unregistered-name](bugs/token-takes-unregistered-name.md) (open): A token's holder can take a name that the cluster has never heard of.
+- [token-takes-unregistered-name](bugs/token-takes-unregistered-name.md): A token's holder can take a name that the cluster has never heard of.
 
 ## `shared/transport`
 
