@@ -30,7 +30,7 @@ func TestARestoreKeepsARevocationThatNeverFinished(t *testing.T) {
 	revoke := first.spawn("revoke", "a1", "--timeout", "1h")
 	eventually(t, "the revocation is recorded", func() bool { list := first.spawn("revocations"); list.code(); return list.said("a1") })
 	check(t, revoke.Signal(syscall.SIGINT))
-	revoke.exits(failed)
+	revoke.exits(unknown)
 	c.each(slices.DeleteFunc(c.Machines(), func(name string) bool { return slices.Contains(gone, name) }), c.Kill)
 
 	restored := first.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys")).admin()

@@ -21,7 +21,9 @@ func TestARestoreFindsOldNodesUnderAnotherCA(t *testing.T) {
 	admin.run(ok, "keys", "ca", "rotate")
 	admin.run(ok, "keys", "ca", "retire")
 	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
-	newShell(t, filepath.Join(safe, "admin.toml")).run(failed, restore...).says("still run", "node-1", "node-2", "node-3")
+	outdated := newShell(t, filepath.Join(safe, "admin.toml"))
+	outdated.run(failed, restore...).says("CA has been replaced")
+	outdated.run(failed, append(restore, "--use-replaced-ca")...).says("still run", "node-1", "node-2", "node-3")
 }
 
 // The nodes have lost their power. With their anchors they would serve again when it returns.
@@ -51,7 +53,8 @@ func TestARestoreFindsAnAnchorThatHasMovedSinceTheBackup(t *testing.T) {
 	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
 	admin.run(failed, restore...).says("retire anchor-2 for good")
 
-	check(t, os.RemoveAll(c.Path("ca.register")))
+	c.loseRecord()
+	restore = append(restore, recordIsLost)
 	admin.run(failed, restore...).says("add --confirm")
 	known := filepath.Join(t.TempDir(), "topology.toml")
 	check(t, os.WriteFile(known, fmt.Appendf(nil, "development = true\n[[node]]\naddress = %q\n[[anchor]]\naddress = %q\n", ports.Addresses[1], ports.Addresses[0]), 0o600))
@@ -67,12 +70,11 @@ func TestARestoreFindsAnchorsThatWereMovedOffline(t *testing.T) {
 	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
 	c.move()
 	check(t, c.Stop("node-1"))
-	admin.run(failed, restore...).says("retire anchor-1, anchor-2, anchor-3 for good")
+	admin.run(failed, restore...).says("too few of the old anchors answer")
 	check(t, c.Restart("node-1"))
 	c.flawless()
 
-	// A status tells an admin whose profile was changed by hand.
-	check(t, os.RemoveAll(c.Path("ca.register")))
+	// A status brings the new addresses to the record.
 	admin.run(failed, restore...).says("stop node-1 for good")
 	admin.run(ok, "status")
 	check(t, c.Stop("node-1"))

@@ -319,7 +319,7 @@ func TestANamedAdminMayResumeUntilRevoked(t *testing.T) {
 	token := ada.word()
 	mallory.run(failed, "resume", "--confirm", token).says("revoked")
 	operator.run(failed, "resume", "--confirm", token).says("may not")
-	ada.run(failed, "resume").says("check yourself that no restore has replaced it")
+	ada.run(failed, "resume", "--record", t.TempDir()).says("check yourself that no restore has replaced it")
 	ada.run(ok, "resume", "--confirm", token)
 	c.flawless()
 }
