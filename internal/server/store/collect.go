@@ -70,8 +70,8 @@ type collector struct {
 	adviceMu sync.Mutex
 	advice   Advice
 
-	collecting   atomic.Bool
-	unconfirmed  atomic.Bool // The last step left contents that are due, since the retention was not confirmed.
+	collecting  atomic.Bool
+	unconfirmed atomic.Bool // The last step left contents that are due, since the retention was not confirmed.
 
 	// The database's dropMu guards these.
 	needsReclaim bool // Dropped rows are waiting for reclaim.
