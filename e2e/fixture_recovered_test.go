@@ -110,7 +110,7 @@ func makeRecoveredFixture(t *testing.T, archive string) {
 	machine.holds("loss/machine", "kept")
 	joined.run(ok, "renew", "--self")
 	joined.put("store/joined/note", "renewed")
-	eventually(t, "the old CA is retired", func() bool { return admin.spawn("keys", "ca", "retire").code() == ok })
+	admin.run(ok, "keys", "ca", "retire", "--force") // Some clients stay away, so that they have yet to hear of the loss.
 	*c.AdminProfile() = *must(ledgerlock.LoadProfile(admin.profile))
 
 	lookup := func(v ledgerlock.Verdict) string { return fmt.Sprint("lookup ", v.Object, " ", v.ID) }

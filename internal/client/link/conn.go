@@ -179,7 +179,7 @@ func (p *Pool) greet(c *conn, hello *pb.Hello) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c.greeted, c.direct = true, hello.Address == c.address
-	c.upload.reported, c.renews = hello.ReportsProgress, hello.Renews
+	c.renews = hello.Renews
 	c.id = hello.Connection.CloneVT()
 	p.setClock(hello.TimeMs, p.rt.Elapsed())
 	p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))

@@ -8,7 +8,6 @@ const minStall, maxStall = 500 * time.Millisecond, 8 * time.Second
 
 // upload is what a connection knows of the requests that take long to reach the node.
 type upload struct {
-	reported  bool          // The node's Hello has said that it reports their progress.
 	movedAt   time.Duration // Its last report came then.
 	gap       time.Duration // This is the longest time between two reports while one ping was waiting.
 	arrivedTo time.Duration // A request that was made then has been answered, so all earlier ones have arrived.
@@ -26,7 +25,7 @@ func (c *conn) noteReport(now time.Duration) {
 // pongWait is how long a node that has been pinged may be silent. A link may deliver in bursts, and the node
 // does not report the first part of a request, so that can take two gaps.
 func (p *Pool) pongWait(c *conn) time.Duration {
-	if !c.upload.reported || c.ping.behind <= large {
+	if c.ping.behind <= large {
 		return p.timing.pong(c.ping.behind)
 	}
 	return p.timing.pong(0) + min(max(p.timing.transfer(c.ping.behind), 2*c.upload.gap, minStall), maxStall)
