@@ -65,7 +65,9 @@ func (c *Client) readLog(ctx context.Context, q LogQuery, yield func(Event) bool
 		if q.caughtUp(); !q.Follow {
 			return nil
 		}
-		err = c.awaitChange(ctx, state.GetNumber(), q)
+		if err := c.awaitChange(ctx, state.GetNumber(), q); err != nil {
+			return err
+		}
 	}
 }
 

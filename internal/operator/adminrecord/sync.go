@@ -103,7 +103,7 @@ func (k *Keeper) syncTo(ctx context.Context, r *Record, m *pb.ClusterMap, e *pb.
 	}
 	mark, where := head.Mark(), ""
 	mark.Addresses = m.AddressesHash()
-	if isNew || r.Place() != opened {
+	if isNew || r.Place() != opened && r.Place() != m.RecordPlace() {
 		where = r.Place()
 	}
 	if where != "" || mark.Compare(m.RecordMark()) > 0 {
