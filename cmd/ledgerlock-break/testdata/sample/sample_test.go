@@ -32,7 +32,7 @@ func TestAlwaysFails(t *testing.T) { t.Error("always") }
 func TestSkips(t *testing.T) { t.Skip() }
 
 func TestStarvedOnce(t *testing.T) {
-	if os.Mkdir(os.Getenv("ONCE"), 0o700) == nil {
+	if os.Getenv("LEDGERLOCK_BROKEN_RULE") != "" && os.Mkdir(os.Getenv("ONCE"), 0o700) == nil {
 		t.Error("starved")
 	}
 }
