@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
@@ -33,6 +34,15 @@ func (c cluster) planRestore(admin *profile.Profile, from string, o deploy.Resto
 	c.t.Cleanup(rescuer.Close)
 	o.RootKeysPath = c.Path("node-1/root-keys")
 	return must(deploy.PlanRestore(patient(c.t), admin, rescuer, rescue.BackupIn(backup.InDir(folder.ReadOnly(from))), o))
+}
+
+// hasEnded requires that resume refuses a cluster of three anchors, and that too few of those are warm for it to serve without.
+func (c cluster) hasEnded() {
+	c.t.Helper()
+	c.allAnswer()
+	if refused := c.admin().run(failed, "resume").says("a restore replaced this cluster"); strings.Count(refused.stdout.String(), " warm ") > 1 {
+		c.t.Fatalf("it can still serve: %s", refused)
+	}
 }
 
 // loseRecord destroys the admins' record.
@@ -71,8 +81,7 @@ func TestARestoreEndsTheOldCluster(t *testing.T) {
 			// The original gives no second verdict, and the restored cluster's proof halts none of its shards.
 			c.each(c.Machines(), c.restart)
 			c.answersNothing("new", v.ID)
-			c.allAnswer()
-			admin.run(failed, "resume").says("a restore replaced this cluster")
+			c.hasEnded()
 
 			// Snapshots from before the retirement don't bring it back, even once the record is lost.
 			c.each(c.Machines(), c.PowerOff)
@@ -175,8 +184,7 @@ func TestASecondRestoreEndsTheFirst(t *testing.T) {
 
 	first.each(first.Machines(), first.restart)
 	first.answersNothing("object", v.ID)
-	first.allAnswer()
-	first.admin().run(failed, "resume").says("a restore replaced this cluster")
+	first.hasEnded()
 }
 
 func TestARestoredProductionClusterStartsOnce(t *testing.T) {

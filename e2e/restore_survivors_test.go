@@ -70,11 +70,12 @@ func TestARestoreFindsAnchorsThatWereMovedOffline(t *testing.T) {
 	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys")}
 	c.move()
 	check(t, c.Stop("node-1"))
-	admin.run(failed, restore...).says("too few of the old anchors answer")
+	admin.run(failed, restore...).says("retire anchor-1, anchor-2, anchor-3 for good")
 	check(t, c.Restart("node-1"))
 	c.flawless()
 
-	// A status brings the new addresses to the record.
+	// A status tells an admin whose profile was changed by hand.
+	check(t, os.RemoveAll(c.Path("ca.register")))
 	admin.run(failed, restore...).says("stop node-1 for good")
 	admin.run(ok, "status")
 	check(t, c.Stop("node-1"))
