@@ -205,6 +205,10 @@ func TestOldFilesAreImportedWhenTheirAdminNextRunsACommand(t *testing.T) {
 	if left := must(adminrecord.ReadOldFiles(must(profile.Load(elsewhere.profile)))).Paths; len(left) > 0 {
 		t.Errorf("%v would be imported again", left)
 	}
+	// A backup from before the upgrade names no record, and its restore must not go without what those files had.
+	if r, err := adminrecord.For(must(profile.Load(elsewhere.profile)), new(pb.ClusterMap), "", patience); err != nil || r.Place() != c.Path("record") {
+		t.Errorf("the profile does not lead to the record: %v", err)
+	}
 }
 
 func TestRevokingAnAdminNamesThoseWhoJoinedByItsTokens(t *testing.T) {

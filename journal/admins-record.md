@@ -30,6 +30,7 @@ One series of signed objects in a directory or a bucket, each made by a write th
 - A move first copied the entries in order. A crash then left a start of the record that read as the whole, which matters if the place is one that old backups name. The closing entry now goes first. The random test fails on its first seed without that.
 - A check for gaps in the listing seemed free. But a listing may miss an object that is made meanwhile, and show the next, so it would have called a sound record damaged. Only a read of that number counts.
 - `move` runs with no cluster, so it was to leave its addresses to the next `status`. A restore in between then took running anchors for ones that are off. It now finds the record by the map in a node's folder.
+- Imported files were simply moved away. A backup from before the upgrade names no record, so its restore then knew less than 0.5's did. The import now leaves the record's place behind.
 - Two claims by one admin in one millisecond were the same bytes, so each would have taken the other for its own lost write. Entries have a nonce.
 - `keys root use` was to record its key as soon as it started, as the old note did. A misspelt ID would then have been demanded by every later restore. It is recorded just before the change is sent.
 

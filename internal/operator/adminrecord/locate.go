@@ -27,10 +27,15 @@ const (
 )
 
 // For opens the record that a cluster's or a backup's map names, and requires that map's mark. A place that the admin has given
-// goes before the map's, and the environment's comes last. The map may be nil.
-func For(admin *profile.Profile, m *pb.ClusterMap, given string, timeout time.Duration) (*Record, error) {
-	where, err := Resolve(cmp.Or(given, placeOf(admin, m), os.Getenv(Variable)))
-	if err != nil {
+// goes before the named one, and the environment's comes last. The map may be nil.
+func For(admin *profile.Profile, m *pb.ClusterMap, given string, timeout time.Duration) (_ *Record, err error) {
+	where := given
+	if where == "" {
+		if where, err = Named(admin, m); err != nil {
+			return nil, err
+		}
+	}
+	if where, err = Resolve(cmp.Or(where, os.Getenv(Variable))); err != nil {
 		return nil, err
 	}
 	r, err := Open(where, admin.Credentials.Current(), timeout)
@@ -38,6 +43,14 @@ func For(admin *profile.Profile, m *pb.ClusterMap, given string, timeout time.Du
 		r.Require(m.RecordMark())
 	}
 	return r, err
+}
+
+// Named returns the place where the record must be, or nothing. For a map of release 0.5, that is where this admin's old files have gone.
+func Named(admin *profile.Profile, m *pb.ClusterMap) (string, error) {
+	if where := placeOf(admin, m); where != "" {
+		return where, nil
+	}
+	return placeOfImport(admin)
 }
 
 // placeOf returns the place that a map names. A development cluster's directory may have been moved or copied, with its record.

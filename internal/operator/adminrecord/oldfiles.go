@@ -33,6 +33,8 @@ const (
 	oldRootNote = ".root-key"
 	// importedDir is where they go in ca.register/, once a running cluster's record has them.
 	importedDir = "imported"
+	// importedTo is the suffix of a file there with the record's place, which a backup from before the upgrade does not name.
+	importedTo = ".place"
 )
 
 // OldFiles is what releases up to 0.5 have left beside one admin's profile.
@@ -180,10 +182,26 @@ func (r *Record) Import(ctx context.Context, o *OldFiles) (*State, error) {
 	}
 }
 
-// putAside moves the files to where no command looks for them.
-func (o *OldFiles) putAside() error {
-	aside := filepath.Join(o.dir, importedDir)
-	if _, err := host.OpenUsersDir(aside); err != nil {
+// placeOfImport returns where an admin's old files have gone, or nothing.
+func placeOfImport(admin *profile.Profile) (string, error) {
+	if admin.Path == "" {
+		return "", nil
+	}
+	where, err := profile.ReadFile(filepath.Join(filepath.Dir(admin.Path), profile.RegisterDir, importedDir, admin.Credentials.CA.FileTag()+importedTo), maxPlace)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return string(where), err
+}
+
+// putAside notes which record has the files, and then moves them to where no command looks for them.
+func (o *OldFiles) putAside(r *Record) error {
+	aside, name := filepath.Join(o.dir, importedDir), r.admin.CA.FileTag()+importedTo
+	dir, err := host.OpenUsersDir(aside)
+	if err == nil {
+		err = host.WriteUsersFile(dir, name, name+".tmp", []byte(r.Place()))
+	}
+	if err != nil {
 		return err
 	}
 	for _, path := range o.Paths {
@@ -212,7 +230,7 @@ func (k *Keeper) importOldFiles(ctx context.Context, r *Record) (found bool, _ e
 	if _, err := r.Import(ctx, o); err != nil {
 		return true, err
 	}
-	_ = o.putAside() // Files that stay are known by their digest.
+	_ = o.putAside(r) // Files that stay are known by their digest.
 	return true, nil
 }
 

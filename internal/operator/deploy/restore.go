@@ -134,14 +134,19 @@ func (r *Restore) readSource(ctx context.Context) (err error) {
 // in which the new cluster would begin one, since an earlier restore may have done that.
 func (r *Restore) readRecord(ctx context.Context) error {
 	e, o := &r.Evidence, r.options
-	named := e.Source.Map.RecordPlace() != ""
+	place, err := adminrecord.Named(r.admin, e.Source.Map)
+	if err != nil {
+		return err
+	}
+	named := place != ""
+	e.RecordNamed = named
 	if named {
 		e.Record, e.RecordFailure = r.openRecord(ctx, o.Record)
 	}
 	if !named || e.RecordFailure != nil && o.RecordIsLost {
 		given := cmp.Or(o.Record, o.Topology.Record)
 		if given == "" && !o.Topology.Development {
-			given = e.Source.Map.RecordPlace()
+			given = place
 		}
 		where, err := adminrecord.Choose(given, o.Topology.Development, filepath.Dir(r.admin.Path))
 		if err == nil {

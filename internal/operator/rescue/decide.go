@@ -37,6 +37,8 @@ type Evidence struct {
 	RecordFailure error
 	// RecordPlace is where the record is, or will be begun.
 	RecordPlace string
+	// RecordNamed says that the admin's imported files lead to a record, even if the source names none.
+	RecordNamed bool
 	// Old is what answers at the old clusters' addresses.
 	Old *OldMachines
 	// CA is the admin's, Issuer is the new cluster's, and RootKeys are the IDs in the admin's file.
@@ -121,7 +123,7 @@ func Decide(e Evidence) (_ *RestorePlan, err error) {
 // RecordWasLost reports whether the cluster has had a record, and that can't be read. A source of release 0.5 names none.
 func (e *Evidence) RecordWasLost() bool {
 	neverBegun := errors.Is(e.RecordFailure, adminrecord.ErrAbsent) || errors.Is(e.RecordFailure, adminrecord.ErrUnnamed)
-	return e.RecordFailure != nil && (e.Source.Map.RecordPlace() != "" || !neverBegun)
+	return e.RecordFailure != nil && (e.Source.Map.RecordPlace() != "" || e.RecordNamed || !neverBegun)
 }
 
 var errReplacedCA = errors.New("this profile's CA has been replaced, so the restored cluster would serve its thief, and no current profile: use the newest admin.toml and ca.key. " +
