@@ -74,3 +74,13 @@ func receivedOn(c *Conn, request *pb.Request) *received {
 	r.Replier = r
 	return r
 }
+
+func TestAReplyBeyondItsChargeNeedsCredit(t *testing.T) {
+	for held, want := range map[int]pb.Reply_Status{0: pb.Reply_OK, DefaultLimits.Conn - 1<<10: pb.Reply_BUSY} {
+		b := &budget{Limits: DefaultLimits}
+		p := &payer{budget: b, account: b.open(pki.Identity{Role: pki.Client}), held: held}
+		r := &received{Call: call.Call{Reply: &pb.Reply{RecordPage: make([]byte, 1<<20)}}, charge: firstReplyGuess}
+		p.admitReply(r)
+		must.Equal(t, r.Reply.Status, want)
+	}
+}

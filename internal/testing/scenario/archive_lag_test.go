@@ -132,6 +132,10 @@ func TestAFollowerThatStandsByOutlastsARefusal(t *testing.T) {
 func TestTheLagCoversAllTheTimeSinceTheFollowerHeardAQuorum(t *testing.T) {
 	faults := map[string]func(*chronicle, *archiver, *server){
 		"the follower is cut off": func(c *chronicle, a *archiver, _ *server) { c.Part(a.Machine, c.a.Machine, c.b.Machine, c.c.Machine) },
+		// Its node still vouches for the map then, so only the shards' own answers are missing.
+		"the nodes are cut off from their anchors": func(c *chronicle, _ *archiver, _ *server) {
+			each(c.nodes, func(s *server) { s.part(c.anchors...) })
+		},
 		"it reaches only a node that is cut off": func(c *chronicle, a *archiver, lone *server) {
 			for _, other := range c.nodes {
 				if other != lone {

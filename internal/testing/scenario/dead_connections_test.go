@@ -229,3 +229,18 @@ func TestAnAgentIsNotOffBecauseItHasReplacedItsConnection(t *testing.T) {
 	f.RunFor(15 * time.Second)
 	f.contactsAre("off")
 }
+
+func TestAnIdleClientDialsEverMoreRarelyInAnOutage(t *testing.T) {
+	c := newCluster(t)
+	k := c.newLoggedClient(c.NewDisk("state"), "a")
+	k.reads(object, 1, 0)
+	each(c.nodes, (*server).kill)
+	c.RunFor(20 * time.Minute)
+	var longestPause time.Duration
+	for i := 1; i < len(k.times); i++ {
+		longestPause = max(longestPause, k.times[i]-k.times[i-1])
+	}
+	must.Equal(t, longestPause > 2*time.Minute, true)
+	each(c.nodes, (*server).start)
+	must.Equal(t, c.RunUntil(11*time.Minute, func() bool { return c.connectionsOf(k.process) == 1 }), true)
+}
