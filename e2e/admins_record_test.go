@@ -251,9 +251,41 @@ func TestAChangeOfTheRootKeyReplacesTheKeysThatTheOldOneWrapped(t *testing.T) {
 	if retired := must(library.Status(patient(t))).Keys.RetiredBelow; retired < before+2 {
 		t.Errorf("generations from %d on count, though the old root key has wrapped %d and the next", retired, before)
 	}
+	if log := c.admin().run(ok, "log", "--admin"); log.said("rotated_keys") {
+		t.Errorf("one change is listed as several: %s", log)
+	}
 	a1.run(ok, "renew", "--self")
 	signer := must(profile.Load(a1.profile)).Credentials.Identity.Online.Issuer
 	if s := c.recordAt(c.Path("record")); pki.KeyID(signer) == issuer || !tableOf(t, s).ListsIssuer(signer) || s.AskedRootKey != "" {
 		t.Error("the issuer that signs is the old one, or the record lacks it or the change")
 	}
+}
+
+func TestARestoreFromBeforeTheUpgradeFindsTheRecord(t *testing.T) {
+	t.Parallel()
+	released, _ := buildPreviousRelease(t)
+	dir, installed, backup, record := t.TempDir(), filepath.Join(t.TempDir(), "ledgerlock"), t.TempDir(), t.TempDir()
+	old := newShell(t, filepath.Join(dir, profile.AdminFile)).using(released)
+	old.run(ok, "init", "--dir", dir, "--nodes", "1", "--anchors", "1")
+	install(t, released, installed)
+	c := launchBinary(t, dir, installed)
+	old.run(ok, "status", "--wait", patience.String())
+	old.enroll("a1", "--write", "a1/")
+	old.run(ok, "backup", "create", backup)
+	old.run(ok, "revoke", "a1")
+	old.enroll("waiting", "--write", "fleet/waiting/", "--offline")
+
+	install(t, must(local.Binary()), installed)
+	c.each(c.Machines(), c.Stop)
+	c.each(c.Machines(), c.restart)
+	first := newShell(t, old.profile)
+	first.run(ok, "status", "--wait", patience.String())
+	first.run(ok, "finish-upgrade", "--record", record, "--timeout", patience.String())
+	first.makesToken().refuses("waiting", "in use")
+
+	c.each(c.Machines(), c.Kill)
+	restore := []string{"restore", "--from", backup, "--dir", t.TempDir(), "--root-keys", c.Path("node-1/root-keys"), oldClusterIsOff}
+	first.run(failed, restore...).says("keep the 1 revocation")
+	check(t, os.RemoveAll(record))
+	first.run(failed, restore...).says("is not there", recordIsLost)
 }

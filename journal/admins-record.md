@@ -42,4 +42,6 @@ One series of signed objects in a directory or a bucket, each made by a write th
 
 ## Checks
 
+With a million names and the record in a directory, on three cores of a machine with a load above 100, enrolling or revoking one name took 0.06 to 0.11 s in nine runs each, and `record check` 0.4 s. Release 0.5's figure, on four quieter cores, was 0.05 to 0.11 s. A bucket was not timed.
+
 `adminrecord.RunSeeds` has three admins append, claim and move among three places. Before any write another may run a whole command, and any write may be the command's last: lost, stored, or stored later. It then reads from every place with no mark, and spoils single objects. Sixty seeds passed on a directory, and 15 on versitygw.

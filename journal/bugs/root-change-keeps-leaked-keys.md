@@ -16,7 +16,7 @@ The command only wrapped the keys again.
 
 ## Fix
 
-It ends with two rotations, 2 s apart, and a new key for the issuer. The first attempt was one emergency rotation, which closed a request of each writer in `e2e.TestRootKeyChangesUnderLoad`.
+It ends with two rotations, 2 s apart, and a new key for the issuer. The first attempt was one emergency rotation, which closed a request of each writer in `e2e.TestRootKeyChangesUnderLoad`. The second listed both rotations in the admin log, as if the admin had asked for them. They now count as scheduled ones.
 It does not retire the issuer's earlier keys, and names that command: with the default grace, retiring shuts out every appliance whose first certificate has expired and that has yet to renew.
 
 ## Test

@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/keycommand"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
@@ -135,12 +134,8 @@ It then replaces the keys that the old one could unwrap: it rotates twice, and r
 // A node would make a new key for the issuer by itself, but the admins' record would then lack that.
 func replaceWrappedKeys(c *cli.Invocation) (admin.Issuer, error) {
 	c.Timer.Reset(c.Timeout)
-	// An emergency rotation would close the requests in flight. With a pause before the second plain one, those are also sealed under the key that comes.
-	for _, pause := range []time.Duration{0, 2 * time.Second} {
-		host.Sleep(c.Ctx, host.Real, pause)
-		if _, err := c.Admin().RotateKeys(c.Ctx, false); err != nil {
-			return admin.Issuer{}, err
-		}
+	if err := c.Admin().RetireWrappedKeys(c.Ctx); err != nil {
+		return admin.Issuer{}, err
 	}
 	issuer, err := c.Admin().Issuer(c.Ctx)
 	if err != nil || issuer.Key == "" {

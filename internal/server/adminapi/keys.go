@@ -36,7 +36,10 @@ func (a *API) rotateKeys(c *call.Call, rotate *pb.RotateKeys) {
 			})
 		case !rotate.GetEmergency() && (keyring.Active == from || control.Overtaken(reply.Control, from)):
 			call := control.Rotation(keyring, a.roots, false)
-			call.Rotate.From, call.Author = from, c.Caller.Name()
+			call.Rotate.From = from
+			if !rotate.GetRoutine() {
+				call.Author = c.Caller.Name()
+			}
 			a.cluster.AskControl(call, finish)
 		default:
 			finish(reply)

@@ -1676,6 +1676,7 @@ type RotateKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"` // the active generation that the admin saw; repeating the call changes nothing
 	Emergency     bool                   `protobuf:"varint,2,opt,name=emergency,proto3" json:"emergency,omitempty"`
+	Routine       bool                   `protobuf:"varint,1040,opt,name=routine,proto3" json:"routine,omitempty"` // It is a scheduled rotation brought forward, which the admin log does not list. An emergency ignores this.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1720,6 +1721,13 @@ func (x *RotateKeys) GetFrom() uint64 {
 func (x *RotateKeys) GetEmergency() bool {
 	if x != nil {
 		return x.Emergency
+	}
+	return false
+}
+
+func (x *RotateKeys) GetRoutine() bool {
+	if x != nil {
+		return x.Routine
 	}
 	return false
 }
@@ -2888,11 +2896,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\b_confirmB\f\n" +
 	"\n" +
-	"_judged_at\">\n" +
+	"_judged_at\"Y\n" +
 	"\n" +
 	"RotateKeys\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1c\n" +
-	"\temergency\x18\x02 \x01(\bR\temergency\"h\n" +
+	"\temergency\x18\x02 \x01(\bR\temergency\x12\x19\n" +
+	"\aroutine\x18\x90\b \x01(\bR\aroutine\"h\n" +
 	"\x11ClusterStatusCall\x12\x1e\n" +
 	"\n" +
 	"test_links\x18\x9a\x03 \x01(\bR\ttestLinks\x12\x15\n" +

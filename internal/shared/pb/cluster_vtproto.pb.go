@@ -629,6 +629,7 @@ func (m *RotateKeys) CloneVT() *RotateKeys {
 	r := new(RotateKeys)
 	r.From = m.From
 	r.Emergency = m.Emergency
+	r.Routine = m.Routine
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1807,6 +1808,9 @@ func (this *RotateKeys) EqualVT(that *RotateKeys) bool {
 		return false
 	}
 	if this.Emergency != that.Emergency {
+		return false
+	}
+	if this.Routine != that.Routine {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4008,6 +4012,18 @@ func (m *RotateKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Routine {
+		i--
+		if m.Routine {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Emergency {
 		i--
 		if m.Emergency {
@@ -5527,6 +5543,9 @@ func (m *RotateKeys) SizeVT() (n int) {
 	}
 	if m.Emergency {
 		n += 2
+	}
+	if m.Routine {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10505,6 +10524,26 @@ func (m *RotateKeys) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Emergency = bool(v != 0)
+		case 1040:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Routine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Routine = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
