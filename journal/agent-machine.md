@@ -33,7 +33,7 @@ The check got its copy in an empty folder, so [relative includes failed, or matc
 
 ## The search
 
-`TestNoSequenceOfEventsBreaksTheAgentsRules` puts the real `step` in a model of an appliance and a cluster. It visits every state within 14 sets of bounds, about 700,000 in all, with a kill or a power cut before and after each action, and with timers that end in any order. From each state it ends the faults, and requires the appliance to come to rest. `model_test.go` has the rules. `-wide` adds a crash or a commit to each set.
+`TestNoSequenceOfEventsBreaksTheAgentsRules` puts the real `step` in a model of an appliance and a cluster. It visits every state within 14 sets of bounds, about 780,000 in all, with a kill or a power cut before and after each action, and with timers that end in any order. From each state it ends the faults, and requires the appliance to come to rest. `model_test.go` has the rules. `-wide` adds a crash or a commit to each set.
 
 The model takes each write as atomic. `TestAChangeEndsRightWheneverThePowerIsCut` still cuts the power within the driver's writes, on real files.
 
@@ -42,11 +42,12 @@ The scripted tests of 0.5 all passed, or differed as intended, before the search
 - The agent went back on a full disk, by moving its copy into place, and was killed before the hook. The next one could not write the file again, and so never ran the hook that restores the link.
 - The power failed just after a write, the appliance booted with the version, and the file was then edited. The agent took the version for unwritten, and left the link cut. It now drops `Next` only if the file holds what it held before.
 - While the good version was being put back, the retry of a rejected head replaced `failed` by `confirming`.
+- With `-wide`: a hold and its release within one run of the hook counted as the hook's own edit, so with two crashes and an edit a good version was rejected.
 - The case of the first version above, which we had meant to keep as a limit.
 
 It missed one, which an end-to-end test found, since no bounds had both a loss and an old record: a head that was the old record's own version went over a lost one. Those bounds are there now.
 
 ## Wrong guesses
 
-- We expected the package to shrink by half. The decisions take about as many lines as before, since each wait that was a blocking call is now a question and an answer. What went is the special cases.
+- We expected the package to shrink by half. It grew instead, from 4,026 lines to about 4,950, of which the machine is 1,950, since each wait that was a blocking call is now a question and an answer. What went is the special cases.
 - Under the tests' panics, which stand for power cuts, Go 1.26.8's collector crashed on a dead pointer in a large struct that was passed on the stack. Passing `started` by pointer ended that. We did not trace it further.

@@ -27,6 +27,8 @@ type keeper struct {
 	// rewritten means that the file has been put back during the hook's run. rerun means that the last run was void for
 	// such a reason, so the next is not disturbed: the hook itself may be what changes the file.
 	rewritten, rerun bool
+	// heldInRun means that a hold has begun during the run, which explains any change of the file.
+	heldInRun bool
 	// hookEdits means that a failed run left the file changed, so putting that right is no reason to hurry the next.
 	hookEdits bool
 
@@ -117,7 +119,7 @@ func (m *machine) wantedChanged() {
 // beginHold has a trial start again from its hook, since whatever works during a hold may be the technician's doing.
 func (m *machine) beginHold() {
 	m.note("%s is held, and stays as it is until \"ledgerlock local release\"", m.path)
-	m.admission.released, m.keeper.owesHook = false, false
+	m.admission.released, m.keeper.owesHook, m.keeper.heldInRun = false, false, m.keeper.run == underWay
 	if m.trial() != nil {
 		m.fileChanged()
 		m.keeper.edited = true
@@ -235,6 +237,8 @@ func (e hookEnded) happen(m *machine) {
 	repeated := k.rerun
 	k.run, k.rerun = idle, false
 	e.look.happen(m)
+	wasHeld := k.held || k.heldInRun
+	k.heldInRun = false
 	switch {
 	case errors.Is(e.err, errInterrupted):
 		k.blind = true
@@ -244,11 +248,11 @@ func (e hookEnded) happen(m *machine) {
 	case intact && k.placed:
 		k.owesHook = false
 		m.hookSucceeded()
-	case repeated && !k.held && !k.edited:
+	case repeated && !wasHeld:
 		k.rerun = true
 		m.failHook(errors.New("the file was changed while it ran"))
 	default:
-		k.rerun = !k.held && !k.edited
+		k.rerun = !wasHeld
 		m.voidRun()
 	}
 }

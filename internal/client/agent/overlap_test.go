@@ -139,6 +139,18 @@ func TestAHookThatSucceedsOnARepairMakesNoVersionGood(t *testing.T) {
 	}
 }
 
+func TestAHoldWithinARunOfTheHookIsNotTakenForTheHooksOwnEdit(t *testing.T) {
+	atSite(t, 0, func(s *site) {
+		s.apply("good")
+		s.after(500*time.Millisecond, func() { s.holdAndEdit("repair") })
+		s.after(1500*time.Millisecond, s.release)
+		s.after(5500*time.Millisecond, func() { s.edit("edited") })
+		s.apply("slow")
+		s.ends("slow", "good, slow, slow, slow", "2 applied")
+		s.expect("a run has failed", strings.Contains(strings.Join(s.log, "\n"), "the hook failed"), false)
+	})
+}
+
 func TestAVersionThatIsReplacedDuringItsCheckIsSkipped(t *testing.T) {
 	for _, confirmWithin := range []time.Duration{0, within} {
 		atSite(t, confirmWithin, func(s *site) {

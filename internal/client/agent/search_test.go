@@ -19,7 +19,7 @@ import (
 // The search visits every state that the model reaches within some bounds, and checks the rules in model_test.go at each step.
 // From each state it then ends the faults, and requires the appliance to come to rest as isAtRest says.
 // It shares nothing between goroutines, so it is not built for the race detector.
-var wide = flag.Bool("wide", false, "search within wider bounds too, which takes some minutes")
+var wide = flag.Bool("wide", false, "search within wider bounds too, which takes over 20 minutes of processor time")
 
 // bounds describe one search.
 type bounds struct {
