@@ -3,6 +3,8 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -148,6 +150,14 @@ func TestGatewayRefusesBadRequestsAndCommitsNothing(t *testing.T) {
 	g.put("a", id, large).is(http.StatusRequestEntityTooLarge)
 	g.put("a", id, large, "-H", "Transfer-Encoding: chunked").is(http.StatusRequestEntityTooLarge)
 	g.put("a", id, "short", "-H", "Content-Length: 9", "--max-time", "1").is(0)
+	// That caller has gone, which may cancel a wrong commit before it shows. This one stays for the answer.
+	conn := must(net.DialUnix("unix", nil, &net.UnixAddr{Name: g.Socket}))
+	defer conn.Close()
+	must(fmt.Fprintf(conn, "PUT /v1/objects/a HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: %s\r\nContent-Length: 9\r\n\r\nshort", id))
+	check(t, conn.CloseWrite())
+	if answer := string(must(io.ReadAll(conn))); !strings.HasPrefix(answer, "HTTP/1.1 400") || !strings.Contains(answer, "reading the body") {
+		t.Errorf("a body that was cut short got: %s", answer)
+	}
 	for _, header := range []string{
 		"If-Match: *", "If-Match;", `If-Match: W/"0"`, `If-Match: "0", "1"`, "If-Match: 1-00", "If-None-Match: 1", "If-Unmodified-Since: now",
 		"Content-Encoding: gzip", "Idempotency-Key: " + g.newID(),

@@ -44,3 +44,12 @@ func TestQuietRangesAreCheckedEightAtATimeAndTheStalestFirst(t *testing.T) {
 	must.Equal(t, ended, true)
 	must.Do(world.Err())
 }
+
+func TestARangeThatOnlyWaitsForNewsGetsNoMoreCurrent(t *testing.T) {
+	waiting := &track{waiting: true, current: time.Second}
+	ranges := []*pb.ArchiveState_Range{{Position: new(pb.RecordsPosition)}}
+	s := &stint{writer: new(writer), state: &state{ArchiveState: &pb.ArchiveState{Ranges: ranges}}, tracks: map[uint64]*track{0: waiting}}
+	s.chooseRanges(5 * time.Second)
+	must.Equal(t, len(s.due), 0)
+	must.Equal(t, waiting.current, time.Second)
+}

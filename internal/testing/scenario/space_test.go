@@ -91,12 +91,13 @@ func TestALeaderThatIsShortOfSpaceHandsOverUntilItHasRoom(t *testing.T) {
 func TestAFollowerWithNoSpaceTakesNoContentsAndCatchesUpLater(t *testing.T) {
 	c := newCluster(t)
 	c.leave(exhausted, c.c)
-	k := c.newClient()
+	k, last := c.newClient(), c.c.replica().Last
 	for version := range 8 {
 		c.ends(k.put(strings.Repeat("x", 200<<10)), fmt.Sprint("v", version+1))
 	}
 	c.RunFor(patience)
 	must.Equal(t, c.c.replica().Applied < c.a.replica().Applied, true)
+	must.Equal(t, c.c.replica().Last, last)
 	must.Equal(t, c.c.waitsForSpace(), true)
 	c.leave(diskSize/2, c.c)
 	must.Equal(t, c.c.joins(), true)
