@@ -108,6 +108,17 @@ func TestOperatorGetsAStatusAndNothingElse(t *testing.T) {
 	must.Equal(t, len(status.GetNodes()), len(c.nodes))
 }
 
+// A status is served before a cluster has raised its level, and the map then has the revoked names.
+func TestAnOperatorsStatusHasNoRevokedNames(t *testing.T) {
+	c := newCluster(t, beingUpgraded)
+	c.change(&pb.MapChange{Values: []*pb.Value{revocationInMap("secret", machine.Epoch.Add(c.Now()))}})
+	c.RunFor(time.Second)
+	for _, id := range []pki.Identity{adminID, operatorID} {
+		m := c.send(id, c.a, statusRequest()).wait().ClusterStatus.Map
+		must.Equal(t, m.Revoked("secret") != 0, id.Role == pki.Admin)
+	}
+}
+
 // So a revocation has nothing to do there.
 func TestAnchorsServeNoStaff(t *testing.T) {
 	c := newCluster(t)
