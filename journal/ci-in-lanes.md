@@ -39,6 +39,9 @@ So all rules fit, and `.ci/long` has none. Three things were still wasteful:
 **A starved test must not count as a catch.** We considered measuring the scheduler's delay, but a sleeping probe is woken at once however busy the cores are, and any threshold would be a guess.
 A simulated test reads no real clock, so one failure is proof. Any other must fail in two runs of three, and pass with no rule broken. Our first form made those runs in turn, and one rule then took 368 s. They now run side by side.
 
+The second run came after those changes, amid many changes of the product. It had 1,310 rules, and took 878 s and 61 processor minutes, with four cores for the tests on the real clock. No test failed by being starved.
+It found 15 rules that were no longer caught, nearly all because of recent changes. The rotating eighth would have shown about two.
+
 ## Lanes
 
 | Work | Cores | Measured |
@@ -48,7 +51,8 @@ A simulated test reads no real clock, so one failure is proof. Any other must fa
 | Fault scenarios | The same 8 | 669 s as the sum of the tests, 2 at a time |
 | The same under the race detector | 6 | 630 s and 52 processor minutes, 3 at a time |
 | Scenarios | 6 processes | 2,690 s as the sum of the tests |
-| 400 seeds | 4 processes | 277 s |
+| 2,000 seeds | 6 processes | 1,224 s and 58 processor minutes |
+| The stories | 6 processes | 89 s and 5 processor minutes |
 
 We had expected 40 processor minutes for the first row, from a sample of quick tests. A profile was flat: a third is the kernel's, and the rest mostly the detector's own.
 On four tests, `GOGC=400` saved 8% and `GOMAXPROCS=2` 15%, but both would change the servers under test. A higher `clear_shadow_mmap_threshold` saved nothing.
@@ -58,6 +62,8 @@ The lanes of real processes therefore divide all the cores among them, in propor
 
 With many clusters on one loop device, 200 tasks waited in its queue while cores idled. Each lane now has its own.
 The go command starts parallel tests in no useful order, so the eight slowest under the race detector have a step of their own, which begins first.
+
+By these figures each lane takes about 16 minutes, which would miss the goal of 15. The whole had not been run on a quiet machine when we chose the shares, and `.ci/run` prints what is needed to correct them.
 
 The race detector gets the first scenario of each file, which is about 200 where the eighth had 112. Adding a test at the end of a file changes nothing.
 

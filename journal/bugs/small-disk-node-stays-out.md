@@ -37,6 +37,7 @@ We first meant to let a replica abort its waiting writes, and give up its store.
 ## Test
 
 `scenario.TestAFollowerLeavesRoomToStoreEveryEntryThatItTakes`, `scenario.TestAFollowerThatIsNeededAgainAndAgainNeverFillsItsDisk` and `store.TestAReclaimThatFoundNoRoomIsRepeated` failed before the fix. `e2e.TestOneNodeWithASmallDiskHoldsNobodyUpAndReturns` requires the return again.
+With all three fixes, and pauses in every run, the node returned in 122 runs of 122, which were four at a time on two cores.
 
 ## Cost
 
