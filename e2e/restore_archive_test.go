@@ -41,13 +41,14 @@ func TestAClusterIsRestoredFromABucketAlone(t *testing.T) {
 	lost, lostClosure := admin.put("config", "lost"), admin.newID()
 	admin.run(closed, "resolve", "config", lostClosure)
 	c.each(c.Machines(), c.PowerOff)
+	c.loseRecord()
 
 	survivor.run(ok, "backup", "verify", dest).says("is intact", "is whole up to")
 	survivor.run(ok, "backup", "extract", dest, "config", "--root-keys", keys).says("kept")
 	otherKeys := file(t, []byte(survivor.run(ok, "keys", "root", "new").stdout.String()))
-	survivor.run(failed, "restore", "--from", dest, "--dir", t.TempDir(), "--root-keys", otherKeys).says("lacks the root key")
-	survivor.run(failed, "restore", "--from", dest, "--dir", t.TempDir(), "--root-keys", keys).says("is whole up to", "1 revocation")
-	restored := survivor.restored("--from", dest, "--root-keys", keys).admin()
+	survivor.run(failed, "restore", "--from", dest, "--dir", t.TempDir(), "--root-keys", otherKeys, recordIsLost).says("lacks the root key")
+	survivor.run(failed, "restore", "--from", dest, "--dir", t.TempDir(), "--root-keys", keys, recordIsLost).says("is whole up to", "1 revocation")
+	restored := survivor.restored("--from", dest, "--root-keys", keys, recordIsLost).admin()
 	restored.holds("config", "kept")
 	if again := restored.run(ok, "lookup", "config", kept.ID, "--json").verdict("committed"); again.Receipt.Hash != kept.Receipt.Hash {
 		t.Errorf("the receipt was %+v, and is now %+v", kept, again)

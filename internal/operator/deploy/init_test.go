@@ -33,7 +33,7 @@ func TestAnInitThatIsKilledLeavesNoMachineAndCanBeRunAgain(t *testing.T) {
 
 	must.Get(Init(killed, layout()))
 	must.Equal(t, fmt.Sprint(folder.List(killed)), "[node-1] [anchor-1] <nil>")
-	must.Equal(t, len(must.Get(os.ReadDir(killed))), 7)
+	must.Equal(t, len(must.Get(os.ReadDir(killed))), 6)
 	must.Do(MustBeFree(filepath.Join(killed, "node-1", "leftover")))
 }
 

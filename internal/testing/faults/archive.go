@@ -31,7 +31,7 @@ const (
 type archivist struct {
 	*operator
 	s3 *objects.S3
-	// safe is the only directory that outlives the cluster. It has no register, so all access has to come from the archive.
+	// safe is the only directory that outlives the cluster. It lacks the admins' record, so all access has to come from the archive.
 	safe      string
 	followers []*local.Process
 }
@@ -194,7 +194,7 @@ func (a *archivist) recover() (whole time.Time) {
 	topology := filepath.Join(a.safe, "topology.toml")
 	a.must(os.WriteFile(topology, a.cluster.topology(), 0o600))
 	args := []string{
-		"restore", "--from", archivePlace, "--dir", a.cluster.Path(""), "--topology", topology, "--old-cluster-is-off",
+		"restore", "--from", archivePlace, "--dir", a.cluster.Path(""), "--topology", topology, "--old-cluster-is-off", "--record-is-lost",
 		"--profile", filepath.Join(a.safe, profile.AdminFile), "--root-keys", filepath.Join(a.safe, "root-keys"),
 	}
 	var shown struct {
