@@ -67,4 +67,4 @@ done
 
 timed "keys ca rotate" 1 keys ca rotate
 timed "keys ca status" 3 keys ca status
-timed "keys ca retire" 1 keys ca retire
+timed "keys ca retire" 1 keys ca retire --force
