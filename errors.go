@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // Errors, and causes of an unknown verdict. Test for them with errors.Is.
@@ -39,6 +40,9 @@ var (
 	ErrOverQuota = link.ErrOverQuota
 	// ErrBadProof means that a proof doesn't verify, or is about something else.
 	ErrBadProof = errors.New("bad proof")
+	// ErrDisowned comes with [ErrBadProof] from [Verify] and [VerifyHistory]. The proof may be true, but its signer is
+	// a removed node whose folder may have been stolen. [Client.Lookup] gives a fresh one.
+	ErrDisowned = proof.ErrDisowned
 	// ErrClientClosed ends the calls of a closed client.
 	ErrClientClosed = link.ErrClosed
 )

@@ -10,7 +10,7 @@ import (
 type Removal struct {
 	Node string `json:"node"`
 	// ShutOut is set once the node has left the cluster for good. Until then the removal can be cancelled.
-	// After that it is unfinished for as long as the node's folder has the root key in use.
+	// After that it is unfinished for as long as the node's folder has the root key in use, or the CA has not disowned it.
 	ShutOut      bool   `json:"shut_out"`
 	ReplicasLeft int    `json:"replicas_left"`
 	Problem      string `json:"problem"`
@@ -30,6 +30,9 @@ func unfinishedRemovals(m *pb.ClusterStatus) (removals []Removal) {
 			removals = append(removals, Removal{Node: n.Name, ShutOut: true, Problem: fmt.Sprintf(
 				"its removal is unfinished, since its folder has the root key %s, which is in use. "+
 					"Change the root key, or destroy that folder and every copy of it, and run: ledgerlock node remove %s --folder-destroyed", root, n.Name)})
+		} else if m.Map.LevelInUse() >= pb.Level4 && m.Map.AwaitsDisowning(n.Name) {
+			removals = append(removals, Removal{Node: n.Name, ShutOut: true, Problem: fmt.Sprintf(
+				"its removal is unfinished, since clients still trust its folder. As the first admin, with ca.key, run: ledgerlock node remove %s", n.Name)})
 		}
 	}
 	return removals

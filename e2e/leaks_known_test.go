@@ -57,13 +57,3 @@ func TestNoLiveDiskKeepsAKeyUnderARootKeyThatWasGivenUp(t *testing.T) {
 	}))
 	known.Issue(t, "live-disk-keeps-old-wraps", brokenIf(opens, "the old root key opens a generation's key on the node's disk"))
 }
-
-func TestARemovedNodesSignerCountsNoMore(t *testing.T) {
-	long(t)
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 4, Shards: 1})
-	signer := must(folder.Read(c.Path("node-4"))).Signer
-	c.resize(ok, "node", "remove", "node-4")
-	_, err := must(profile.Load(c.Path(profile.AdminFile))).Credentials.CA.Check(signer.Certificate)
-	known.Issue(t, "removed-node-keeps-its-keys", brokenIf(err == nil, "the CA accepts whatever the removed node signs"))
-}

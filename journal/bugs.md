@@ -403,7 +403,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [node-remove-overwrites-new-admin-profile](bugs/node-remove-overwrites-new-admin-profile.md): A waiting `node remove` wrote the old admin.toml over the new one.
 - [old-move-redirects-new-anchors](bugs/old-move-redirects-new-anchors.md): An old `move` sent a new set of anchors to dead addresses.
 - [paused-node-add-gives-the-word](bugs/paused-node-add-gives-the-word.md): A paused node add could give the word to a set that had come into use.
-- [removed-node-keeps-its-keys](bugs/removed-node-keeps-its-keys.md) (open): A removed node's folder keeps the root keys, and its signatures verify.
+- [removed-node-keeps-its-keys](bugs/removed-node-keeps-its-keys.md): A removed node's folder can pose as a node, and its signatures verify.
 - [removed-signer-survives-second-ca](bugs/removed-signer-survives-second-ca.md): A leaked node's signer survived a second replacement of the CA.
 - [restore-during-rotates-wait](bugs/restore-during-rotates-wait.md): A restore shut out every joined appliance if keys ca rotate had still been waiting.
 - [restore-lets-retired-ca-back-in](bugs/restore-lets-retired-ca-back-in.md): A restore let a retired CA's joined profiles back in.

@@ -16,7 +16,7 @@ It could be made to start. But the file may also have the last copy of an older 
 **An unfinished removal.** The map records the root keys in a removed node's folder: the one in use when it is shut out, and all that it reported if it still ran, or else all that the other nodes had. An independent test found that last case missing. `status --strict` fails until none of those is in use, or `node remove --folder-destroyed` is given
 (`internal/server/control/removal.go`). `e2e.TestARemovalIsUnfinishedUntilItsFolderIsDestroyed` and `e2e.TestARemovalIsFinishedByARootKeyThatItsFolderLacks` cover it. Nodes that were removed before feature level 2 have no such record.
 
-**What remains [is open](removed-node-keeps-its-keys.md).** A node is often removed because it is dead or stolen, and then no code of ours runs on it. So the operator has to destroy the folder or change the root key in any case, and `node remove` says to destroy it.
+**What remained has [its own entry](removed-node-keeps-its-keys.md).** A node is often removed because it is dead or stolen, and then no code of ours runs on it. So the operator has to destroy the folder or change the root key in any case, and `node remove` says to destroy it.
 The copies in the log and in a split's parent are encrypted, and lie only on nodes that were trusted with those contents.
 
 **Tests.** `e2e.TestSecretsThatEveryoneCanReadAreMadePrivate` failed before, and `clients/typescript/test/private.test.ts` covers that library. `profile.TestAKeyThatCannotBeMadePrivateIsRefused` covers the refusal.

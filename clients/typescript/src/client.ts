@@ -1,6 +1,7 @@
 import { resolve as resolvePath } from "node:path";
 import { type Bytes, hex, sha256 } from "./bytes.js";
 import { Calls, type Cluster } from "./calls.js";
+import { Disowned } from "./disowned.js";
 import { messageOf } from "./errors.js";
 import { Heads } from "./heads.js";
 import { Intents } from "./intents.js";
@@ -59,7 +60,7 @@ export class Client {
     const directory = resolvePath(stateDirectory, hex(trust.cluster), trust.rehearsal ? `rehearsal-${trust.rehearsal}` : "");
     const intents = await Intents.open(resolvePath(directory, "intents"));
     const heads = new Heads(resolvePath(directory, "heads"), trust);
-    const nodes = new Nodes(profile, () => heads.latestProofs());
+    const nodes = new Nodes(profile, () => heads.latestProofs(), new Disowned(directory, trust));
     const acknowledgement = resolvePath(directory, `acknowledged-${hex(sha256(profile.subject))}.json`);
     return new Client({ nodes, trust, heads, notices: new Notices(nodes, acknowledgement), races: new Races() }, intents);
   }

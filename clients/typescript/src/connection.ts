@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type TLSSocket, connect } from "node:tls";
 import { type MessageInitShape, create, fromBinary } from "@bufbuild/protobuf";
 import type { Bytes } from "./bytes.js";
+import type { Disowned } from "./disowned.js";
 import { VerificationError, check, messageOf } from "./errors.js";
 import { frame, messages, requestFrame } from "./frames.js";
 import { Gate } from "./gate.js";
@@ -70,6 +71,7 @@ export class Connection {
   constructor(
     readonly address: string,
     profile: Promise<Profile>,
+    disowned: Disowned,
     patience: Patience,
     onHello: (hello: Hello) => void,
     onReply: (reply: Reply) => void,
@@ -77,7 +79,7 @@ export class Connection {
     this.#onReply = onReply;
     this.#patience = patience;
     this.#greeted = new Promise((resolve) => {
-      this.#receive(profile, (hello) => {
+      this.#receive(profile, disowned, (hello) => {
         onHello(hello);
         resolve(true);
       }).catch((error: unknown) => {
@@ -231,7 +233,7 @@ export class Connection {
     return this.#wire?.bytesRead ?? 0;
   }
 
-  async #receive(newest: Promise<Profile>, onHello: (hello: Hello) => void): Promise<never> {
+  async #receive(newest: Promise<Profile>, disowned: Disowned, onHello: (hello: Hello) => void): Promise<never> {
     const profile = await newest;
     this.#closed.signal.throwIfAborted();
     const proxy = proxyFor(this.address);
@@ -248,6 +250,7 @@ export class Connection {
     const certificate = this.#socket.getPeerX509Certificate();
     check(certificate, "the node has no certificate");
     profile.trust.checkCertificate(certificate, "node");
+    disowned.checkNode(certificate);
     this.#socket.write(frame(HelloSchema, { wireFormat: 1, level: 1, reportsProgress: true, pingsWhenAsked: true }));
 
     let hello: Hello | undefined;

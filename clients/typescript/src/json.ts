@@ -24,6 +24,7 @@ export function verify(json: string, caPem: string): ProvenVerdict {
     const proof = member(root, "proof");
     check(proof?.type === "String", "it has no proof");
     const proven = trust.verify(fromBinary(ProofSchema, Buffer.from(proof.value, "base64")));
+    trust.checkNotDisowned(proven.proof);
     const rejected = member(root, "rejected");
     const ours = rejected && { digest: hashIn(rejected, "digest"), change: hashIn(rejected, "change") };
     check(!ours || ours.digest.some(Boolean) || ours.change.some(Boolean), "it names no rejected contents");
@@ -35,6 +36,7 @@ export function verify(json: string, caPem: string): ProvenVerdict {
     if (authorProof?.type === "String" && expected.outcome === "committed") {
       const exported = Buffer.from(authorProof.value, "base64");
       const authorship = trust.verify(fromBinary(ProofSchema, exported));
+      trust.checkNotDisowned(authorship.proof);
       expected = { ...attribute(expected, proven.statement, authorship), author_proof: exported.toString("base64") };
     }
     compare(text, root, expected, "verdict");

@@ -1,5 +1,6 @@
 // Sends a request to one node after another, until one has an answer.
 import { Connection, type ConnectionError, type RequestInit } from "./connection.js";
+import type { Disowned } from "./disowned.js";
 import { StatusError } from "./errors.js";
 import { type Hello, type NodeList, type Proof, type Reply, Reply_Status as Status } from "./gen/client_pb.js";
 import { FIRST_PATIENCE_MS, MOST_PATIENCE_MS, Patience } from "./patience.js";
@@ -16,6 +17,7 @@ export class Nodes {
   readonly clock = new AuthorityClock();
   readonly #patience = new Patience();
   readonly #latestProofs: () => Promise<Proof[]>;
+  readonly #disowned: Disowned;
   #profile: Profile;
   #addresses: readonly string[];
   #edition = 0n;
@@ -28,7 +30,8 @@ export class Nodes {
   #lastProofs: Proof[] = [];
 
   /** `latestProofs` is for a node that waits for an admin's word, since a proof from beyond its disks shows a rollback. */
-  constructor(profile: Profile, latestProofs: () => Promise<Proof[]>) {
+  constructor(profile: Profile, latestProofs: () => Promise<Proof[]>, disowned: Disowned) {
+    this.#disowned = disowned;
     this.#latestProofs = latestProofs;
     this.#profile = profile;
     this.#addresses = profile.addresses;
@@ -88,7 +91,7 @@ export class Nodes {
       this.#learn(hello.nodes, address);
     };
     const newest = reread(this.#profile).then((profile) => (this.#profile = profile));
-    const connection = new Connection(address, newest, this.#patience, onHello, (reply) => {
+    const connection = new Connection(address, newest, this.#disowned, this.#patience, onHello, (reply) => {
       if (reply.wantsProofs) void this.#showProofs(connection);
       this.clock.observe(reply.keys?.timeMs, reply.earliestMs);
       this.#learn(reply.nodes, address);
@@ -109,6 +112,7 @@ export class Nodes {
   }
 
   #learn(nodes: NodeList | undefined, from: string): void {
+    if (nodes?.disowned) this.#disowned.add(nodes.disowned);
     if (!nodes || nodes.edition < this.#edition) return;
     nodes.addresses.forEach(parseAddress);
     this.#edition = nodes.edition;

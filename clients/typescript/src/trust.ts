@@ -2,7 +2,7 @@
 import { X509Certificate, verify } from "node:crypto";
 import { type Bytes, concat, equal, sha256, unsigned } from "./bytes.js";
 import { check } from "./errors.js";
-import type { Proof } from "./gen/client_pb.js";
+import type { DisownedNodes, Proof } from "./gen/client_pb.js";
 import { type Statement, parseStatement } from "./statement.js";
 
 /** A statement, with the exported proof that has been verified for it. */
@@ -13,6 +13,11 @@ export interface Proven {
 
 export function certificateId(der: Bytes): bigint {
   return sha256(der).readBigUInt64BE();
+}
+
+/** Returns the name of a node or a signer. */
+export function nameIn({ subjectAltName }: X509Certificate): string {
+  return /^URI:"?ledgerlock:\/\/[a-z]+\/([^?"]*)/.exec(subjectAltName ?? "")?.[1] ?? "";
 }
 
 export class Trust {
@@ -42,6 +47,21 @@ export class Trust {
     // Node puts a name in quotes if it has unusual characters.
     const actual = /^URI:"?ledgerlock:\/\/([a-z]+)\//.exec(certificate.subjectAltName ?? "")?.[1];
     check(actual === role, `the certificate is not a ${role}'s`);
+  }
+
+  /** Names this CA's key in files. */
+  get keyId(): string {
+    return sha256(this.#ca.publicKey.export({ format: "der", type: "spki" })).toString("hex", 0, 8);
+  }
+
+  hasSigned({ names, signature }: DisownedNodes): boolean {
+    return verify(null, concat("ledgerlock disowned nodes\0", names.join("\0")), this.#ca.publicKey, signature);
+  }
+
+  /** Refuses a proof from a file if the CA's certificate lists its signer as disowned. */
+  checkNotDisowned({ certificate }: Proof): void {
+    const name = nameIn(new X509Certificate(certificate));
+    check(!this.#ca.subjectAltName?.includes(`ledgerlock://disowned/${name}?`), `the proof is from ${name}, which has been removed, and a thief may have its key`);
   }
 
   /** A CA that has replaced a leaked one lists the keys that count without its signature. */

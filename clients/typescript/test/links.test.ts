@@ -1,6 +1,6 @@
 // Links that are thin or silent, and a client's files changing under it.
 import assert from "node:assert/strict";
-import { randomBytes } from "node:crypto";
+import { randomBytes, sign } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer } from "node:net";
@@ -247,6 +247,19 @@ test("a connected client takes up a new list of nodes", async (t) => {
   await client.get("app/moved");
   old.onReply = (reply) => Object.assign(reply, { status: Status.UNAVAILABLE, proofs: [], nodes: undefined });
   assert.equal((await client.get("app/moved", { timeoutMs: 10_000 })).status, "absent");
+});
+
+test("a client refuses a node that the CA has disowned, also after a restart", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const state = newPath();
+  const names = ["node-1"];
+  const hears = async (signature: Uint8Array): Promise<void> => {
+    relay.onReply = (reply) => (reply.nodes = create(NodeListSchema, { disowned: { names, signature } }));
+    await (await openClient(t, relay.profile, state)).get("app/disowned");
+  };
+  await hears(randomBytes(64));
+  await hears(sign(null, Buffer.from("ledgerlock disowned nodes\0node-1"), readFileSync(join(cluster.directory, "ca.key"))));
+  await assert.rejects((await openClient(t, relay.profile, state)).get("app/disowned"), /node-1 has been removed/);
 });
 
 test("a call that gets UNAVAILABLE leaves its node without ending another call's upload", async (t) => {

@@ -2,6 +2,7 @@ package clustercmd
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,10 @@ The cluster does that even if this command is interrupted, unless you run it aga
 The time-out runs only while nothing advances.
 
 The node's folder holds the root keys. So the removal stays unfinished, and status --strict fails,
-until you have changed the root key, or have destroyed the folder and said so with --folder-destroyed.`,
+until you have changed the root key, or have destroyed the folder and said so with --folder-destroyed.
+
+Unless the folder is destroyed, the CA also disowns the node, which needs ca.key. Clients then refuse the node,
+and with the new ca.pem, verify takes no proof of it.`,
 		Args: cli.Arguments("NAME"),
 	}
 	cancel := cmd.Flags().Bool("cancel", false, "keep a node whose replicas have yet to move")
@@ -37,7 +41,8 @@ until you have changed the root key, or have destroyed the folder and said so wi
 		if err != nil {
 			return err
 		}
-		if err := topology.CheckRenamed(before, name); err != nil && (!*destroyed || !before.Removed(name)) { // A restore inherits unfinished removals.
+		finishes := *destroyed && before.Removed(name) || before.AwaitsDisowning(name) // A restore inherits unfinished removals.
+		if err := topology.CheckRenamed(before, name); err != nil && !finishes {
 			return err
 		}
 		if *cancel {
@@ -87,7 +92,26 @@ func (r *resizing) removeNode(before *pb.ClusterMap, name string, destroyed bool
 		return fmt.Errorf("the removal of %s has been cancelled", name)
 	}
 	r.forgetNode(node)
-	return r.printRemoval(name, destroyed)
+	disowned := r.disown(after, name)
+	return r.printRemoval(name, after.FolderDestroyed(name), disowned)
+}
+
+// disown brings the CA's list of disowned nodes up to date, and reports whether that has succeeded.
+func (r *resizing) disown(m *pb.ClusterMap, name string) bool {
+	listed := slices.Contains(m.Disowned().GetNames(), name)
+	if m.FolderDestroyed(name) && !listed {
+		return true
+	}
+	changed, err := r.resizer.Disown(r.Ctx)
+	switch {
+	case err != nil && m.FolderDestroyed(name):
+		cli.Note(r.Cmd, "ca.pem still disowns the proofs of %s, until the first admin repeats this command: %v", name, err)
+	case err != nil:
+		cli.Note(r.Cmd, "cannot update the list of disowned nodes: %v", err)
+	case changed != "":
+		cli.Note(r.Cmd, "%s has a new list of disowned nodes, so give it to those who run verify", changed)
+	}
+	return err == nil || listed
 }
 
 // forgetNode clears what this machine has of a removed node, which is nil if an earlier command has removed it.
@@ -104,7 +128,7 @@ func (r *resizing) forgetNode(node *pb.NodeInfo) {
 	}
 }
 
-func (r *resizing) printRemoval(name string, destroyed bool) error {
+func (r *resizing) printRemoval(name string, destroyed, disowned bool) error {
 	finished, text := destroyed, name+" is removed."
 	if !destroyed {
 		var err error
@@ -116,6 +140,10 @@ func (r *resizing) printRemoval(name string, destroyed bool) error {
 		text += " The removal is unfinished, since its folder holds the root key in use.\n" +
 			"Change the root key, or switch it off, destroy its folder and every copy of it, and run: " +
 			cli.CommandLine("node", nil, []string{"remove", name, "--folder-destroyed"})
+	}
+	if !destroyed && !disowned {
+		finished = false
+		text += "\nClients still trust its folder. As the first admin, with ca.key, run: " + cli.CommandLine("node", nil, []string{"remove", name})
 	}
 	return r.Print(r.Cmd, map[string]any{"removed": name, "finished": finished}, text)
 }

@@ -28,7 +28,8 @@ func VerifyCommand() *cobra.Command {
 		Long: `Check every field of a verdict that was saved from --json, or of a history from "audit --export",
 without the cluster. - is standard input.
 
-A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A sound history gives 0. Anything else gives 1.
+A sound verdict gives its own exit code: 0 committed, 3 closed, 5 reused. A sound history gives 0. Anything else gives 1,
+but for a proof by a removed node whose folder may survive, which gives 4.
 The proof of a reused ID shows which contents the ID belongs to, and not which were turned away, so --contents gives 1 for it.`,
 		Args: cli.Arguments("FILE"),
 	}
@@ -56,6 +57,9 @@ The proof of a reused ID shows which contents the ID belongs to, and not which w
 				err = fmt.Errorf("%s is no exported history, and is over the limit of %d bytes for one verdict", name, maxVerdict)
 			case errors.Is(err, io.EOF):
 				v, err = ledgerlock.Verify(start, ca)
+			}
+			if errors.Is(err, ledgerlock.ErrDisowned) {
+				return cli.CodeUnknown.Errorf("%s can't be verified: %w. Get a fresh proof from lookup, or from audit --export", name, err)
 			}
 			if err != nil && !errors.As(err, new(*fs.PathError)) {
 				return cli.CodeBadProof.Errorf("%w", err)

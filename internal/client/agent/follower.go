@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
@@ -34,6 +35,7 @@ type follower struct {
 	left          ledgerlock.Head                      // The record at the start had gone back from this version.
 	lacksContents bool                                 // The agent may lack that version's contents.
 	state         atomic.Pointer[intent.Directory]     // This is that client's state.
+	disowned      atomic.Pointer[link.Disowned]        // That client refuses these nodes.
 	lostAt        time.Time                            // The follower has been unable to follow the object since then, unless this is zero.
 	trouble       error                                // This is the trouble that was last reported.
 	owesReport    atomic.Bool                          // The reporter is late with its news. Each watch says so.
@@ -82,6 +84,7 @@ func (f *follower) newClient() error {
 		s.OnState = func(d *intent.Directory) { f.state.Store(d) }
 		// Without intents the agent can report from a full disk. The reporter never repeats an ID, and fences whatever is left in doubt.
 		s.Told, s.Intents = f.toldOf, intent.None{}
+		s.OnPool = func(*link.Pool, *proof.Verifier) { f.disowned.Store(s.Disowned) }
 		s.Compressed = f.Compressed
 		s.OnRenewal, s.RenewalDir = f.noteRenewal, f.StateDir
 		if f.Report != "" {

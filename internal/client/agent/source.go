@@ -34,7 +34,7 @@ func (f *follower) lastLoss() uint32 { return f.told.Load() }
 // connect leaves the follower's own connection alone, since that may outlast a change that shuts out new ones.
 // It shares the follower's state, which has the addresses that the profile lacks.
 func (f *follower) connect(ctx context.Context) (ledgerlock.Head, error) {
-	client, err := ledgerlock.New(f.Profile, func(s *setup.Client) { s.SharedState, s.Told = f.state.Load(), f.toldOf })
+	client, err := ledgerlock.New(f.Profile, func(s *setup.Client) { s.SharedState, s.Told, s.Disowned = f.state.Load(), f.toldOf, f.disowned.Load() })
 	if err != nil {
 		return ledgerlock.Head{}, err
 	}

@@ -25,6 +25,9 @@ func (p *Pool) Remember(m Memory) { p.memory, p.search.asked = m, false }
 
 // learn takes in a list, which may be nil. The caller holds no lock.
 func (p *Pool) learn(list *pb.NodeList) {
+	if news := list.GetDisowned(); news != nil {
+		p.disowned.add(p.verifier.CA().Current(), news)
+	}
 	if news := p.takeNodes(list); news != nil && p.memory != nil {
 		p.memory.KeepNodes(news)
 	}

@@ -86,6 +86,10 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 	if err != nil {
 		return nil, p.seekNewCA(shown, err)
 	}
+	if err := p.CheckNode(stream.Peer().Name); err != nil {
+		_ = stream.Close()
+		return nil, err
+	}
 	now := p.rt.Elapsed()
 	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}
 	c.shown = shown

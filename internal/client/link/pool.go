@@ -33,8 +33,9 @@ type Pool struct {
 	agent    string      // This is as in a pb.Watch, and may be empty.
 	owes     func() bool // This gives a pb.Watch's OwesReport, and may be nil.
 	homeKey  string
-	proofs   Proofs       // This may be nil.
-	renewer  Renewer      // This may be nil.
+	proofs   Proofs  // This may be nil.
+	renewer  Renewer // This may be nil.
+	disowned *Disowned
 	seekCAAt atomic.Int64 // Until then, seekNewCA starts no renewal.
 
 	acknowledgement func() *pb.OwnAcknowledgement // This may be nil.
@@ -68,7 +69,7 @@ type Pool struct {
 // New returns a pool that dials one of the addresses when it is first used.
 // It passes the signing certificates that it receives to the verifier.
 func New(rt host.Runtime, network transport.Network, addresses []string, verifier *proof.Verifier) *Pool {
-	p := &Pool{rt: rt, network: network, verifier: verifier}
+	p := &Pool{rt: rt, network: network, verifier: verifier, disowned: new(Disowned)}
 	p.search = search{timing: &p.timing, stable: shuffled(addresses), asked: true} // It has no memory to ask.
 	return p
 }

@@ -305,6 +305,9 @@ func (r *Renewer) saveAgain() {
 func (r *Renewer) try(ctx context.Context, old *pki.Credentials) error {
 	stored := r.Profile.Stored()
 	a := applicant{rt: r.Runtime, network: r.Network(old.Key), name: old.Identity.Name, key: old.Key, own: old.CA, check: func(ca *pki.CA, stream transport.Stream) error {
+		if err := r.Pool.CheckNode(transport.NodeName(stream)); err != nil {
+			return err
+		}
 		if !follows(ca, old.CA) {
 			return fmt.Errorf("it has another CA than the profile of %s", old.Identity)
 		}

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"crypto"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
@@ -47,9 +48,13 @@ func (s *Client) PrepareRenewal(p *profile.Profile) *renewal.Config {
 // NewPool returns the connections of a client. It dials none yet.
 func (s *Client) NewPool(addresses []string, credentials *pki.Credentials, verifier *proof.Verifier) *link.Pool {
 	if s.Network == nil {
+		s.Disowned = cmp.Or(s.Disowned, s.disownedOf(credentials))
 		s.Network = transport.TLS{Credentials: leading(verifier, credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated, SpeaksFirst: true, Sessions: new(transport.Sessions)}
 	}
 	pool := link.New(s.Runtime, s.Network, addresses, verifier)
+	if s.Disowned != nil {
+		pool.RefuseDisowned(s.Disowned)
+	}
 	if s.Place == nil && s.Runtime == host.Real {
 		s.Place = link.Here()
 	}
@@ -59,4 +64,12 @@ func (s *Client) NewPool(addresses []string, credentials *pki.Credentials, verif
 		pool.MoveEagerly()
 	}
 	return pool
+}
+
+// disownedOf keeps the names of disowned nodes in a client's state directory, unless it shares another's.
+func (s *Client) disownedOf(own *pki.Credentials) *link.Disowned {
+	if s.SharedState != nil {
+		return new(link.Disowned)
+	}
+	return &link.Disowned{Dir: s.stateDirOf(own)}
 }

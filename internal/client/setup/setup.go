@@ -37,6 +37,8 @@ type Client struct {
 	Compressed, Uncompressed bool
 	// PlainReads asks for contents in their plain form, so that a simulation has readers like those of earlier releases.
 	PlainReads bool
+	// Disowned is what the client knows of disowned nodes. If it is nil, NewPool sets it to what the state directory has.
+	Disowned *link.Disowned
 	// SharedState replaces the directory with one that other clients of the cluster use too, and that the client never closes.
 	SharedState *intent.Directory
 	// Isolated makes the client share no checked signatures or certificates, addresses of nodes or limit on dials with the others

@@ -30,7 +30,11 @@ func verifierFor(ca *pki.CA, forClients bool) *proof.Verifier {
 	v := verifiers.byCA[key].Value()
 	if v == nil {
 		maps.DeleteFunc(verifiers.byCA, func(_ verifierKey, old weak.Pointer[proof.Verifier]) bool { return old.Value() == nil })
-		v = proof.NewVerifier(copyOfCA(ca))
+		if forClients {
+			v = proof.NewVerifier(copyOfCA(ca))
+		} else {
+			v = proof.NewFileVerifier(ca)
+		}
 		verifiers.byCA[key] = weak.Make(v)
 	}
 	return v

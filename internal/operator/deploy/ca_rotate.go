@@ -317,8 +317,11 @@ func (r *CARotation) finishKey() error {
 // Install writes the CA's certificate beside the profile, and in each listed machine's folder that is in Dir. It returns those folders.
 func (r *CARotation) Install() (folders []string, err error) {
 	ca := r.Admin.Credentials.CA
-	if err := writeFile(r.CAPath(), profile.CertificatePEM(ca.Certificate)); err != nil {
-		return nil, err
+	// A file that has this CA already may also name nodes that it has disowned since.
+	if found, err := profile.ParseFile(r.CAPath(), profile.ParseCA); err != nil || !found.Key().Equal(ca.Key()) {
+		if err := writeFile(r.CAPath(), profile.CertificatePEM(ca.Certificate)); err != nil {
+			return nil, err
+		}
 	}
 	for _, h := range ca.Listed {
 		path := filepath.Join(r.Dir, h.Name)

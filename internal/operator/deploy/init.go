@@ -155,7 +155,11 @@ func (c newCluster) write(dir string, t *topology.Topology) (*profile.Profile, e
 	if err := writers.Wait(); err != nil {
 		return nil, err
 	}
-	if err := host.WriteFile(top, profile.CAFile, profile.CertificatePEM(c.issuer.CA.Certificate)); err != nil {
+	ca, err := c.issuer.Disowning(c.clusterMap.ToDisown()) // A restore inherits removals.
+	if err != nil {
+		return nil, err
+	}
+	if err := host.WriteFile(top, profile.CAFile, profile.CertificatePEM(ca.Certificate)); err != nil {
 		return nil, err
 	}
 	if err := os.Chmod(filepath.Join(dir, profile.CAFile), 0o644); err != nil {

@@ -213,11 +213,23 @@ func without(addresses []string, address string) []string {
 	return slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return a == address })
 }
 
-// changeAddresses reads the profile afresh, since its certificate and key may have been replaced while the command waited.
 func (r *Resizer) changeAddresses(ctx context.Context, change func([]string) []string) error {
 	if r.profile.Path == "" {
 		return nil // There is no file to change.
 	}
+	return r.withLatestProfile(ctx, func(p *profile.Profile) error {
+		addresses := change(p.Addresses)
+		if len(addresses) == 0 || slices.Equal(addresses, p.Addresses) {
+			return nil
+		}
+		p.Addresses = addresses
+		return writeFile(r.path, p.Marshal())
+	})
+}
+
+// withLatestProfile reads the profile afresh, since its certificate and key may have been replaced while the command waited.
+// They stay until use has returned.
+func (r *Resizer) withLatestProfile(ctx context.Context, use func(*profile.Profile) error) error {
 	if r.profile.Credentials.Identity.FirstAdmin() {
 		lock, err := lockRotation(r.profile)
 		for errors.Is(err, host.ErrLocked) && host.Sleep(ctx, host.Real, 50*time.Millisecond) {
@@ -232,12 +244,7 @@ func (r *Resizer) changeAddresses(ctx context.Context, change func([]string) []s
 	if err != nil {
 		return err
 	}
-	addresses := change(p.Addresses)
-	if len(addresses) == 0 || slices.Equal(addresses, p.Addresses) {
-		return nil
-	}
-	p.Addresses = addresses
-	return writeFile(r.path, p.Marshal())
+	return use(p)
 }
 
 func (r *Resizer) newCluster(m *pb.ClusterMap) (newCluster, error) {

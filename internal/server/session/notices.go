@@ -1,6 +1,7 @@
 package session
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
@@ -65,9 +66,16 @@ func (s *Set) announceWithin(tell func(*Session) (sent bool), leisure func() tim
 
 // AnnounceNodes keeps the clients' lists of nodes current. Any node may die before it can name its successors.
 func (s *Set) AnnounceNodes(old, latest *pb.ClusterMap) {
-	if old != nil && old.NodesEdition() != latest.NodesEdition() {
+	if old != nil && stampOf(old.NodesEdition(), old.Disowned()) != stampOf(latest.NodesEdition(), latest.Disowned()) {
 		s.Runtime.Go(func() { s.announce((*Session).tellNodes) })
 	}
+}
+
+// stampOf changes whenever a list of nodes has news for a client.
+func stampOf(edition uint64, disowned *pb.DisownedNodes) uint64 {
+	var signature [8]byte
+	copy(signature[:], disowned.GetSignature())
+	return edition ^ binary.BigEndian.Uint64(signature[:])
 }
 
 func (c *Session) tellNodes() (sent bool) {
@@ -75,7 +83,8 @@ func (c *Session) tellNodes() (sent bool) {
 		return false
 	}
 	nodes := c.all.NodeList()
-	if sent = c.edition.Swap(nodes.Edition) != nodes.Edition; sent {
+	stamp := stampOf(nodes.Edition, nodes.Disowned)
+	if sent = c.nodesStamp.Swap(stamp) != stamp; sent {
 		c.push(&pb.Reply{Nodes: nodes}, nil)
 	}
 	return sent
@@ -84,7 +93,7 @@ func (c *Session) tellNodes() (sent bool) {
 // NodeList draws a few of the nodes that stay.
 func (s *Set) NodeList() *pb.NodeList {
 	m := s.Map()
-	list, start := &pb.NodeList{Edition: m.NodesEdition()}, int(host.Random()%uint64(len(m.Nodes)))
+	list, start := &pb.NodeList{Edition: m.NodesEdition(), Disowned: m.Disowned()}, int(host.Random()%uint64(len(m.Nodes)))
 	for i := 0; i < len(m.Nodes) && len(list.Addresses) < maxAddresses; i++ {
 		if info := m.Nodes[(start+i)%len(m.Nodes)]; !info.Leaving {
 			list.Addresses = append(list.Addresses, info.Address)

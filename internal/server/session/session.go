@@ -77,14 +77,14 @@ type Session struct {
 	// AskedForProofs belongs to the node's resume.Service, on the connection's event loop.
 	AskedForProofs uint64
 
-	all     *Set
-	conn    *transport.Conn               // Once the Hellos are exchanged, this is only for closing.
-	served  atomic.Pointer[frontend.Conn] // This is nil until an event loop has the connection.
-	release func()
-	quota   *quota // This is shared by the connections of its name.
-	keys    keyNotices
-	edition atomic.Uint64 // This is the edition of the last list of nodes that it was sent.
-	heard   atomic.Int64  // This is when its last request came.
+	all        *Set
+	conn       *transport.Conn               // Once the Hellos are exchanged, this is only for closing.
+	served     atomic.Pointer[frontend.Conn] // This is nil until an event loop has the connection.
+	release    func()
+	quota      *quota // This is shared by the connections of its name.
+	keys       keyNotices
+	nodesStamp atomic.Uint64 // This is the stamp of the last list of nodes that it was sent.
+	heard      atomic.Int64  // This is when its last request came.
 	// askAgainAt is when it may next be asked to move. It belongs to Spread.
 	askAgainAt time.Duration
 	// These are for dead.go. TestedAt belongs to TestQuietConnections.
@@ -102,7 +102,7 @@ type Session struct {
 // Add counts a connection that has been greeted with hello. The caller must Release it in the end.
 func (s *Set) Add(conn *transport.Conn, who pki.Identity, hello *pb.Hello) *Session {
 	c := &Session{all: s, conn: conn, Sender: s.guard.NewSender(who, conn), Untimed: hello.TimeMs == 0, number: hello.Connection.GetNumber()}
-	c.edition.Store(hello.Nodes.GetEdition())
+	c.nodesStamp.Store(stampOf(hello.Nodes.GetEdition(), hello.Nodes.GetDisowned()))
 	forget, leave := s.Conns.Add(conn, c), s.enter(c)
 	c.release = func() {
 		leave()

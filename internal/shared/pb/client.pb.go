@@ -168,7 +168,7 @@ func (x Reply_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Status.Descriptor instead.
 func (Reply_Status) EnumDescriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15, 0}
+	return file_client_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Hello is the first frame in each direction. Neither side waits for the other's.
@@ -349,6 +349,7 @@ type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Edition       uint64                 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"` // rises whenever a node is added or starts to leave
 	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Disowned      *DisownedNodes         `protobuf:"bytes,1160,opt,name=disowned,proto3" json:"disowned,omitempty"` // absent if there are none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +398,66 @@ func (x *NodeList) GetAddresses() []string {
 	return nil
 }
 
+func (x *NodeList) GetDisowned() *DisownedNodes {
+	if x != nil {
+		return x.Disowned
+	}
+	return nil
+}
+
+// DisownedNodes names the removed nodes whose folders may be in other hands. A client never speaks to one again.
+type DisownedNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"` // by the CA's key
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DisownedNodes) Reset() {
+	*x = DisownedNodes{}
+	mi := &file_client_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisownedNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisownedNodes) ProtoMessage() {}
+
+func (x *DisownedNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisownedNodes.ProtoReflect.Descriptor instead.
+func (*DisownedNodes) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DisownedNodes) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *DisownedNodes) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type Head struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -407,7 +468,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +480,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[2]
+	mi := &file_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +493,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{2}
+	return file_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Head) GetVersion() uint64 {
@@ -461,7 +522,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +534,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[3]
+	mi := &file_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +547,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{3}
+	return file_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Writer) GetEpoch() uint32 {
@@ -616,7 +677,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +689,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +702,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1355,7 +1416,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1428,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1441,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ping) GetPadding() []byte {
@@ -1414,7 +1475,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1487,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1500,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetAsRead() bool {
@@ -1463,7 +1524,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1536,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1549,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Split) GetChild() uint32 {
@@ -1537,7 +1598,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1610,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1623,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Prepare) GetTransferring() bool {
@@ -1597,7 +1658,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1670,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1683,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Transaction) GetId() []byte {
@@ -1727,7 +1788,7 @@ type Wrap struct {
 
 func (x *Wrap) Reset() {
 	*x = Wrap{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1800,7 @@ func (x *Wrap) String() string {
 func (*Wrap) ProtoMessage() {}
 
 func (x *Wrap) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1813,7 @@ func (x *Wrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wrap.ProtoReflect.Descriptor instead.
 func (*Wrap) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Wrap) GetGeneration() uint64 {
@@ -1789,7 +1850,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1862,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1875,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Open) GetReplaces() *Writer {
@@ -1855,7 +1916,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1928,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1941,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resolve) GetId() []byte {
@@ -1900,7 +1961,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1973,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1986,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lookup) GetId() []byte {
@@ -1956,7 +2017,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2029,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[14]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2042,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{14}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Read) GetNonce() []byte {
@@ -2109,7 +2170,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2182,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[15]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2195,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{15}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -2499,7 +2560,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2572,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[16]
+	mi := &file_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2585,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{16}
+	return file_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Proof) GetStatement() []byte {
@@ -2615,7 +2676,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2688,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[17]
+	mi := &file_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2701,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{17}
+	return file_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Keys) GetSecret() []byte {
@@ -2717,7 +2778,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2790,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[18]
+	mi := &file_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2803,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{18}
+	return file_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sealed) GetTransaction() *Transaction {
@@ -2781,7 +2842,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2854,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[19]
+	mi := &file_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2867,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{19}
+	return file_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Route) GetFirst() uint64 {
@@ -2865,7 +2926,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2938,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[20]
+	mi := &file_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2951,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{20}
+	return file_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Growth) GetClient() uint64 {
@@ -2968,10 +3029,14 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\x05APPLY\x10\x94\x05\x12\x11\n" +
 	"\fRAFT_LEVEL_3\x10\x98\x01\x12\t\n" +
-	"\x04RAFT\x10\xe8\a\"\x04\b\x01\x10\x01\"\x06\b\x96\x01\x10\x96\x01\"\x06\b\x97\x01\x10\x97\x01\"B\n" +
+	"\x04RAFT\x10\xe8\a\"\x04\b\x01\x10\x01\"\x06\b\x96\x01\x10\x96\x01\"\x06\b\x97\x01\x10\x97\x01\"z\n" +
 	"\bNodeList\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"4\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x126\n" +
+	"\bdisowned\x18\x88\t \x01(\v2\x19.ledgerlock.DisownedNodesR\bdisowned\"C\n" +
+	"\rDisownedNodes\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"4\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"L\n" +
@@ -3243,144 +3308,146 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_client_proto_goTypes = []any{
 	(Hello_Purpose)(0),         // 0: ledgerlock.Hello.Purpose
 	(Reply_Status)(0),          // 1: ledgerlock.Reply.Status
 	(*Hello)(nil),              // 2: ledgerlock.Hello
 	(*NodeList)(nil),           // 3: ledgerlock.NodeList
-	(*Head)(nil),               // 4: ledgerlock.Head
-	(*Writer)(nil),             // 5: ledgerlock.Writer
-	(*Request)(nil),            // 6: ledgerlock.Request
-	(*Ping)(nil),               // 7: ledgerlock.Ping
-	(*Probe)(nil),              // 8: ledgerlock.Probe
-	(*Split)(nil),              // 9: ledgerlock.Split
-	(*Prepare)(nil),            // 10: ledgerlock.Prepare
-	(*Transaction)(nil),        // 11: ledgerlock.Transaction
-	(*Wrap)(nil),               // 12: ledgerlock.Wrap
-	(*Open)(nil),               // 13: ledgerlock.Open
-	(*Resolve)(nil),            // 14: ledgerlock.Resolve
-	(*Lookup)(nil),             // 15: ledgerlock.Lookup
-	(*Read)(nil),               // 16: ledgerlock.Read
-	(*Reply)(nil),              // 17: ledgerlock.Reply
-	(*Proof)(nil),              // 18: ledgerlock.Proof
-	(*Keys)(nil),               // 19: ledgerlock.Keys
-	(*Sealed)(nil),             // 20: ledgerlock.Sealed
-	(*Route)(nil),              // 21: ledgerlock.Route
-	(*Growth)(nil),             // 22: ledgerlock.Growth
-	(*Place)(nil),              // 23: ledgerlock.Place
-	(*ConnectionID)(nil),       // 24: ledgerlock.ConnectionID
-	(*OwnAcknowledgement)(nil), // 25: ledgerlock.OwnAcknowledgement
-	(*List)(nil),               // 26: ledgerlock.List
-	(*Watch)(nil),              // 27: ledgerlock.Watch
-	(*Unwatch)(nil),            // 28: ledgerlock.Unwatch
-	(*ContactsCall)(nil),       // 29: ledgerlock.ContactsCall
-	(*Acknowledge)(nil),        // 30: ledgerlock.Acknowledge
-	(*Follow)(nil),             // 31: ledgerlock.Follow
-	(*ClusterStatusCall)(nil),  // 32: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),         // 33: ledgerlock.RotateKeys
-	(*MapChange)(nil),          // 34: ledgerlock.MapChange
-	(*UseRoot)(nil),            // 35: ledgerlock.UseRoot
-	(*Resume)(nil),             // 36: ledgerlock.Resume
-	(*AccessCall)(nil),         // 37: ledgerlock.AccessCall
-	(*ReadRecords)(nil),        // 38: ledgerlock.ReadRecords
-	(*ReadControl)(nil),        // 39: ledgerlock.ReadControl
-	(*NodeStatusCall)(nil),     // 40: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),       // 41: ledgerlock.EvidenceCall
-	(*Keyring)(nil),            // 42: ledgerlock.Keyring
-	(*ControlCall)(nil),        // 43: ledgerlock.ControlCall
-	(*Retention)(nil),          // 44: ledgerlock.Retention
-	(*Release)(nil),            // 45: ledgerlock.Release
-	(*Restate)(nil),            // 46: ledgerlock.Restate
-	(*Acknowledgements)(nil),   // 47: ledgerlock.Acknowledgements
-	(*Versions)(nil),           // 48: ledgerlock.Versions
-	(*Acknowledged)(nil),       // 49: ledgerlock.Acknowledged
-	(*Listing)(nil),            // 50: ledgerlock.Listing
-	(*Followed)(nil),           // 51: ledgerlock.Followed
-	(*Contacts)(nil),           // 52: ledgerlock.Contacts
-	(*ClusterStatus)(nil),      // 53: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),         // 54: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),         // 55: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),       // 56: ledgerlock.NodeEvidence
-	(*ControlState)(nil),       // 57: ledgerlock.ControlState
-	(*AccessReply)(nil),        // 58: ledgerlock.AccessReply
+	(*DisownedNodes)(nil),      // 4: ledgerlock.DisownedNodes
+	(*Head)(nil),               // 5: ledgerlock.Head
+	(*Writer)(nil),             // 6: ledgerlock.Writer
+	(*Request)(nil),            // 7: ledgerlock.Request
+	(*Ping)(nil),               // 8: ledgerlock.Ping
+	(*Probe)(nil),              // 9: ledgerlock.Probe
+	(*Split)(nil),              // 10: ledgerlock.Split
+	(*Prepare)(nil),            // 11: ledgerlock.Prepare
+	(*Transaction)(nil),        // 12: ledgerlock.Transaction
+	(*Wrap)(nil),               // 13: ledgerlock.Wrap
+	(*Open)(nil),               // 14: ledgerlock.Open
+	(*Resolve)(nil),            // 15: ledgerlock.Resolve
+	(*Lookup)(nil),             // 16: ledgerlock.Lookup
+	(*Read)(nil),               // 17: ledgerlock.Read
+	(*Reply)(nil),              // 18: ledgerlock.Reply
+	(*Proof)(nil),              // 19: ledgerlock.Proof
+	(*Keys)(nil),               // 20: ledgerlock.Keys
+	(*Sealed)(nil),             // 21: ledgerlock.Sealed
+	(*Route)(nil),              // 22: ledgerlock.Route
+	(*Growth)(nil),             // 23: ledgerlock.Growth
+	(*Place)(nil),              // 24: ledgerlock.Place
+	(*ConnectionID)(nil),       // 25: ledgerlock.ConnectionID
+	(*OwnAcknowledgement)(nil), // 26: ledgerlock.OwnAcknowledgement
+	(*List)(nil),               // 27: ledgerlock.List
+	(*Watch)(nil),              // 28: ledgerlock.Watch
+	(*Unwatch)(nil),            // 29: ledgerlock.Unwatch
+	(*ContactsCall)(nil),       // 30: ledgerlock.ContactsCall
+	(*Acknowledge)(nil),        // 31: ledgerlock.Acknowledge
+	(*Follow)(nil),             // 32: ledgerlock.Follow
+	(*ClusterStatusCall)(nil),  // 33: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),         // 34: ledgerlock.RotateKeys
+	(*MapChange)(nil),          // 35: ledgerlock.MapChange
+	(*UseRoot)(nil),            // 36: ledgerlock.UseRoot
+	(*Resume)(nil),             // 37: ledgerlock.Resume
+	(*AccessCall)(nil),         // 38: ledgerlock.AccessCall
+	(*ReadRecords)(nil),        // 39: ledgerlock.ReadRecords
+	(*ReadControl)(nil),        // 40: ledgerlock.ReadControl
+	(*NodeStatusCall)(nil),     // 41: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),       // 42: ledgerlock.EvidenceCall
+	(*Keyring)(nil),            // 43: ledgerlock.Keyring
+	(*ControlCall)(nil),        // 44: ledgerlock.ControlCall
+	(*Retention)(nil),          // 45: ledgerlock.Retention
+	(*Release)(nil),            // 46: ledgerlock.Release
+	(*Restate)(nil),            // 47: ledgerlock.Restate
+	(*Acknowledgements)(nil),   // 48: ledgerlock.Acknowledgements
+	(*Versions)(nil),           // 49: ledgerlock.Versions
+	(*Acknowledged)(nil),       // 50: ledgerlock.Acknowledged
+	(*Listing)(nil),            // 51: ledgerlock.Listing
+	(*Followed)(nil),           // 52: ledgerlock.Followed
+	(*Contacts)(nil),           // 53: ledgerlock.Contacts
+	(*ClusterStatus)(nil),      // 54: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),         // 55: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),         // 56: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),       // 57: ledgerlock.NodeEvidence
+	(*ControlState)(nil),       // 58: ledgerlock.ControlState
+	(*AccessReply)(nil),        // 59: ledgerlock.AccessReply
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
 	3,  // 1: ledgerlock.Hello.nodes:type_name -> ledgerlock.NodeList
-	23, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
-	24, // 3: ledgerlock.Hello.connection:type_name -> ledgerlock.ConnectionID
-	4,  // 4: ledgerlock.Request.seen:type_name -> ledgerlock.Head
-	25, // 5: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
-	5,  // 6: ledgerlock.Request.beginning:type_name -> ledgerlock.Writer
-	22, // 7: ledgerlock.Request.growth:type_name -> ledgerlock.Growth
-	7,  // 8: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
-	10, // 9: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
-	11, // 10: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
-	13, // 11: ledgerlock.Request.open:type_name -> ledgerlock.Open
-	14, // 12: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
-	15, // 13: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
-	16, // 14: ledgerlock.Request.read:type_name -> ledgerlock.Read
-	18, // 15: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
-	26, // 16: ledgerlock.Request.list:type_name -> ledgerlock.List
-	27, // 17: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
-	28, // 18: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
-	29, // 19: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
-	18, // 20: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
-	30, // 21: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
-	31, // 22: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	32, // 23: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	33, // 24: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	34, // 25: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	35, // 26: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	36, // 27: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	37, // 28: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	38, // 29: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
-	39, // 30: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
-	40, // 31: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	41, // 32: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	42, // 33: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	43, // 34: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	8,  // 35: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	9,  // 36: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	44, // 37: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	45, // 38: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	46, // 39: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	47, // 40: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	24, // 41: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
-	4,  // 42: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	5,  // 43: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	5,  // 44: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	12, // 45: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	5,  // 46: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	5,  // 47: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	4,  // 48: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	1,  // 49: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	18, // 50: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	4,  // 51: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	5,  // 52: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	5,  // 53: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
-	19, // 54: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	20, // 55: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	21, // 56: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	48, // 57: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	49, // 58: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	50, // 59: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	51, // 60: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	52, // 61: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	53, // 62: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	54, // 63: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	55, // 64: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	56, // 65: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	57, // 66: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	58, // 67: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 68: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	11, // 69: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	24, // 2: ledgerlock.Hello.place:type_name -> ledgerlock.Place
+	25, // 3: ledgerlock.Hello.connection:type_name -> ledgerlock.ConnectionID
+	4,  // 4: ledgerlock.NodeList.disowned:type_name -> ledgerlock.DisownedNodes
+	5,  // 5: ledgerlock.Request.seen:type_name -> ledgerlock.Head
+	26, // 6: ledgerlock.Request.own_acknowledgement:type_name -> ledgerlock.OwnAcknowledgement
+	6,  // 7: ledgerlock.Request.beginning:type_name -> ledgerlock.Writer
+	23, // 8: ledgerlock.Request.growth:type_name -> ledgerlock.Growth
+	8,  // 9: ledgerlock.Request.ping:type_name -> ledgerlock.Ping
+	11, // 10: ledgerlock.Request.prepare:type_name -> ledgerlock.Prepare
+	12, // 11: ledgerlock.Request.commit:type_name -> ledgerlock.Transaction
+	14, // 12: ledgerlock.Request.open:type_name -> ledgerlock.Open
+	15, // 13: ledgerlock.Request.resolve:type_name -> ledgerlock.Resolve
+	16, // 14: ledgerlock.Request.lookup:type_name -> ledgerlock.Lookup
+	17, // 15: ledgerlock.Request.read:type_name -> ledgerlock.Read
+	19, // 16: ledgerlock.Request.evidence:type_name -> ledgerlock.Proof
+	27, // 17: ledgerlock.Request.list:type_name -> ledgerlock.List
+	28, // 18: ledgerlock.Request.watch:type_name -> ledgerlock.Watch
+	29, // 19: ledgerlock.Request.unwatch:type_name -> ledgerlock.Unwatch
+	30, // 20: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
+	19, // 21: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
+	31, // 22: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
+	32, // 23: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	33, // 24: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	34, // 25: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	35, // 26: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	36, // 27: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	37, // 28: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	38, // 29: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	39, // 30: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
+	40, // 31: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
+	41, // 32: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	42, // 33: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	43, // 34: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	44, // 35: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	9,  // 36: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	10, // 37: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	45, // 38: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	46, // 39: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	47, // 40: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	48, // 41: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	25, // 42: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
+	5,  // 43: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	6,  // 44: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	6,  // 45: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	13, // 46: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	6,  // 47: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	6,  // 48: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	5,  // 49: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	1,  // 50: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	19, // 51: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	5,  // 52: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	6,  // 53: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	6,  // 54: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
+	20, // 55: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	21, // 56: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	22, // 57: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	49, // 58: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	50, // 59: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	51, // 60: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	52, // 61: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	53, // 62: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	54, // 63: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	55, // 64: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	56, // 65: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	57, // 66: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	58, // 67: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	59, // 68: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 69: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	12, // 70: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3398,7 +3465,7 @@ func file_client_proto_init() {
 	file_notice_proto_init()
 	file_records_proto_init()
 	file_resume_proto_init()
-	file_client_proto_msgTypes[4].OneofWrappers = []any{
+	file_client_proto_msgTypes[5].OneofWrappers = []any{
 		(*Request_Ping)(nil),
 		(*Request_Prepare)(nil),
 		(*Request_Commit)(nil),
@@ -3439,7 +3506,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -619,6 +619,10 @@ func (m *NodeList) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }
 
+func (m *DisownedNodes) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
 func (m *Head) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }

@@ -29,6 +29,8 @@ type CA struct {
 	Listed []Holder
 	// ListsClients means that the former CA counts only for the clients on this one's list. An earlier release made no such list.
 	ListsClients bool
+	// Disowned has the names of the removed nodes whose proofs a thief may have made. Check does not look at them.
+	Disowned []string
 
 	successor atomic.Pointer[CA]
 }

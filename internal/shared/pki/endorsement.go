@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/base64"
+	"net/url"
 	"slices"
 )
 
@@ -20,17 +21,23 @@ func endorsementMessage(successor ed25519.PublicKey) []byte {
 
 // Endorse returns a CA that Successor has made, with this one's signature in its certificate.
 func (i *Issuer) Endorse(next *Issuer) (*Issuer, error) {
-	template := *next.CA.Certificate
-	template.URIs = slices.Clone(template.URIs)
-	former := *template.URIs[0]
+	list := slices.Clone(next.CA.Certificate.URIs)
+	former := *list[0]
 	former.RawQuery += "&" + endorsement + "=" + base64.RawURLEncoding.EncodeToString(ed25519.Sign(i.Key, endorsementMessage(next.CA.Key())))
-	template.URIs[0] = &former
-	der, err := x509.CreateCertificate(rand.Reader, &template, &template, next.CA.Key(), next.Key)
+	list[0] = &former
+	ca, err := next.relisted(list)
+	return &Issuer{CA: ca, Key: next.Key}, err
+}
+
+// relisted returns the same CA with a certificate that has another list.
+func (i *Issuer) relisted(list []*url.URL) (*CA, error) {
+	template := *i.CA.Certificate
+	template.URIs = list
+	der, err := x509.CreateCertificate(rand.Reader, &template, &template, i.CA.Key(), i.Key)
 	if err != nil {
 		return nil, err
 	}
-	ca, err := ParseCA(der)
-	return &Issuer{CA: ca, Key: next.Key}, err
+	return ParseCA(der)
 }
 
 // EndorsedBy reports whether another CA has signed this one's key, as that of its successor.

@@ -61,6 +61,8 @@ func (ca *CA) readList() error {
 			return errors.New("the CA's certificate lists a malformed key")
 		case role == formerCA:
 			ca.Former, ca.ListsClients = key, uri.Query().Has(listsClients)
+		case role == disownedNode:
+			ca.Disowned = append(ca.Disowned, strings.TrimPrefix(uri.Path, "/"))
 		case role == Node || role == Anchor || role == Signer:
 			ca.Listed = append(ca.Listed, Holder{role, strings.TrimPrefix(uri.Path, "/"), key})
 		}

@@ -18,8 +18,9 @@ import (
 
 // Verifier checks the proofs of one cluster. It reads no clock, and is safe for concurrent use.
 type Verifier struct {
-	ca      *pki.CA
-	signers sync.Map // These are keyed by SignerID, and hold only what Learn was given.
+	ca       *pki.CA
+	forFiles bool     // It takes no proof of a node that the CA has disowned.
+	signers  sync.Map // These are keyed by SignerID, and hold only what Learn was given.
 	// visitors remembers the last few certificates that came inside exported proofs. Anyone can make
 	// those, and can spell one good certificate in endless ways, so they never join the signers.
 	visitors [16]atomic.Pointer[signer]
@@ -35,6 +36,7 @@ type recentSignature struct {
 
 type signer struct {
 	certificate []byte
+	name        string
 	key         ed25519.PublicKey
 	ca          *pki.CA // It counts for as long as this is the current one.
 }
@@ -49,6 +51,16 @@ type signature struct {
 // NewVerifier returns a verifier that knows no signer yet.
 func NewVerifier(ca *pki.CA) *Verifier {
 	return &Verifier{ca: ca, recent: make([]recentSignature, 256)}
+}
+
+// ErrDisowned is for a sound proof that shows nothing, since its signer's key may have been stolen.
+var ErrDisowned = errors.New("its signer has been removed, and a thief may have its key")
+
+// NewFileVerifier returns a verifier for proofs that may come from anyone. A client's own have come from a node that it trusted then.
+func NewFileVerifier(ca *pki.CA) *Verifier {
+	v := NewVerifier(ca)
+	v.forFiles = true
+	return v
 }
 
 // NewSmallVerifier returns a verifier that remembers only one signature, for a process that has thousands of them.
@@ -89,7 +101,7 @@ func (v *Verifier) parseSigner(certificate []byte) (*signer, error) {
 	if !ok || holder.Role != pki.Signer {
 		return nil, fmt.Errorf("%s may not sign statements", holder)
 	}
-	return &signer{cert.Raw, key, ca}, nil
+	return &signer{cert.Raw, holder.Name, key, ca}, nil
 }
 
 // Certificate returns a certificate that was learned, or nil.
@@ -127,6 +139,9 @@ func (v *Verifier) verify(p *pb.Proof, by *signer) (Statement, error) {
 	}
 	if !v.check(signature{by, p.Leaves, tlog.Hash(p.Root), [ed25519.SignatureSize]byte(p.Signature)}) {
 		return Statement{}, errors.New("the proof's signature is wrong")
+	}
+	if v.forFiles && slices.Contains(v.ca.Disowned, by.name) {
+		return Statement{}, fmt.Errorf("the proof is from %s: %w", by.name, ErrDisowned)
 	}
 	return Parse(p.Statement, v.ca.Cluster)
 }

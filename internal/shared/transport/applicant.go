@@ -59,3 +59,12 @@ func CheckNode(stream Stream, ca *pki.CA) (err error) {
 	}
 	return nil
 }
+
+// NodeName returns the name that the other end of an applicant's stream claims.
+func NodeName(stream Stream) string {
+	if s, ok := stream.(*tlsStream); ok {
+		id, _ := pki.IdentityOf(PeerCertificate(s)) // CheckNode refuses a malformed certificate.
+		return id.Name
+	}
+	return stream.Peer().Name
+}
