@@ -1,6 +1,6 @@
 # Any writer that knows a rollout's ID can take it before it has a plan
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -18,17 +18,25 @@ The plan's root lies under nobody's prefix, so that every profile meets the same
 
 The prefix is hidden now. The node that a client speaks to opens the root, and refuses it unless the client may read the pages that it names. No format changed, so this covers earlier plans and programs too.
 
-The taking of an ID can't be fixed while an ID has one plan. An ID is any UUIDv7, and names no owner. So the cluster gets the same requests from a writer who takes another's ID as from a region that plans or aborts under its own, and whose ID an admin then reuses by mistake. In the second case the admin's run must commit nothing, so it does in the first too.
+An ID names no owner, and must keep one plan, so nothing in a request tells an appliance that takes another's ID from a region that uses its own. So planning and aborting are now a right, which nodes enforce from feature level 4.
+
+- Admins have it, and so does a writer of every object, who can close any ID anyway. No other client that has joined has it.
+- `enroll --rollouts` gives it, and `--rollouts=false` withholds it. The certificate says so, and a renewal keeps that.
+- By default `enroll` withholds it from the clients of a list or a `{name}` pattern. Any other writer has it, unless a prefix that it writes has its name as a word.
+
+The last rule reads only the certificate, so it covers the profiles of 0.5 too. Those of its manual's appliances lose the right, and a pipeline's `enroll ci --write fleet/` keeps it. A region that is named after its prefix loses it, and the refusal names the flag.
+A holder can still take an ID that has no plan. That includes an appliance that 0.5 enrolled to write only prefixes without its name, until it is revoked and enrolled again.
 
 These were weighed, and not built:
 
 - A root under the prefix, or one for each author, gives one ID several plans. A wider run would then plan again from today's heads, and replace hotfixes.
-- A rule on who may take an ID can't tell an appliance from a region. Each may write one prefix.
+- A right that nobody has without the flag would stop every pipeline at the upgrade.
+- Giving it to whoever's prefix covers another client's would make it depend on who else is enrolled.
 - IDs that the cluster issues would end `id --from`, and the IDs that programs make themselves.
 
 ## Test
 
-`scenario.TestAWriterElsewhereCannotTakeARolloutsID` is expected to fail. `scenario.TestAClientElsewhereDoesNotLearnARolloutsPrefix` shows what was fixed.
+`scenario.TestAWriterWithoutTheRightCannotTakeARolloutsID`, `e2e.TestOnlyThoseWithTheRightPlanAndAbortRollouts` and `scenario.TestAClientElsewhereDoesNotLearnARolloutsPrefix`.
 
 ## Cost
 

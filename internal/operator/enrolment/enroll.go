@@ -49,12 +49,15 @@ type Enrolment struct {
 	Joined bool
 	// NoRenewal keeps the clients from renewing by themselves.
 	NoRenewal bool
+	// Rollouts gives or withholds the right to plan and abort rollouts. By default the clients of a list or a pattern lack it.
+	Rollouts pki.Choice
 	// OpenPrefix allows a prefix such as fleet/a1, which covers fleet/a10 too.
 	OpenPrefix bool
 	// Request is the path of the client's certificate request, and KeyFile that of its key, on its own machine.
 	// Without a request, the profile gets a new key.
 	Request, KeyFile string
 
+	listed     bool     // This is set by SaveAll.
 	latestLoss pki.Loss // This is set by lookUp, if some name may be new.
 }
 
@@ -79,6 +82,11 @@ func (e *Enrolment) identity(name string) (pki.Identity, error) {
 	}
 	for _, prefix := range e.Follow {
 		id.Follow = append(id.Follow, fill(prefix, name))
+	}
+	id.Rollouts = e.Rollouts
+	forAppliances := e.listed || slices.ContainsFunc(e.Prefixes(), func(prefix string) bool { return strings.Contains(prefix, NamePlace) })
+	if e.Rollouts == pki.ByDefault && forAppliances && id.MayPlan() {
+		id.Rollouts = pki.No
 	}
 	if id.Role == pki.Client && len(id.Read)+len(id.Write)+len(id.Follow) == 0 {
 		return id, errors.New("a client needs at least one prefix to read, write or follow")

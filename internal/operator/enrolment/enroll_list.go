@@ -16,6 +16,7 @@ const profileSuffix = ".toml"
 // SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
 // It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
 func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
+	e.listed = true
 	if err := e.checkApart(names); err != nil {
 		return err
 	}
@@ -55,7 +56,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 
 func sameTerms(old, p *profile.Profile) bool {
 	a, b := old.Credentials, p.Credentials
-	return a.Identity.SameRights(b.Identity) && old.KeyFile == p.KeyFile &&
+	return a.Identity.SameRights(b.Identity) && (a.Identity.MayPlan() || !b.Identity.MayPlan()) && old.KeyFile == p.KeyFile &&
 		(p.KeyFile == "" || pki.SameKey(a.Certificate.PublicKey, b.Certificate.PublicKey))
 }
 

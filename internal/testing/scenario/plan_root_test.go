@@ -10,19 +10,28 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
-func TestAWriterElsewhereCannotTakeARolloutsID(t *testing.T) {
-	r := newRegions(t)
-	_, _ = r.abort(r.writerOf("depot/"), "")
-	var broken error
-	if n := must.Get(r.admin.rollout(r.plan("new", "site/")).wait()); n.Committed == 0 {
-		broken = fmt.Errorf("the rollout is %s", n.Outcome())
+func TestAWriterWithoutTheRightCannotTakeARolloutsID(t *testing.T) {
+	for _, who := range []pki.Identity{
+		{Role: pki.Client, Name: "a17", Write: []string{"depot/a17/"}},
+		{Role: pki.Client, Name: "a17", Write: []string{"depot/", "reports/a17"}},
+		{Role: pki.Client, Name: "billing", Write: []string{"depot/"}, Rollouts: pki.No},
+	} {
+		r := newRegions(t)
+		k, prefix := r.newClientOn(who, r.NewDisk("state")), who.Write[0]
+		_, err := r.abort(k, "")
+		must.Fail(t, err, "--rollouts")
+		_, err = k.rollout(r.plan("new", prefix, prefix+"config")).wait()
+		must.Fail(t, err, "--rollouts")
+		must.Equal(t, errors.Is(err, ledgerlock.ErrDenied), true)
+		root := &pb.Transaction{Id: r.id[:]}
+		must.Equal(t, r.send(who, r.a, &pb.Request{Object: proof.PlanRoot(r.id), Call: &pb.Request_Commit{Commit: root}}).wait().Status, pb.Reply_DENIED)
+		r.commits(r.admin, r.plan("new", "site/"), 5)
 	}
-	known.Issue(t, "any-writer-reaches-a-plans-root", broken)
 }
 
 func TestAClientElsewhereDoesNotLearnARolloutsPrefix(t *testing.T) {
