@@ -357,6 +357,10 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [repeated-join-undoes-renewal](bugs/repeated-join-undoes-renewal.md): Running join again replaced a working certificate with an expired one.
 - [restore-shuts-out-renewed-fleet](bugs/restore-shuts-out-renewed-fleet.md): A restore shut out appliances that had renewed since the backup.
 
+## `operator/adminrecord`
+
+- [record-shuts-out-other-users](bugs/record-shuts-out-other-users.md): A record in a shared directory shuts out every user but its first writer.
+
 ## `operator/archive`
 
 - [accepted-loss-stops-archive](bugs/accepted-loss-stops-archive.md): After an accepted loss, healthy shards' new commits could not be restored while another shard refused.

@@ -70,7 +70,7 @@ func Open(where string, admin *pki.Credentials, timeout time.Duration) (*Record,
 	if where == "" {
 		return nil, ErrUnnamed
 	}
-	r, err := In(func(where string) (blob.Store, error) { return place.OpenForUploads(where, timeout) }, where, admin)
+	r, err := In(func(where string) (blob.Store, error) { return place.OpenShared(where, timeout) }, where, admin)
 	if err == nil {
 		r.timeout = timeout
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
@@ -357,5 +358,26 @@ func TestAnOldNoteOfARootKeyYieldsToTheLog(t *testing.T) {
 	} {
 		s := newScene(t)
 		must.Equal(t, s.importFrom(s.oldAdmin([][]byte{change}, map[string][]byte{oldRootNote: []byte(note)})).AskedRootKey, want)
+	}
+}
+
+// Admins are different users, who share the directory by its group. One of them may be root.
+func TestWhateverIsWrittenInADirectoryHasItsPermissions(t *testing.T) {
+	for _, mode := range []fs.FileMode{0o700, 0o770 | fs.ModeSetgid, 0o777 | fs.ModeSticky} {
+		dir := t.TempDir()
+		_ = os.Chown(dir, 4711, 4711) // Only root can.
+		must.Do(os.Chmod(dir, mode))
+		owner := host.OwnerOf(must.Get(os.Stat(dir)))
+		r := must.Get(Open(dir, adminOf(must.Get(pki.NewIssuer(time.Now())), pki.FirstAdminName), DefaultTimeout))
+		must.Get(r.Begin(t.Context(), pb.RecordEntry_INIT, new(pb.RecordEntry)))
+		must.Get(r.Append(t.Context(), "", new(pb.RecordEntry)))
+		var found []fs.FileMode
+		must.Do(filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+			found = append(found, info.Mode())
+			must.Equal(t, host.OwnerOf(info), owner)
+			return err
+		}))
+		folder, entry := fs.ModeDir|mode, mode&0o666
+		must.Equal(t, fmt.Sprint(found), fmt.Sprint([]fs.FileMode{folder, folder, folder, folder, entry, entry}))
 	}
 }

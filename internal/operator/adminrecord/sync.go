@@ -88,7 +88,9 @@ func (k *Keeper) Add(ctx context.Context, e *pb.RecordEntry) error {
 func (k *Keeper) syncTo(ctx context.Context, r *Record, m *pb.ClusterMap, e *pb.RecordEntry, isNew bool) error {
 	opened := r.Place()
 	head, err := k.copyLog(ctx, r, m, e)
-	if err != nil {
+	if errors.Is(err, ErrAbsent) {
+		return fmt.Errorf("%w. Mount it, or put it back. If it has been destroyed, run: ledgerlock record restart", err)
+	} else if err != nil {
 		return err
 	}
 	imported, err := k.importOldFiles(ctx, r)

@@ -22,6 +22,14 @@ func OpenForUploads(where string, timeout time.Duration) (blob.Store, error) {
 	return openTimed(where, timeout, maxSilence)
 }
 
+// OpenShared is OpenForUploads for a place that several users write. In a directory, each object gets that directory's permissions.
+func OpenShared(where string, timeout time.Duration) (blob.Store, error) {
+	if !IsBucket(where) {
+		return sharedTree{tree(where)}, nil
+	}
+	return OpenForUploads(where, timeout)
+}
+
 func openTimed(where string, timeout, silenceLimit time.Duration) (blob.Store, error) {
 	if !IsBucket(where) {
 		return Open(where)

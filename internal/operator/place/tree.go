@@ -34,11 +34,16 @@ func (t tree) String() string { return string(t) }
 func (t tree) path(name string) string { return filepath.Join(string(t), filepath.FromSlash(name)) }
 
 func (t tree) Create(ctx context.Context, name string, fill func(io.Writer) error) error {
+	return t.create(ctx, name, fill, host.OpenDir, func(*os.File) error { return nil })
+}
+
+// create makes an object's directory with open, and passes its empty file to prepare.
+func (t tree) create(ctx context.Context, name string, fill func(io.Writer) error, open func(path string) (host.Dir, error), prepare func(*os.File) error) error {
 	if err := errors.Join(checkName(name), context.Cause(ctx)); err != nil {
 		return err
 	}
 	parent := filepath.Dir(t.path(name))
-	dir, err := host.OpenDir(parent)
+	dir, err := open(parent)
 	if err != nil {
 		return err
 	}
@@ -47,13 +52,39 @@ func (t tree) Create(ctx context.Context, name string, fill func(io.Writer) erro
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }()
-	if err = fill(blob.Syncing(file)); err == nil {
+	if err = prepare(file); err == nil {
+		err = fill(blob.Syncing(file))
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	return linkDurably(dir, file.Name(), t.path(name))
+}
+
+// sharedTree is a tree that several users write. Whatever is made in it gets the permissions of its directory, whatever the umask.
+// It has those before it has its name, so a writer that is killed shuts no other out.
+type sharedTree struct{ tree }
+
+func (t sharedTree) Create(ctx context.Context, name string, fill func(io.Writer) error) error {
+	return t.create(ctx, name, fill, t.openDir, host.InheritAccess)
+}
+
+// openDir is host.OpenDir for the tree's own directory, or one below it.
+func (t sharedTree) openDir(path string) (host.Dir, error) {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == t.path("") {
+		return host.OpenUsersDir(path)
+	}
+	parent, err := t.openDir(filepath.Dir(path))
+	if err == nil {
+		err = host.MakeInheritingDir(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return host.DirAt(path), parent.SyncDir()
 }
 
 // linkDurably syncs the directory even if the name is taken, since the object's writer may have been killed before it synced.

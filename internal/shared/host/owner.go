@@ -53,19 +53,19 @@ func makeForOwner(parent, name string) (made bool) {
 		return false
 	}
 	// It gets its name only once it is the user's. Otherwise another of root's processes could keep what it makes inside.
-	if temporary := ".new-" + rand.Text(); makeLike(root, temporary, owner) {
+	if temporary := ".new-" + rand.Text(); makeLike(root, temporary, owner) == nil {
 		if renameUnlessTaken(root, temporary, name) == nil {
 			return true
 		}
 		_ = root.Remove(temporary) // It is empty, and nothing looks for it.
 	}
-	return makeLike(root, name, owner)
+	return makeLike(root, name, owner) == nil
 }
 
-// makeLike reports whether it has made a directory, which it gives to the owner of another.
-func makeLike(root *os.Root, name string, owner os.FileInfo) (made bool) {
-	if root.Mkdir(name, 0o700) != nil {
-		return false
+// makeLike makes a directory, and gives it to the owner of another.
+func makeLike(root *os.Root, name string, owner os.FileInfo) error {
+	if err := root.Mkdir(name, 0o700); err != nil {
+		return err
 	}
 	if f, err := root.Open(name); err == nil {
 		defer f.Close()
@@ -74,5 +74,49 @@ func makeLike(root *os.Root, name string, owner os.FileInfo) (made bool) {
 			_ = osFile{f}.chownLike(owner) // Where root may not give it away, root keeps it.
 		}
 	}
-	return true
+	return nil
+}
+
+// InheritAccess lets all who may read and write a directory do so with a file that has just been made in it.
+// Root also gives it to the directory's owner, where it may.
+func InheritAccess(f *os.File) error {
+	dir, err := os.Stat(filepath.Dir(f.Name()))
+	if err != nil {
+		return err
+	}
+	_ = osFile{f}.chownLike(dir) // Any other user keeps it.
+	return unlessModeless(f.Chmod(dir.Mode() & 0o666))
+}
+
+// MakeInheritingDir makes a directory as InheritAccess would leave it, unless it exists. It has its mode before it has its name.
+func MakeInheritingDir(path string) error {
+	root, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	parent, err := root.Stat(".")
+	if err != nil {
+		return err
+	}
+	temporary := ".new-" + rand.Text()
+	if err := makeLike(root, temporary, parent); err != nil {
+		return err
+	}
+	defer func() { _ = root.Remove(temporary) }()
+	if err := unlessModeless(root.Chmod(temporary, parent.Mode())); err != nil {
+		return err
+	}
+	if err := root.Rename(temporary, filepath.Base(path)); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// unlessModeless drops the error with which a file system that keeps no modes refuses one. Its mount then says who may use a file.
+func unlessModeless(err error) error {
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
 }
