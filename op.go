@@ -297,9 +297,6 @@ func (w *op) seal(r result) action {
 // send makes a request durable, and then sends it.
 // One that came from the store is saved again, since whoever wrote it may have died before the sync.
 func (w *op) send(r *Request) action {
-	if w.sent == nil && w.underWay.IsCallerGone() {
-		return w.fail(intent.ErrCallerGone)
-	}
 	if w.sending = r; r.attempt > 0 {
 		w.chooseTurnForAttempt(len(r.saved))
 	} else if w.kind == kindCommit || w.kind == kindSession {
@@ -344,7 +341,7 @@ func (w *op) durable(r result) action {
 // answered takes the proven answer to the request that was sent.
 func (w *op) answered(r result) action {
 	if open := r.reply.GetLastOpen(); open != nil && r.err == nil {
-		return w.overtaken(proof.WriterOf(open))
+		return w.judgeOpen(proof.WriterOf(open))
 	}
 	if t := w.turnedBack(r); t != nil {
 		return w.rewrap(t)
@@ -379,14 +376,26 @@ func (w *op) answered(r result) action {
 	return w.next(result{})
 }
 
-// overtaken takes an Open of the write's name that it did not know of when it began, and for which the shard has turned it back.
-func (w *op) overtaken(open proof.Writer) action {
+// judgeOpen takes an Open that the write did not know of when it began, and for which the shard has turned it back.
+func (w *op) judgeOpen(open proof.Writer) action {
 	// A rollout commits only on its planned head, and can't be made again under another ID.
 	answered := open.Compare(w.first.fence) > 0 && w.kind != kindPutAt
-	if !w.underWay.IsRelayed() && !w.underWay.IsStoppedBy(open, answered) {
+	var stopped bool
+	judge := func(w *op, _ context.Context) error {
+		stopped = w.underWay.IsRelayed() || w.underWay.IsStoppedBy(open, answered)
+		return nil
+	}
+	return action{do: doTask, task: judge, then: func(w *op, _ result) action {
+		if stopped {
+			return w.overtaken(open)
+		}
 		w.underWay.Pass(open)
 		return w.send(w.sent)
-	}
+	}}
+}
+
+// overtaken ends a write that an Open has stopped.
+func (w *op) overtaken(open proof.Writer) action {
 	w.known.heads.LearnOpen(open)
 	if w.underWay.IsRelayed() {
 		return w.fail(intent.ErrMayPrecedeOpen)

@@ -182,6 +182,9 @@ func (d *driver) save() (result, time.Duration) {
 	}
 	d.fitTurn(d.ctx)
 	request := &pb.Request{WouldReseal: d.wouldReseal(), Beginning: d.underWay.Beginning(d.sending.replaces)}
+	if request.Beginning != nil {
+		request.Directory = d.underWay.Directory()
+	}
 	d.link = d.pool.NewCall(d.ctx, d.complete(request), d.sending.transaction(), d.wake)
 	if !d.usesDirectory() {
 		return d.block(func() result {

@@ -125,6 +125,76 @@ func TestNoWriteThatBeganBeforeAnOpenCommitsAfterIt(t *testing.T) {
 	}
 }
 
+// The write is cut off from before the Open until the end, so it finds no mark, and the shard has never answered it.
+func TestNothingHidesAnOpenFromAWriteOfItsDirectory(t *testing.T) {
+	type scene struct {
+		*stage
+		disk, snapshot *machine.Disk
+	}
+	open := func(s scene, disk *machine.Disk) {
+		c := s.clientOn(disk, "node-2")
+		must.Get(c.Open(s.ctx, object))
+		s.is(c.Close(), nil)
+	}
+	var (
+		opened     = func(s scene) { open(s, s.disk) }
+		elsewhere  = func(s scene) { open(s, s.NewDisk("other")) }
+		renamed    = func(s scene) { s.callerAt = map[string]string{"node-2": "another"} }
+		removed    = func(s scene) { s.disk.ReplaceWith(s.NewDisk("empty")) }
+		restored   = func(s scene) { s.disk.ReplaceWith(s.snapshot) }
+		logRemoved = func(s scene) { s.disk.Delete("intents.log") }
+		logPutBack = func(s scene) { s.disk.Delete("intents.log"); s.snapshot.CopyFile("intents.log", s.disk) }
+	)
+	for name, steps := range map[string][]func(scene){
+		"the directory removed before":           {removed, opened},
+		"the directory removed after":            {opened, removed},
+		"the directory removed twice":            {removed, opened, removed},
+		"the directory removed, and restored":    {removed, opened, restored},
+		"the directory restored twice":           {restored, opened, restored},
+		"the log removed twice":                  {logRemoved, opened, logRemoved},
+		"the log removed, and put back":          {logRemoved, opened, logPutBack},
+		"later Opens elsewhere":                  {opened, logPutBack, elsewhere, elsewhere},
+		"an earlier Open elsewhere":              {elsewhere, opened, logPutBack},
+		"removed twice, and an Open elsewhere":   {removed, opened, removed, elsewhere},
+		"the Open of another name, and put back": {renamed, opened, logPutBack},
+	} {
+		for _, used := range []bool{true, false} {
+			t.Run(name, func(t *testing.T) {
+				play(t, func(stage *stage) {
+					s := scene{stage: stage, disk: stage.NewDisk("state")}
+					if used {
+						first := s.clientOn(s.disk)
+						s.put(first, "first")
+						s.is(first.Close(), nil)
+					}
+					s.snapshot = s.disk.Copy()
+					writer, release := s.clientOn(s.disk, "node-1"), s.holdAt("node-1", anyRequest)
+					stale := s.background(func() (Verdict, error) { return writer.Put(s.ctx, object, []byte("stale")) })
+					for _, step := range steps {
+						step(s)
+					}
+					s.put(s.client("node-2"), "newer")
+					release()
+					s.expect(Closed)(stale())
+					s.put(writer, "later")
+				})
+			})
+		}
+	}
+}
+
+func TestAWriteThatBeginsAfterItsDirectoryWasRemovedPassesAnotherDirectorysOpen(t *testing.T) {
+	play(t, func(s *stage) {
+		disk := s.NewDisk("state")
+		writer := s.clientOn(disk)
+		s.put(writer, "first")
+		s.sleep(time.Second)
+		must.Get(s.client().Open(s.ctx, object))
+		disk.ReplaceWith(s.NewDisk("empty"))
+		s.put(writer, "second")
+	})
+}
+
 func TestAnOpenStopsAWriteThatBeganWhileItsFenceWasOnItsWay(t *testing.T) {
 	playAt(t, pb.PreviousLevel, func(s *stage) {
 		disk, held := s.NewDisk("state"), map[string]bool{"node-1": true, "node-2": true}
@@ -179,7 +249,6 @@ func TestAnOpenOnAFullDiskSucceedsOnlyIfNoWriteIsUnderWay(t *testing.T) {
 func TestASessionsHeadIsNotBelowAVersionThatItHasSettled(t *testing.T) {
 	play(t, func(s *stage) {
 		disk, held := s.NewDisk("state"), true
-		s.callerAt = map[string]string{"node-1": "another"} // The shard would turn back a write of the Open's own name.
 		s.script = func(node string, request *pb.Request, decide func() *pb.Reply) *pb.Reply {
 			reply := decide()
 			for request.GetOpen() != nil && held {
@@ -325,11 +394,11 @@ func TestTheUsualCommitAsksTheShardNothingAboutOpens(t *testing.T) {
 }
 
 // relay begins a write as the gateway does.
-func (s *stage) relay(c *Client, caller context.Context) context.Context {
+func (s *stage) relay(c *Client) context.Context {
 	s.is(c.state.Refresh(s.ctx), nil)
 	begun := c.state.Heads(object).BeginWrite(s.ctx, c.knownOf(object).get().fence)
 	s.Cleanup(begun.End)
-	begun.Relay(caller)
+	begun.Relay()
 	return begun.Within(s.ctx)
 }
 
@@ -339,31 +408,24 @@ func TestARelayedWriteIsLeftToItsCallerAfterAnUnknownOpen(t *testing.T) {
 		s.put(gateway, "first")
 		must.Get(s.client().Open(s.ctx, object))
 		must.Get(gateway.Head(s.ctx, object)) // The write may have waited in its socket during this read.
-		v := s.expect(Unknown)(gateway.Put(s.relay(gateway, s.ctx), object, nil))
+		v := s.expect(Unknown)(gateway.Put(s.relay(gateway), object, nil))
 		s.is(v.Cause, intent.ErrMayPrecedeOpen)
-		s.expect(Committed)(gateway.Put(s.relay(gateway, s.ctx), object, nil, WithID(v.ID)))
+		s.expect(Committed)(gateway.Put(s.relay(gateway), object, nil, WithID(v.ID)))
 		s.requests = nil
-		s.expect(Committed)(gateway.Put(s.relay(gateway, s.ctx), object, nil))
+		s.expect(Committed)(gateway.Put(s.relay(gateway), object, nil))
 		s.equal("the next one has a beginning", s.requests[0].Beginning != nil, false)
 	})
 }
 
-func TestARelayedWriteIsDroppedOnlyIfItsCallerLeavesBeforeItIsSent(t *testing.T) {
-	for _, sent := range []bool{false, true} {
-		play(t, func(s *stage) {
-			gateway := s.client("node-1")
-			release := s.holdAt("node-1", func(r *pb.Request) bool { return isCommit(r) == sent })
-			write := s.background(func() (Verdict, error) { return gateway.Put(s.relay(gateway, s.within(time.Second/2)), object, nil) })
-			s.put(s.client("node-2"), "makes it try again")
-			release()
-			if sent {
-				s.expect(Committed)(write())
-			} else {
-				_, err := write()
-				s.is(err, intent.ErrCallerGone)
-			}
-		})
-	}
+// So the gateway need not know whether its caller is still there.
+func TestARelayedWriteThatHasSentNothingStopsAtAnotherDirectorysOpen(t *testing.T) {
+	play(t, func(s *stage) {
+		gateway, release := s.client("node-1"), s.holdAt("node-1", anyRequest)
+		write := s.background(func() (Verdict, error) { return gateway.Put(s.relay(gateway), object, nil) })
+		must.Get(s.client("node-2").Open(s.ctx, object))
+		release()
+		s.is(s.expect(Unknown)(write()).Cause, intent.ErrMayPrecedeOpen)
+	})
 }
 
 func TestAnOpenOnAFullDiskIsRefusedWhileAGatewayRuns(t *testing.T) {

@@ -32,7 +32,7 @@ type Session struct {
 
 // Open fences every earlier writer of the object, so that its history is final up to the session's Head.
 // A write that is still running, with this state directory, closes its ID unless it has committed.
-// So does one of this name with another directory, if the shard had answered it by then.
+// One with another directory may make a new request, and commit.
 // Open also resolves the intents that it finds. See Settled and MissedSince for what the application may not know.
 // After an error the fence may have moved all the same, and opening again is safe.
 func (c *Client) Open(ctx context.Context, object string) (*Session, error) {

@@ -40,6 +40,22 @@ func TestReconcileStopsAGatewayWriteWhoseBodyIsStillOnItsWay(t *testing.T) {
 	sh.isAt("a", 1)
 }
 
+// That is what nc and socat do at the end of their input.
+func TestTheGatewayCommitsForACallerThatHasHalfClosed(t *testing.T) {
+	t.Parallel()
+	sh, socket := start(t, local.Options{Nodes: 1}).admin(), socketPath(t)
+	g := sh.gateway(socket)
+	for i := range 10 {
+		conn := must(net.Dial("unix", socket))
+		must(fmt.Fprintf(conn, "PUT /v1/objects/%d HTTP/1.0\r\nHost: localhost\r\nIdempotency-Key: %s\r\nContent-Length: 1\r\n\r\nx", i, g.newID()))
+		check(t, conn.(*net.UnixConn).CloseWrite())
+		answer := must(http.ReadResponse(bufio.NewReader(conn), nil))
+		if check(t, errors.Join(answer.Body.Close(), conn.Close())); answer.StatusCode != http.StatusOK {
+			t.Fatalf("write %d got the status %d", i, answer.StatusCode)
+		}
+	}
+}
+
 func TestReconcileStopsACommitWhoseInputIsStillOnItsWay(t *testing.T) {
 	t.Parallel()
 	sh := start(t, local.Options{Nodes: 1}).admin()

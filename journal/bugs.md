@@ -75,7 +75,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [verify-accepts-removed-fields](bugs/verify-accepts-removed-fields.md): verify accepted a receipt whose fields had been moved out of it.
 - [waiting-indoubt-starves-state-writer](bugs/waiting-indoubt-starves-state-writer.md): A waiting `InDoubt` kept its process's drops from the disk.
 - [watch-ignores-timeout-while-behind](bugs/watch-ignores-timeout-while-behind.md): A watch that was behind ignored its time-out in an outage.
-- [write-of-another-directory-passes-reconcile](bugs/write-of-another-directory-passes-reconcile.md): `reconcile` did not stop a running write that used another state directory.
+- [write-of-another-directory-passes-reconcile](bugs/write-of-another-directory-passes-reconcile.md) (a limit): `reconcile` did not stop a running write that used another state directory.
 - [zero-padded-version-is-octal](bugs/zero-padded-version-is-octal.md): A number with a leading zero was read as octal.
 
 ## `admin`
@@ -297,6 +297,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [id-file-loop-ends-in-outage](bugs/id-file-loop-ends-in-outage.md): The loop with an ID file gave up if it began in an outage.
 - [intent-limit-blocks-its-own-retries](bugs/intent-limit-blocks-its-own-retries.md): At the limit of intents, their own retries were refused.
 - [line-takes-intent-of-line-with-id](bugs/line-takes-intent-of-line-with-id.md): A line took the intent of another that had its own ID.
+- [lost-directory-hides-open](bugs/lost-directory-hides-open.md): A write replaced a newer version after an `Open` that its state directory had lost.
 - [old-release-rewrite-makes-two-lines-win](bugs/old-release-rewrite-makes-two-lines-win.md): Two lines both won after the second release had rewritten their log.
 - [pipeline-cancel-is-quadratic](bugs/pipeline-cancel-is-quadratic.md): A large pipeline took seconds to notice that its context had ended.
 - [program-open-makes-repeat-commit-twice](bugs/program-open-makes-repeat-commit-twice.md): A repeated line committed twice after a program had opened the object.

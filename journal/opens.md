@@ -18,7 +18,7 @@ A write with another state directory was never stopped.
 
 ## The design
 
-The shard keeps each name's last `Open` of an object. A write notes the newest fence that it knows when it begins. A request that replaces a later fence names the first, and the shard turns it back if its name has opened the object since.
+The shard keeps each name's last `Open` of an object, and each state directory's. A write notes the newest fence that it knows when it begins. A request that replaces a later fence names the first, and the shard turns it back if its name or directory has opened the object since.
 A request that replaces the fence that its write began with says nothing, since any `Open` has moved that one. So the usual commit has the same bytes, round trips and reads as before.
 
 What remains is a choice, since two histories look alike to everyone. In one, a write begins, and an `Open` is made and erased. In the other, the `Open` is made and erased, and then the write begins. The first must be closed, so the second is too, unless something else tells them apart:
@@ -26,13 +26,13 @@ What remains is a choice, since two histories look alike to everyone. In one, a 
 | Writer | What it does about an `Open` that it did not know of |
 |---|---|
 | The library, if the `Open` is its own directory's | It closes the ID, and stores that `Open`, so this happens once. An `Open` has a token, which names its directory and its mark, so a write also knows the `Open`s that failed before it began. |
-| The library, if it is another directory's | It closes the ID only if the shard had answered the write before that `Open`. A hint may be behind, so it counts only if the same leader then answers from the log. Otherwise it sends the request again, past that `Open`. |
+| The library, if it is another directory's | It closes the ID only if the shard had answered the write before that `Open`, or if the write's own directory has been replaced meanwhile. A hint may be behind, so it counts only if the same leader then answers from the log. Otherwise it sends the request again, past that `Open`. |
 | A rollout | It passes every other directory's, since it commits only on its planned head. At first it did as the library does, and a session that opened meanwhile closed its ID for good. |
 | `commit` and `delete` | They ask for the fence before they read their input, in the round trip that fetches the keys. Without an answer in a second, they go by the directory. |
 | The gateway | It answers 503, and the caller's retry on a new connection shows that the write is still wanted. |
 | The TypeScript client | It has no `Open`, and counts from its first refusal. |
 
-The marks stay. They stop a write of another name or of release 0.5 in the same directory, and any write below feature level 4. There `reconcile` says that a restore of the directory can free a running write.
+The marks stay. They stop a write of release 0.5 in the same directory, and any write below feature level 4. There `reconcile` says that a restore of the directory can free a running write.
 
 ## Options
 
@@ -46,16 +46,18 @@ The marks stay. They stop a write of another name or of release 0.5 in the same 
 | Every write without a known `Open` is closed | A job with a new directory for each run would never commit again after one `reconcile`. |
 | A write is closed for any `Open` of its name that it has not heard of | This was built first. In a recorded round of 62,000 calls, whose writers shared a name and objects, it closed 28 writes that had begun after the `Open` had returned. I had guessed that such writers were rare. |
 | Every write asks first | A write that is cut off while it asks passes an erased `Open`, which 0.5 stopped. |
+| Only each name's last `Open`, and a directory's identity in its log | This was built second, and [missed `Open`s that 0.5 had not](bugs/lost-directory-hides-open.md). |
+| A directory's path as its identity | A job with a new directory at the same path for each run would never commit again. |
+| The gateway drops an unsent write whose caller has hung up | It was built, and is not needed, since the gateway passes no unknown `Open`. A half-close looks the same, so 6 of 12 such writes got 503. |
 | The gateway goes by the last fence that it has heard of | A read on another connection can bring the new fence while the old write waits in its socket. |
 
 ## Cost
 
-An `Open` leaves two records, and each name that has opened an object takes a row, which is about 150 bytes of a replica's memory and counts toward its million cached objects.
-The check is one look-up in that cache. It reads the disk only in a store with more rows than that, and only for a write whose fence another writer has moved.
+An `Open` leaves three records, and each name and each directory that has opened an object takes a row for good, which is about 150 bytes of a replica's memory and counts toward its million cached objects.
+The check is two look-ups in that cache. It reads the disk only in a store with more rows than that, and only for a write whose fence another writer has moved.
 
 A library write is closed once after a restore that has erased an `Open`. One that passes another directory's `Open` takes a round trip more.
 
-Two limits remain. A library write with another directory, which the shard has not answered before the `Open`, sends and gets the same messages as one that begins after it, and so commits.
-And the shard has only a name's last `Open`, so one from another directory hides an erased one before it.
+[One limit](bugs/write-of-another-directory-passes-reconcile.md) remains. A library write with another directory, which the shard has not answered before the `Open`, sends and gets the same messages as one that begins after it, and so commits.
 
 Ten `reconcile`s on a file system with whole seconds now take 0.4 s.

@@ -1,6 +1,6 @@
 # `reconcile` did not stop a running write that used another state directory
 
-Status: fixed
+Status: limit
 
 ## Who found it
 
@@ -17,10 +17,11 @@ An `Open` stopped running writes only through a mark in its own state directory.
 ## Fix
 
 [The shard keeps each name's last `Open`](../opens.md), and turns back that name's writes which don't know of it. A write closes its ID if the shard had answered it before that `Open`.
-A command asks before it reads its input, and a gateway answers 503, so both are always stopped.
+A gateway answers 503, and so is always stopped. A command is too, if the shard has told it the fence within a second, before it reads its input.
 
-What is left is a limit, which [the manual](../../docs/internals/client.md#opens) states. Take two runs of a library write with another directory, which is cut off while the `Open` is made. In the first it begins just before the `Open`, and in the second just after it.
-The client and the cluster send and get the same messages in both. The second must commit, so the first does too. No request from before the `Open` commits, which is what `reconcile` says.
+What is left is a limit, which [the manual](../../docs/guarantees.md#limits-within-it) states. Take two runs of a library write with another directory, which is cut off while the `Open` is made. In the first it begins just before the `Open`, and in the second just after it.
+The client and the cluster send and get the same messages in both. The second must commit, or a job with a new directory for each run would never commit again after one `Open`. So the first does too.
+Only clocks could tell them apart, and a paused machine's clock may stand still. No request from before the `Open` commits, which is what `reconcile` says.
 
 ## Test
 

@@ -20,7 +20,7 @@ func ReconcileCommand() *cobra.Command {
 		Long: `Fence every older writer of the object, settle the intents in the state directory, and list
 the versions after those that it has printed before. Run it after a crash, or a restore from a snapshot.
 A write that a command, program or gateway with this state directory has begun is stopped, unless it has committed.
-So is one of this profile's name with another directory, if the cluster had answered it.
+One with another state directory may make a new request, and commit.
 With --acknowledge-loss, a profile that may only read the object acknowledges the loss, and does nothing else.`,
 		Args: cli.Arguments("OBJECT"),
 	}

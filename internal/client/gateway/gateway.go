@@ -86,7 +86,7 @@ func newHandler(ctx context.Context, client *ledgerlock.Client, state *intent.Di
 	}
 }
 
-// ServeHTTP lets a call go on if its caller leaves. A write that has been sent then still gets its verdict, and leaves no intent behind.
+// ServeHTTP lets a call go on if its caller leaves. A write then still gets its verdict, and leaves no intent behind.
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeoutCause(g.ctx, g.timeout, fmt.Errorf("timed out after %s", g.timeout))
 	defer cancel()

@@ -40,7 +40,7 @@ func (g *gateway) write(r *request, call func(id ledgerlock.WriteOption, expecte
 	if err == nil { // The write begins here, before it waits for room or for its body.
 		begun := g.state.Heads(r.object).BeginWrite(r.ctx, proof.Writer{})
 		defer begun.End()
-		begun.Relay(r.Context())
+		begun.Relay()
 		if r.ctx, err = begun.Within(r.ctx), intent.ErrMayPrecedeOpen; begun.LastOpen() <= g.opensBefore(r, id) {
 			v, err = call(ledgerlock.WithID(id), expected)
 		} else {

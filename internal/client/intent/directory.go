@@ -51,6 +51,8 @@ type Directory struct {
 	log     logFile                  // Only the writer uses this.
 	command bool                     // This process is the ledgerlock command.
 
+	storedNowhere uint64 // This stands in for the identity while there is no directory.
+
 	limits Limits
 	names  names
 
@@ -107,6 +109,7 @@ type Starter interface {
 // With a nil open it keeps heads in memory, and is no Store.
 func New(rt host.Runtime, cluster pki.ClusterID, open func() (host.Dir, error)) *Directory {
 	d := &Directory{rt: rt, cluster: cluster, open: open, limits: defaultLimits, names: names{kept: map[string]*Heads{}}, wake: rt.NewSignal()}
+	d.storedNowhere = host.Random()
 	d.loaded.Store(open == nil)
 	return d
 }

@@ -60,7 +60,7 @@ func (d *Directory) awaitLock() error {
 	var want io.Closer
 	defer func() {
 		if want != nil {
-			_ = want.Close() // Its file is empty.
+			_ = want.Close() // Nothing was written through it.
 		}
 	}()
 	for start := d.rt.Elapsed(); ; d.pause(host.Jitter(lockPoll)) {

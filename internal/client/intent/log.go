@@ -50,7 +50,7 @@ const (
 	kindDecision  kind = iota + 32 // a pb.Proof of the latest closure or fence of a shard; no object
 	_                              // Release 0.5 wrote this kind, which is not read.
 	kindOpenFence                  // the epoch (4 bytes) and number (8) of the newest fence that an Open is known to have taken
-	kindIdentity                   // the directory's random number (8 bytes); no object
+	_                              // This kind is unused.
 	kindCursor                     // the cursor, losses (4 bytes); it follows the object's heads
 )
 

@@ -15,10 +15,10 @@ import (
 
 // A fence stops the requests that were made before it, but a write that is still running can fetch the new fence, and make another.
 // So a write notes the newest fence that was known when it began, and its requests name that. The shard turns them back
-// if their name has opened the object since (ledger/opens.go), and IsStoppedBy judges that Open. That holds whatever becomes of the directory meanwhile.
+// if their name or directory has opened the object since (ledger/opens.go), and IsStoppedBy judges that Open. That holds whatever becomes of the directory meanwhile.
 //
 // Each Open also leaves a random mark on its object in the log, and a write sends a request only if the mark is still the one that it began with.
-// That stops the writes which the shard can't judge: those of another name or of release 0.5, and all below feature level 4.
+// That stops the writes which the shard can't judge: those of release 0.5, and all below feature level 4.
 //
 // Neither the marks nor the fences are synced. Losing a fence costs one write its ID.
 
@@ -28,9 +28,6 @@ var ErrOvertaken = errors.New("this client has opened the object since the write
 // ErrMayPrecedeOpen is the answer to a relayed write that an Open may have overtaken. Only its caller knows whether it has.
 var ErrMayPrecedeOpen = errors.New("the request may be older than the object's last reconcile. If it is still wanted, send it again")
 
-// ErrCallerGone ends a relayed write that has sent nothing when its caller hangs up.
-var ErrCallerGone = errors.New("the caller has hung up")
-
 // A process that has a write under way locks one of these numbers. An Open that can't store its mark waits until none is locked.
 const firstWriting, lastWriting = 1 << 32, 1<<33 - 1
 
@@ -38,6 +35,13 @@ const firstWriting, lastWriting = 1 << 32, 1<<33 - 1
 type writes struct {
 	count int
 	lock  io.Closer
+	place place // The lock was taken here.
+}
+
+// place is the directory in which a write began. Once that has been removed, another may be at its path.
+type place struct {
+	identity uint64 // Its copies have this too. It is 0 if the disk has no room for it.
+	lock     uint64 // The writer has locked this number there, unless it is 0. No copy has that lock.
 }
 
 // opens is what a directory knows of one object's Opens. The directory's lock guards it.
@@ -54,10 +58,10 @@ type Write struct {
 	opens opens // These are the object's, as they stood when the write began.
 	err   error // This says why other processes can't see the write. It may then save nothing.
 
-	known    proof.Writer    // No Open up to this fence stops the write.
-	identity uint64          // This is the directory's.
-	asked    bool            // The write has asked for the fence before reading its input, so every later Open stops it.
-	caller   context.Context // This is nil unless the write is relayed.
+	place   place
+	known   proof.Writer // No Open up to this fence stops the write.
+	asked   bool         // The write has asked for the fence before reading its input, so every later Open stops it.
+	relayed bool         // See Relay.
 }
 
 type writeKey struct{}
@@ -75,14 +79,15 @@ func (h *Heads) BeginWrite(ctx context.Context, heard proof.Writer) Write {
 	d := h.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	w := Write{heads: h, opens: h.opens, known: newer(heard, h.opens.last), identity: d.identify()}
+	var err error
+	if d.writes.count++; d.writes.lock == nil {
+		err = d.lockWrites()
+	}
+	w := Write{heads: h, opens: h.opens, known: newer(heard, h.opens.last), place: d.writes.place}
 	if outer, ok := ctx.Value(writeKey{}).(Write); ok && outer.heads == h {
 		w = outer
 	}
-	d.writes.count++
-	if w.err = nil; d.writes.lock == nil && d.open != nil {
-		w.err = d.lockWrites()
-	}
+	w.err = err
 	return w
 }
 
@@ -109,7 +114,7 @@ func (w *Write) Know(fence proof.Writer) { w.known, w.asked = newer(w.known, fen
 // An Open's token has the high bits of its directory's identity, and the low bits of its first mark. That mark is one step above the one before.
 // So a write knows the Opens that had begun before it did, though they may have failed without learning their fences.
 const (
-	tokenMarkBits  = 1<<40 - 1
+	tokenMarkBits  = ^proof.TokenDirectory
 	markStep       = 2 // This keeps a mark odd, and so not 0.
 	maxFailedOpens = 512
 )
@@ -117,26 +122,51 @@ const (
 // IsStoppedBy judges an Open for which the shard has turned the write back. Its nonce is its token.
 // Answered reports whether the shard is known to have answered the write before that Open.
 func (w *Write) IsStoppedBy(open proof.Writer, answered bool) bool {
-	if (open.Nonce^w.identity)&^tokenMarkBits != 0 {
-		return w.asked || answered // Another directory's Open can't be told from one that came before the write, but by an answer.
+	if open.Nonce&proof.TokenDirectory == w.Directory() {
+		return (w.opens.mark-open.Nonce)&tokenMarkBits > markStep*maxFailedOpens
 	}
-	return (w.opens.mark-open.Nonce)&tokenMarkBits > markStep*maxFailedOpens
+	// Another directory's Open can't be told from one that came before the write, but by an answer.
+	// That directory may also have stood in for the write's own.
+	return w.asked || answered || w.heads.directory.hasLeft(w.place)
+}
+
+// Directory returns the part of a token that names the write's state directory.
+func (w *Write) Directory() uint64 { return w.place.identity & proof.TokenDirectory }
+
+// identity is a random number that tells a directory, and its copies, from other directories. It needs the directory's mutex.
+func (d *Directory) identity() uint64 {
+	if d.log.dir == nil {
+		return d.storedNowhere
+	}
+	return d.log.dir.Identity(fileName)
+}
+
+// hasLeft reports whether the directory's path may no longer lead to a place.
+func (d *Directory) hasLeft(p place) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	left := d.identity() != p.identity
+	if p.lock != 0 && !left {
+		locked, _ := d.log.dir.IsNumberLocked(fileName, p.lock) // An error leaves it in doubt.
+		left = !locked
+	}
+	if left && d.writes.place == p {
+		d.writes.unlock() // The next write begins in the directory that is there now.
+	}
+	return left
 }
 
 // Pass lets the write go on past an Open that does not stop it.
 func (w *Write) Pass(open proof.Writer) { w.known = newer(w.known, open) }
 
-// Relay is for a write that a caller may have sent long before it began. The context ends when that caller hangs up.
+// Relay is for a write that a caller may have sent long before it began.
 // Any fence that was heard of may be newer than such a write, so it knows only of the Opens that LastOpen has counted.
-func (w *Write) Relay(caller context.Context) {
-	w.known, w.caller = newer(w.opens.last, w.opens.relayed), caller
+func (w *Write) Relay() {
+	w.known, w.relayed = newer(w.opens.last, w.opens.relayed), true
 }
 
 // IsRelayed reports whether Relay has been called.
-func (w *Write) IsRelayed() bool { return w.caller != nil }
-
-// IsCallerGone reports whether the caller of a relayed write has hung up.
-func (w *Write) IsCallerGone() bool { return w.caller != nil && w.caller.Err() != nil }
+func (w *Write) IsRelayed() bool { return w.relayed }
 
 // Beginning returns what a request that replaces a fence must tell the shard, or nil.
 func (w *Write) Beginning(replaces proof.Writer) *pb.Writer {
@@ -160,13 +190,16 @@ func (w *Write) Took(fence proof.Writer) {
 // lockWrites fails only where an Open could not store its mark either. The save meets any other error.
 func (d *Directory) lockWrites() error {
 	err := d.log.unmade
+	number := firstWriting | host.Random()&lastWriting
 	if d.log.dir != nil {
-		number := firstWriting | host.Random()&lastWriting
 		if d.writes.lock, err = d.log.dir.LockNumber(fileName, number); errors.Is(err, fs.ErrNotExist) {
 			d.state.sender.closeLock() // It has gone with the directory, which must be there again before the write begins.
 			_, _ = d.open()
 			d.writes.lock, err = d.log.dir.LockNumber(fileName, number)
 		}
+	}
+	if d.writes.place = (place{identity: d.identity()}); d.writes.lock != nil {
+		d.writes.place.lock = number
 	}
 	if isUnwritable(err) {
 		return d.describe(err)
@@ -192,7 +225,7 @@ func (w *Write) End() {
 
 func (w *writes) unlock() {
 	if w.lock != nil {
-		_ = w.lock.Close() // Its file is empty.
+		_ = w.lock.Close() // Nothing was written through it.
 		w.lock = nil
 	}
 }
@@ -242,8 +275,8 @@ func (h *Heads) MarkOpening(ctx context.Context) (token uint64, _ error) {
 	if h.opens.mark == 0 {
 		mark = host.Random() | 1
 	}
-	token = d.identify()&^tokenMarkBits | mark&tokenMarkBits
-	return token, d.markOpen(ctx, change{opened: h, mark: mark})
+	err := d.markOpen(ctx, change{opened: h, mark: mark}) // This makes a directory again that has been removed.
+	return d.identity()&proof.TokenDirectory | mark&tokenMarkBits, err
 }
 
 // MarkOpened follows an Open that has taken a fence. It returns once no write to the object that any process has begun
@@ -330,34 +363,4 @@ func appendOpen(b []byte, object string, mark uint64, fence proof.Writer) []byte
 
 func parseFence(fields []byte) proof.Writer {
 	return proof.Writer{Epoch: binary.BigEndian.Uint32(fields), Number: binary.BigEndian.Uint64(fields[4:])}
-}
-
-// identity is a random number that tells a directory, and its copies, from other directories. An Open's token names it.
-type identity struct {
-	number   uint64 // This is 0 until one is needed.
-	unlogged bool
-}
-
-func (d *Directory) identify() uint64 {
-	if d.state.identity.number == 0 {
-		d.state.identity = identity{host.Random() | 1, true}
-		d.changed()
-	}
-	return d.state.identity.number
-}
-
-// apply takes in a record, unless this process has one to write.
-func (i *identity) apply(fields []byte) {
-	if !i.unlogged {
-		i.number = binary.BigEndian.Uint64(fields)
-	}
-}
-
-// appendTo appends the identity's record, if the log lacks it.
-func (i *identity) appendTo(b []byte) []byte {
-	if !i.unlogged {
-		return b
-	}
-	i.unlogged = false
-	return appendRecord(b, kindIdentity, "", binary.BigEndian.AppendUint64(nil, i.number))
 }

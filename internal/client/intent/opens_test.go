@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 func openAt(t *testing.T, path string, wrap func(host.Dir) host.Dir) *Directory {
@@ -81,6 +82,50 @@ func TestAWriterThatHoldsTheLockOfARestoredDirectorySeesAnOpenInTheNewOne(t *tes
 	signal.Wait(ctx, host.Forever)
 	if _, err := saving.Poll(ctx); !errors.Is(err, ErrOvertaken) {
 		t.Fatalf("the save ended with %v, want %v", err, ErrOvertaken)
+	}
+}
+
+// The write stays paused throughout, and each case leaves it the very log that it has read.
+func TestAWriteIsStoppedByTheOpenOfWhateverDirectoryWasAtItsPath(t *testing.T) {
+	removeLog := func(path, _ string) error { return os.Remove(filepath.Join(path, fileName)) }
+	putLogBack := func(path, snapshot string) error {
+		return os.Rename(filepath.Join(snapshot, fileName), filepath.Join(path, fileName))
+	}
+	remove := func(path, _ string) error { return os.RemoveAll(path) }
+	replace := func(path, snapshot string) error { return errors.Join(os.RemoveAll(path), os.Rename(snapshot, path)) }
+	for name, c := range map[string]struct {
+		before, after func(path, snapshot string) error
+	}{
+		"without its log": {removeLog, putLogBack},
+		"a new one":       {remove, replace},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path, snapshot := filepath.Join(t.TempDir(), "state"), filepath.Join(t.TempDir(), "snapshot")
+			open := func(path string) proof.Writer {
+				d := openAt(t, path, asItIs)
+				token, err := d.Heads(object).MarkOpening(ctx)
+				check(t, errors.Join(err, d.Close()))
+				return proof.Writer{Number: 1, Nonce: token}
+			}
+			d, anothers := openAt(t, path, asItIs), open(t.TempDir())
+			check(t, d.Save(ctx, object, id(1), request(1, 10)))
+			check(t, d.Close())
+			d = openAt(t, path, asItIs)
+			check(t, d.Refresh(ctx))
+			write := d.Heads(object).BeginWrite(ctx, proof.Writer{})
+			defer write.End()
+			check(t, os.CopyFS(snapshot, os.DirFS(path)))
+			must.Equal(t, write.IsStoppedBy(anothers, false), false)
+
+			check(t, c.before(path, snapshot))
+			own := open(path)
+			check(t, c.after(path, snapshot))
+			must.Equal(t, write.IsStoppedBy(own, false), true)
+
+			later := d.Heads(object).BeginWrite(ctx, proof.Writer{})
+			defer later.End()
+			must.Equal(t, later.IsStoppedBy(anothers, false), false)
+		})
 	}
 }
 

@@ -72,7 +72,7 @@ func (w *OpensWatcher) Close() {
 
 func (w *OpensWatcher) unlock() {
 	if w.lock != nil {
-		_ = w.lock.Close() // Its file is empty.
+		_ = w.lock.Close() // Nothing was written through it.
 		w.lock = nil
 	}
 }

@@ -38,7 +38,7 @@ func (s *sender) count(v saved, change int) {
 
 func (s *sender) closeLock() {
 	if s.lock != nil {
-		_ = s.lock.Close() // Its file is empty.
+		_ = s.lock.Close() // Nothing was written through it.
 		s.lock = nil
 	}
 }

@@ -28,7 +28,6 @@ type state struct {
 	decisions   decisions
 	opens       OpenCount
 	lastMark    uint64 // This changes with that count. Processes that have read the same mark last agree on it.
-	identity    identity
 
 	acknowledgements acknowledgements
 }
@@ -137,8 +136,6 @@ func (d *Directory) apply(k kind, object string, fields []byte) {
 		s.noteOpen(d.Heads(object), binary.BigEndian.Uint64(fields), proof.Writer{})
 	case k == kindOpenFence && len(fields) == fenceSize:
 		s.noteOpen(d.Heads(object), 0, parseFence(fields))
-	case k == kindIdentity && len(fields) == 8:
-		s.identity.apply(fields)
 	case k == kindVouched && len(fields) == headSize+4:
 		d.Heads(object).applyVouched(fields)
 	case k == kindCertificate:
@@ -163,7 +160,6 @@ func (s *state) forgetLog() {
 // forgetShared notes that the log lacks the records that belong to no object.
 func (s *state) forgetShared() {
 	s.nodes.unlogged, s.home.unlogged = s.nodes.list != nil, s.home.address != ""
-	s.identity.unlogged = s.identity.number != 0
 	s.decisions.forgetLog()
 	s.acknowledgements.forgetLog()
 	for i := range s.signers {
@@ -178,7 +174,7 @@ func (s *state) appendDirty(b []byte, by time.Duration) []byte {
 			b, signer.logged = appendRecord(b, kindCertificate, "", signer.certificate), true
 		}
 	}
-	b = s.acknowledgements.appendTo(s.decisions.appendTo(s.home.appendTo(s.nodes.appendTo(s.identity.appendTo(b)))))
+	b = s.acknowledgements.appendTo(s.decisions.appendTo(s.home.appendTo(s.nodes.appendTo(b))))
 	for len(s.dirty) > 0 && s.dirty[0].since <= by {
 		if h := shift(&s.dirty).Heads; h.isDirty() { // A rewrite may have copied it.
 			b = s.appendHeads(b, h)

@@ -126,6 +126,7 @@ func (l *Ledger) admitCommit(scratch *Scratch, request *pb.Request, env *AdmitEn
 	logAuthor(&a.request, request.Caller)
 	if b := request.Beginning; b != nil {
 		a.request.Beginning = &pb.Writer{Epoch: b.Epoch, Number: b.Number}
+		a.request.Directory = request.Directory
 	}
 	a.request.WouldReseal = request.WouldReseal
 	switch seen := proof.HeadOf(request.Seen); {

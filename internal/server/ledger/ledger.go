@@ -82,7 +82,7 @@ type Result struct {
 	Committed bool
 	// Readmit is set if the keys rotated, or the shard split, after the request was admitted. Nothing was decided.
 	Readmit bool
-	// LastOpen is the fence of the caller's last Open, if the request is an Open, or a commit that one has overtaken. Otherwise it is zero.
+	// LastOpen is the fence of the caller's last Open, if the request is an Open, or of the Open that has overtaken a commit. Otherwise it is zero.
 	LastOpen proof.Writer
 	// Shard is the shard as the request left it.
 	Shard Snapshot
@@ -156,7 +156,7 @@ func (l *Ledger) Apply(request *pb.Request, encoded []byte, at Position, result 
 		_, err = d.lookup(proof.ID(call.Lookup.Id))
 		return err
 	case *pb.Request_Open:
-		return d.open(call.Open, loggedAuthor(request))
+		return d.open(request)
 	case *pb.Request_Read:
 		d.state(proof.State, proof.ID(call.Read.Nonce))
 	}

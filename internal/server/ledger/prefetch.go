@@ -16,8 +16,10 @@ func (l *Ledger) NeedsDisk(request *pb.Request) bool {
 	if request.Object == "" || request.GetEvidence() != nil {
 		return request.GetProbe() == nil
 	}
-	if opener := openerRead(request); opener != "" && !l.store.InMemory(opener) {
-		return true
+	for _, opener := range openers(request) {
+		if !l.store.InMemory(opener) {
+			return true
+		}
 	}
 	object, cached := l.store.Cached(request.Object)
 	seen := proof.Version(request.Seen.GetVersion())
@@ -78,13 +80,13 @@ func (p *Prefetch) Add(request *pb.Request) {
 		return
 	}
 	id, hasID := idIn(request)
-	s, opener := p.ledger.store, openerRead(request)
+	s, openers := p.ledger.store, openers(request)
 	p.Reads = append(p.Reads, func() {
 		object, _ := s.Object(name)
 		if second || seen < object.Head.Version {
 			_, _ = s.ByVersion(name, seen)
 		}
-		if opener != "" {
+		for _, opener := range openers {
 			_, _ = s.Object(opener)
 		}
 		if hasID {

@@ -132,7 +132,8 @@ func (d decision) tooOld(id proof.ID) bool {
 
 // open is a compare-and-swap on the fence, so a dead session's late Open can't fence its successor,
 // and repeating one changes nothing.
-func (d decision) open(o *pb.Open, author string) (err error) {
+func (d decision) open(request *pb.Request) (err error) {
+	o := request.GetOpen()
 	moves := d.Object.Fence == proof.WriterOf(o.Replaces)
 	if moves {
 		d.Object.Fence = proof.WriterOf(o.Writer)
@@ -142,10 +143,10 @@ func (d decision) open(o *pb.Open, author string) (err error) {
 	case d.shard.Level < pb.Level2:
 		err = d.ledger.store.SetFence(d.object, d.Object.Fence)
 	default:
-		err = cmp.Or(d.ledger.store.RecordState(*s, d.Object.Deleted), d.keepOpen(author, o.Token))
+		err = cmp.Or(d.ledger.store.RecordState(*s, d.Object.Deleted), d.keepOpen(request))
 	}
 	if err == nil {
-		d.LastOpen, err = d.lastOpen(author)
+		d.LastOpen, err = d.lastOpen(request)
 	}
 	return err
 }

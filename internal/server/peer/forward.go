@@ -25,7 +25,8 @@ func (p *Peer) Forward(c *call.Call, relay bool) bool {
 	forwarded := &pb.Request{
 		Tag: p.tag, Object: r.Object, Shard: r.Shard, Seen: r.Seen, SeenEpoch: r.SeenEpoch, KeyGeneration: r.KeyGeneration, Call: r.Call,
 		WouldMove: r.WouldMove, TurnMs: r.TurnMs, TurnToken: r.TurnToken, Unhurried: r.Unhurried,
-		Abandoned: r.Abandoned, Persists: r.Persists, WouldReseal: r.WouldReseal, Relay: relay, Told: r.Told, Beginning: r.Beginning,
+		Abandoned: r.Abandoned, Persists: r.Persists, WouldReseal: r.WouldReseal, Relay: relay, Told: r.Told,
+		Beginning: r.Beginning, Directory: r.Directory,
 	}
 	c.Caller.Stamp(forwarded)
 	if r.PatienceMs != 0 {

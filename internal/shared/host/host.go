@@ -74,6 +74,9 @@ type Dir interface {
 	IsNumberLocked(beside string, n uint64) (bool, error)
 	// IsAnyNumberLocked is IsNumberLocked for the numbers from first to last.
 	IsAnyNumberLocked(beside string, first, last uint64) (bool, error)
+	// Identity returns a random number that goes with those locks, and so with every copy of the whole directory.
+	// It is 0 if none is stored, and none can be.
+	Identity(beside string) uint64
 	// String names the directory in messages.
 	String() string
 }

@@ -1,14 +1,14 @@
 package host
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 )
 
-// LockNumber locks one byte of an empty file. An offset has no room for the number's two lowest bits.
-func (d osDir) LockNumber(beside string, n uint64) (io.Closer, error) {
+func (d osDir) openLocks(beside string) (osFile, error) {
 	name := beside + ".lock"
 	f, err := d.open(name, os.O_CREATE|os.O_EXCL)
 	if errors.Is(err, os.ErrExist) {
@@ -16,6 +16,33 @@ func (d osDir) LockNumber(beside string, n uint64) (io.Closer, error) {
 	} else if err == nil {
 		LeaveToOwner(d, f, beside)
 	}
+	return f, err
+}
+
+// identityAt is past the byte of the number 0, whose lock would keep a reader out on Windows.
+const identityAt = 8
+
+// Identity is all that the file of the locks holds. It is not synced, since only running processes need it.
+func (d osDir) Identity(beside string) uint64 {
+	f, err := d.openLocks(beside)
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	var field [8]byte
+	if _, err = f.ReadAt(field[:], identityAt); err == nil && field != [8]byte{} {
+		return binary.BigEndian.Uint64(field[:])
+	}
+	identity := Random() | 1
+	if _, err = f.WriteAt(binary.BigEndian.AppendUint64(nil, identity), identityAt); err != nil {
+		return 0
+	}
+	return identity
+}
+
+// LockNumber locks one byte, far past the end of a file. An offset has no room for the number's two lowest bits.
+func (d osDir) LockNumber(beside string, n uint64) (io.Closer, error) {
+	f, err := d.openLocks(beside)
 	if err != nil {
 		return nil, err
 	}

@@ -626,6 +626,8 @@ type Request struct {
 	// With a commit that replaces a later fence: the one that its write knew when it began, with no nonce. If the caller's name has
 	// opened the object since that, and the ID has no answer yet, the reply has last_open in place of a verdict. That needs feature level 4.
 	Beginning *Writer `protobuf:"bytes,1100,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	// With beginning: the token of the write's state directory, or 0. An Open whose token has the same 24 highest bits counts too, whatever its name.
+	Directory uint64 `protobuf:"fixed64,1101,opt,name=directory,proto3" json:"directory,omitempty"`
 	// With a commit: the client still has the contents. If scheduled rotations have retired all of its wraps,
 	// and its ID has no answer yet, the reply brings keys in place of a verdict. It is logged from feature level 3 on.
 	WouldReseal bool `protobuf:"varint,770,opt,name=would_reseal,json=wouldReseal,proto3" json:"would_reseal,omitempty"`
@@ -864,6 +866,13 @@ func (x *Request) GetBeginning() *Writer {
 		return x.Beginning
 	}
 	return nil
+}
+
+func (x *Request) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
 }
 
 func (x *Request) GetWouldReseal() bool {
@@ -2120,8 +2129,8 @@ type Reply struct {
 	// The object's head and fence, as a hint. Absent when a receipt for this very request says the same.
 	Head  *Head   `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
 	Fence *Writer `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
-	// The fence that the last Open of the caller's name has taken, with that Open's token as its nonce. It answers an Open,
-	// from feature level 4 on, and a commit that it has overtaken (see Request.beginning).
+	// The fence that the last Open of the caller's name has taken, with that Open's token as its nonce. It answers an Open, from feature level 4 on.
+	// A commit gets that or its directory's last Open, whichever has first overtaken it (see Request.beginning).
 	LastOpen *Writer `protobuf:"bytes,1100,opt,name=last_open,json=lastOpen,proto3" json:"last_open,omitempty"`
 	// With fence: this changes with each leader. If a later reply from the log has the same, this one's hints were not behind.
 	Tenure               uint64         `protobuf:"varint,1101,opt,name=tenure,proto3" json:"tenure,omitempty"`
@@ -3043,7 +3052,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xd6\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xf5\x14\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -3072,7 +3081,8 @@ const file_client_proto_rawDesc = "" +
 	"\tabandoned\x18\x19 \x01(\fR\tabandoned\x12#\n" +
 	"\rciphertext_of\x18\x1a \x01(\x04R\fciphertextOf\x12\x1a\n" +
 	"\bpersists\x18\x1b \x01(\bR\bpersists\x121\n" +
-	"\tbeginning\x18\xcc\b \x01(\v2\x12.ledgerlock.WriterR\tbeginning\x12\"\n" +
+	"\tbeginning\x18\xcc\b \x01(\v2\x12.ledgerlock.WriterR\tbeginning\x12\x1d\n" +
+	"\tdirectory\x18\xcd\b \x01(\x06R\tdirectory\x12\"\n" +
 	"\fwould_reseal\x18\x82\x06 \x01(\bR\vwouldReseal\x12+\n" +
 	"\x06growth\x18\x8e\a \x01(\v2\x12.ledgerlock.GrowthR\x06growth\x12\x1d\n" +
 	"\tunhurried\x18\xe6\x01 \x01(\bR\tunhurried\x12\x15\n" +

@@ -171,6 +171,7 @@ func (m *Request) CloneVT() *Request {
 	r.CiphertextOf = m.CiphertextOf
 	r.Persists = m.Persists
 	r.Beginning = m.Beginning.CloneVT()
+	r.Directory = m.Directory
 	r.WouldReseal = m.WouldReseal
 	r.Growth = m.Growth.CloneVT()
 	r.Unhurried = m.Unhurried
@@ -1282,6 +1283,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.Beginning.EqualVT(that.Beginning) {
+		return false
+	}
+	if this.Directory != that.Directory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3230,6 +3234,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Directory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Directory))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.Beginning != nil {
 		size, err := m.Beginning.MarshalToSizedBufferVT(dAtA[:i])
@@ -6127,6 +6139,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Beginning != nil {
 		l = m.Beginning.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Directory != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10116,6 +10131,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+			}
+			m.Directory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Directory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,5 +14,6 @@ func TestAnOpenerLiesWithItsObjectAndIsNoObject(t *testing.T) {
 		must.Equal(t, ObjectOf(opener), object)
 		must.Equal(t, errors.Is(CheckObject(opener), ErrObjectName), true)
 		must.Equal(t, IsOpener(object), false)
+		must.Equal(t, ObjectOf(DirectoryOpener(object, 1<<60)), object)
 	}
 }

@@ -58,6 +58,7 @@ type Disk struct {
 	stalled   []*task
 	holder    *Process // of the lock
 	numbers   map[numberLock]*Process
+	identity  uint64
 }
 
 // move is a creation, a removal or a rename. It happens whole or not at all.
@@ -161,10 +162,18 @@ func (d *Disk) LosePower() {
 // Copy returns a new disk that durably holds what a process would read from this one now.
 func (d *Disk) Copy() *Disk {
 	c := d.world.NewDisk(d.Name)
-	for name := range d.files {
-		d.CopyFile(name, c)
-	}
+	c.ReplaceWith(d)
 	return c
+}
+
+// ReplaceWith deletes the directory, with its numbered locks, and puts a copy of another in its place.
+func (d *Disk) ReplaceWith(other *Disk) {
+	d.files, d.durable = map[string]*file{}, map[string]*file{}
+	d.moved, d.moves = d.moved+len(d.moves), nil
+	d.numbers, d.identity = nil, other.identity
+	for name := range other.files {
+		other.CopyFile(name, d)
+	}
 }
 
 // CopyFile puts a file on another disk, durably, if it exists. A copy that takes time is made of these.

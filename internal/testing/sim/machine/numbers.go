@@ -38,6 +38,13 @@ func (d dir) IsAnyNumberLocked(beside string, first, last uint64) (bool, error) 
 	return false, nil
 }
 
+func (d dir) Identity(string) uint64 {
+	if d.disk.identity == 0 && !d.disk.Full {
+		d.disk.identity = host.Random() | 1
+	}
+	return d.disk.identity
+}
+
 type heldNumber struct {
 	dir
 	lock numberLock
