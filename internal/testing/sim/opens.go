@@ -11,10 +11,10 @@ import (
 // openWatcher checks that no write commits after an Open that its name sent after the write had had a refusal.
 // Some Opens come from another state directory, so that only the shard can stop the write.
 type openWatcher struct {
-	sentSoFar  int
-	firstSent  map[proof.ID]sending // This has each write's first request after a refusal, by its ID, and each Open, by its nonce.
-	keptOpens  map[opener][]keptOpen
-	openersYet map[opener]bool // These have sent an Open.
+	sentSoFar   int
+	firstSent   map[proof.ID]sending // This has each write's first request after a refusal, by its ID, and each Open, by its nonce.
+	keptOpens   map[opener][]keptOpen
+	firstOpener map[opener]*caller // This was the first to begin an Open with the appliance's own state directory.
 }
 
 type opener struct{ name, object string }
@@ -31,18 +31,14 @@ type keptOpen struct {
 }
 
 func (s *sim) startOpenWatcher() {
-	s.firstSent, s.keptOpens, s.openersYet = map[proof.ID]sending{}, map[opener][]keptOpen{}, map[opener]bool{}
+	s.firstSent, s.keptOpens, s.firstOpener = map[proof.ID]sending{}, map[opener][]keptOpen{}, map[opener]*caller{}
 }
 
 // sawSent takes a client's commit or Open.
 func (s *sim) sawSent(by string, request *pb.Request, id proof.ID) {
-	who := opener{by, request.Object}
 	if _, seen := s.firstSent[id]; !seen {
 		s.sentSoFar++
-		s.firstSent[id] = sending{who, s.sentSoFar, proof.WriterOf(request.GetOpen().GetWriter())}
-	}
-	if request.GetOpen() != nil {
-		s.openersYet[who] = true
+		s.firstSent[id] = sending{opener{by, request.Object}, s.sentSoFar, proof.WriterOf(request.GetOpen().GetWriter())}
 	}
 }
 
@@ -79,7 +75,9 @@ func (s *sim) openElsewhere(ctx context.Context, c *caller, object string) {
 	s.judge(c.twin, err)
 }
 
-// mayBeOvertaken reports whether a verdict is what the first write gets after an Open that its state directory has missed.
+// mayBeOvertaken reports whether a verdict is what the first write gets after an Open that its state directory has lost.
+// Only an earlier process can have made that, since the caller remembers its own, and another directory's closes no later write.
 func (s *sim) mayBeOvertaken(c *caller, v ledgerlock.Verdict) bool {
-	return v.Outcome == ledgerlock.Closed && v.Closure.Reason == ledgerlock.Resolved && s.openersYet[opener{c.credentials.Identity.Name, v.Object}]
+	first := s.firstOpener[opener{c.credentials.Identity.Name, v.Object}]
+	return v.Outcome == ledgerlock.Closed && v.Closure.Reason == ledgerlock.Resolved && first != nil && first != c
 }

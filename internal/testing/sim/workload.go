@@ -165,6 +165,9 @@ func (s *sim) open(ctx context.Context, c *caller) {
 		s.openElsewhere(ctx, c, object)
 		return
 	}
+	if who := (opener{c.credentials.Identity.Name, object}); s.firstOpener[who] == nil {
+		s.firstOpener[who] = c
+	}
 	session, err := c.Open(ctx, object)
 	if err == nil {
 		if c.sessions[object] = session; s.Chance(0.3) {
