@@ -24,6 +24,8 @@ A joined appliance whose key has moved to the new CA now returns from its snapsh
 
 Two cases remain. A joined key that never moved stays out, since `keys ca retire --force` promises to deny it. An enrolled key is moved only by the admin, who may have replaced it because it leaked, and the register does not say whether it did.
 
+Letting every listed key renew would readmit the stolen copies of profiles that the admin has replaced. A safe rule needs the fact that the admin has renewed that very key, and the register notes only names that connect under the new CA. A cluster without an online issuer could not answer either, unless it kept the admin's renewed certificates.
+
 ## Test
 
 `e2e.TestAnEnrolledApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced` is expected to fail. `e2e.TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced` shows what was fixed.

@@ -23,6 +23,8 @@ A root key is changed because it may have leaked, and its thief can make such ma
 One issuer is still made by a node: the first after a restore. So the bug now takes a restore, a renewal, a second restore with no admin's change in between, and then a change of the root key.
 Forbidding nodes to make it would refuse every renewal after a restore until an admin's command, which is the likelier lock-out. `issuer grace` lets the appliances back in.
 
+`restore` could make that key itself, since its access log reaches the record before any node starts. The only way that it has to hand the nodes a wrapped key is the first map, which every backup copies, and no backup may have the issuer's key. So the control group would have to move it out of the map as it starts. A node also makes an issuer after the library's `UseRootKey`, which would have to replace it too. Neither is built.
+
 ## Test
 
 `issuer.TestARestoredClusterBelievesALostIssuerAfterAChangeOfTheRootKey` is expected to fail.
