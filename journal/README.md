@@ -189,6 +189,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [power-cuts](power-cuts.md): Power cuts on real machines.
 - [quick-ci](quick-ci.md): Running the tests side by side.
 - [plain-layout](plain-layout.md): What was split by subject, and what was not.
+- [ci-in-lanes](ci-in-lanes.md): Every broken rule in one build, and real processes on cores of their own.
 
 ## Measurements
 

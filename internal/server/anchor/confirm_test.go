@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/anchor"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -73,4 +74,25 @@ func TestRestoredAnchorConfirmsNoSupersededClone(t *testing.T) {
 	heal()
 	r.RunFor(patience)
 	must.Equal(t, original.confirms(), false)
+}
+
+// Two anchors restart, and the node reaches each of them alone, so no majority ever answers one round of its claim.
+func TestRestartedAnchorsCountOnlyOnceAMajorityHasAnsweredOneRound(t *testing.T) {
+	r := newRig(t, 3)
+	n := r.start().joinsWith(0)
+	r.RunFor(10 * time.Millisecond)
+	heals := []func(){n.part(0), n.part(1), n.part(2)}
+	r.restart(r.anchors[0], r.anchors[0].disk)
+	r.restart(r.anchors[1], r.anchors[1].disk)
+	number, counter := n.set.Confirm(func() {}), n.set.Store(new(pb.Record), []*pb.Promise{{Term: 1}})
+	for i := range 2 {
+		heals[i]()
+		r.RunFor(patience)
+		heals[i] = n.part(i)
+	}
+	must.Equal(t, n.set.Confirmed(number), false)
+	must.Equal(t, n.anchored >= counter, false)
+	heals[0]()
+	heals[1]()
+	must.Equal(t, r.RunUntil(patience, func() bool { return n.set.Confirmed(number) && n.anchored >= counter }), true)
 }
