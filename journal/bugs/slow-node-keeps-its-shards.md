@@ -30,10 +30,15 @@ At first they also did so when its link was backlogged. With all links thin, eac
 
 In one more run, the lossy node deposed its healthy successor. Raft had counted a late answer to an earlier pre-vote for the next term. Such answers are now dropped (`replica/election_rivals.go`).
 
+The scenario still saw a late change of leader with 5 of 160 seeds, and with 3 of 120 in release 0.5. Four traced runs were alike. The slow node had chosen its successor by chance, or the third node had won the takeover.
+When TCP's retries later kept the slow node silent for over a second, that leader passed the group on to its deputy. Now a slow leader tries the deputy first, and a new leader does not hurry to the deputy while the preferred one is known to be slow.
+None of those 160 seeds fails since. A takeover by the third node, and then a long silence, can still cause that orderly handover: it did with 1 of 300 seeds of a first version of this fix.
+That version also let the deputy try its takeover first. It gained nothing, since the third node still won whenever the deputy's first try failed.
+
 ## Test
 
 `health.TestSlowNodeGivesWayToBusyPeers`, and in `scenario`: `TestANodeWith100msMoreDelayGivesWayToBusyPeers`, `TestFollowersReplaceASlowLeaderWhoseHandoverIsLost`, `TestAFollowerAloneDoesNotUnseatASlowLeader`,
-`TestALatePreVoteStartsNoElection` and `TestANodeThatLosesPacketsAlwaysHandsOverWithinThreeSeconds`.
+`TestASlowLeaderHandsOverToItsDeputies`, `TestALatePreVoteStartsNoElection` and `TestANodeThatLosesPacketsAlwaysHandsOverWithinThreeSeconds`.
 
 With the takeover, the scenario of 10% loss passed with 698 of 700 seeds. One was the late pre-vote. In the other the shards had moved after 0.6 s, but the node's samples showed the loss only after 3.0 s,
 and a client that was still there waited 168 ms. Random losses can always spare the samples for a while.

@@ -131,8 +131,9 @@ func (h *handover) abdicate() {
 }
 
 // wonInPlaceOf reports whether this leader has just been elected, and a successor is the deputy that should have been.
+// A preferred leader that is slow takes long over its first answer, and is not away for that.
 func (h *handover) wonInPlaceOf(successor uint64) bool {
-	return successor != h.preferred() && h.keptUp > 0 && h.replica.Tenure() < 2*h.Timeout()
+	return successor != h.preferred() && !h.fitness.isSlow(h.preferred()) && h.keptUp > 0 && h.replica.Tenure() < 2*h.Timeout()
 }
 
 func (h *handover) fitSuccessor() (successor uint64) {

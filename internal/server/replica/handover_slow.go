@@ -47,6 +47,8 @@ func (h *handover) quickerSuccessor(tickLate time.Duration) uint64 {
 		return 0
 	case slices.Contains(fit, h.preferred()):
 		return h.preferred()
+	case slices.Contains(fit, h.deputy()) && h.keptUp >= 0: // Any other would hand the group on once this node fell silent.
+		return h.deputy()
 	}
 	return fit[host.Random()%uint64(len(fit))] // This spreads a node's groups, and a second try may find a better one.
 }

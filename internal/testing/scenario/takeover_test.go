@@ -39,16 +39,9 @@ func TestFollowersReplaceASlowLeaderWhoseHandoverIsLost(t *testing.T) {
 	term := c.b.replica().Term
 	c.loseHandovers()
 	c.a.disk.SyncTime = 100 * time.Millisecond
-	thirdWon := false
-	for end := c.Now() + 3*time.Second; c.Now() < end; c.RunFor(min(100*time.Millisecond, max(end-c.Now(), 0))) {
-		status := c.c.replica()
-		thirdWon = thirdWon || status.Leader && status.Term == term+1
-	}
+	c.RunFor(3 * time.Second)
 	must.Equal(t, c.a.leads(), false)
 	must.Equal(t, tookOver(moment, l.worstOver(2*time.Second)), nil)
-	if thirdWon && c.b.replica().Leader { // Node c has won the one election, and then handed over to the node that should lead.
-		term++
-	}
 	must.Equal(t, c.b.replica().Term, term+1)
 }
 
@@ -97,4 +90,18 @@ func TestRivalsWhoseRequestsCrossElectOneOfThemAtOnce(t *testing.T) {
 	c.RunFor(moment)
 	must.Equal(t, c.b.replica().Leader || c.c.replica().Leader, true)
 	must.Equal(t, c.b.replica().Term, term+1)
+}
+
+// Any other successor would hand its groups on once the slow node fell silent, as one that loses packets does now and then.
+func TestASlowLeaderHandsOverToItsDeputies(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T) {
+		c, _ := newBusyCluster(t, time.Millisecond)
+		c.a.disk.SyncTime = 50 * time.Millisecond
+		c.RunFor(3 * time.Second)
+		must.Equal(t, c.a.leads(), false)
+		terms := c.b.terms()
+		c.a.kill()
+		c.RunFor(3 * time.Second)
+		must.Equal(t, c.b.terms(), terms)
+	})
 }
