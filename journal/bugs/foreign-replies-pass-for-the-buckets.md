@@ -20,7 +20,7 @@ The same kind, found by reading on: it takes any 200 for a stored or deleted obj
 The transport passes on only replies that have S3's form (`place/replies.go`). The library repeats the other requests, and then fails with an error that is neither an absence nor damage.
 `findLastCopy`, which lets an old base be deleted if its listing has no wanted version, needed no change: it already kept the base after a failed listing.
 
-A proxy's own page with status 200, a length and a date still passes for an object, and so for damage. Nothing that every server sends tells them apart. That gives no wrong data, since segments and backups are verified.
+A reply of the type `text/html` is a proxy's too, since nothing is stored with that type. Any other with status 200, a length and a date still passes for an object, and so for damage. Nothing that every server sends tells them apart. That gives no wrong data, since segments and backups are verified.
 
 ## Test
 

@@ -78,7 +78,7 @@ func TestADownloadGoesOnFromWhereItBroke(t *testing.T) {
 // A call may fail, but what it returns is true.
 func TestOnlyTheBucketsOwnAnswersCount(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []objects.Fault{objects.NoRoute, objects.ErrorAsSuccess} {
+	for _, fault := range []objects.Fault{objects.NoRoute, objects.ErrorAsSuccess, objects.Page} {
 		t.Run(fmt.Sprint(fault), func(t *testing.T) {
 			t.Parallel()
 			server := objects.S3For(t)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 )
 
 // checkedReplies reads each reply to its end, unless it is an object that is streamed, and passes on only those that have S3's form.
@@ -63,6 +64,8 @@ func checkForm(request *http.Request, reply *http.Response, body []byte) error {
 			return errors.New("it does not say what is missing")
 		}
 	case !succeeded(reply):
+	case strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html"): // Nothing is stored with that type.
+		return errors.New("it is a web page")
 	case request.URL.Query().Has("list-type"):
 		if !is("ListBucketResult") || document.IsTruncated == nil {
 			return errors.New("it is no page of a list")

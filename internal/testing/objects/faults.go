@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"time"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
 )
@@ -42,6 +43,8 @@ const (
 	NoRoute
 	// ErrorAsSuccess answers 200 with an error, and the server sees nothing.
 	ErrorAsSuccess
+	// Page answers 200 with a web page, as a proxy does during maintenance.
+	Page
 	// NoRange acts as a proxy that drops the Range header.
 	NoRange
 )
@@ -93,6 +96,11 @@ func (s *S3) handler(transport http.RoundTripper) http.HandlerFunc {
 			return
 		case ErrorAsSuccess:
 			refuse(w, r, http.StatusOK, "InternalError")
+			return
+		case Page:
+			_, _ = io.Copy(io.Discard, r.Body)
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			_, _ = io.WriteString(w, "<html>Back soon</html>")
 			return
 		case NoRange:
 			r.Header.Del("Range")
