@@ -2,12 +2,14 @@ package clustercmd
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -22,39 +24,26 @@ With zones, it also says what the loss of each would leave, and how to replace m
 It exits 0 only if every shard serves and every replica has joined, and 4 if it can't tell in time.
 
 With --strict, every node also reads all of its stores, so that no unseen damage can make one disk the last copy.
-A large cluster needs --wait for that. Add --quick to leave it out, if you will only restart a machine and keep its disk.`,
+A large cluster needs --wait for that. Add --quick to leave it out, if you will only restart a machine and keep its disk.
+If nothing is wrong but contents that no node has, it waits no longer, and fails with the code "damaged".`,
 		Args: cli.Arguments(),
 	}
 	f := cli.AddClientFlags(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait this long, in place of --timeout, for the cluster to be healthy")
 	strict := cmd.Flags().Bool("strict", false, "fail on any problem, a lost anchor or a broken link included: use it before stopping a machine")
 	quick := cmd.Flags().Bool("quick", false, "with --strict, don't have the nodes read their stores")
-	good := func(s *admin.Status) bool {
-		return s.Healthy() && (!*strict || len(s.Problems()) == 0 && !s.AccessUnconfirmed)
-	}
-	await := func(c *cli.Invocation) (checked *admin.Status, _ error) {
-		final := func(s *admin.Status) bool { return *wait <= 0 || good(s) }
-		for {
-			status, err := local.AwaitStatus(c.Ctx, c.Client, final)
-			if err == nil && *strict && !*quick && good(status) {
-				status, err = c.Client.Admin().CheckStores(c.Ctx)
-			}
-			switch {
-			case err != nil && checked != nil: // The time has run out while that problem was being repaired.
-				return checked, nil
-			case err != nil, final(status), c.Ctx.Err() != nil:
-				return status, err
-			}
-			checked = status
-		}
-	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *wait > 0 {
 			f.Timeout = *wait
 			f.AwaitProfile(cmd)
 		}
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
-			status, err := await(c)
+			status, err := awaitStatus(c.Ctx, statusCalls{
+				await: func(final func(*admin.Status) bool) (*admin.Status, error) {
+					return local.AwaitStatus(c.Ctx, c.Client, final)
+				},
+				check: c.Client.Admin().CheckStores,
+			}, *wait > 0, *strict, *quick)
 			if err != nil {
 				return err
 			}
@@ -65,13 +54,55 @@ A large cluster needs --wait for that. Add --quick to leave it out, if you will 
 				Healthy bool `json:"healthy"`
 				*admin.Status
 			}{status.Healthy(), status}
-			if err := f.Print(cmd, report, describeStatus(status)+cli.DescribeReplacements(status, f.Profile)); err != nil || good(status) {
+			if err := f.Print(cmd, report, describeStatus(status)+cli.DescribeReplacements(status, f.Profile)); err != nil || passes(status, *strict) {
 				return err
 			}
 			return whyNot(status, *strict)
 		})
 	}
 	return cmd
+}
+
+// statusCalls get a status: the first that is final, or one after the nodes have read their stores.
+type statusCalls struct {
+	await func(final func(*admin.Status) bool) (*admin.Status, error)
+	check func(context.Context) (*admin.Status, error)
+}
+
+func awaitStatus(ctx context.Context, calls statusCalls, wait, strict, quick bool) (checked *admin.Status, _ error) {
+	// No wait brings lost contents back, and they must not keep the stores from being read for other damage.
+	sound := func(s *admin.Status) bool { return passes(s, strict) || onlyLacksContents(s) }
+	final := func(s *admin.Status) bool { return !wait || sound(s) }
+	for {
+		status, err := calls.await(final)
+		if err == nil && strict && !quick && sound(status) {
+			status, err = calls.check(ctx)
+		}
+		switch {
+		case err != nil && checked != nil: // The time has run out while that problem was being repaired.
+			return checked, nil
+		case err != nil, final(status), ctx.Err() != nil:
+			return status, err
+		}
+		checked = status
+	}
+}
+
+func passes(s *admin.Status, strict bool) bool {
+	return s.Healthy() && (!strict || len(s.Problems()) == 0 && !s.AccessUnconfirmed)
+}
+
+// onlyLacksContents reports whether a strict status fails only for contents that no node has.
+func onlyLacksContents(s *admin.Status) bool {
+	lacking := 0 // Each of these replicas is one problem.
+	for _, shard := range s.Shards {
+		for _, r := range shard.Replicas {
+			if r.DamagedVersions > 0 {
+				lacking++
+			}
+		}
+	}
+	return lacking > 0 && len(s.Problems()) == lacking && s.Healthy() && !s.AccessUnconfirmed
 }
 
 // whyNot says why a status does not pass. It calls the cluster unhealthy only if a shard or a replica has said so.
@@ -90,6 +121,8 @@ func whyNot(s *admin.Status, strict bool) error {
 	}
 	faulty := strict && (len(s.Faults()) > 0 || s.AccessUnconfirmed)
 	switch {
+	case strict && onlyLacksContents(s):
+		return fmt.Errorf("nothing else is wrong, but for some versions %w", ledgerlock.ErrDamaged)
 	case refuses:
 		return cli.CodeUnhealthy.Errorf("the cluster is not healthy")
 	case silent:

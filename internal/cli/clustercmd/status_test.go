@@ -1,6 +1,7 @@
 package clustercmd
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,31 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
+
+func healthyStatus() *admin.Status {
+	return &admin.Status{
+		Nodes: []admin.NodeStatus{{Name: "node-1"}}, Anchors: []admin.AnchorStatus{{Name: "anchor-1"}},
+		Shards: []admin.ShardStatus{{ID: 1, Serving: true, Replicas: []admin.ReplicaStatus{{Node: "node-1", Joined: true}}}},
+	}
+}
+
+func loseContents(s *admin.Status) { s.Shards[0].Replicas[0].DamagedVersions = 1 }
+
+func TestLostContentsKeepNoStoreFromBeingRead(t *testing.T) {
+	lacking, checked := healthyStatus(), healthyStatus()
+	loseContents(lacking)
+	loseContents(checked)
+	calls := statusCalls{
+		await: func(final func(*admin.Status) bool) (*admin.Status, error) {
+			must.Equal(t, final(lacking), true)
+			return lacking, nil
+		},
+		check: func(context.Context) (*admin.Status, error) { return checked, nil },
+	}
+	for _, wait := range []bool{false, true} {
+		must.Equal(t, must.Get(awaitStatus(t.Context(), calls, wait, true, false)) == checked, true)
+	}
+}
 
 func TestAFailedStatusSaysOnlyWhatItKnows(t *testing.T) {
 	silentShard := func(s *admin.Status) { s.Shards[0].Serving, s.Shards[0].Unknown = false, true }
@@ -25,16 +51,22 @@ func TestAFailedStatusSaysOnlyWhatItKnows(t *testing.T) {
 		"a silent anchor": {true, func(s *admin.Status) { s.Anchors[0].Problem, s.Anchors[0].Unknown = "slow", true }, "unknown: it is unknown"},
 		"an unread store": {true, func(s *admin.Status) { s.Shards[0].Replicas[0].Unread = true }, "unknown: it is unknown"},
 		"a lost anchor":   {true, func(s *admin.Status) { s.Anchors[0].Problem = "down" }, "unhealthy: the cluster serves, but has problems"},
+		"lost contents":   {true, loseContents, "damaged: nothing else is wrong"},
+		"lost contents, and an unread store": {true, func(s *admin.Status) {
+			loseContents(s)
+			s.Shards[0].Replicas[0].Unread = true
+		}, "unhealthy: the cluster serves, but has problems"},
+		"damaged contents that a node may have": {true, func(s *admin.Status) {
+			loseContents(s)
+			s.Shards[0].Replicas[0].Seeking = true
+		}, "unhealthy: the cluster serves, but has problems"},
 		"a lost anchor, and a silent shard": {true, func(s *admin.Status) {
 			silentShard(s)
 			s.Anchors[0].Problem = "down"
 		}, "unhealthy: the cluster has problems"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := &admin.Status{
-				Nodes: []admin.NodeStatus{{Name: "node-1"}}, Anchors: []admin.AnchorStatus{{Name: "anchor-1"}},
-				Shards: []admin.ShardStatus{{ID: 1, Serving: true, Replicas: []admin.ReplicaStatus{{Node: "node-1", Joined: true}}}},
-			}
+			s := healthyStatus()
 			c.change(s)
 			err := whyNot(s, c.strict)
 			must.Fail(t, fmt.Errorf("%s: %w", cli.CodeOf(err, nil), err), c.want)

@@ -99,7 +99,10 @@ func TestStatusFindsAWorkingClusterHealthyOnSlowDisks(t *testing.T) {
 						t.Error(fault)
 					}
 				}
-				if !patient.Healthy() || steady && len(patient.Problems()) > 0 {
+				allowed := func(doubt string) bool {
+					return !steady && slices.ContainsFunc(patient.Anchors, func(a admin.AnchorStatus) bool { return strings.HasPrefix(doubt, a.Name+": ") })
+				}
+				if !patient.Healthy() || len(slices.DeleteFunc(patient.Doubts(), allowed)) > 0 {
 					t.Errorf("a patient status has the problems %q", patient.Problems())
 				}
 			}
