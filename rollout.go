@@ -66,6 +66,7 @@ type Rollout struct {
 	// Moved, if set, gets the name of every object that counts as moved, just before Each gets its verdict.
 	Moved func(object string)
 	// Hotfix, if set, does the same for every object whose hotfix is left alone, with the name that made it.
+	// The name is empty if a salvage has lost the last version, which may have been a hotfix.
 	Hotfix func(object, author string)
 	// Reported, if set, gets the last known report on each committed object, when a rollout in waves ends.
 	Reported func(RolloutStatus)
@@ -272,7 +273,7 @@ const (
 	RolloutCreated = fleet.Created
 	// RolloutDropped means that a revert left the object alone, since a retention has dropped the earlier contents.
 	RolloutDropped = fleet.Dropped
-	// RolloutDamaged means that a revert left the object alone, since the earlier contents are damaged on every replica.
+	// RolloutDamaged means that a revert left the object alone, since the earlier contents are damaged on every replica, or a salvage may have lost them.
 	RolloutDamaged = fleet.Damaged
 	// RolloutLost means that a revert left the object alone, since an accepted loss or a restore may have taken the rollout's version.
 	// An agent that has that version keeps it until a new one is committed.

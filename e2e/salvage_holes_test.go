@@ -82,3 +82,34 @@ func TestASalvageOfALastStoreGoesPastItsFirstBlockOfRecordsAndADamagedValue(t *t
 	other := start(t, local.Options{Nodes: 1, Shards: 1})
 	rescuer.run(failed, "backup", "extract", left, "site/00", "--root-keys", other.Path("node-1/root-keys")).says("root key")
 }
+
+// Nobody but its agent commits a report, so nobody else would end the doubt about it.
+func TestAnAgentReportsAgainAfterASalvageHasLostEveryTraceOfItsReport(t *testing.T) {
+	long(t)
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1, Shards: 1})
+	a, left := c.appliance("config"), t.TempDir()
+	a.commit("one")
+	agent := a.agent("", "--report", "status")
+	a.reported("1 applied")
+	agent.terminate()
+	report := must(a.operator.Get(patient(t), "status")).Verdict
+	var last ledgerlock.Verdict
+	for i := range 100 {
+		last = must(a.operator.Put(patient(t), fmt.Sprintf("filler/%02d", i), nil))
+	}
+	c.awaitStored("node-1", last.Receipt.Index)
+	c.each(c.Machines(), c.Kill)
+	c.each(must(filepath.Glob(filepath.Join(c.DataDir("node-1"), "log", "*.log"))), os.Remove)
+	for _, path := range c.liveTables("node-1") { // The head, the record and the request all have the ID.
+		check(t, os.WriteFile(path, bytes.ReplaceAll(read(path), report.ID[:], make([]byte, len(report.ID))), 0o600))
+	}
+	check(t, c.Restart("node-1"))
+	c.admin().run(ok, "backup", "create", left, "--salvage").says("NO HEAD")
+
+	a = c.admin().restored("--from", left, "--root-keys", c.Path("node-1/root-keys"), "--rehearsal").appliance("config")
+	a.run(failed, "get", "status").says("could not read the head")
+	version := a.commit("two").Receipt.Version
+	a.agent("", "--report", "status")
+	a.reported(fmt.Sprint(version, " applied"))
+}

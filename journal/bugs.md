@@ -102,6 +102,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [export-confirms-guess-at-head](bugs/export-confirms-guess-at-head.md): An export without contents let its reader test guesses at the head.
 - [finish-upgrade-claims-too-much](bugs/finish-upgrade-claims-too-much.md): `finish-upgrade` claimed more than it had checked.
 - [json-plan-hides-holes](bugs/json-plan-hides-holes.md): `accept-loss --json` showed a salvage with holes as if nothing were missing.
+- [lost-contents-skip-the-strict-check](bugs/lost-contents-skip-the-strict-check.md): Once some contents were lost for good, `status --strict` read no store.
 - [lost-name-counts-as-new](bugs/lost-name-counts-as-new.md): A name that a restore had lost was enrolled as a new one, and never told.
 - [old-token-gives-up-returned-disk](bugs/old-token-gives-up-returned-disk.md): A token gave up a disk that had returned since its plan.
 - [piped-profile-is-read-twice](bugs/piped-profile-is-read-twice.md): Commands read a piped profile twice.
@@ -213,6 +214,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [clone-erases-a-failure](bugs/clone-erases-a-failure.md): A clone's success replaced a canary's failure.
 - [create-in-second-run-says-moved](bugs/create-in-second-run-says-moved.md): A second run called an untouched, deleted object "moved".
 - [deletion-passes-for-a-reverts](bugs/deletion-passes-for-a-reverts.md): A plain deletion under a rollout's ID can pass for a revert's.
+- [doubtful-heads-stop-rollouts](bugs/doubtful-heads-stop-rollouts.md): Doubtful heads stopped rollouts, and agents' reports, for good.
 - [dry-run-counts-too-old-as-to-commit](bugs/dry-run-counts-too-old-as-to-commit.md): A dry run said "6 to commit" for an ID that could never commit.
 - [first-release-rollout-hotfix-overwritten](bugs/first-release-rollout-hotfix-overwritten.md): A rollout that the first release began elsewhere could overwrite a hotfix.
 - [fleet-status-omits-waiting-appliance](bugs/fleet-status-omits-waiting-appliance.md): `fleet status` omitted an appliance that had no version yet.
@@ -563,6 +565,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `server/backup`
 
+- [doubtful-head-passes-elsewhere](bugs/doubtful-head-passes-elsewhere.md): An extraction, a revert and release 0.5 took a doubtful head for the last.
 - [release-restores-combined-backup](bugs/release-restores-combined-backup.md): The second release restored a combined backup into a shard that never served.
 
 ## `server/cluster`
@@ -702,7 +705,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [pre-vote-judged-by-stale-log](bugs/pre-vote-judged-by-stale-log.md): A pre-vote's commit index was judged by entries that Raft had replaced.
 - [reads-depose-leader-on-slow-disks](bugs/reads-depose-leader-on-slow-disks.md): Reads depose their leader while the anchors' disks are slow and busy.
 - [salvage-applies-entry-copied-after-a-vote](bugs/salvage-applies-entry-copied-after-a-vote.md): A salvage could apply a deposed leader's entry.
-- [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md): Without the anchors, a salvage can apply an entry that never committed.
+- [salvage-counts-unanchored-write](bugs/salvage-counts-unanchored-write.md) (a limit): Without the anchors, a salvage can apply an entry that never committed.
 - [salvage-drops-confirmed-commits](bugs/salvage-drops-confirmed-commits.md): A salvage dropped each shard's last confirmed commit.
 - [salvage-empty-on-different-heads](bugs/salvage-empty-on-different-heads.md): A salvage saved nothing of a shard whose replicas each had another damaged head.
 - [salvage-ignores-anchors](bugs/salvage-ignores-anchors.md): A salvage ignored what the anchors knew of lost disks.

@@ -1,6 +1,6 @@
 # Without the anchors, a salvage can apply an entry that never committed
 
-Status: a limit, which docs/guarantees.md states
+Status: limit
 
 ## Who found it
 

@@ -301,7 +301,11 @@ func (r *rolloutFlags) print(c *cli.Invocation, n rolloutResult) {
 		cli.Note(c.Cmd, "moved: %q has changed since the plan was made, and is left alone", object)
 	}
 	for _, h := range n.HotfixObjects[:min(n.Hotfixes, maxNamedMoved)] {
-		cli.Note(c.Cmd, "hotfix: %q was last changed by %q outside a rollout, and is left alone", h.Object, h.Author)
+		if h.Author == "" {
+			cli.Note(c.Cmd, "hotfix: %q is left alone, since it is not known who last changed it", h.Object)
+		} else {
+			cli.Note(c.Cmd, "hotfix: %q was last changed by %q outside a rollout, and is left alone", h.Object, h.Author)
+		}
 	}
 	stopped := n.Outcome == outcomeStopped // The objects that it has not reached need no mention.
 	for _, v := range slices.Concat(n.named[ledgerlock.Reused], n.named[ledgerlock.Closed], n.named[ledgerlock.Unknown]) {

@@ -120,6 +120,9 @@ func (r *reporter) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		if errors.Is(err, ledgerlock.ErrDamaged) {
+			err = errors.Join(err, r.clear(ctx))
+		}
 		if pause == lookEvery {
 			r.Note("cannot commit the report %q, and will keep trying: %v", r.Report, err)
 		}
@@ -128,6 +131,12 @@ func (r *reporter) run(ctx context.Context) {
 		}
 		pause = min(2*pause, max(r.longestPause(err), 2*time.Second))
 	}
+}
+
+// clear replaces a report that the cluster can't give with an empty one, since nobody else would. The next try fills it.
+func (r *reporter) clear(ctx context.Context) error {
+	v, err := r.follower.client.Load().Put(ctx, r.Report, nil)
+	return cmp.Or(err, v.Err())
 }
 
 // keep brings the marker and the report up to date, and keeps them so until something fails.
@@ -335,9 +344,9 @@ func (r *reporter) prepare(ctx context.Context, client *ledgerlock.Client) (v le
 		v, err = authored(ctx, client, marker, head)
 	}
 	switch {
-	case err != nil:
-	case head.Version == 0:
+	case errors.Is(err, ledgerlock.ErrDamaged), err == nil && head.Version == 0:
 		v, err = r.writeMarker(ctx, client, marker)
+	case err != nil:
 	case !r.claimed && v.Author != r.name(), head.Version == 1 && r.provesNothing(ctx, client, marker):
 		if written, err := r.writeMarker(ctx, client, marker); err == nil {
 			v = written

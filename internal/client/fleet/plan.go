@@ -58,8 +58,10 @@ type entry struct {
 	// Digest is the SHA-256 of the object's own contents, if the change is PerObject.
 	Digest proof.Hash `json:"digest,omitzero"`
 	Skip   skip       `json:"skip,omitzero"`
-	// Author is the name that made a hotfix.
+	// Author is the name that made a hotfix, or empty if a salvage has lost that.
 	Author string `json:"author,omitzero"`
+	// Doubtful means that a salvage may have lost a version after Start, so that a revert has nothing to put back.
+	Doubtful bool `json:"doubtful,omitzero"`
 }
 
 // skip is why a rollout never commits to an object. It is empty for a target.

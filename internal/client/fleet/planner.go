@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -74,7 +75,7 @@ func (p planner) listEntries(ctx context.Context) (*pages, error) {
 			p.Progress(Counts{Planned: listed})
 		}
 		if Matches(p.Match, head.Object) {
-			entries.add(entry{Object: head.Object, Start: head.Version, Skip: p.skipOf(head, isReport)})
+			entries.add(entry{Object: head.Object, Start: head.Version, Skip: p.skipOf(head, isReport), Doubtful: head.Damaged})
 		}
 	}, nil)
 	if err != nil {
@@ -215,6 +216,11 @@ func (p planner) addDigest(ctx context.Context, e *entry, s *sweep) error {
 	head, err := p.Client.Receipt(ctx, e.Object, e.Start)
 	switch {
 	case errors.Is(err, ErrDropped): // The object has moved since the listing, as the run will find.
+		return nil
+	case errors.Is(err, link.ErrDamaged): // A salvage has lost the last version or its receipt, so anyone may have made it.
+		if !p.Overwrite {
+			e.Skip = skipHotfix
+		}
 		return nil
 	case err != nil:
 		return err

@@ -221,7 +221,7 @@ func (r *revert) revertAll(ctx context.Context, rate float64, report *Report) er
 		case steps[i] == step{}:
 			r.revertAdvanced(ctx, e, s, done)
 		default:
-			r.revert(ctx, e.Object, steps[i], s, done)
+			r.revert(ctx, e, steps[i], s, done)
 		}
 	})
 	release()
@@ -297,7 +297,8 @@ func (r *revert) checkTooOld(ctx context.Context, e entry) Status {
 }
 
 // revert takes the revert's ID to its verdict on one object.
-func (r *revert) revert(ctx context.Context, object string, at step, s *sweep, done func(Status)) {
+func (r *revert) revert(ctx context.Context, e entry, at step, s *sweep, done func(Status)) {
+	object := e.Object
 	var earlier []byte
 	var err error
 	var obstacle State // This says why the ID is to be closed instead.
@@ -306,6 +307,8 @@ func (r *revert) revert(ctx context.Context, object string, at step, s *sweep, d
 		obstacle = Closed
 	case at.version == 1:
 		obstacle = Created
+	case e.Doubtful && at.version == e.Start+1:
+		obstacle = Damaged
 	default:
 		if earlier, err = r.Client.Read(ctx, object, at.version-1); errors.Is(err, ErrDropped) {
 			obstacle, err = Dropped, nil

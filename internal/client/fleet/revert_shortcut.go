@@ -32,7 +32,7 @@ func (r *revert) listAdvanced(ctx context.Context) func(entry) bool {
 	slices.Sort(heads)
 	return func(e entry) bool {
 		_, found := slices.BinarySearch(heads, proof.Locate(e.Object)+uint64(e.Start+1))
-		return found && e.Start > 0
+		return found && e.Start > 0 && !e.Doubtful
 	}
 }
 
@@ -48,7 +48,7 @@ func (r *revert) revertAdvanced(ctx context.Context, e entry, s *sweep, done fun
 	}
 	switch found := r.judge.status(ctx, e, r.Client.Resolve, s); found.State {
 	case Committed:
-		r.revert(ctx, e.Object, step{version: found.Version, head: found.head}, s, done)
+		r.revert(ctx, e, step{version: found.Version, head: found.head}, s, done)
 	case Unknown:
 		done(found)
 	case Reused:

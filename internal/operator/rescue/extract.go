@@ -77,6 +77,14 @@ func (x *extraction) run(ctx context.Context, roots seal.RootKeys) (Extracted, e
 	if err != nil {
 		return Extracted{}, err
 	}
+	doubts, err := s.Doubts()
+	if err != nil {
+		return Extracted{}, err
+	}
+	if x.version == 0 && doubts.Cover(x.object, &o) {
+		return Extracted{}, fmt.Errorf("%w: a salvage could not read the head of %q, which may have had a version after %d. Name a --version, or try an earlier backup",
+			ErrNotInBackup, x.object, o.Head.Version)
+	}
 	return x.open(s, l, o.Head.Version)
 }
 

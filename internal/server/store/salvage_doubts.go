@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
 // A version leaves three traces: its object's head, its record and its request. If a salvage could read none of them, it can't even
@@ -41,7 +42,12 @@ type Doubt struct {
 type Doubts []Doubt
 
 // Cover reports whether an object may have had a later version than its head. It need not exist.
+//
+// It leaves out plans and markers. Their readers allow for whatever a loss has taken, and no commit would end the doubt about a new one.
 func (doubts Doubts) Cover(name string, o *Object) bool {
+	if len(doubts) == 0 || proof.IsRolloutRecord(name) {
+		return false
+	}
 	for _, d := range doubts {
 		key := HeadKey(name)
 		if o.headAt < d.before && slices.ContainsFunc(d.Heads, func(r HeadRange) bool { return r.From <= key && key < r.Until }) {

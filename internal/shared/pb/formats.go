@@ -49,7 +49,7 @@ const (
 	AccessLogFormat = 1
 	AnchorFormat    = 2 // Format 1 is read alike.
 
-	BackupFormat  = 4 // Formats 1 to 3 lack some fields, and are read alike.
+	BackupFormat  = 5 // Formats 1 to 4 are read alike. Format 4 is written wherever release 0.5 may read it.
 	ArchiveFormat = 1
 	RecordFormat  = 1
 

@@ -343,3 +343,65 @@ func TestAWatchVouchesForNoDoubtfulHead(t *testing.T) {
 	}).wait()
 	must.Equal(t, errors.Is(err, ledgerlock.ErrDamaged), true)
 }
+
+func TestExtractTakesNoDoubtfulHeadForTheLast(t *testing.T) {
+	_, left, _ := withAHeadPutBack(t)
+	left.backUp(true)
+	_, err := left.extract(site(17), 0)
+	must.Fail(t, err, "may have had a version after 1")
+	must.Equal(t, must.Get(left.extract(site(17), 1)), site(17))
+	must.Equal(t, must.Get(left.extract(site(6), 0)), site(6))
+}
+
+// restoredWithDoubt returns a restored cluster that has lost every trace of site 17's second version.
+func restoredWithDoubt(t *testing.T) *chronicle {
+	c, left, _ := withAHeadPutBack(t)
+	c.switchTo(c.writeFolders(left, left.backUp(true)))
+	must.Equal(t, slices.Contains(c.doubted(), 17), true)
+	return c
+}
+
+// The lost version may have been anyone's.
+func TestARolloutOfFilesTakesADoubtfulHeadForAHotfix(t *testing.T) {
+	c := restoredWithDoubt(t)
+	k, left := c.officer(), map[string]string{}
+	plan := ledgerlock.Rollout{ID: get(k, k.NewID), Objects: []string{site(6), site(17)}, SkipUnchanged: true}
+	plan.ContentsOf = func(object string) ([]byte, error) { return []byte(object), nil }
+	plan.Hotfix = func(object, author string) { left[object] = author }
+	n := must.Get(k.rollout(plan).wait())
+	must.Equal(t, fmt.Sprint(n.Committed, n.Hotfixes, left), fmt.Sprint(1, 1, map[string]string{site(17): ""}))
+
+	plan.ID, plan.Overwrite, plan.Objects = get(k, k.NewID), true, []string{site(17)}
+	must.Equal(t, must.Get(k.rollout(plan).wait()).Committed, 1)
+	must.Equal(t, get(k, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, site(17)) }).Version, 2)
+}
+
+func TestARevertPutsNoDoubtfulHeadBack(t *testing.T) {
+	c := restoredWithDoubt(t)
+	k := c.officer()
+	back := get(k, k.NewID)
+	plan := ledgerlock.Rollout{ID: get(k, k.NewID), Objects: []string{site(6), site(17)}, Contents: []byte("new")}
+	must.Equal(t, must.Get(k.rollout(plan).wait()).Committed, 2)
+	states := map[string]ledgerlock.RolloutState{}
+	q := ledgerlock.RolloutQuery{ID: plan.ID, Each: func(s ledgerlock.RolloutStatus) { states[s.Object] = s.State }}
+	get(k, func(ctx context.Context) (ledgerlock.RolloutReport, error) { return k.RevertRollout(ctx, q, back, 0) })
+	must.Equal(t, fmt.Sprint(states), fmt.Sprint(map[string]ledgerlock.RolloutState{site(6): ledgerlock.RolloutReverted, site(17): ledgerlock.RolloutDamaged}))
+}
+
+// The names of plans' roots sort before all others, and so lie in the range of the first heads.
+func TestRolloutsGoOnBesideDoubtfulHeads(t *testing.T) {
+	c := newChronicle(t)
+	c.put(0)
+	c.leaveOnlyAWithoutHead(0, inRecord(c.verdicts[0].Receipt), c.ciphertext(0))
+	d := c.newDesk()
+	b := d.backUp(true)
+	from, _ := store.DoubtsIn(d.census(b).Values)[0].Heads[0].Names()
+	must.Equal(t, from, "")
+	c.switchTo(c.writeFolders(d, b))
+	must.Equal(t, slices.Contains(c.doubted(), 0), true)
+	k := c.officer()
+	plan := ledgerlock.Rollout{ID: get(k, k.NewID), Objects: []string{site(0)}, Contents: []byte("new")}
+	for range 2 { // The second run reads the plan.
+		must.Equal(t, must.Get(c.officer().rollout(plan).wait()).Committed, 1)
+	}
+}
