@@ -254,7 +254,7 @@ func TestASessionsHeadIsNotBelowAVersionThatItHasSettled(t *testing.T) {
 			for request.GetOpen() != nil && held {
 				s.nodes[node].NewSignal().Wait(s.ctx, 10*time.Millisecond)
 			}
-			if isCommit(request) {
+			if isCommit(request) && reply.LastOpen == nil { // The write passes that Open, which had begun before it.
 				return nil
 			}
 			return reply
@@ -267,6 +267,7 @@ func TestASessionsHeadIsNotBelowAVersionThatItHasSettled(t *testing.T) {
 		s.expect(Unknown)(s.clientOn(disk, "node-1").Put(s.within(time.Second), object, nil))
 		held = false
 		must.Get(open())
+		s.equal("the settled write", session.Settled()[0].Outcome, Committed)
 		s.equal("the head", session.Head(), session.Settled()[0].Receipt.Head())
 	})
 }
