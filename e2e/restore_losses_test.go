@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
@@ -59,7 +60,7 @@ func TestARestoreRefusesALossThatOnlyTheAnchorsKnowOf(t *testing.T) {
 	admin := c.admin()
 	restore := c.giveUpABackedUpVersion(admin.enroll("alice", "--role", "admin"))
 	c.loseRecord()
-	admin.run(failed, append(restore, recordIsLost)...).says("was made by accepting a loss")
+	admin.run(failed, append(restore, recordIsLost)...).says("was made by accepting a loss", "restore it with --rehearsal")
 }
 
 func TestARestoreLeavesOutWhatAnEarlierOneHasGivenUp(t *testing.T) {
@@ -79,6 +80,30 @@ func TestARestoreLeavesOutWhatAnEarlierOneHasGivenUp(t *testing.T) {
 	if listed := admin.restoresOnly(tuesday, "kept").admin().run(ok, "list"); listed.said("other") {
 		t.Errorf("an object that was given up has returned: %s", listed)
 	}
+}
+
+func TestASourceThatCannotBeCutStillGivesItsContentsToARehearsal(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1, Shards: 1})
+	admin := c.admin()
+	admin.put("config", "kept")
+	monday := c.restoreArgs()
+	admin.put("config", "given up")
+	admin.run(ok, "retention", "--contents", "1s")
+	eventually(t, "the first version is dropped", func() bool {
+		get := admin.spawn("get", "config", "--version", "1")
+		get.code()
+		return get.said("has dropped the contents")
+	})
+	tuesday := c.restoreArgs()
+	c.each(c.Nodes(), c.Kill)
+	admin.run(ok, append(monday, "--confirm", admin.token(monday...))...)
+
+	refused := slices.Concat(tuesday, []string{oldClusterIsOff})
+	admin.run(failed, append(refused, "--confirm", admin.token(refused...))...).says("a retention has dropped", "restore it with --rehearsal")
+	drill := slices.Concat(tuesday, []string{"--rehearsal"})
+	admin.run(ok, append(drill, "--confirm", admin.token(drill...))...).says("a real restore refuses its source")
+	launch(t, tuesday[len(tuesday)-1]).admin().holds("config", "given up")
 }
 
 func TestARestoreLeavesOutOfAnArchiveWhatWasGivenUp(t *testing.T) {

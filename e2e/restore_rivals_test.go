@@ -19,30 +19,33 @@ import (
 
 func TestOfTwoRestoresThatOverlapOneFails(t *testing.T) {
 	t.Parallel()
-	for _, scene := range []string{"one directory", "no anchors", "two directories"} {
+	const byAnchors, byRecord = "has made another cluster meanwhile", "has changed meanwhile"
+	for scene, refusal := range map[string]string{"one directory": byAnchors, "no anchors": byRecord, "two directories": byAnchors, "two records": byAnchors} {
 		t.Run(scene, func(t *testing.T) {
 			t.Parallel()
 			c := start(t, local.Options{})
 			restore, rival, dir := c.restoreArgs(), c.admin(), t.TempDir()
 			c.each(c.Nodes(), c.Kill)
 			confirmed := append(restore, "--confirm", rival.token(restore...))
-			slower := c.AdminProfile()
+			slower, options := c.AdminProfile(), deploy.RestoreOptions{Dir: dir}
 			switch scene {
 			case "no anchors":
 				c.each(c.Anchors(), c.PowerOff)
 				confirmed = append(confirmed, oldClusterIsOff)
 			case "two directories":
 				slower = must(profile.Load(c.safeCopy()))
+			case "two records":
+				options.Record, options.RecordIsLost = t.TempDir(), true
 			}
 			ports := must(topology.ReservePorts(6))
 			defer ports.Release()
-			options := deploy.RestoreOptions{Dir: dir, Topology: topology.Loopback(ports.Addresses, 3)}
+			options.Topology = topology.Loopback(ports.Addresses, 3)
 			options.OldClusterIsOff = true // The word covers no cluster that is made after it.
 			r := c.planRestore(slower, restore[2], options)
 			defer r.Close()
 
 			rival.run(ok, confirmed...)
-			if err := r.Execute(patient(t)); err == nil || !strings.Contains(err.Error(), "meanwhile") {
+			if err := r.Execute(patient(t)); err == nil || !strings.Contains(err.Error(), refusal) {
 				t.Fatalf("the slower restore gives %v", err)
 			}
 			if _, err := os.Stat(filepath.Join(dir, profile.AdminFile)); err == nil {

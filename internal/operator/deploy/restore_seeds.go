@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/operator/rescue"
 	"github.com/ledgerlock/ledgerlock/internal/server/backup"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -36,13 +37,20 @@ func (r *Restore) verify(ctx context.Context) ([]rescue.Census, error) {
 }
 
 // cutSeeds leaves out of the seeds what the plan says was given up, and returns the digest of each.
-func (r *Restore) cutSeeds() (digests [][]byte, err error) {
+func (r *Restore) cutSeeds() (digests [][]byte, _ error) {
 	for _, census := range r.Evidence.Censuses {
 		digests = append(digests, census.Seed)
 	}
 	seeds := backup.InDir(host.DirAt(filepath.Join(r.options.Dir, seedsDir)))
 	for _, s := range r.Shortened {
-		if digests[s.Part], err = rescue.CutSeed(seeds, r.Backup.Parts[s.Part], s.History); err != nil {
+		digest, err := rescue.CutSeed(seeds, r.Backup.Parts[s.Part], s.History)
+		switch {
+		case err == nil:
+			digests[s.Part] = digest
+		case errors.Is(err, store.ErrCannotCut):
+			err = r.CannotLeaveOut(err, r.Evidence.Rehearsal)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

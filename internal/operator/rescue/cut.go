@@ -14,6 +14,7 @@ import (
 
 // CutSeed takes out of a part's seed, which WriteSeeds has put in a place, every verdict and request that a history does not contain.
 // The log keeps its length, as if those entries had decided nothing. It returns the new seed's digest.
+// After store.ErrCannotCut the seed is as it was.
 func CutSeed(seeds backup.Place, part *pb.Part, h History) (digest []byte, err error) {
 	defer func() {
 		if err != nil {

@@ -26,8 +26,10 @@ type Shortened struct {
 
 func (d *decision) followHistory() error {
 	later, err := d.laterCuts()
-	if err != nil && !d.Rehearsal {
-		return err
+	if err != nil {
+		if err := d.CannotLeaveOut(err, d.Rehearsal); err != nil {
+			return err
+		}
 	}
 	m := d.Source.Map
 	for i, part := range d.Source.Parts {
@@ -43,6 +45,16 @@ func (d *decision) followHistory() error {
 			d.Shortened = append(d.Shortened, Shortened{Part: i, History: h, Earliest: cut})
 		}
 	}
+	return nil
+}
+
+// CannotLeaveOut takes the reason why what was given up has to stay in the source, and returns the refusal.
+// A rehearsal only notes it, since no client takes a verdict from its CA. So the contents of a last copy can always be read.
+func (p *RestorePlan) CannotLeaveOut(reason error, rehearsal bool) error {
+	if !rehearsal {
+		return fmt.Errorf("%w. If it is the only copy, restore it with --rehearsal, and commit the contents from there to a new cluster", reason)
+	}
+	p.Unknown = append(p.Unknown, "This rehearsal may have changes that were given up, and a real restore refuses its source: "+reason.Error())
 	return nil
 }
 

@@ -397,3 +397,18 @@ func TestARestoreGoesOnUnderTheLastRootKeyOrRefuses(t *testing.T) {
 	must.Equal(t, choose("asked", "key", "later", "asked"), "asked 0")
 	must.Equal(t, choose("asked", "key", "later"), "key 1")
 }
+
+// Release 0.4 did not record what a restore kept.
+func TestOnlyARehearsalGoesOnPastARestoreWithoutCuts(t *testing.T) {
+	for _, rehearsal := range []bool{false, true} {
+		m := &pb.ClusterMap{Settings: new(pb.Settings), Shards: []*pb.ShardInfo{{}}}
+		d := &decision{
+			Evidence:    Evidence{Source: &pb.Backup{Map: m}, Record: new(adminrecord.State), Old: new(OldMachines), Statements: Statements{Rehearsal: rehearsal}},
+			RestorePlan: &RestorePlan{Access: &Access{Machines: m}},
+			clusters:    []*adminrecord.Cluster{{Tag: "", MayHaveServed: true}, {Tag: "later", MayHaveServed: true}},
+		}
+		err := d.followHistory()
+		must.Equal(t, strings.Contains(fmt.Sprint(err), "restore it with --rehearsal"), !rehearsal)
+		must.Equal(t, strings.Contains(fmt.Sprint(d.Unknown), "a real restore refuses"), rehearsal)
+	}
+}
