@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"crypto/ed25519"
+	"log/slog"
 	"os"
 	"strings"
 	"testing"
@@ -12,7 +13,10 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
+	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/accesslog"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
 
 func TestAReplacedCACountsOnlyForListedKeys(t *testing.T) {
@@ -80,4 +84,31 @@ func TestACopyOfAnOlderCertificateDoesNotListItsClient(t *testing.T) {
 // forges returns a client that the holder of a CA's key has made with no cluster.
 func (s shell) forges(name string, write ...string) shell {
 	return newShell(s.t, file(s.t, must(enrolment.Enroll(must(profile.Load(s.profile)), name, nil, write)).Marshal()))
+}
+
+func TestRetireNamesTheProfilesThatStillTrustTheOldCAsThief(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 1})
+	admin, oldCA := c.admin(), must(must(profile.Load(c.adminElsewhere().profile)).Issuer())
+	a1 := admin.enroll("a1", "--write", "a1/")
+	admin.run(ok, "keys", "ca", "rotate")
+	renewed := newShell(t, file(t, read(a1.profile)))
+	admin.run(ok, "renew", renewed.profile) // The appliance has yet to get this.
+	admin.run(ok, "keys", "ca", "retire", "--force").says("thief can pose as a node to it:\n  a1")
+
+	madeUp, ports := must(oldCA.Issue(pki.Identity{Role: pki.Node, Name: "node-1"}, time.Now())), must(topology.ReservePorts(1))
+	defer ports.Release()
+	listener := must(transport.TLS{Credentials: madeUp}.Listen(ports.Addresses[0], slog.New(slog.DiscardHandler)))
+	defer listener.Close()
+	go func() { _ = listener.Serve(func(s transport.Stream) { _ = s.Close() }) }()
+	trusts := func(client shell) bool {
+		stream, err := transport.ClientTLS(client.ownCredentials()).Dial(patient(t), ports.Addresses[0], pki.Node, patience)
+		if err == nil {
+			_ = stream.Close()
+		}
+		return err == nil
+	}
+	if old, fresh := trusts(a1), trusts(renewed); !old || fresh {
+		t.Errorf("the thief's node is trusted by the old profile: %v, and by the new one: %v", old, fresh)
+	}
 }

@@ -3,39 +3,13 @@ package e2e
 import (
 	"bytes"
 	"io/fs"
-	"log/slog"
 	"path/filepath"
 	"testing"
-	"time"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
-	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
-	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
-
-func TestAnOldProfileTrustsNoNodeThatARetiredCAHasMadeUp(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 1})
-	admin, oldCA := c.admin(), must(must(profile.Load(c.adminElsewhere().profile)).Issuer())
-	a1 := admin.enroll("a1", "--write", "a1/")
-	admin.run(ok, "keys", "ca", "rotate")
-	admin.run(ok, "keys", "ca", "retire", "--force")
-
-	madeUp, ports := must(oldCA.Issue(pki.Identity{Role: pki.Node, Name: "node-1"}, time.Now())), must(topology.ReservePorts(1))
-	defer ports.Release()
-	listener := must(transport.TLS{Credentials: madeUp}.Listen(ports.Addresses[0], slog.New(slog.DiscardHandler)))
-	defer listener.Close()
-	go func() { _ = listener.Serve(func(s transport.Stream) { _ = s.Close() }) }()
-	stream, err := transport.ClientTLS(a1.ownCredentials()).Dial(patient(t), ports.Addresses[0], pki.Node, patience)
-	if err == nil {
-		defer stream.Close()
-	}
-	known.Issue(t, "old-profile-trusts-the-stolen-ca", brokenIf(err == nil, "the appliance takes it for a node"))
-}
 
 func TestNoLiveDiskKeepsAKeyUnderARootKeyThatWasGivenUp(t *testing.T) {
 	t.Parallel()

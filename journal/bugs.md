@@ -477,6 +477,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [damaged-deletion-is-deleted-again](bugs/damaged-deletion-is-deleted-again.md): A deleted object was deleted again if its deletion's request was damaged.
 - [empty-loss-hides-what-it-gave-up](bugs/empty-loss-hides-what-it-gave-up.md): A loss that went on from an empty shard hid what it had given up.
 - [failed-backup-deletes-finished-one](bugs/failed-backup-deletes-finished-one.md): A backup that gave up deleted another's finished backup.
+- [last-copy-cannot-be-opened](bugs/last-copy-cannot-be-opened.md): A source that can't be cut opens in no cluster.
 - [layer-brings-back-given-up-ids](bugs/layer-brings-back-given-up-ids.md): A restore from two bases brought back an ID that the archive's own map had given up.
 - [loss-from-archive-empties-split-range](bugs/loss-from-archive-empties-split-range.md): Accepting a loss from an archive could empty half of a shard.
 - [loss-names-wrong-kept](bugs/loss-names-wrong-kept.md): A signed loss said that lost versions had come through.
@@ -856,7 +857,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [childs-entry-called-committed-unanchored](bugs/childs-entry-called-committed-unanchored.md): In one simulated run, a new shard's entry is called committed before a majority has anchored it.
 - [distant-rollout-takes-more-round-trips](bugs/distant-rollout-takes-more-round-trips.md): A distant client's rollout takes more round trips than it should.
 - [early-rotation-has-no-list](bugs/early-rotation-has-no-list.md): A replacement of the CA that release 0.3 began serves every client of the old CA.
-- [old-profile-trusts-the-stolen-ca](bugs/old-profile-trusts-the-stolen-ca.md) (open): A replaced CA's thief can pose as a node to an appliance with an old profile.
+- [old-profile-trusts-the-stolen-ca](bugs/old-profile-trusts-the-stolen-ca.md) (a limit): A replaced CA's thief can pose as a node to an appliance with an old profile.
 - [removed-replica-deletes-last-copy](bugs/removed-replica-deletes-last-copy.md): A removed replica deleted its store, which could be the last copy.
 - [repair-livelocks-on-shared-link](bugs/repair-livelocks-on-shared-link.md): A wiped node made no headway with its repair over a slow link.
 - [returning-fleet-fills-the-network](bugs/returning-fleet-fills-the-network.md) (open): A returning fleet that fills the network costs shards their leaders.

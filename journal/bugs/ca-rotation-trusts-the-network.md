@@ -18,7 +18,7 @@ No list would stop the thief from posing as a node to an appliance with an old p
 
 **Fix.** The [access log](../access-log.md) is that new format. The new CA signs a list of its predecessor's clients, from the admin's own notes and profiles, and nodes accept an old certificate only for a listed key with the same name and rights. See [replacing-the-ca](../replacing-the-ca.md#listing-the-clients).
 
-**What remains** is open. The thief can [pose as a node](old-profile-trusts-the-stolen-ca.md) to an appliance with an old profile, and can use any client's private key that was stolen too. A rotation that an earlier release began [has no list](early-rotation-has-no-list.md), and serves every old client until it is retired.
+**What remains** is a limit. The thief can [pose as a node](old-profile-trusts-the-stolen-ca.md) to an appliance with an old profile, and can use any client's private key that was stolen too. A rotation that an earlier release began [has no list](early-rotation-has-no-list.md), and serves every old client until it is retired.
 
 **Tests.** `e2e.TestARotationListsNoKeyOnTheNetworksWord`, `e2e.TestAReplacedCACountsOnlyForListedKeys` and `register.TestAListOfFormerClientsCountsOnlyForTheCAThatSignedIt`.
 
