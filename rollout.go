@@ -25,6 +25,7 @@ type Rollout struct {
 	SkipUnchanged bool
 	// Overwrite has the plan replace hotfixes with their contents from ContentsOf. A hotfix is a head with other contents, which another
 	// name than the plan's author made outside any rollout. Otherwise every run leaves those objects alone, and closes the ID there.
+	// Every run of a plan that has it must have it too.
 	Overwrite bool
 	// Message is stored in the plan, for people to read.
 	Message string
@@ -236,9 +237,11 @@ type RolloutQuery struct {
 type (
 	// RolloutReport has a RolloutStatus for each of its Objects, in order, and says whether the rollout is Aborted, or has NoPlan.
 	// It has the Prefix that the call covered, and from ShowRollout the plan's Author, Message, Match, Waves, MaxFailed, Watch and Overwrite,
-	// and the Runs.
+	// the Hotfixes and the Runs.
 	// One that comes with an error says how far the call came, and may be empty.
 	RolloutReport = fleet.Report
+	// RolloutHotfix is an Object that the plan leaves alone, and the Author of its head, if that is known.
+	RolloutHotfix = fleet.Hotfix
 	// RolloutRun is the Author of some runs, when the first Began, how many Objects they took, and their Waves, MaxFailed and Watch.
 	RolloutRun = fleet.Run
 	// RolloutStatus is an Object and its State, with the Version that the ID committed or the Cause of an unknown state.

@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -69,6 +71,20 @@ func TestAgentGoesBackFromAChangeThatCutsItOff(t *testing.T) {
 			a.ran("1=up 2=" + change + " 1=up 3=up")
 		})
 	}
+}
+
+func TestAFreezeOfTheApplianceFailsNoTestOfItsLink(t *testing.T) {
+	long(t)
+	t.Parallel()
+	a := start(t, local.Options{Nodes: 1}).appliance("config")
+	a.commit("one")
+	agent := a.agent("", "--confirm-within", "15s", "--report", "status")
+	a.record()
+	check(t, agent.Signal(syscall.SIGSTOP))
+	time.Sleep(16 * time.Second) // The first test's time is over.
+	check(t, agent.Signal(syscall.SIGCONT))
+	a.reported("1 applied")
+	a.ran("1=one")
 }
 
 func TestAgentInstallsNothingWhileOnlyItsOldConnectionWorks(t *testing.T) {

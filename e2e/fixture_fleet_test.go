@@ -52,6 +52,7 @@ func (a *appliance) reportingAgent() *command {
 func (f *fleetFacts) rollOut(c cluster, code int, flags ...string) *command {
 	c.t.Helper()
 	args := []string{"rollout", "--from", c.fleetPath("new"), "--prefix", "store/", "--match", "store/*/config", "--id-file", c.fleetPath("rollout.id")}
+	args = append(args, "--overwrite") // Another admin has made the heads.
 	return c.member("alice").run(code, append(append(args, "--timeout", patience.String(), "--json"), flags...)...)
 }
 
@@ -134,7 +135,7 @@ func (a *author) stopARollout() {
 	eventually(t, "a0 is off", func() bool { return a.admin().run(ok, "fleet", "status", "store/", "--counts").said("1 off") })
 	a.admin().run(ok, "local", "hold", a.member("a3").file)
 	eventually(t, "the hold is reported", func() bool { return a.admin().run(ok, "get", "store/a3/status").said("held") })
-	a.Fleet.rollOut(a.cluster, stopped, "--waves", "3,100%", "--message", "a new MTU", "--overwrite") // Another admin has made the heads.
+	a.Fleet.rollOut(a.cluster, stopped, "--waves", "3,100%", "--message", "a new MTU")
 	eventually(t, "a2 has gone back", func() bool { return a.admin().run(ok, "get", "store/a2/status").said("back_to") })
 	for _, name := range fixtureAgents {
 		agents[name].terminate()

@@ -50,4 +50,23 @@ It missed one, which an end-to-end test found, since no bounds had both a loss a
 ## Wrong guesses
 
 - We expected the package to shrink by half. It grew instead, from 4,026 lines to about 4,950, of which the machine is 1,950, since each wait that was a blocking call is now a question and an answer. What went is the special cases.
-- Under the tests' panics, which stand for power cuts, Go 1.26.8's collector crashed on a dead pointer in a large struct that was passed on the stack. Passing `started` by pointer ended that. We did not trace it further.
+- Under the tests' panics, which stand for power cuts, Go 1.26.8's collector crashed with "found pointer to free object". Passing `started` by pointer ended that.
+
+## The collector's crash
+
+It is a fault of Go's runtime. This function, in a program with no `unsafe` and one goroutine, crashes in the same way:
+
+```go
+func work(b struct{ p *[512]byte; pad [40]int }) {
+	defer runtime.GC()
+	defer runtime.GC()
+	use(&b)      // This is the last use of b, which does not escape.
+	runtime.GC() // This frees what b.p leads to.
+	runtime.GC()
+	panic(1)     // The caller recovers.
+}
+```
+
+It does not crash without the panic, or with another argument on the stack before `b`. A panic holds pointers to the edges of the frame whose deferred calls it runs, and the first argument on the stack lies at one. That seems to make the collector scan a dead argument again.
+
+So it takes a panic, or a `Goexit`, that is already under way. The product recovers from no panic, and calls no `Goexit`. Only `net/http` recovers, in the gateway and the status page, where this could at worst turn a handler's panic into a crash. The agent's tests pass under `-race`.

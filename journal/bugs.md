@@ -153,6 +153,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [failed-change-after-outage-goes-back-two](bugs/failed-change-after-outage-goes-back-two.md): A change that fails just after an outage takes the agent back two versions.
 - [failed-hook-after-hold-goes-back-to-snapshot](bugs/failed-hook-after-hold-goes-back-to-snapshot.md): A failed hook after a release went back to a snapshot's version.
 - [first-narrow-run-says-moved](bugs/first-narrow-run-says-moved.md): `--create` under a narrow prefix could never make a deleted object again.
+- [freeze-rejects-good-version](bugs/freeze-rejects-good-version.md): A frozen appliance rejects a good version for its link.
 - [full-disk-forgets-rejection](bugs/full-disk-forgets-rejection.md): A version that was rejected on a full disk was installed again after a restart.
 - [full-disk-strands-appliance](bugs/full-disk-strands-appliance.md): A version that filled the disk was never taken back.
 - [full-shard-hides-failed-canary](bugs/full-shard-hides-failed-canary.md): An agent whose report hung still vouched for the old one.
@@ -220,6 +221,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [fleet-status-omits-waiting-appliance](bugs/fleet-status-omits-waiting-appliance.md): `fleet status` omitted an appliance that had no version yet.
 - [follower-reports-for-an-appliance](bugs/follower-reports-for-an-appliance.md): A client that might only follow the fleet could report for any appliance.
 - [gate-misses-other-runs-and-losses](bugs/gate-misses-other-runs-and-losses.md): A run in waves went on past another run's failures, and past a loss.
+- [later-run-overwrites-unasked](bugs/later-run-overwrites-unasked.md): A run without `--overwrite` replaces hotfixes.
 - [later-versions-erase-a-failure](bugs/later-versions-erase-a-failure.md): Eight later versions erased a canary's failure.
 - [later-wave-overwrites-hotfix](bugs/later-wave-overwrites-hotfix.md): A later wave overwrote a hotfix in another directory.
 - [loss-forgets-mark-of-waves](bugs/loss-forgets-mark-of-waves.md): A loss could let a run without waves pass failed canaries.
@@ -258,6 +260,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [rollouts-listed-out-of-order](bugs/rollouts-listed-out-of-order.md): After a restore, the rollouts were listed in a random order.
 - [rollouts-overlook-lost-versions](bugs/rollouts-overlook-lost-versions.md): After a loss, a revert and a rollout succeeded while appliances kept the lost version.
 - [show-hides-a-runs-waves](bugs/show-hides-a-runs-waves.md): `rollouts show` gave the plan's waves, though a run had overridden them.
+- [show-omits-hotfixes](bugs/show-omits-hotfixes.md): `rollouts show` omits the objects that a rollout leaves alone as hotfixes.
 - [small-wave-crawls-over-moved-objects](bugs/small-wave-crawls-over-moved-objects.md): A small first wave closed moved objects three at a time.
 - [stopped-rollout-rerun-without-waves](bugs/stopped-rollout-rerun-without-waves.md): A stopped rollout went to the whole fleet when it was run again without waves.
 - [two-losses-overwrite-hotfix](bugs/two-losses-overwrite-hotfix.md): After two losses in a row, a rollout overwrote a hotfix.
@@ -266,6 +269,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [unstored-revert-outlives-its-abort](bugs/unstored-revert-outlives-its-abort.md): A revert went on committing after its abort had exited 0.
 - [unused-plan-pages-stay](bugs/unused-plan-pages-stay.md): The pages of a plan that never got its root stayed for ever.
 - [watch-forgets-earlier-waves](bugs/watch-forgets-earlier-waves.md): A watch passed, though all of an earlier wave had died.
+- [wave-gives-up-during-earlier-trial](bugs/wave-gives-up-during-earlier-trial.md): A wave gives up on an agent that is still confirming the version before.
 - [wave-keeps-a-wrong-reading](bugs/wave-keeps-a-wrong-reading.md): A wave missed a failure behind a reused version number, or in a damaged report.
 - [waves-pass-agent-on-lost-version](bugs/waves-pass-agent-on-lost-version.md): Waves did not wait for a second agent whose report named a lost version.
 - [waves-pass-agent-without-first-report](bugs/waves-pass-agent-without-first-report.md): Waves passed a failing agent that had yet to make its first report.

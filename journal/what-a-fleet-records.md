@@ -33,6 +33,8 @@ A hotfix is a head with other contents than its file, by another name than the p
 
 When the file has the hotfix's contents, the rollout could commit them again, and so make the head its own. That would run every appliance's hook for no change, the first time that a pipeline meets objects which an admin created. It was left out, and the next edit of that file needs `--overwrite` once.
 
+A revert is a rollout too. So a hotfix that a rollout has replaced, and its revert has put back, no longer counts as one.
+
 ## Waiting for a trial
 
 An agent now says `applied` only when its trial is over, which is later than a run's default patience. The manual used to ask for a longer `--timeout`, which the person who rolls out may not know.

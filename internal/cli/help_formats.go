@@ -29,6 +29,7 @@ has been off since before its wave), cloned (two copies keep its report), unread
 wrote it, and not the agent).
 The last line has id, prefix, aborted, no_plan, objects, a count for each state, and the plan's author, message, match,
 overwrite, waves, max_failed and watch_seconds. Each of its runs has author, began, objects and those last three.
+It has hotfix_objects, as in rollout, if the plan leaves any alone. Those are not among objects.
 rollouts abort and rollouts revert print the states and counts in the same form.`
 
 	RevertFormat = `

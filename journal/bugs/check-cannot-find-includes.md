@@ -31,3 +31,5 @@ That folder now repeats the directories that lead to the file, with a link to ev
 ## Cost
 
 Each check makes a link for each entry of those directories. One above the file's own gets none if it has over 2,000 entries, or can't be listed.
+
+A check that writes beside `$1` now writes through those links: one that rendered its own `nginx.conf` there emptied the real one. And a link to the file from another directory, as from `sites-enabled`, still leads to the old contents, unless `--file` names that link. The manual states both.

@@ -29,7 +29,7 @@ So the agent says what it knows, when it knows it:
 | When | The log | The report |
 |---|---|---|
 | It goes back | "going back to version 2, which the cluster had when it was last reached" | It can't be committed yet. |
-| It hears of the loss | "the cluster may have lost version 2", and that the file keeps it until a new version is committed | `3 failed confirm`, `back_to` 2, and `keeps_lost` |
+| It hears of the loss | "the cluster may have lost version 2", and that the file keeps it until a new version is committed | `keeps_lost`, and `3 failed confirm` with `back_to` 2, or `3 confirming` if the link was slow to return |
 
 [The manual](../../docs/agent.md#limits) has it as a limit.
 

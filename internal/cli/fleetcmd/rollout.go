@@ -156,17 +156,11 @@ type rolloutResult struct {
 	Prefix  string        `json:"prefix"`
 	DryRun  bool          `json:"dry_run"`
 	ledgerlock.RolloutCounts
-	MovedObjects  []string     `json:"moved_objects"`
-	HotfixObjects []hotfix     `json:"hotfix_objects"`
-	WaveResult    *wavesResult `json:"waves,omitzero"`
+	MovedObjects  []string                   `json:"moved_objects"`
+	HotfixObjects []ledgerlock.RolloutHotfix `json:"hotfix_objects"`
+	WaveResult    *wavesResult               `json:"waves,omitzero"`
 
 	named map[ledgerlock.Outcome][]ledgerlock.Verdict // This holds the first few verdicts of each outcome.
-}
-
-// hotfix is an object that a run leaves alone, and the name that made its head.
-type hotfix struct {
-	Object string `json:"object"`
-	Author string `json:"author"`
 }
 
 func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
@@ -177,12 +171,12 @@ func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
 	bar := cli.NewProgressBar(c.Cmd)
 	result := rolloutResult{
 		ID: plan.ID, Prefix: r.prefix, DryRun: r.dryRun,
-		MovedObjects: []string{}, HotfixObjects: []hotfix{}, named: map[ledgerlock.Outcome][]ledgerlock.Verdict{},
+		MovedObjects: []string{}, HotfixObjects: []ledgerlock.RolloutHotfix{}, named: map[ledgerlock.Outcome][]ledgerlock.Verdict{},
 	}
 	var listed string // This is the last object that has a line of its own.
 	plan.Moved = func(object string) { result.MovedObjects, listed = append(result.MovedObjects, object), object }
 	plan.Hotfix = func(object, author string) {
-		result.HotfixObjects, listed = append(result.HotfixObjects, hotfix{object, author}), object
+		result.HotfixObjects, listed = append(result.HotfixObjects, ledgerlock.RolloutHotfix{Object: object, Author: author}), object
 	}
 	plan.Each = func(v ledgerlock.Verdict) {
 		record(v)
@@ -231,7 +225,7 @@ func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
 		noteWaves(c.Cmd, plan.Waves, result.Objects)
 	}
 	slices.Sort(result.MovedObjects)
-	slices.SortFunc(result.HotfixObjects, func(a, b hotfix) int { return cmp.Compare(a.Object, b.Object) })
+	slices.SortFunc(result.HotfixObjects, func(a, b ledgerlock.RolloutHotfix) int { return cmp.Compare(a.Object, b.Object) })
 	r.print(c, result)
 	return r.advise(c, result)
 }

@@ -80,7 +80,7 @@ came first), and that are pending. It changes nothing.
 Each committed object is also applied, failed, held or silent, by what agent --report has said about its version,
 or off if a run in waves has recorded that its agent was off before the change.
 Reports are found under any name that this profile may read. --list prints each object, and why it failed.
-The counts are followed by each run's author and waves, which may differ from the plan's.` + cli.ShowFormat,
+The counts are followed by each run's author and waves, which may differ from the plan's, and by any hotfixes.` + cli.ShowFormat,
 	}
 	r := addReportFlags(cmd, rolloutStates)
 	r.countsReports = true
@@ -325,6 +325,20 @@ func (r *reportFlags) printSummary(id ledgerlock.ID, report ledgerlock.RolloutRe
 	for _, run := range report.Runs {
 		runs = append(runs, addTerms(map[string]any{"author": run.Author, "began": run.Began, "objects": run.Objects}, run.Terms))
 		text += fmt.Sprintf("\nrun by %s at %s, on %s: %s", cli.Quote(run.Author), run.Began.Format(time.RFC3339), cli.Plural(run.Objects, "object"), run.Terms)
+	}
+	if len(report.Hotfixes) > 0 {
+		summary["hotfix_objects"] = report.Hotfixes
+	}
+	for i, h := range report.Hotfixes {
+		if i == maxNamedMoved && !r.list {
+			text += fmt.Sprintf("\nand %d more, which --list names", len(report.Hotfixes)-i)
+			break
+		}
+		author := "an unknown name"
+		if h.Author != "" {
+			author = cli.Quote(h.Author)
+		}
+		text += fmt.Sprintf("\nhotfix by %s, left alone: %s", author, cli.Quote(h.Object))
 	}
 	if r.countsReports {
 		summary["runs"] = runs

@@ -235,12 +235,17 @@ func (d *driver) ask(ctx context.Context, a ask) {
 	if a.question.kind == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.question.limit)
+	ctx, cancel := context.WithCancel(ctx)
 	answer, began := make(chan reply, 1), time.Now()
 	d.questions[a.slot] = inquiry{cancel, answer}
 	d.asking.Go(func() {
 		defer cancel()
-		r := findOut(ctx, d.source, d.reporter, a.question)
+		q := a.question
+		sleep(ctx, q.delay)
+		// The rest of the limit counts only from here, since an appliance that was frozen meanwhile has not tried its link.
+		ctx, stop := context.WithTimeout(ctx, q.limit-q.delay)
+		defer stop()
+		r := findOut(ctx, d.source, d.reporter, q)
 		r.slot, r.took = a.slot, time.Since(began)
 		answer <- r
 		nudge(d.answers)

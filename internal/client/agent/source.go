@@ -112,7 +112,6 @@ func findOut(ctx context.Context, s source, reporter *reporter, q question) (r r
 
 // reach counts word of a loss as an answer, since that has come from the cluster too.
 func reach(ctx context.Context, s source, q question) error {
-	sleep(ctx, q.delay)
 	for pause := time.Second; ; pause = min(2*pause, (q.limit-q.delay)/4) {
 		_, err := s.connect(ctx)
 		if err == nil || tellsOfLoss(err) {

@@ -112,7 +112,11 @@ func TestAnAgentNeverGoesBackToALostVersion(t *testing.T) {
 				lose(s)
 				s.run(time.Minute)
 				s.run(time.Minute)
-				s.expect("the file", s.file() == "kept" || strings.Contains(s.file(), "fails"), true)
+				want := "kept"
+				if s.halted { // The cluster can't say which versions it has.
+					want = "fails"
+				}
+				s.expect("the file", s.file(), want)
 				s.expect("the hook's runs on the lost version", s.runs["LEDGERLOCK_VERSION=2"], 1)
 			})
 		})

@@ -82,7 +82,7 @@ func (t *tally) interpretGenuine(ctx context.Context, s source, outcomes []Outco
 			return reading{passed: true}, err
 		}
 	}
-	return reading{lagging: true, namesWatches: newest.NamesWatches}, nil
+	return reading{lagging: true, namesWatches: newest.NamesWatches, trial: newest.trial()}, nil
 }
 
 // outcomeIn returns the version's outcome, or the zero one.

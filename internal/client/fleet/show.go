@@ -41,12 +41,20 @@ type Report struct {
 	MaxFailed              int
 	Watch                  time.Duration
 	Overwrite              bool
+	// Hotfixes are the objects that the plan leaves alone for that reason, in order. They are not among Objects. Only Show sets them.
+	Hotfixes []Hotfix
 	// Runs are what the rollout's runs went by, oldest first. Show sets them once any object has committed.
 	Runs []Run
 	// Unstored means that a revert has worked without a plan of its own, which the cluster could not take.
 	Unstored bool
 	// Others are the objects that a revert leaves out, since the ID has committed other contents there than the rollout's.
 	Others []string
+}
+
+// Hotfix is an object whose head another name than the plan's author made, outside any rollout.
+type Hotfix struct {
+	Object string `json:"object"`
+	Author string `json:"author"`
 }
 
 func (q Query) ticker(stage string, total int) func(done int) {
@@ -169,6 +177,11 @@ func (f Fleet) Show(ctx context.Context, q Query) (Report, error) {
 	report := Report{
 		Prefix: p.under, Aborted: p.aborted, NoPlan: p.old != nil,
 		Message: p.Message, Match: p.Match, Waves: p.Waves, MaxFailed: p.MaxFailed, Watch: p.Watch, Overwrite: p.Overwrite,
+	}
+	for e := range p.pages.all() {
+		if e.Skip == skipHotfix && p.undoes == nil && strings.HasPrefix(e.Object, p.under) {
+			report.Hotfixes = append(report.Hotfixes, Hotfix{e.Object, e.Author})
+		}
 	}
 	if p.old == nil {
 		if report.Author, err = call(ctx, f, func(ctx context.Context) (string, error) { return f.author(ctx, q.ID) }); err != nil {

@@ -80,7 +80,7 @@ type reading struct {
 	status     State
 	failure    string
 	rolledBack bool
-	// trial is how long the agent tests the version, if the status is Confirming.
+	// trial is how long the agent tests the version that it is confirming. That may be an earlier one, for which this one waits.
 	trial time.Duration
 	// passed is set if the report proves instead that its agent has gone on to a later version.
 	passed bool

@@ -35,6 +35,8 @@ func (r *run) compareHeader() error {
 		return differs("it has only the objects that match %q", p.Match)
 	case p.Change != r.change():
 		return differs("it has other contents")
+	case p.Overwrite && !r.Overwrite:
+		return differs("it overwrites hotfixes, which every run must ask for")
 	case r.PlanOnly && len(r.Waves) > 0 && (!slices.Equal(p.Waves, r.Waves) || p.MaxFailed != r.MaxFailed || r.Watch > 0 && p.Watch != r.Watch):
 		if len(p.Waves) == 0 { // A run may bring waves of its own, but nothing would keep these.
 			return differs("it has no waves, and a plan never changes")

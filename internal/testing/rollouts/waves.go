@@ -16,6 +16,7 @@ const (
 	Applies         Fate = "applies"
 	Confirms        Fate = "confirms for a while, and applies"
 	IsCutOffOnTrial Fate = "is cut off while it confirms"
+	IsStillOnTrial  Fate = "first ends the trial of the version before, and then confirms"
 	IsOff           Fate = "is off"
 	IsHeld          Fate = "is held"
 	Fails           Fate = "fails"
@@ -25,12 +26,12 @@ const (
 	IsCutOffLate    Fate = "is cut off late"
 )
 
-func (f Fate) succeeds() bool { return f == Applies || f == Confirms }
+func (f Fate) succeeds() bool { return f == Applies || f == Confirms || f == IsStillOnTrial }
 
 // reports are what a rollout may say of an appliance that it has reached. A run that stops during a watch sees no late silence.
 var reports = map[Fate][]ledgerlock.RolloutState{
 	Applies: {ledgerlock.RolloutApplied}, IsOff: {ledgerlock.RolloutOff}, IsHeld: {ledgerlock.RolloutHeld},
-	Confirms: {ledgerlock.RolloutApplied}, IsCutOffOnTrial: {ledgerlock.RolloutSilent},
+	Confirms: {ledgerlock.RolloutApplied}, IsStillOnTrial: {ledgerlock.RolloutApplied}, IsCutOffOnTrial: {ledgerlock.RolloutSilent},
 	Fails: {ledgerlock.RolloutFailed}, RollsBack: {ledgerlock.RolloutFailed}, RollsBackLate: {ledgerlock.RolloutFailed},
 	IsCutOff: {ledgerlock.RolloutSilent}, IsCutOffLate: {ledgerlock.RolloutSilent, ledgerlock.RolloutApplied},
 }

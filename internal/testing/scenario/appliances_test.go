@@ -96,6 +96,8 @@ func (f *fleetRig) startAgentAt(place *pb.Place, i int, reportName string, fate 
 			}
 			switch {
 			case err != nil:
+			case string(value.Contents) != "new" && fate == rollouts.IsStillOnTrial:
+				meet(fate, tell, cutOff, func() { host.Sleep(ctx, p, time.Second) })
 			case string(value.Contents) != "new":
 				tell(fleet.Outcome{Status: fleet.Applied})
 			default:
@@ -118,7 +120,7 @@ func meet(fate rollouts.Fate, tell func(fleet.Outcome), cutOff, wait func()) {
 		tell(fleet.Outcome{Status: fleet.Applied})
 		wait()
 	}
-	if fate == rollouts.Confirms || fate == rollouts.IsCutOffOnTrial {
+	if fate == rollouts.Confirms || fate == rollouts.IsStillOnTrial || fate == rollouts.IsCutOffOnTrial {
 		const trial = 7 // These seconds are more than a run's patience.
 		tell(fleet.Outcome{Status: fleet.Confirming, ConfirmWithin: trial})
 		for range trial {
@@ -126,7 +128,7 @@ func meet(fate rollouts.Fate, tell func(fleet.Outcome), cutOff, wait func()) {
 		}
 	}
 	switch fate {
-	case rollouts.Confirms:
+	case rollouts.Confirms, rollouts.IsStillOnTrial:
 		tell(fleet.Outcome{Status: fleet.Applied})
 	case rollouts.IsHeld:
 		tell(fleet.Outcome{Status: fleet.Held})

@@ -56,6 +56,24 @@ func TestHotfixesAreLeftAloneAndRevertsSayWhatMayRemain(t *testing.T) {
 	must.Equal(t, len(m.seen), 6)
 }
 
+// The first run plans every object, even if it is meant to replace the hotfix of only one.
+func TestOnlyARunThatAsksToOverwriteReplacesAHotfix(t *testing.T) {
+	c := newCluster(t)
+	ci, ann := c.writerNamed("ci", "site/"), c.writerNamed("ann", "site/")
+	ann.putTo("site/1", "hotfix")
+	ann.putTo("site/2", "hotfix")
+	plan := ledgerlock.Rollout{
+		ID: c.newID(), Prefix: "site/", Objects: []string{"site/1"}, Overwrite: true,
+		ContentsOf: func(string) ([]byte, error) { return []byte("new"), nil },
+	}
+	must.Equal(t, must.Get(ci.rollout(plan).wait()).Committed, 1)
+	plan.Objects, plan.All, plan.Overwrite = nil, true, false
+	must.Equal(t, must.Get(ci.rollout(plan).wait()).ContentsChanged, true)
+	must.Equal(t, get(ci, func(ctx context.Context) (ledgerlock.Head, error) { return ci.Head(ctx, "site/2") }).Version, 1)
+	plan.Overwrite = true
+	must.Equal(t, must.Get(ci.rollout(plan).wait()).Committed, 2)
+}
+
 func (m *hotfixModel) contents() string { return fmt.Sprint("mtu ", m.random.IntN(3)) }
 
 func (m *hotfixModel) commit(name, object string) {
@@ -99,8 +117,16 @@ func (m *hotfixModel) rollOut(name string) {
 		must.Equal(m.t, fmt.Sprint(left, n.Hotfixes, n.Moved), fmt.Sprint(want, len(want), 0))
 		must.Equal(m.t, dry || n.Outcome() == ledgerlock.Closed, dry || len(want) > 0)
 	}
-	plan.Overwrite = true
-	must.Equal(m.t, must.Get(m.names[name].rollout(plan).wait()).ContentsChanged, len(want) > 0)
+	k, shown := m.names[name], []string{}
+	report := get(k, func(ctx context.Context) (ledgerlock.RolloutReport, error) {
+		return k.ShowRollout(ctx, ledgerlock.RolloutQuery{ID: id})
+	})
+	for _, h := range report.Hotfixes {
+		shown = append(shown, h.Object+" by "+h.Author)
+	}
+	must.Equal(m.t, fmt.Sprint(shown), fmt.Sprint(want))
+	plan.Overwrite = !overwrite
+	must.Equal(m.t, must.Get(k.rollout(plan).wait()).ContentsChanged, overwrite || len(want) > 0)
 	m.rollouts = append(m.rollouts, id)
 }
 

@@ -147,6 +147,10 @@ func TestMovedObjectsTakeNoRoundsOfASmallWave(t *testing.T) {
 	must.Equal(t, len(rounds) < 5, true)
 }
 
+func TestAWaveWaitsForTheTrialOfTheVersionBefore(t *testing.T) {
+	newFleetRig(t, rollouts.IsStillOnTrial, rollouts.Applies, rollouts.Applies).runs("", "applied applied applied")
+}
+
 func TestAWaveWaitsForTrialsThatAreLongerThanItsPatience(t *testing.T) {
 	newFleetRig(t, rollouts.Confirms, rollouts.Applies, rollouts.Confirms).runs("", "applied applied applied")
 	newFleetRig(t, rollouts.IsCutOffOnTrial, rollouts.Applies, rollouts.Applies).runs(ledgerlock.StoppedSilent, "silent:unconfirmed applied pending")
