@@ -489,6 +489,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [lost-split-child-cannot-be-accepted](bugs/lost-split-child-cannot-be-accepted.md): The loss of a split's child could not be accepted while the map called it unborn.
 - [plain-backup-waits-on-unreadable-version](bugs/plain-backup-waits-on-unreadable-version.md): A plain backup never ended if one version was unreadable everywhere.
 - [restore-brings-back-given-up-ids](bugs/restore-brings-back-given-up-ids.md): A restore brought back a verdict that an accepted loss had given up.
+- [restore-forgets-a-disowned-node](bugs/restore-forgets-a-disowned-node.md) (open): A restore from before a node's removal trusts that node again.
 - [restore-lacks-unseen-changes](bugs/restore-lacks-unseen-changes.md): A restore lacks the revocations and settings that only the lost cluster knew.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
