@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -11,10 +12,10 @@ import (
 // openWatcher checks that no write commits after an Open that its name sent after the write had had a refusal.
 // Some Opens come from another state directory, so that only the shard can stop the write.
 type openWatcher struct {
-	sentSoFar   int
-	firstSent   map[proof.ID]sending // This has each write's first request after a refusal, by its ID, and each Open, by its nonce.
-	keptOpens   map[opener][]keptOpen
-	firstOpener map[opener]*caller // This was the first to begin an Open with the appliance's own state directory.
+	sentSoFar int
+	firstSent map[proof.ID]sending // This has each write's first request after a refusal, by its ID, and each Open, by its nonce.
+	keptOpens map[opener][]keptOpen
+	openedBy  map[opener][]*caller // These have begun an Open with the appliance's own state directory, or a copy of that.
 }
 
 type opener struct{ name, object string }
@@ -31,7 +32,7 @@ type keptOpen struct {
 }
 
 func (s *sim) startOpenWatcher() {
-	s.firstSent, s.keptOpens, s.firstOpener = map[proof.ID]sending{}, map[opener][]keptOpen{}, map[opener]*caller{}
+	s.firstSent, s.keptOpens, s.openedBy = map[proof.ID]sending{}, map[opener][]keptOpen{}, map[opener][]*caller{}
 }
 
 // sawSent takes a client's commit or Open.
@@ -76,8 +77,8 @@ func (s *sim) openElsewhere(ctx context.Context, c *caller, object string) {
 }
 
 // mayBeOvertaken reports whether a verdict is what the first write gets after an Open that its state directory has lost.
-// Only an earlier process can have made that, since the caller remembers its own, and another directory's closes no later write.
+// Only an earlier process or a clone can have made that, since the caller remembers its own, and another directory's closes no later write.
 func (s *sim) mayBeOvertaken(c *caller, v ledgerlock.Verdict) bool {
-	first := s.firstOpener[opener{c.credentials.Identity.Name, v.Object}]
-	return v.Outcome == ledgerlock.Closed && v.Closure.Reason == ledgerlock.Resolved && first != nil && first != c
+	byAnother := slices.ContainsFunc(s.openedBy[opener{c.credentials.Identity.Name, v.Object}], func(by *caller) bool { return by != c })
+	return v.Outcome == ledgerlock.Closed && v.Closure.Reason == ledgerlock.Resolved && byAnother
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -165,8 +166,8 @@ func (s *sim) open(ctx context.Context, c *caller) {
 		s.openElsewhere(ctx, c, object)
 		return
 	}
-	if who := (opener{c.credentials.Identity.Name, object}); s.firstOpener[who] == nil {
-		s.firstOpener[who] = c
+	if who := (opener{c.credentials.Identity.Name, object}); !slices.Contains(s.openedBy[who], c) {
+		s.openedBy[who] = append(s.openedBy[who], c)
 	}
 	session, err := c.Open(ctx, object)
 	if err == nil {
