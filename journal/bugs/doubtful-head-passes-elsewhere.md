@@ -18,12 +18,12 @@ Only the shard withheld the head. A rollout's commit ends the doubt, and nothing
 ## Fix
 
 `backup extract` needs a `--version` for such an object. A plan marks it, and a revert leaves it alone as `damaged`.
-A backup's manifest has format 5 if a part has both remade heads and holes, which every new doubt needs, or if feature level 4 is in use. Other backups keep format 4, so that a cluster can go back to 0.5 with them. A restore by this release always starts at level 4.
+A backup's manifest has format 5 if a part has both remade heads and holes, which every new doubt needs, or if feature level 4 is in use. Other backups keep format 4, so that a cluster can go back to 0.5 with them. An archive's segments have format 2 from level 4 on, since 0.5 would restore those too. A restore by this release always starts at level 4.
 
 ## Test
 
-`scenario.TestExtractTakesNoDoubtfulHeadForTheLast`, `scenario.TestARevertPutsNoDoubtfulHeadBack` and `backup.TestThePreviousReleaseIsKeptFromABackupThatItWouldRestoreWrongly`.
+`scenario.TestExtractTakesNoDoubtfulHeadForTheLast`, `scenario.TestARevertPutsNoDoubtfulHeadBack`, `scenario.TestAnArchiveShutsThePreviousReleaseOutOnceTheUpgradeIsFinished` and `backup.TestThePreviousReleaseIsKeptFromABackupThatItWouldRestoreWrongly`.
 
 ## Cost
 
-A revert by release 0.5 ignores the mark in the plan.
+A revert by release 0.5 ignores the mark in the plan, and an archiver of 0.5 still writes format 1.

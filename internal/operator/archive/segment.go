@@ -25,7 +25,9 @@ import (
 // A body is a SegmentBody, compressed as one S2 block.
 
 const (
-	format    = pb.ArchiveFormat
+	// The formats are alike. The newer keeps release 0.5 from restoring a cluster whose record and doubts it would ignore.
+	oldFormat, newFormat = 1, pb.ArchiveFormat
+
 	heading   = "ledgerlock archive %d\n"
 	maxHeader = 16 << 20
 	maxBody   = 64 << 20
@@ -178,7 +180,7 @@ func (r *watchedReader) Read(b []byte) (int, error) {
 
 func (s source) readHeader(in *bufio.Reader) (*segment, error) {
 	line, _ := in.ReadSlice('\n') // A line that is cut short differs.
-	if string(line) != fmt.Sprintf(heading, format) {
+	if string(line) != fmt.Sprintf(heading, oldFormat) && string(line) != fmt.Sprintf(heading, newFormat) {
 		if _, err := fmt.Sscanf(string(line), heading, new(int)); err == nil {
 			return nil, errFormat
 		}
@@ -263,8 +265,12 @@ func addPage(body *pb.SegmentBody, signed *pb.SignedPage) {
 	signed.Proof.Certificate, body.Pages = nil, append(body.Pages, signed)
 }
 
-// encodeHead returns all of a segment that comes before its body.
-func encodeHead(sealed *pb.SealedHeader) []byte {
+// encodeHead returns all of a segment that comes before its body, for a cluster at a feature level.
+func encodeHead(sealed *pb.SealedHeader, level uint32) []byte {
+	format := oldFormat
+	if level >= pb.Level4 {
+		format = newFormat
+	}
 	return append(binary.BigEndian.AppendUint32(fmt.Appendf(nil, heading, format), uint32(sealed.SizeVT())), encode(sealed)...)
 }
 

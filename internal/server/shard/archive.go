@@ -45,7 +45,7 @@ func (s *Set) ServeControlPage(c *call.Call) {
 	case !s.Time.KnowsTime():
 		c.Unavailable(cluster.UnknownTime)
 	case len(call.Seal) > 0:
-		s.afterAnyFence(c, func() { s.attestControlPage(c, &pb.ControlPage{Asked: call}) })
+		s.afterAnyFence(c, func() { s.attestControlPage(c, &pb.ControlPage{Asked: call, Level: s.Map().LevelInUse()}) })
 	case !call.Confirm:
 		s.Goroutines.Go(func() { s.answerControlCall(c, nil, 0) })
 	default:

@@ -339,6 +339,7 @@ type ControlPage struct {
 	state         protoimpl.MessageState    `protogen:"open.v1"`
 	Asked         *ReadControl              `protobuf:"bytes,16,opt,name=asked,proto3" json:"asked,omitempty"`
 	MapVersion    uint64                    `protobuf:"varint,17,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`         // of the node's map
+	Level         uint32                    `protobuf:"varint,1120,opt,name=level,proto3" json:"level,omitempty"`                                   // the feature level in use; only a seal has it
 	Epoch         uint32                    `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`                                     // the latest that this map knows of
 	AccessChanges [][]byte                  `protobuf:"bytes,18,rep,name=access_changes,json=accessChanges,proto3" json:"access_changes,omitempty"` // the next ones, up to the last that this map names
 	Map           *ClusterMap               `protobuf:"bytes,19,opt,name=map,proto3" json:"map,omitempty"`                                          // absent if the caller has it or a newer one, or still lacks some of its changes
@@ -387,6 +388,13 @@ func (x *ControlPage) GetAsked() *ReadControl {
 func (x *ControlPage) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *ControlPage) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -647,11 +655,12 @@ const file_archiving_proto_rawDesc = "" +
 	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12\x12\n" +
 	"\x04seal\x18\x04 \x01(\fR\x04seal\x12$\n" +
 	"\rarchive_place\x18\xa4\b \x01(\tR\farchivePlaceB\x0e\n" +
-	"\f_map_version\"\x8a\x04\n" +
+	"\f_map_version\"\xa1\x04\n" +
 	"\vControlPage\x12-\n" +
 	"\x05asked\x18\x10 \x01(\v2\x17.ledgerlock.ReadControlR\x05asked\x12\x1f\n" +
 	"\vmap_version\x18\x11 \x01(\x04R\n" +
-	"mapVersion\x12\x14\n" +
+	"mapVersion\x12\x15\n" +
+	"\x05level\x18\xe0\b \x01(\rR\x05level\x12\x14\n" +
 	"\x05epoch\x18\x15 \x01(\rR\x05epoch\x12%\n" +
 	"\x0eaccess_changes\x18\x12 \x03(\fR\raccessChanges\x12(\n" +
 	"\x03map\x18\x13 \x01(\v2\x16.ledgerlock.ClusterMapR\x03map\x12H\n" +

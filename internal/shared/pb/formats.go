@@ -50,7 +50,7 @@ const (
 	AnchorFormat    = 2 // Format 1 is read alike.
 
 	BackupFormat  = 5 // Formats 1 to 4 are read alike. Format 4 is written wherever release 0.5 may read it.
-	ArchiveFormat = 1
+	ArchiveFormat = 2 // Format 1 is read alike, and is written below Level4.
 	RecordFormat  = 1
 
 	ProfileFormat      = 1 // Release 0.1's admin profile holds the CA's key, until "keys ca split" moves that.
