@@ -42,6 +42,7 @@ func TestAnEnrolledApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced(t *test
 	snapshot := newShell(t, file(t, read(a1.profile)))
 	admin.run(ok, "keys", "ca", "rotate")
 	admin.run(ok, "renew", a1.profile)
+	a1.run(ok, "list") // The old CA is retired only once the appliance has connected with its new profile.
 	eventually(t, "the old CA is retired", func() bool { return admin.spawn("keys", "ca", "retire").code() == ok })
 	known.Issue(t, "old-profile-outlives-its-ca", brokenIf(snapshot.spawn("renew", "--self").code() != ok, "the appliance is shut out"))
 }

@@ -51,11 +51,9 @@ func TestFoldersStandAlone(t *testing.T) {
 	dir := t.TempDir()
 	sh := newShell(t, filepath.Join(dir, "admin.toml"))
 	sh.run(ok, "init", "--dir", dir, "--topology", topologyFile(t))
-	client := filepath.Join(dir, "client.toml")
-	sh.run(ok, "enroll", "client", "--write", "a", "--out", client)
 
 	caKey := profile.KeyPEM(must(must(ledgerlock.LoadProfile(sh.profile)).Issuer()).Key)
-	check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+	isPrivate := func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || entry.Name() == "ca.pem" {
 			return err
 		}
@@ -66,7 +64,8 @@ func TestFoldersStandAlone(t *testing.T) {
 			t.Errorf("%s holds the CA's key: %v", path, has)
 		}
 		return nil
-	}))
+	}
+	check(t, filepath.WalkDir(dir, isPrivate))
 
 	nodes, anchors, err := folder.List(dir)
 	check(t, err)
@@ -77,6 +76,9 @@ func TestFoldersStandAlone(t *testing.T) {
 		servers = append(servers, sh.spawn("serve", elsewhere))
 	}
 	sh.run(ok, "status", "--wait", patience.String()).says("n4", "anchor-6")
+	client := filepath.Join(dir, "client.toml")
+	sh.run(ok, "enroll", "client", "--write", "a", "--out", client)
+	check(t, filepath.WalkDir(dir, isPrivate))
 	for _, server := range servers[:2] {
 		check(t, server.Signal(syscall.SIGTERM))
 		server.exits(ok)
