@@ -143,7 +143,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [agent-record-bit-stops-updates](bugs/agent-record-bit-stops-updates.md): One flipped bit in the agent's record stopped its updates for good.
 - [agent-rewinds-file-after-state-restore](bugs/agent-rewinds-file-after-state-restore.md): After its state was restored, the agent put an older version into the file.
 - [agent-wont-start-on-dangling-link](bugs/agent-wont-start-on-dangling-link.md): The agent would not start on a link whose target was missing.
-- [any-writer-reaches-a-plans-root](bugs/any-writer-reaches-a-plans-root.md): Any writer that knows a rollout's ID can take it before it has a plan.
+- [any-writer-reaches-a-plans-root](bugs/any-writer-reaches-a-plans-root.md) (open): Any writer that knows a rollout's ID can take it before it has a plan, and learn its prefix afterwards.
 - [check-cannot-find-includes](bugs/check-cannot-find-includes.md): The check judges a file away from its neighbours.
 - [clean-restarts-reject-good-version](bugs/clean-restarts-reject-good-version.md): Three restarts rejected a good version, with the link up all the time.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md) (a limit): An agent that is cut off can go back to a version that the cluster has lost meanwhile.

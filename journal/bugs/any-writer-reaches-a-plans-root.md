@@ -1,6 +1,6 @@
 # Any writer that knows a rollout's ID can take it before it has a plan
 
-Status: fixed
+Status: open
 
 ## Who found it
 
@@ -21,14 +21,17 @@ The prefix is hidden now. The node that a client speaks to opens the root, and r
 An ID names no owner, and must keep one plan, so nothing in a request tells an appliance that takes another's ID from a region that uses its own. So planning and aborting are now a right, which nodes enforce from feature level 4.
 
 - Admins have it, and so does a writer of every object, who can close any ID anyway. No other client that has joined has it.
-- `enroll --rollouts` gives it, and `--rollouts=false` withholds it. The certificate says so, and a renewal keeps that.
-- By default `enroll` withholds it from the clients of a list or a `{name}` pattern. Any other writer has it, unless a prefix that it writes has its name as a word.
+- `enroll --rollouts=false` withholds it, which is the default with `--list`. The certificate says so, and a renewal keeps that. So does `enroll` when it replaces the profile, and it refuses to withhold the right while the profile that it would replace has it and is not revoked.
+- Every other writer has it, so a pipeline's `enroll ci --write fleet/` and every enrolled profile of 0.5 go on working.
 
-The last rule reads only the certificate, so it covers the profiles of 0.5 too. Those of its manual's appliances lose the right, and a pipeline's `enroll ci --write fleet/` keeps it. A region that is named after its prefix loses it, and the refusal names the flag.
-A holder can still take an ID that has no plan. That includes an appliance that 0.5 enrolled to write only prefixes without its name, until it is revoked and enrolled again.
+These cases remain:
 
-These were weighed, and not built:
+- An appliance that 0.5 enrolled, or that is enrolled singly without the flag, can still take an ID that has no plan. Nothing on record tells it from a pipeline. A renewal by 0.5 also drops the mark.
+- The register does not have the right. So `clients` doesn't show it, a renewal never gains it, and `enroll` to another path knows nothing of the name's earlier choice.
 
+These were weighed, and not kept:
+
+- Nodes at first guessed that a writer is an appliance if a prefix has its name as a word. That let `store-1` on `stores/1/` through, shut out the manual's `billing` on `billing/`, and took the right from a pipeline `dep` once it was also given `logs/dep/`.
 - A root under the prefix, or one for each author, gives one ID several plans. A wider run would then plan again from today's heads, and replace hotfixes.
 - A right that nobody has without the flag would stop every pipeline at the upgrade.
 - Giving it to whoever's prefix covers another client's would make it depend on who else is enrolled.
@@ -36,7 +39,7 @@ These were weighed, and not built:
 
 ## Test
 
-`scenario.TestAWriterWithoutTheRightCannotTakeARolloutsID`, `e2e.TestOnlyThoseWithTheRightPlanAndAbortRollouts` and `scenario.TestAClientElsewhereDoesNotLearnARolloutsPrefix`.
+`e2e.TestAnApplianceThatIsEnrolledSinglyCannotTakeARolloutsID` is expected to fail. What is fixed has `e2e.TestEnrollingAgainNeitherGivesNorHidesTheRightToPlan`, `scenario.TestAWriterWithoutTheRightCannotTakeARolloutsID`, `e2e.TestOnlyThoseWithTheRightPlanAndAbortRollouts` and `scenario.TestAClientElsewhereDoesNotLearnARolloutsPrefix`.
 
 ## Cost
 

@@ -31,7 +31,7 @@ const NamePlace = register.NamePlace
 // Enroll makes the profile of a client that may read and write the objects under these prefixes.
 // The empty prefix covers every object. It touches neither the disk nor the cluster.
 func Enroll(admin *profile.Profile, name string, read, write []string) (*profile.Profile, error) {
-	return (&Enrolment{Admin: admin, Read: read, Write: write}).profile(name, "")
+	return (&Enrolment{Admin: admin, Read: read, Write: write}).profile(name, "", true)
 }
 
 // Enrolment is the terms on which clients are enrolled. Its prefixes and paths may hold NamePlace.
@@ -49,15 +49,15 @@ type Enrolment struct {
 	Joined bool
 	// NoRenewal keeps the clients from renewing by themselves.
 	NoRenewal bool
-	// Rollouts gives or withholds the right to plan and abort rollouts. By default the clients of a list or a pattern lack it.
-	Rollouts pki.Choice
+	// Rollouts gives or withholds the right to plan and abort rollouts. If it is nil, a profile that is replaced
+	// keeps what it has, and a new one has the right, unless it is one of a list.
+	Rollouts *bool
 	// OpenPrefix allows a prefix such as fleet/a1, which covers fleet/a10 too.
 	OpenPrefix bool
 	// Request is the path of the client's certificate request, and KeyFile that of its key, on its own machine.
 	// Without a request, the profile gets a new key.
 	Request, KeyFile string
 
-	listed     bool     // This is set by SaveAll.
 	latestLoss pki.Loss // This is set by lookUp, if some name may be new.
 }
 
@@ -83,11 +83,6 @@ func (e *Enrolment) identity(name string) (pki.Identity, error) {
 	for _, prefix := range e.Follow {
 		id.Follow = append(id.Follow, fill(prefix, name))
 	}
-	id.Rollouts = e.Rollouts
-	forAppliances := e.listed || slices.ContainsFunc(e.Prefixes(), func(prefix string) bool { return strings.Contains(prefix, NamePlace) })
-	if e.Rollouts == pki.ByDefault && forAppliances && id.MayPlan() {
-		id.Rollouts = pki.No
-	}
 	if id.Role == pki.Client && len(id.Read)+len(id.Write)+len(id.Follow) == 0 {
 		return id, errors.New("a client needs at least one prefix to read, write or follow")
 	}
@@ -99,8 +94,8 @@ func (e *Enrolment) identity(name string) (pki.Identity, error) {
 	return id, checkName(name)
 }
 
-// profile makes the profile that is to be written to a path.
-func (e *Enrolment) profile(name, path string) (*profile.Profile, error) {
+// profile makes the profile that is to be written to a path. mayPlan is the default for Rollouts.
+func (e *Enrolment) profile(name, path string, mayPlan bool) (*profile.Profile, error) {
 	issuer, err := e.Admin.Issuer()
 	if err != nil {
 		return nil, err
@@ -110,6 +105,7 @@ func (e *Enrolment) profile(name, path string) (*profile.Profile, error) {
 		return nil, err
 	}
 	id.NewAfter, id.NoRenewal = e.newAfter(name, path), e.NoRenewal
+	id.NoRollouts = len(id.Write) > 0 && !*cmp.Or(e.Rollouts, &mayPlan)
 	p := &profile.Profile{Addresses: e.Admin.Addresses}
 	if e.Request == "" {
 		p.Credentials, err = issuer.Issue(id, time.Now())
@@ -144,14 +140,14 @@ func (e *Enrolment) Save(ctx context.Context, name, path string) error {
 	if err != nil {
 		return err
 	}
-	p, err := e.profile(name, path)
+	p, err := e.profile(name, path, !withholdsRollouts(old))
 	if err != nil {
 		return err
 	}
 	if err := e.checkPrefixes(ctx, []string{name}); err != nil {
 		return err
 	}
-	if err := e.checkEarlier(p, old); err != nil {
+	if err := cmp.Or(e.checkEarlier(p, old), e.checkRolloutsStay(old)); err != nil {
 		return err
 	}
 	if err := e.record(ctx, []pki.Identity{p.Credentials.Identity}); err != nil {
@@ -159,6 +155,22 @@ func (e *Enrolment) Save(ctx context.Context, name, path string) error {
 	}
 	e.Registrar.noteIssued(ctx, issuedOf(p.Credentials))
 	return (&newFile{path: path, data: p.Marshal()}).write()
+}
+
+// withholdsRollouts reports whether an earlier profile, which may be nil, is that of a writer without the right to plan.
+func withholdsRollouts(old *profile.Profile) bool {
+	return old != nil && old.Credentials.Identity.NoRollouts
+}
+
+// checkRolloutsStay refuses to say that the right to plan is withheld, while an earlier profile would go on having it.
+func (e *Enrolment) checkRolloutsStay(old *profile.Profile) error {
+	if old == nil || e.Rollouts == nil || *e.Rollouts {
+		return nil
+	}
+	if id := old.Credentials.Identity; len(id.Write) > 0 && !id.NoRollouts && !e.revoked(id) {
+		return fmt.Errorf("%q may plan rollouts, and that certificate would stay valid: revoke the name first, and then enroll it with --readmit", id.Name)
+	}
+	return nil
 }
 
 // earlierProfile returns the profile of the same client that is at path, or nil if nothing is. Anything else is an error.

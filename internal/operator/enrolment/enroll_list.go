@@ -1,6 +1,7 @@
 package enrolment
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -16,7 +17,6 @@ const profileSuffix = ".toml"
 // SaveAll enrolls every name, and writes dir/NAME.toml. It writes nothing unless all of them can be enrolled.
 // It keeps the profiles that an earlier run wrote on the same terms, so running it again finishes the job.
 func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, progress *Progress) error {
-	e.listed = true
 	if err := e.checkApart(names); err != nil {
 		return err
 	}
@@ -29,7 +29,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 	certificates, issued := make([]pki.Identity, len(names)), make([]Issued, len(names))
 	return writeAll(ctx, len(names), progress, func(i int) (*newFile, error) {
 		path := filepath.Join(dir, names[i]+profileSuffix)
-		p, err := e.profile(names[i], path)
+		p, err := e.profile(names[i], path, false)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", names[i], err)
 		}
@@ -44,7 +44,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 			return nil, fmt.Errorf("%s has other prefixes or another key, and may be in use: remove it, or name another directory", path)
 		}
 		certificates[i], issued[i] = old.Credentials.Identity, issuedOf(old.Credentials)
-		return nil, e.checkNotEnded(p, old)
+		return nil, cmp.Or(e.checkNotEnded(p, old), e.checkRolloutsStay(old))
 	}, func() error {
 		err := e.record(ctx, certificates)
 		if err == nil {
@@ -56,7 +56,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 
 func sameTerms(old, p *profile.Profile) bool {
 	a, b := old.Credentials, p.Credentials
-	return a.Identity.SameRights(b.Identity) && (a.Identity.MayPlan() || !b.Identity.MayPlan()) && old.KeyFile == p.KeyFile &&
+	return a.Identity.SameRights(b.Identity) && (!a.Identity.NoRollouts || b.Identity.NoRollouts) && old.KeyFile == p.KeyFile &&
 		(p.KeyFile == "" || pki.SameKey(a.Certificate.PublicKey, b.Certificate.PublicKey))
 }
 

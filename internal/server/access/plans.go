@@ -62,7 +62,7 @@ func (s *Sender) lacksRightToPlan(request *pb.Request) bool {
 	if !plans || s.Who.CanWrite("") || s.guard.Map().LevelInUse() < pb.Level4 {
 		return false
 	}
-	return !s.Who.MayPlan() || s.hasJoined()
+	return s.Who.NoRollouts || s.hasJoined()
 }
 
 // hasJoined reports whether the sender's key came by a token. One that the register lacks counts as such.

@@ -49,8 +49,8 @@ type Identity struct {
 	NewAfter Loss
 	// NoRenewal means that only an admin can renew the certificate.
 	NoRenewal bool
-	// Rollouts says whether a client may plan and abort rollouts. See MayPlan.
-	Rollouts Choice
+	// NoRollouts means that a writer may not give a rollout's ID its plan, or abort it.
+	NoRollouts bool
 	// Online is set if the certificate is from an online issuer.
 	Online *Online
 	// NewCA is the key of the CA by which a caller counts, if that is the listener's own, and has replaced another. No certificate has this field.
@@ -58,16 +58,6 @@ type Identity struct {
 	// ApplicantKey is the public key of an Applicant.
 	ApplicantKey crypto.PublicKey
 }
-
-// Choice is an admin's answer, if a certificate has one.
-type Choice string
-
-// The choices.
-const (
-	ByDefault Choice = ""
-	Yes       Choice = "yes"
-	No        Choice = "no"
-)
 
 // Loss names an accepted loss or a restore.
 type Loss struct {
@@ -111,8 +101,8 @@ func (id Identity) uri() *url.URL {
 	if id.NoRenewal {
 		query.Set("renewal", "none")
 	}
-	if id.Rollouts != ByDefault {
-		query.Set("rollouts", string(id.Rollouts))
+	if id.NoRollouts {
+		query.Set("rollouts", "no")
 	}
 	if id.NewAfter.Epoch != 0 {
 		query.Set("after", strconv.FormatUint(uint64(id.NewAfter.Epoch), 10))
@@ -136,7 +126,7 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	id := Identity{
 		Role: Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/"), Read: query["read"], Write: query["write"], Follow: query["follow"],
 		Enrolled: enrolled, Expires: cert.NotAfter, Recorded: query.Has("recorded"), NewAfter: Loss{query.Get("in"), uint32(after)},
-		NoRenewal: query.Has("renewal"), Rollouts: Choice(query.Get("rollouts")),
+		NoRenewal: query.Has("renewal"), NoRollouts: query.Has("rollouts"),
 	}
 	if id.Role == namedAdmin {
 		id.Role, id.Named = Admin, true

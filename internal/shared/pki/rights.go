@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // FirstAdminName is the name of the admin that a cluster is made with.
@@ -22,24 +21,6 @@ func (id Identity) Revocable() bool {
 // CanFollow reports whether the holder may learn of every version under a prefix.
 func (id Identity) CanFollow(prefix string) bool {
 	return id.CanRead(prefix) || id.Role == Client && covers(id.Follow, prefix)
-}
-
-// MayPlan reports whether an enrolled client may give a rollout's ID its plan, or abort it. By default a writer may, unless one of
-// the prefixes that it writes is named after it, as an appliance's is. That default is also all that a certificate of release 0.5 can have.
-func (id Identity) MayPlan() bool {
-	if id.Rollouts != ByDefault {
-		return id.Rollouts == Yes
-	}
-	return len(id.Write) > 0 && !slices.ContainsFunc(id.Write, func(prefix string) bool { return hasWord(prefix, id.Name) })
-}
-
-// hasWord reports whether a text has a word, in any case, with no letter or digit on either side.
-func hasWord(text, word string) bool {
-	words := func(s string) string {
-		isSeparator := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
-		return " " + strings.Join(strings.FieldsFunc(strings.ToLower(s), isSeparator), " ") + " "
-	}
-	return strings.Contains(words(text), words(word))
 }
 
 // SameRights reports whether two certificates have the same role and list the same prefixes.

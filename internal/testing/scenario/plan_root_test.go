@@ -17,9 +17,8 @@ import (
 
 func TestAWriterWithoutTheRightCannotTakeARolloutsID(t *testing.T) {
 	for _, who := range []pki.Identity{
-		{Role: pki.Client, Name: "a17", Write: []string{"depot/a17/"}},
-		{Role: pki.Client, Name: "a17", Write: []string{"depot/", "reports/a17"}},
-		{Role: pki.Client, Name: "billing", Write: []string{"depot/"}, Rollouts: pki.No},
+		{Role: pki.Client, Name: "a17", Write: []string{"depot/a17/"}, NoRollouts: true},
+		{Role: pki.Client, Name: "billing", Write: []string{"depot/", "reports/"}, NoRollouts: true},
 	} {
 		r := newRegions(t)
 		k, prefix := r.newClientOn(who, r.NewDisk("state")), who.Write[0]

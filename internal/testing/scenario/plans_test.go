@@ -165,7 +165,7 @@ func TestAProfileThatCannotReadThePlanChangesNothing(t *testing.T) {
 
 func TestAReaderOfThePlanActsOnlyWhereItMayWrite(t *testing.T) {
 	r := newRegions(t)
-	eu := r.newClientOn(pki.Identity{Role: pki.Client, Name: "eu", Read: []string{"site/"}, Write: []string{"site/eu/"}, Rollouts: pki.Yes}, r.NewDisk("state"))
+	eu := r.newClientOn(pki.Identity{Role: pki.Client, Name: "eu", Read: []string{"site/"}, Write: []string{"site/eu/"}}, r.NewDisk("state"))
 	r.refuses(eu, r.plan("new", "site/", "site/eu/1"), "may make no plan")
 	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1)
 	r.refuses(eu, r.plan("new", "site/"), "may not write")
