@@ -142,7 +142,10 @@ func (c *Client) Renew(ctx context.Context) (expires time.Time, err error) {
 	if c.renewer == nil {
 		return expires, fmt.Errorf("%w: only clients renew by themselves, and not %s", ErrDenied, c.identity)
 	}
-	err = c.renewer.Replace(ctx, c.renewer.Current())
+	old := c.renewer.Current()
+	if err = c.renewer.Replace(ctx, old); renewal.Undecided(err) && c.pool.Recall(ctx) {
+		err = c.renewer.Replace(ctx, old)
+	}
 	return c.renewer.Current().Identity.Expires, err
 }
 

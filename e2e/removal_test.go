@@ -180,6 +180,20 @@ func TestARemovedNodesProofsCountOnlyIfItsFolderIsDestroyed(t *testing.T) {
 	admin.with(stolen).run(ok, "verify", "-", "--ca", restored.Path(profile.CAFile))
 }
 
+func TestAClientRenewsItselfAfterTheNodesOfItsProfileAreGone(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Nodes: 4, Shards: 1})
+	admin := c.admin()
+	admin.run(ok, "issuer", "allow", "*")
+	s := admin.enroll("a1", "--write", "a1/")
+	p := must(profile.Load(s.profile))
+	p.Addresses = p.Addresses[3:]
+	check(t, os.WriteFile(s.profile, p.Marshal(), 0o600))
+	s.put("a1/x", "v1")
+	c.resize(ok, "node", "remove", "node-4")
+	s.run(ok, "renew", "--self")
+}
+
 // signedAgain returns a verdict's JSON as another signer would have attested it.
 func signedAgain(verdict string, by *pki.Credentials) string {
 	var shown struct{ Proof []byte }

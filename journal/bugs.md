@@ -354,6 +354,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `client/renewal`
 
 - [earlier-expiry-drops-gained-rights](bugs/earlier-expiry-drops-gained-rights.md): A renewal with more rights was dropped if it expired earlier.
+- [renew-forgets-learned-nodes](bugs/renew-forgets-learned-nodes.md): `renew --self` tried only the nodes of the profile.
 
 ## `client/setup`
 

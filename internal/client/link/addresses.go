@@ -50,6 +50,12 @@ func (p *Pool) takeNodes(list *pb.NodeList) *pb.NodeList {
 	return &pb.NodeList{Edition: s.edition, Addresses: addresses}
 }
 
+// Recall asks the memory for a caller that dials by itself, and reports whether the pool has more addresses for that.
+func (p *Pool) Recall(ctx context.Context) bool {
+	before := len(p.Addresses())
+	return p.memory != nil && p.takeNodes(p.memory.Nodes(ctx)) != nil && len(p.Addresses()) > before
+}
+
 // recall is the goroutine that asks the memory for the search.
 func (p *Pool) recall() {
 	p.takeNodes(p.memory.Nodes(context.Background()))
