@@ -114,7 +114,7 @@ var forgeries = map[protoreflect.Name]func(*pb.Request){
 // clientsOwn are the other fields of a request. A client that lies in one of them misleads only itself.
 var clientsOwn = []protoreflect.Name{
 	"tag", "object", "shard", "seen", "seen_epoch", "key_generation", "would_move", "told", "turn_ms", "turn_token",
-	"patience_ms", "sent_ms", "abandoned", "ciphertext_of", "persists", "would_reseal", "beginning",
+	"patience_ms", "sent_ms", "abandoned", "ciphertext_of", "persists", "would_reseal", "beginning", "directory",
 }
 
 func TestEachFieldOfARequestIsTrustedOrTheClientsOwn(t *testing.T) {
