@@ -115,6 +115,8 @@ type node struct {
 	listenings  []listening // Only followMap uses these.
 	metrics     metrics
 	knownSigner atomic.Pointer[pki.Credentials] // The verifier has last learned this signer.
+	// refusedOldRaft says that a node of release 0.5 has offered entries of a feature level that this one does not serve.
+	refusedOldRaft atomic.Bool
 }
 
 // Run runs a node until ctx ends. An error means that it had to stop; a new start recovers, if anything can.

@@ -45,6 +45,8 @@ func (n *node) accept(stream transport.Stream) {
 	case who.Role == pki.Node && hello.Level < pb.PreviousLevel:
 		err = fmt.Errorf("%w: %s runs a release before 0.5, which can't share a cluster with this one: upgrade it", transport.ErrProtocol, who)
 	case who.Role == pki.Node && hello.Level < n.Map().LevelInUse(): // It has been put back to an older release.
+	case hello.Purpose == pb.Hello_RAFT_LEVEL_2 && from != nil:
+		n.refusedOldRaft.Store(true)
 	case hello.Purpose == pb.Hello_RAFT && from != nil && !n.cluster.LearnLevel(from.Id):
 	case hello.Purpose == pb.Hello_REQUESTS:
 		if err = c.Serve(n.frontend, stream, hello); err == nil {

@@ -35,6 +35,7 @@ const (
 	Hello_ANCHOR_ADMIN Hello_Purpose = 311 // AnchorCall and AnchorReport
 	Hello_MAP          Hello_Purpose = 50  // MapNews
 	Hello_APPLY        Hello_Purpose = 660 // one Application, and its Reply
+	Hello_RAFT_LEVEL_2 Hello_Purpose = 151 // This is refused.
 	Hello_RAFT_LEVEL_3 Hello_Purpose = 152
 	Hello_RAFT         Hello_Purpose = 1000
 )
@@ -50,6 +51,7 @@ var (
 		311:  "ANCHOR_ADMIN",
 		50:   "MAP",
 		660:  "APPLY",
+		151:  "RAFT_LEVEL_2",
 		152:  "RAFT_LEVEL_3",
 		1000: "RAFT",
 	}
@@ -62,6 +64,7 @@ var (
 		"ANCHOR_ADMIN": 311,
 		"MAP":          50,
 		"APPLY":        660,
+		"RAFT_LEVEL_2": 151,
 		"RAFT_LEVEL_3": 152,
 		"RAFT":         1000,
 	}
@@ -3003,7 +3006,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x88\x06\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x93\x06\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -3025,7 +3028,7 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\xfc\a \x01(\v2\x18.ledgerlock.ConnectionIDR\n" +
 	"connection\x12)\n" +
-	"\x10pings_when_asked\x18\xfd\a \x01(\bR\x0epingsWhenAsked\"\xa9\x01\n" +
+	"\x10pings_when_asked\x18\xfd\a \x01(\bR\x0epingsWhenAsked\"\xb4\x01\n" +
 	"\aPurpose\x12\f\n" +
 	"\bREQUESTS\x10\x00\x12\f\n" +
 	"\bTRANSFER\x10\x02\x12\n" +
@@ -3037,8 +3040,9 @@ const file_client_proto_rawDesc = "" +
 	"\x03MAP\x102\x12\n" +
 	"\n" +
 	"\x05APPLY\x10\x94\x05\x12\x11\n" +
+	"\fRAFT_LEVEL_2\x10\x97\x01\x12\x11\n" +
 	"\fRAFT_LEVEL_3\x10\x98\x01\x12\t\n" +
-	"\x04RAFT\x10\xe8\a\"\x04\b\x01\x10\x01\"\x06\b\x96\x01\x10\x96\x01\"\x06\b\x97\x01\x10\x97\x01\"z\n" +
+	"\x04RAFT\x10\xe8\a\"\x04\b\x01\x10\x01\"\x06\b\x96\x01\x10\x96\x01\"z\n" +
 	"\bNodeList\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x126\n" +

@@ -3,11 +3,14 @@ package scenario
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/link"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -92,6 +95,27 @@ func TestAnOldLevelIsRaisedWithoutANodeThatIsDown(t *testing.T) {
 			c.fill(3, 4)
 		})
 	}
+}
+
+// Node c stands for one of release 0.5 whose cluster's last upgrade was never finished. Such a leader would not raise the level.
+func TestANodeSaysThatTheLastUpgradeWasNeverFinished(t *testing.T) {
+	c := newCluster(t, func(m *pb.ClusterMap) { m.Values = pb.LevelValues(pb.Level2) })
+	each(c.nodes, (*server).kill)
+	c.raisesLevel = true
+	c.a.start()
+	c.c.process = c.c.Start(c.c.identity, func(p *machine.Process) {
+		for host.Sleep(p.Context(), p, time.Second) {
+			if conn, err := transport.DialMachine(p.Context(), p, p, c.a.address(), c.a.identity, pb.Hello_RAFT_LEVEL_2, patience); err == nil {
+				conn.Linger(p.Context())
+			}
+		}
+	})
+	c.RunFor(patience)
+	says := func() bool { return strings.Contains(fmt.Sprint(c.newStatus().Problems()), "run 0.5's finish-upgrade") }
+	must.Equal(t, says(), true)
+	c.b.start()
+	c.RunFor(patience)
+	must.Equal(t, says(), false)
 }
 
 func TestLevelWaitsForEveryNode(t *testing.T) {
