@@ -666,6 +666,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `server/node`
 
 - [simulated-cluster-did-not-recover](bugs/simulated-cluster-did-not-recover.md): A shard whose majority needs a far node keeps no leader.
+- [unfinished-upgrade-passes-the-status](bugs/unfinished-upgrade-passes-the-status.md): The strict status passed while an upgraded node could take no entries.
 
 ## `server/nodeenv`
 
@@ -741,6 +742,10 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `server/route`
 
 - [old-map-turns-clients-away](bugs/old-map-turns-clients-away.md): A node that had missed a revocation turned all its clients away for seconds.
+
+## `server/session`
+
+- [full-node-ends-live-connections](bugs/full-node-ends-live-connections.md): A full node ended live connections that could not answer its test.
 
 ## `server/shard`
 

@@ -23,6 +23,8 @@ const MOST_BACKLOG = 256 * 1024;
 const HELD_POLL_MS = 10;
 /** A leader is told this often that a slow download goes on. */
 const TRANSFER_REPORT_MS = 250;
+/** Two of these are within the silence after which a node that is short of room tests a connection. */
+const KEEP_HEARD_MS = 3000;
 
 export type RequestInit = MessageInitShape<typeof RequestSchema>;
 
@@ -164,6 +166,18 @@ export class Connection {
     }, TRANSFER_REPORT_MS);
   }
 
+  /** Pings while replies go on arriving and nothing is sent. A node's test would wait behind those, which a proxy hides from it. */
+  #keepHeard(): void {
+    let [heard, sent] = [this.#bytesRead, this.#sent];
+    const timer = setInterval(() => {
+      if (this.#asking > 0 && this.#bytesRead > heard && this.#sent === sent) this.tell({ call: { case: "ping", value: {} } });
+      [heard, sent] = [this.#bytesRead, this.#sent];
+    }, KEEP_HEARD_MS).unref();
+    this.#closed.signal.addEventListener("abort", () => {
+      clearInterval(timer);
+    });
+  }
+
   /** Sends a request whose reply nobody needs. It follows the node's Hello. */
   tell(init: RequestInit): void {
     const tag = ++this.#lastTag;
@@ -263,6 +277,7 @@ export class Connection {
       check(hello.refusal === "", `the node refuses this client: ${JSON.stringify(hello.refusal)}`);
       check(hello.wireFormat === 1, `the node speaks format ${hello.wireFormat}, not 1`);
       this.#reportsProgress = hello.reportsProgress;
+      if (hello.connection) this.#keepHeard();
       onHello(hello);
     }
     throw new Error("the node closed the connection");

@@ -388,3 +388,16 @@ test("a node that is short of room gets the ping that it asks for", async (t) =>
   await client.get("app/tested");
   assert.equal(await Promise.race([asked.then(() => "a ping"), sleep(30_000, "none", { ref: false })]), "a ping");
 });
+
+test("a node goes on hearing from a client during a long download", async (t) => {
+  const relay = await Relay.start(t, cluster);
+  const client = await openClient(t, relay.profile);
+  await client.commit("app/long", Buffer.alloc(300_000));
+  let pings = 0;
+  relay.onRequest = (request) => {
+    if (request.call.case === "ping") pings++;
+  };
+  relay.bytesPerMs = 20;
+  await client.get("app/long", { timeoutMs: 120_000 });
+  assert.ok(pings >= 3, `${pings} pings`);
+});

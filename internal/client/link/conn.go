@@ -67,12 +67,26 @@ type heardStream struct {
 	transport.Stream
 	rt host.Runtime
 	at atomic.Int64
+	// onFlow is called once in each keepHeardEvery while bytes go on arriving. Only the reader uses it, and flowingSince.
+	onFlow       func()
+	flowingSince time.Duration
+}
+
+func (s *heardStream) noteBytes() {
+	now := s.rt.Elapsed()
+	switch last := time.Duration(s.at.Swap(int64(now))); {
+	case now-last > keepHeardEvery:
+		s.flowingSince = now
+	case now-s.flowingSince >= keepHeardEvery:
+		s.flowingSince = now
+		s.onFlow()
+	}
 }
 
 func (s *heardStream) Read(p []byte) (int, error) {
 	n, err := s.Stream.Read(p)
 	if n > 0 {
-		s.at.Store(int64(s.rt.Elapsed()))
+		s.noteBytes()
 	}
 	return n, err
 }
@@ -94,8 +108,9 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}
 	c.shown = shown
 	c.stream.at.Store(int64(now))
+	c.stream.flowingSince, c.stream.onFlow = now, func() { p.rt.Go(func() { p.keepHeard(c) }) }
 	transport.OnBytes(stream, func() {
-		c.stream.at.Store(int64(p.rt.Elapsed()))
+		c.stream.noteBytes()
 		c.arrival.notePart(c.heardAt())
 	})
 	hello.ReportsProgress, hello.PingsWhenAsked, hello.Place = true, true, p.place

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
@@ -28,5 +29,18 @@ func (p *Pool) nameGivenUp() {
 	if c := p.main; c != nil && c.greeted && c.doubt == nil && len(p.givenUp) > 0 {
 		p.sendPing(c, &pb.Ping{Replaces: p.givenUp})
 		p.givenUp = nil
+	}
+}
+
+// keepHeardEvery is well within the silence after which a node that is short of room tests a connection.
+const keepHeardEvery = 5 * time.Second
+
+// keepHeard pings a node whose replies have been arriving for a while, unless it has had a call meanwhile. The node's test
+// would wait behind those replies, and a proxy that holds them would hide that they are still on their way.
+func (p *Pool) keepHeard(c *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c.id != nil && c.pending != nil && p.rt.Elapsed()-c.usedAt >= keepHeardEvery {
+		p.sendPing(c, new(pb.Ping))
 	}
 }

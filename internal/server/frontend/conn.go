@@ -16,6 +16,7 @@ type Conn struct {
 	loop          *loop
 	stream        transport.Stream
 	closed        atomic.Bool
+	paused        atomic.Bool
 
 	// The rest belongs to the loop.
 	adopted bool
@@ -49,6 +50,9 @@ func (c *Conn) Serve() {
 	c.loop.expect(c)
 	c.loop.post(message{conn: c})
 }
+
+// Paused reports whether the connection waits for credit, so that what it sends is not read. Any goroutine may call it.
+func (c *Conn) Paused() bool { return c.paused.Load() }
 
 // Push sends a reply that answers no call, followed by the fields of news unless that is nil. Any goroutine may call it.
 // Pushes give way to calls, so telling a crowd holds up no commit.

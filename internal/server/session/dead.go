@@ -189,7 +189,7 @@ func (s *Set) endUnreached(r round) {
 		case transport.Stalled:
 			c.dismiss()
 		case transport.Delivered: // That may have been only to a proxy, so it is not enough from a client that would answer.
-			if c.pingsWhenAsked && hasRead {
+			if c.pingsWhenAsked && hasRead && !c.served.Load().Paused() {
 				c.dismiss()
 			}
 		case transport.Moving: // The notice may be behind a large reply, or its answer behind a large request.

@@ -210,6 +210,61 @@ func TestAFullNodeKeepsASlowTransferAndOutlastsItsOwnPause(t *testing.T) {
 	must.Equal(t, c.connectionsOf(idle.process), 1)
 }
 
+// settleOnFullNode returns clients of one name, and the pipes to them from their leader. It then fills every node,
+// and has the leader turn one more client away for good.
+func (c *cluster) settleOnFullNode(count int) (clients []*client, fromNode []*machine.Pipe) {
+	const slots = 48
+	c.limitClients(slots)
+	for range count {
+		k := c.newClientOf([]string{"a"}, applianceID, c.NewDisk("state"))
+		k.reads(object, 5, time.Second)
+		clients = append(clients, k)
+		fromNode = append(fromNode, slices.DeleteFunc(c.Pipes(), func(p *machine.Pipe) bool { return p.To != k.process })...)
+	}
+	must.Equal(c.t, len(fromNode), count)
+	leader := c.nodes[slices.IndexFunc(c.nodes, func(s *server) bool { return s.process == fromNode[0].From })]
+	for _, node := range c.nodes {
+		for i := range slots {
+			if node != leader || i >= count {
+				c.connectBare(fmt.Sprint("idle-", i), node)
+			}
+		}
+	}
+	waiting := c.newLoggedClient(c.NewDisk("state"), leader.Name)
+	waiting.process.Go(func() { _, _ = waiting.Head(waiting.process.Context(), object) })
+	return clients, fromNode
+}
+
+// The proxy acknowledges the notice at once, and the client gets it only after the contents.
+func TestAFullNodeKeepsASlowDownloadThroughAProxy(t *testing.T) {
+	c := newCluster(t)
+	clients, fromNode := c.settleOnFullNode(1)
+	k := clients[0]
+	get(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
+		return k.Put(ctx, object, make([]byte, 200<<10))
+	})
+	fromNode[0].Rate, fromNode[0].Proxied = 4<<10, true
+	failure := context.DeadlineExceeded
+	k.process.Go(func() { _, failure = k.Get(k.process.Context(), object) })
+	c.RunFor(time.Minute)
+	must.Equal(t, fromNode[0].Closed(), false)
+	must.Do(failure)
+}
+
+// The name's budget has room for four of the uploads. The node reads nothing from the fifth meanwhile, so it can't see its answer.
+func TestAFullNodeKeepsAConnectionThatItDoesNotRead(t *testing.T) {
+	c := newCluster(t)
+	clients, fromNode := c.settleOnFullNode(5)
+	for i, k := range clients {
+		fromNode[i].Back.Rate = 16 << 10
+		k.process.Go(func() { _, _ = k.Put(k.process.Context(), object, make([]byte, 1<<20)) })
+	}
+	c.RunFor(time.Minute)
+	for _, p := range fromNode {
+		must.Equal(t, p.Closed(), false)
+	}
+}
+
 // A wave excuses an appliance that is off. This agent's new connection is known to the cluster, but carries no watch yet.
 func TestAnAgentIsNotOffBecauseItHasReplacedItsConnection(t *testing.T) {
 	f := newFleetRig(t, rollouts.Applies)
@@ -243,4 +298,19 @@ func TestAnIdleClientDialsEverMoreRarelyInAnOutage(t *testing.T) {
 	must.Equal(t, longestPause > 2*time.Minute, true)
 	each(c.nodes, (*server).start)
 	must.Equal(t, c.RunUntil(11*time.Minute, func() bool { return c.connectionsOf(k.process) == 1 }), true)
+}
+
+func TestACallDoesNotWaitForAnIdleClientsNextDial(t *testing.T) {
+	c := newCluster(t)
+	k := c.newLoggedClient(c.NewDisk("state"), "a")
+	k.reads(object, 1, 0)
+	each(c.nodes, (*server).kill)
+	c.RunFor(40 * time.Minute)
+	for dials := -1; dials != len(k.times); c.RunFor(time.Minute) { // This finds a long pause.
+		dials = len(k.times)
+	}
+	each(c.nodes, (*server).start)
+	c.RunFor(patience)
+	must.Equal(t, c.connectionsOf(k.process), 0)
+	k.reads(object, 1, 0)
 }
