@@ -45,6 +45,7 @@ func (c cluster) populate(sites int) {
 		list += site(i) + " \r\n\r\n"
 	}
 	sh := c.admin()
+	sh.limit = bulkPatience
 	sh.with("one").run(ok, "rollout", "-", "--prefix", "site/", "--id", sh.newID(), "--objects", file(c.t, []byte(list+site(0))), "--create", "--json").
 		counted(rolloutCounts{Outcome: "committed", Objects: sites, Committed: sites})
 }

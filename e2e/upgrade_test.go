@@ -64,14 +64,21 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	oldAdmin.run(ok, "backup", "create", backup)
 	current := must(local.Binary())
 	newAdmin := oldAdmin.using(current)
+	readStores := func() { // The load makes them grow throughout.
+		t.Helper()
+		reader := newAdmin
+		reader.limit = bulkPatience
+		reader.run(ok, "status", "--wait", bulkPatience.String(), "--strict")
+	}
 	roll := func(binary string, machines ...string) {
 		t.Helper()
 		install(t, binary, installed)
 		for _, name := range machines {
 			check(t, c.Stop(name))
 			check(t, c.Restart(name))
-			newAdmin.run(ok, "status", "--wait", patience.String(), "--strict")
+			newAdmin.run(ok, "status", "--wait", patience.String(), "--strict", "--quick")
 			if slices.Contains(c.Nodes(), name) { // A rotation is an entry in every log, which both builds must apply alike.
+				readStores()
 				oldAdmin.run(ok, "keys", "rotate", "--timeout", patience.String())
 			}
 			inService()
@@ -116,7 +123,8 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 			t.Errorf("without %s the heads are\n%s\nand with it\n%s", name, got, want)
 		}
 		check(t, c.Restart(name))
-		newAdmin.run(ok, "status", "--wait", patience.String(), "--strict")
+		newAdmin.run(ok, "status", "--wait", patience.String(), "--strict", "--quick")
+		readStores()
 	}
 	check(t, c.Panics())
 	for _, name := range c.Machines() {
