@@ -31,3 +31,8 @@ Also `TestStatusBlamesNoWorkingShardOrLinkOnSlowDisks`, `TestStatusHasNoDoubtOfA
 ## Cost
 
 None.
+
+## A case that the fix missed
+
+A node gives up a connection on which an anchor is silent for too long, and then dials again. A status in that moment called the anchor faulty, though one long sync was all that had happened.
+It showed when another change gave the test's seed a new run. That problem now counts as a doubt too.

@@ -17,7 +17,7 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 			usable++
 		}
 		described := &pb.AnchorStatus{
-			Name: l.Name, Problem: s.describe(l), Unknown: s.describe(l) == unwritten, Moves: new(l.Moves), Life: l.life.GetState(), Retired: l.refusal == pb.AnchorReply_RETIRED,
+			Name: l.Name, Problem: s.describe(l), Unknown: inDoubt(s.describe(l)), Moves: new(l.Moves), Life: l.life.GetState(), Retired: l.refusal == pb.AnchorReply_RETIRED,
 			Unreached: l.life.GetUnreached(), MemoryFailed: l.life.GetMemoryFailed(),
 		}
 		if l.conn != nil {
@@ -34,6 +34,9 @@ func (s *Set) Describe(status *pb.NodeStatus) {
 }
 
 const unwritten = "it has yet to store the node's record"
+
+// inDoubt reports whether a problem shows only that the anchor is late. A node gives up a silent connection, though a long sync may be all that is wrong.
+func inDoubt(problem string) bool { return problem == unwritten || problem == errSilent.Error() }
 
 // describe says why the anchor does not store this node's writes, if it doesn't.
 func (s *Set) describe(l *link) string {
