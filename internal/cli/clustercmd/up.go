@@ -110,16 +110,17 @@ func supervise(cmd *cobra.Command, cluster *local.Cluster, profile string) error
 
 // awaitStart waits until the cluster is healthy. If its anchors have lost their memory, it asks for the word, and then waits without a limit.
 func awaitStart(cmd *cobra.Command, cluster *local.Cluster) (err error) {
-	const startTimeout, step = 30 * time.Second, time.Second
+	const startTimeout = 30 * time.Second
 	ctx, cancel := context.WithTimeout(cmd.Context(), startTimeout)
 	defer cancel()
-	for ctx.Err() == nil && cluster.Crashed() == nil {
+	// The steps grow, since on a slow machine one status can take longer than the first.
+	for step := time.Second; ctx.Err() == nil && cluster.Crashed() == nil; step *= 2 {
 		brief, cancel := context.WithTimeout(ctx, step)
 		err = cluster.WaitHealthy(brief)
 		if cancel(); err == nil {
 			return nil
 		}
-		brief, cancel = context.WithTimeout(ctx, 5*step) // The nodes may have ended.
+		brief, cancel = context.WithTimeout(ctx, 5*time.Second) // The nodes may have ended.
 		r, failure := deploy.Resume(brief, cluster.AdminProfile(), nil, new(pb.Resume))
 		cancel()
 		isCold := func(a *pb.ResumePlan_Anchor) bool { return a.NeedsWord && a.State != pb.StateAttested }
