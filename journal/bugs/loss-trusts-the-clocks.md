@@ -25,3 +25,7 @@ Each node anchors, with its promises, the latest date of any ID in its logs. A l
 ## Cost
 
 Every replica finds the ID in each request that it writes, without decoding the rest.
+
+## A case that the fix missed
+
+A second reading found that `accept-loss` printed its `UNKNOWN` only at its end, so a run that timed out after the release, and was repeated, never did. It now prints that before the release. No test sets that scene.

@@ -32,3 +32,8 @@ A write holds a lock on that file, which no copy has. If the path no longer show
 ## Cost
 
 An `Open` takes a third record, and each directory that has opened an object a row. A client that was idle reads the lock file before it writes.
+
+## A case that the fix missed
+
+A second reading found that a copy of a directory repeats the token of an `Open` that has failed in the original. A write there took the copy's `Open` for that one, and passed it even if the shard had answered it before.
+An answer now stops the write whatever the token is (`intent.TestAnOpenAfterAnAnswerStopsAWriteWhateverItsToken`). Without one, the copy is like any other directory.

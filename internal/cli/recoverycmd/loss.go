@@ -66,12 +66,12 @@ If the command is interrupted, run it again.`,
 				flags := append(cli.GivenFlags(cmd, "from", "up-to", "trust-former-ca", "trust-unsigned"), "--confirm", plan.Token())
 				return errors.Join(f.Print(cmd, planJSON(plan), describePlan(plan)), cli.Unconfirmed(*confirm, cli.Suggest(cmd, "accept-loss", args, flags...)))
 			}
+			admin.Unvouched = func(names []string) {
+				cli.Note(cmd, "UNKNOWN: no anchors vouch for the IDs that were decided by %s. %s", cli.Harmless(strings.Join(names, ", ")), rescue.FloorByClocks)
+			}
 			next, err := admin.Accept(c.Ctx, plan)
 			if err != nil {
 				return fmt.Errorf("%w\nTo go on, run the command again", err)
-			}
-			if len(admin.Unvouched) > 0 {
-				cli.Note(cmd, "UNKNOWN: no anchors vouch for the IDs that were decided by %s. %s", cli.Harmless(strings.Join(admin.Unvouched, ", ")), rescue.FloorByClocks)
 			}
 			c.NoteAccess()
 			return f.Print(cmd, map[string]uint32{"lost": plan.Shard, "shard": next.Id, "epoch": next.Loss.Epoch, "spared_child": plan.SparedChild},

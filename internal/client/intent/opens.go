@@ -122,12 +122,10 @@ const (
 // IsStoppedBy judges an Open for which the shard has turned the write back. Its nonce is its token.
 // Answered reports whether the shard is known to have answered the write before that Open.
 func (w *Write) IsStoppedBy(open proof.Writer, answered bool) bool {
-	if open.Nonce&proof.TokenDirectory == w.Directory() {
-		return (w.opens.mark-open.Nonce)&tokenMarkBits > markStep*maxFailedOpens
-	}
-	// Another directory's Open can't be told from one that came before the write, but by an answer.
-	// That directory may also have stood in for the write's own.
-	return w.asked || answered || w.heads.directory.hasLeft(w.place)
+	forgotten := open.Nonce&proof.TokenDirectory == w.Directory() && (w.opens.mark-open.Nonce)&tokenMarkBits > markStep*maxFailedOpens
+	// Any other Open can't be told from one that came before the write, but by an answer. That goes for a copy of the directory too,
+	// whose tokens repeat the original's. Another directory may also have stood in for the write's own.
+	return forgotten || w.asked || answered || w.heads.directory.hasLeft(w.place)
 }
 
 // Directory returns the part of a token that names the write's state directory.

@@ -129,6 +129,18 @@ func TestAWriteIsStoppedByTheOpenOfWhateverDirectoryWasAtItsPath(t *testing.T) {
 	}
 }
 
+// A copy of the directory gives its next Open the token of the original's, which has failed.
+func TestAnOpenAfterAnAnswerStopsAWriteWhateverItsToken(t *testing.T) {
+	heads := openAt(t, t.TempDir(), asItIs).Heads(object)
+	open := proof.Writer{Number: 1, Nonce: must.Get(heads.MarkOpening(ctx))}
+	write := heads.BeginWrite(ctx, proof.Writer{})
+	defer write.End()
+	must.Equal(t, write.IsStoppedBy(open, false), false)
+	must.Equal(t, write.IsStoppedBy(open, true), true)
+	write.Know(proof.Writer{})
+	must.Equal(t, write.IsStoppedBy(open, false), true)
+}
+
 func TestAReadOutlastsAnotherProcessCuttingTheLogShort(t *testing.T) {
 	path := t.TempDir()
 	writer := openAt(t, path, asItIs)

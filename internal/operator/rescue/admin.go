@@ -39,8 +39,8 @@ type Config struct {
 // Admin speaks to one cluster.
 type Admin struct {
 	Config
-	// Unvouched names those whose IDs the floor of the last accepted loss passes only by the clocks, since no anchors had a ceiling for them.
-	Unvouched []string
+	// Unvouched, if set, is told of those whose IDs the floor of a loss passes only by the clocks, since no anchors had a ceiling for them.
+	Unvouched func(names []string)
 
 	dialer   *transport.AdaptiveDialer
 	pool     *link.Pool

@@ -49,7 +49,7 @@ func (a *Admin) Accept(ctx context.Context, p *Plan) (*pb.ShardInfo, error) {
 			return nil, errors.New("another admin has replaced the shard meanwhile")
 		case v.shard(shard.Id).GetServing():
 			if min(v.Map.LevelInUse(), p.Backup.Map.LevelInUse()) < pb.Level4 {
-				a.Unvouched = append(a.Unvouched, "release 0.5")
+				a.reportUnvouched([]string{"release 0.5"})
 			}
 			return shard, a.acknowledge(ctx, v.Map, shard.Loss)
 		default:
@@ -236,7 +236,7 @@ func (a *Admin) floorAfterLoss(ctx context.Context, v view) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	a.Unvouched = survey.GetUnvouchedNodes()
+	a.reportUnvouched(survey.GetUnvouchedNodes()) // This comes before the release, after which no repeat asks again.
 	_, earliest := control.LatestLoss(v.Map)
 	var clock int64
 	for _, node := range v.Map.Nodes {
@@ -254,6 +254,12 @@ func (a *Admin) floorAfterLoss(ctx context.Context, v view) (int64, error) {
 		return 0, errors.New("no node tells its time")
 	}
 	return max(survey.GetIdCeilingMs()+1, ledger.FloorPast(clock, earliest)), nil
+}
+
+func (a *Admin) reportUnvouched(names []string) {
+	if len(names) > 0 && a.Unvouched != nil {
+		a.Unvouched(names)
+	}
 }
 
 // LossEntry is what the admins' record must have before a map's new shard is released.
