@@ -38,7 +38,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	record := filepath.Join(t.TempDir(), "record")
 	stdin, endLoad := io.Pipe()
 	loadShell := oldAdmin.using(releasedLoad)
-	loadShell.stdin = stdin
+	loadShell.stdin, loadShell.limit = stdin, bulkPatience
 	oldClients := loadShell.spawn(oldAdmin.profile, record, t.TempDir()).willSay("running")
 	defer endLoad.Close()
 	newClients := c.startLoad()
