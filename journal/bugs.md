@@ -540,6 +540,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `server/adminapi`
 
 - [block-snapshots-of-every-anchor](bugs/block-snapshots-of-every-anchor.md): Block snapshots of the nodes and too many anchors look like a restart.
+- [revocation-before-the-raising-is-lost](bugs/revocation-before-the-raising-is-lost.md): A revocation succeeded, and was lost, while an old cluster raised itself.
 
 ## `server/anchor`
 

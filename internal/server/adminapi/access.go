@@ -47,6 +47,8 @@ func (a *API) changeAccess(c *call.Call, change *pb.ControlCall, then func()) {
 			c.Busy(reply.Detail)
 		case reply.Status != pb.Reply_OK:
 			c.Answer(call.StatusOnly(reply))
+		case m.LevelInUse() < pb.Level2: // The control group has ignored the call.
+			c.Busy("the cluster has no access log until it has raised its feature level")
 		default:
 			a.Runtime.Go(func() {
 				if a.Await(func() bool { return a.Access.Number() >= m.Access.GetNumber() }) {

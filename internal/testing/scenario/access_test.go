@@ -151,6 +151,17 @@ func TestARevocationFromBeforeTheUpgradeHoldsThroughIt(t *testing.T) {
 	c.ends(c.newClientOn(c.enrolledAgain(), c.NewDisk("state")).put("v2"), "v2")
 }
 
+func TestARevocationWaitsUntilAnOldClusterHasRaisedItself(t *testing.T) {
+	c := newCluster(t, beingUpgraded)
+	k := c.newClientOn(adminID, c.NewDisk("state"))
+	revoking := begin(k, func(ctx context.Context) (bool, error) { return true, k.Admin().Revoke(ctx, "stolen") })
+	c.RunFor(2 * time.Second)
+	must.Equal(t, revoking.done, false)
+	c.raise()
+	must.Get(revoking.wait())
+	must.Equal(t, get(k, k.Admin().Revocations)["stolen"] > 0, true)
+}
+
 // Otherwise the anchors could not prove to a restore that it lacks nothing.
 func TestAChangeOfAccessIsAnsweredOnlyOnceItIsAnchored(t *testing.T) {
 	c := newCluster(t, withGateway)
