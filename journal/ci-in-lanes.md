@@ -63,7 +63,28 @@ The lanes of real processes therefore divide all the cores among them, in propor
 With many clusters on one loop device, 200 tasks waited in its queue while cores idled. Each lane now has its own.
 The go command starts parallel tests in no useful order, so the eight slowest under the race detector have a step of their own, which begins first.
 
-By these figures each lane takes about 16 minutes, which would miss the goal of 15. The whole had not been run on a quiet machine when we chose the shares, and `.ci/run` prints what is needed to correct them.
+By these figures each lane takes about 16 minutes, which would miss the goal of 15.
+
+## The first whole runs
+
+Beside other work that took half the cores, four tests under the race detector and one fault scenario ran out of time. So each cluster now gets more of its lane.
+Then one run on a quiet machine of 32 cores, with the libraries in Go's cache, gave these times. Two of its steps failed, each in one test.
+
+| Step | Ended after, s | Processor time, s |
+|---|--:|--:|
+| `e2e` | 559 | 2,692 |
+| `e2e_race_slowest` | 794 | 2,938 |
+| `broken_rules` | 915 | 3,488 |
+| `faults`, and then `faults_race` | 990 | 3,253 |
+| `scenarios` | 1,012 | 1,635 |
+| `e2e_race` | 1,041 | 6,516 |
+| `packages`, and then `packages_race` | 1,043 | 2,253 |
+| `seeds` | 1,101 | 2,828 |
+| `stories` | 1,238 | 1,075 |
+| `typescript`, the last of its lane | 1,242 | 210 |
+
+`simulated_race` was stopped after 23 minutes, in one random test of waves, which `-short` now leaves out.
+The other steps add up to 523 processor minutes, and 15 minutes of 32 cores are 480. **So the goal is missed, and no schedule can meet it.** The work must shrink: the race detector's runs of real processes are nearly 40% of it.
 
 The race detector gets the first scenario of each file, which is about 200 where the eighth had 112. Adding a test at the end of a file changes nothing.
 

@@ -15,6 +15,7 @@ func TestMain(m *testing.M) {
 		"TestTheLossOfAnUnbornChildGivesUpNothingThatItsParentHas",
 		"TestLeaderDoesNotWaitForADeadOrReallySlowFollower",
 		"TestNobodyGivesWayWhenAllAreSlow",
+		"TestNoWavePassesHarmWhateverTheAppliancesAndNodesDo",
 		"TestACopyThatDoesNotFitStartsAgainOnceItsSourcesHaveShrunk",
 		"TestOverloadedLeaderKeepsItsFollowerWithSeedsThatFailed",
 		"TestOverloadedLeaderKeepsAFollowerThatIsALittleSlower",
