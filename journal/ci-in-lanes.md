@@ -83,7 +83,7 @@ Then one run on a quiet machine of 32 cores, with the libraries in Go's cache, g
 | `stories` | 1,238 | 1,075 |
 | `typescript`, the last of its lane | 1,242 | 210 |
 
-`simulated_race` was stopped after 23 minutes, in one random test of waves, which `-short` now leaves out.
+`simulated_race` took over 23 minutes. It ended with one random test of waves, of six minutes, which `-short` now leaves out.
 The other steps add up to 523 processor minutes, and 15 minutes of 32 cores are 480. **So the goal is missed, and no schedule can meet it.** The work must shrink: the race detector's runs of real processes are nearly 40% of it.
 
 The race detector gets the first scenario of each file, which is about 200 where the eighth had 112. Adding a test at the end of a file changes nothing.

@@ -17,10 +17,11 @@ The control group ignores changes of the access log below level 2. The check tha
 ## Fix
 
 A node has the caller try again if the map in the control group's answer is below level 2.
+A second reading found the same for `node remove --cancel` and the commands on zones, so an admin's changes of the map wait at level 1 too.
 
 ## Test
 
-`scenario.TestARevocationWaitsUntilAnOldClusterHasRaisedItself`
+`scenario.TestARevocationWaitsUntilAnOldClusterHasRaisedItself` and `node.TestAMapOfLevel1IsReadButNotChanged`
 
 ## Cost
 

@@ -114,7 +114,7 @@ func awaitStart(cmd *cobra.Command, cluster *local.Cluster) (err error) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), startTimeout)
 	defer cancel()
 	// The steps grow, since on a slow machine one status can take longer than the first.
-	for step := time.Second; ctx.Err() == nil && cluster.Crashed() == nil; step *= 2 {
+	for step := time.Second; ctx.Err() == nil && cluster.Crashed() == nil; step = min(2*step, 5*time.Second) {
 		brief, cancel := context.WithTimeout(ctx, step)
 		err = cluster.WaitHealthy(brief)
 		if cancel(); err == nil {

@@ -27,7 +27,7 @@ func (h *handler) Handle(conn *frontend.Conn, c *call.Call) {
 	}
 	if c.Origin == call.Client {
 		h.resume.AskForProofs(from)
-		if refusal := k.checkLevels(h.BelowServedLevel(), h.Map().LevelInUse(), from.Level); refusal != nil {
+		if refusal := k.checkLevels(c.Request, h.BelowServedLevel(), h.Map().LevelInUse(), from.Level); refusal != nil {
 			h.refuseForLevel(c, refusal)
 			return
 		}

@@ -88,9 +88,10 @@ func of[T any]() reflect.Type { return reflect.TypeFor[*T]() }
 func kindOf(request *pb.Request) kind { return kinds[reflect.TypeOf(request.Call)] }
 
 // checkLevels refuses a client's call if the cluster's feature level, or that of the client's release, is too low for it.
-func (k kind) checkLevels(belowServed bool, inUse, ofClient uint32) *pb.Reply {
+func (k kind) checkLevels(request *pb.Request, belowServed bool, inUse, ofClient uint32) *pb.Reply {
+	mayBeIgnored := inUse < pb.Level2 && request.GetChangeMap().SizeVT() > 0 // A map of level 1 has no place for zones, or for a removal's state.
 	switch {
-	case k.purpose == service && belowServed:
+	case k.purpose == service && belowServed, mayBeIgnored && belowServed:
 		return call.BusyReply("the cluster has yet to raise its feature level, or this node to hear of that: see `ledgerlock status`")
 	case k.purpose == inspection && ofClient < pb.PreviousLevel, k.purpose == administration && ofClient < max(inUse, pb.PreviousLevel):
 		return &pb.Reply{Status: pb.Reply_INVALID, Detail: "this release is too old to administer the cluster: upgrade the ledgerlock command"}

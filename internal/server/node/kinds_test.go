@@ -231,7 +231,7 @@ func TestOldLevelsAreServedOnlyWhatTheyNeed(t *testing.T) {
 	refused := func(inUse, ofClient uint32) string {
 		var names []string
 		eachKind(func(name string, request func() *pb.Request) {
-			if kindOf(request()).checkLevels(inUse < pb.PreviousLevel, inUse, ofClient) != nil {
+			if kindOf(request()).checkLevels(request(), inUse < pb.PreviousLevel, inUse, ofClient) != nil {
 				names = append(names, name)
 			}
 		})
@@ -242,4 +242,15 @@ func TestOldLevelsAreServedOnlyWhatTheyNeed(t *testing.T) {
 	must.Equal(t, refused(old, pb.Level), "prepare commit open resolve lookup read evidence list watch contacts acknowledge read_records read_control")
 	must.Equal(t, refused(previous, old), "cluster_status rotate_keys change_map use_root resume access")
 	must.Equal(t, refused(pb.Level, previous), "rotate_keys change_map use_root resume access")
+}
+
+func TestAMapOfLevel1IsReadButNotChanged(t *testing.T) {
+	waits := func(inUse uint32, change *pb.MapChange) bool {
+		request := &pb.Request{Call: &pb.Request_ChangeMap{ChangeMap: change}}
+		return kindOf(request).checkLevels(request, true, inUse, pb.Level).GetStatus() == pb.Reply_BUSY
+	}
+	change := &pb.MapChange{IfVersion: new(uint64(1))}
+	must.Equal(t, waits(1, change), true)
+	must.Equal(t, waits(1, new(pb.MapChange)), false)
+	must.Equal(t, waits(pb.Level2, change), false)
 }

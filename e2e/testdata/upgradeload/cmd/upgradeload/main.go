@@ -16,8 +16,7 @@ import (
 func main() {
 	options := faults.LoadOptions{Rate: 300, FleetConfig: faults.FleetConfig{
 		Profile: os.Args[1], Record: os.Args[2], StateDir: os.Args[3], Prefix: "released/",
-		Clients: 30, Seed: 1, Mixed: true, Timeout: 2 * time.Second,
-		Patience: 15 * time.Minute, // This is for reading all the history back. The test's checker bounds the calls themselves.
+		Clients: 30, Seed: 1, Mixed: true, Timeout: 2 * time.Second, Patience: 90 * time.Second,
 	}}
 	if err := faults.LoadUntil(context.Background(), options, func() {
 		fmt.Println("running")

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // LoadUntil is Load with no fixed duration: the load runs for as long as wait does.
@@ -19,6 +20,11 @@ func LoadUntil(ctx context.Context, o LoadOptions, wait func()) error {
 	wait()
 	a.calm(now())
 	err = a.close()
-	_, finishing := f.finish(true)
-	return errors.Join(err, finishing)
+	f.stopAbuse()
+	f.stopWork()
+	f.tasks.Wait()
+	committing := f.commitEverywhere()
+	f.Patience = 15 * time.Minute // Reading all the history back takes minutes under the race detector.
+	auditing := f.audit()
+	return errors.Join(err, committing, auditing, f.failure, f.close())
 }
