@@ -92,12 +92,22 @@ func makeFixture(t *testing.T, archive string) {
 	a.pack(a.admin(), a.facts, archive)
 }
 
+// killWhenCaughtUp waits for the entries that any replica had when it was called. Each status adds one, so the logs need never be seen equal.
 func (c cluster) killWhenCaughtUp() {
-	client := c.client()
+	client, longest := c.client(), map[uint32]uint64{}
+	eventually(c.t, "every replica has reported its log", func() bool {
+		status := must(client.Admin().Status(patient(c.t)))
+		for _, s := range status.Shards {
+			for _, r := range s.Replicas {
+				longest[s.ID] = max(longest[s.ID], r.Last)
+			}
+		}
+		return status.Healthy()
+	})
 	eventually(c.t, "every replica has all of its shard's log", func() bool {
 		status := must(client.Admin().Status(patient(c.t)))
 		return status.Healthy() && !slices.ContainsFunc(status.Shards, func(s admin.ShardStatus) bool {
-			return slices.ContainsFunc(s.Replicas, func(r admin.ReplicaStatus) bool { return r.Last != s.Replicas[0].Last })
+			return slices.ContainsFunc(s.Replicas, func(r admin.ReplicaStatus) bool { return r.Last < longest[s.ID] })
 		})
 	})
 	c.each(c.Machines(), c.Kill)
