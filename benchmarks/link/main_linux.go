@@ -4,6 +4,7 @@
 // device's far address arrives at its near one, and the kernel's own TCP meets the delay and the loss.
 //
 // With -sites it joins three devices instead, whose names end in 1, 2 and 3. The last byte of an address is its site's number.
+// With -machines it joins so many devices in that way, with one round trip between any two.
 // No link has a limit on bandwidth.
 package main
 
@@ -23,6 +24,7 @@ var (
 	device    = flag.String("device", "slow", "the TUN device's `name`")
 	roundTrip = flag.Duration("round-trip", 600*time.Millisecond, "the delay, both ways together")
 	loss      = flag.Float64("loss", 2, "the `percent` of packets that are lost, each way")
+	machines  = flag.Int("machines", 0, "the `number` of devices to join, up to 254")
 	sites     = flag.String("sites", "", "the round `trips` between sites 1 and 2, 1 and 3, and 2 and 3, such as 8ms,10ms,12ms")
 )
 
@@ -32,6 +34,10 @@ func main() {
 	flag.Parse()
 	if *sites != "" {
 		joinSites(strings.Split(*sites, ","))
+		select {}
+	}
+	if *machines > 0 {
+		joinMachines(*machines)
 		select {}
 	}
 	tun := attach(*device)
@@ -103,24 +109,31 @@ func eachPacket(tun *os.File, pass func([]byte)) {
 		if err != nil {
 			log.Fatal(err)
 		}
-		if n >= ipv4Header && data[0]>>4 == 4 && rand.Float64()*100 >= *loss {
+		if passes(data[:n]) {
 			pass(data[:n])
 		}
 	}
 }
 
-func attach(name string) *os.File {
+// passes reports whether a packet is of IPv4, and is not lost.
+func passes(data []byte) bool {
+	return len(data) >= ipv4Header && data[0]>>4 == 4 && rand.Float64()*100 >= *loss
+}
+
+func attach(name string) *os.File { return os.NewFile(uintptr(attachRaw(name, 0)), name) }
+
+func attachRaw(name string, flags int) int {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		log.Fatalf("%q is no name for a device: %v", name, err)
 	}
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR, 0)
+	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|flags, 0)
 	if err == nil {
 		err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
 	}
 	if err != nil {
 		log.Fatalf("cannot attach to %q: %v", name, err)
 	}
-	return os.NewFile(uintptr(fd), name)
+	return fd
 }
