@@ -50,7 +50,7 @@ type Room struct {
 	TurnedAway int64
 }
 
-// Network dials in the name of one identity.
+// Network dials in the name of one identity. It may carry datagrams too: see DialFlow.
 type Network interface {
 	// Dial connects to an address where a holder of the role must answer.
 	Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (Stream, error)
@@ -60,6 +60,9 @@ type Network interface {
 type Listener interface {
 	// Serve calls handle, in a goroutine of its own, for each stream. It returns once the listener is closed.
 	Serve(handle func(Stream)) error
+	// OpenPorts takes the datagrams for the listener's address, and divides them among so many ports. It may fail with ErrNoDatagrams.
+	// The caller closes the ports.
+	OpenPorts(n int) ([]Port, error)
 	// JudgeExpiry replaces this machine's clock as the judge of whether a certificate has expired. It comes before Serve.
 	JudgeExpiry(expired func(notAfter time.Time) bool)
 	// Vouch has the listener take applicants, and the certificates of online issuers that a Voucher accepts. It comes before Serve.

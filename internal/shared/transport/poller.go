@@ -12,6 +12,8 @@ type Poller interface {
 	// Add takes over the reading and writing of a stream. Closing the stream still ends the socket, from any goroutine.
 	// The new socket may have bytes to read that no event announces.
 	Add(stream Stream, token uint32) (Socket, error)
+	// AddPort has polls report a port, perhaps more than once each, for as long as datagrams wait in it.
+	AddPort(port Port, token uint32) error
 	// Poll appends events, up to the slice's capacity. A socket has one if it can be read and is not paused,
 	// if its unsent bytes can move on, or if it has failed.
 	Poll(events []Event) []Event

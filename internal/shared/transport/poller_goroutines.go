@@ -28,6 +28,7 @@ type goroutineSocket struct {
 	stream Stream
 	token  uint32
 	taken  host.Signal // The loop has taken what had arrived, or has closed the socket.
+	polled host.Signal // A poll has reported it. This is nil unless it stands in for a port.
 
 	arrived           []byte // This points into the reading goroutine's buffer.
 	queued            []byte // These bytes wait for the write that is under way.
@@ -47,6 +48,20 @@ func (p *goroutinePoller) Add(stream Stream, token uint32) (Socket, error) {
 	return s, nil
 }
 
+// AddPort lists a stand-in for the port whenever datagrams wait, and looks again once a poll has reported it.
+func (p *goroutinePoller) AddPort(port Port, token uint32) error {
+	s := &goroutineSocket{poller: p, token: token, polled: p.rt.NewSignal()}
+	p.rt.Go(func() {
+		for port.Await() {
+			p.mu.Lock()
+			s.announce()
+			p.mu.Unlock()
+			s.polled.Wait(context.Background(), time.Second) // The time-out ends this goroutine if the loop has stopped.
+		}
+	})
+	return nil
+}
+
 func (p *goroutinePoller) Poll(events []Event) []Event {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -54,6 +69,9 @@ func (p *goroutinePoller) Poll(events []Event) []Event {
 	for _, s := range p.ready[:n] {
 		if s.listed = false; !s.closed {
 			events = append(events, Event{Token: s.token, Failed: s.writeErr != nil || s.readErr != nil})
+		}
+		if s.polled != nil {
+			s.polled.Notify()
 		}
 	}
 	p.ready = slices.Delete(p.ready, 0, n)

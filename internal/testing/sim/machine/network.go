@@ -56,6 +56,7 @@ type listener struct {
 	waiter     *task
 	expired    func(notAfter time.Time) bool // nil if it checks none
 	vouch      transport.Voucher
+	ports      []*port
 }
 
 // Listen takes an address. If several processes have it, as a clone and its original do, a dial reaches any one.
@@ -143,6 +144,11 @@ type disguise struct {
 
 func (d disguise) Dial(ctx context.Context, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {
 	return d.process.dialAs(ctx, d.identity(), address, role, timeout)
+}
+
+// DialFlow is for transport.DialFlow.
+func (d disguise) DialFlow(ctx context.Context, address string) (transport.Flow, error) {
+	return d.process.DialFlow(ctx, address)
 }
 
 func (p *Process) dialAs(ctx context.Context, who pki.Identity, address string, role pki.Role, timeout time.Duration) (transport.Stream, error) {

@@ -2,6 +2,8 @@ package machine
 
 import (
 	"context"
+	"crypto/sha512"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -37,6 +39,7 @@ type Pipe struct {
 
 	world          *World
 	sender         pki.Identity // who From has shown itself to be
+	number         int          // of the connection
 	flying         []chunk
 	arrived        []byte
 	arrivedAt      time.Duration
@@ -57,8 +60,9 @@ type chunk struct {
 }
 
 func (w *World) connect(dialer, listener *Process) *Pipe {
-	out := &Pipe{From: dialer, To: listener, Dialed: true, world: w}
-	back := &Pipe{From: listener, To: dialer, world: w, Back: out}
+	w.connections++
+	out := &Pipe{From: dialer, To: listener, Dialed: true, world: w, number: w.connections}
+	back := &Pipe{From: listener, To: dialer, world: w, number: w.connections, Back: out}
 	out.Back, out.timer.fire, back.timer.fire = back, out.advance, back.advance
 	w.pipes = append(w.pipes, out, back)
 	if w.OnConnect != nil {
@@ -76,6 +80,15 @@ func (p *Pipe) Hold() (release func()) {
 		p.advance()
 	}
 }
+
+// Secret is what transport.Export returns at both ends.
+func (p *Pipe) Secret() []byte {
+	secret := sha512.Sum512(fmt.Append(nil, "connection ", p.number))
+	return secret[:]
+}
+
+// Sender is who From has shown itself to be. It is set once OnConnect has returned.
+func (p *Pipe) Sender() pki.Identity { return p.sender }
 
 // Closed reports whether From has closed its end.
 func (p *Pipe) Closed() bool { return p.closed }
@@ -156,6 +169,9 @@ func (p *Pipe) close(tellPeer bool) {
 type stream struct{ out *Pipe }
 
 func (s stream) Peer() pki.Identity { return s.out.Back.sender }
+
+// Export is for transport.Export.
+func (s stream) Export() ([]byte, error) { return s.out.Secret(), nil }
 
 // Delivery is for transport.DeliveryOn.
 func (s stream) Delivery(silence time.Duration) transport.Delivery {

@@ -26,9 +26,13 @@ type Machine struct {
 	SpareHandshakes int
 	// ClientSlots bounds the clients that its listeners take, unless it is 0.
 	ClientSlots int
-	// Delay is added to all that it sends. Loss is the share of its packets, sent or received, that TCP must send again.
+	// Delay is added to all that it sends. Loss is the share of its packets, sent or received, that are lost.
 	Delay time.Duration
 	Loss  float64
+	// NoUDP makes it a machine behind a proxy, which knows that it has no datagrams. BlocksUDP is a firewall that drops them silently.
+	NoUDP, BlocksUDP bool
+	// LargestDatagram, unless it is 0, is the most that passes to or from it. Longer ones vanish.
+	LargestDatagram int
 	// Lateness is about how long each of its tasks waits for a processor, whenever it is woken.
 	Lateness time.Duration
 	// Behind is how long a node's clients wait to be read, as if a crowd were ahead of them. It needs NewPoller.
@@ -65,6 +69,7 @@ type Process struct {
 	paused int
 	dead   bool
 	disks  []*Disk
+	flows  []*Flow // These are open.
 }
 
 // Start runs main as the first task of a new process, which ends when main returns.
@@ -170,6 +175,9 @@ func (p *Process) end(tellPeers bool) {
 	p.dead, w.killed = true, append(w.killed, p)
 	w.processes = slices.DeleteFunc(w.processes, func(other *Process) bool { return other == p })
 	w.listeners = slices.DeleteFunc(w.listeners, func(l *listener) bool { return l.process == p })
+	for _, f := range p.Flows() {
+		_ = f.Close()
+	}
 	for _, pipe := range w.Pipes() {
 		if pipe.From == p {
 			pipe.close(tellPeers)

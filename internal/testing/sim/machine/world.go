@@ -16,6 +16,7 @@ import (
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/cryptotest"
@@ -45,6 +46,9 @@ type World struct {
 	SlowFor    time.Duration
 	// OnConnect, if set, is told of each new connection, by the pipe from its dialer.
 	OnConnect func(*Pipe)
+	// Weather is what happens to any datagram. OnDatagram, if set, sees each as it leaves, and may keep it.
+	Weather    Weather
+	OnDatagram func(*Datagram)
 
 	now       time.Duration
 	timers    timers
@@ -57,11 +61,14 @@ type World struct {
 	looked    time.Duration
 	listeners []*listener
 	pipes     []*Pipe
-	cuts      map[[2]*Machine]int
-	filters   []*filter
-	trace     uint64
-	steps     int
-	err       error
+	// These count all that there have been.
+	connections, flows int
+	mappings           map[netip.AddrPort]*Flow // by the address from which their datagrams come
+	cuts               map[[2]*Machine]int
+	filters            []*filter
+	trace              uint64
+	steps              int
+	err                error
 }
 
 // NewWorld returns an empty world, and makes crypto/rand follow the seed, so the test can't be parallel.
@@ -69,6 +76,7 @@ type World struct {
 func NewWorld(t *testing.T, seed uint64) *World {
 	cryptotest.SetGlobalRandom(t, seed)
 	w := &World{Rand: rand.New(rand.NewPCG(seed, 1)), Latency: 200 * time.Microsecond, cuts: map[[2]*Machine]int{}, roundTrips: map[[2]string]time.Duration{}}
+	w.mappings = map[netip.AddrPort]*Flow{}
 	t.Cleanup(func() {
 		for _, p := range slices.Clone(w.processes) {
 			p.Kill()
