@@ -2,6 +2,7 @@ package intent
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -16,7 +17,11 @@ type Acknowledgement struct {
 	unlogged  bool                                  // The directory's lock guards it.
 }
 
-type acknowledgements []*Acknowledgement
+// acknowledgements may be those of thousands of names, so a write of intents must not pass over them.
+type acknowledgements struct {
+	byName   map[string]*Acknowledgement
+	unlogged []*Acknowledgement // Invariant: these are the ones that have unlogged set, once each.
+}
 
 // Acknowledgement returns that of a name.
 func (d *Directory) Acknowledgement(name string) *Acknowledgement {
@@ -26,14 +31,14 @@ func (d *Directory) Acknowledgement(name string) *Acknowledgement {
 }
 
 func (d *Directory) acknowledgementOf(name string) *Acknowledgement {
-	for _, a := range d.state.acknowledgements {
-		if a.name == name {
-			return a
-		}
+	all := &d.state.acknowledgements
+	if all.byName == nil {
+		all.byName = map[string]*Acknowledgement{}
 	}
-	a := &Acknowledgement{directory: d, name: name}
-	d.state.acknowledgements = append(d.state.acknowledgements, a)
-	return a
+	if all.byName[name] == nil {
+		all.byName[name] = &Acknowledgement{directory: d, name: name}
+	}
+	return all.byName[name]
 }
 
 // Get returns nil if nothing has been acknowledged. It does not wait for the log to be read.
@@ -53,7 +58,8 @@ func (a *Acknowledgement) Keep(ctx context.Context, own *pb.OwnAcknowledgement) 
 	if d.open == nil {
 		return nil
 	}
-	a.unlogged, d.queue = true, append(d.queue, change{record: a.appendTo(nil)})
+	d.state.acknowledgements.markUnlogged(a)
+	d.queue = append(d.queue, change{record: a.appendTo(nil)})
 	if err := d.await(ctx, &d.savers); !isUnwritable(err) {
 		return err
 	}
@@ -77,22 +83,27 @@ func (a *Acknowledgement) apply(fields []byte) {
 	}
 }
 
-func (all acknowledgements) unlogged() bool {
-	return slices.ContainsFunc(all, func(a *Acknowledgement) bool { return a.unlogged })
+func (all *acknowledgements) markUnlogged(a *Acknowledgement) {
+	if !a.unlogged {
+		a.unlogged = true
+		all.unlogged = append(all.unlogged, a)
+	}
 }
 
-func (all acknowledgements) forgetLog() {
-	for _, a := range all {
-		a.unlogged = a.Get() != nil
+func (all *acknowledgements) forgetLog() {
+	for _, name := range slices.Sorted(maps.Keys(all.byName)) {
+		if a := all.byName[name]; a.Get() != nil {
+			all.markUnlogged(a)
+		}
 	}
 }
 
 // appendTo appends the records that the log lacks.
-func (all acknowledgements) appendTo(b []byte) []byte {
-	for _, a := range all {
-		if a.unlogged {
-			b, a.unlogged = a.appendTo(b), false
-		}
+func (all *acknowledgements) appendTo(b []byte) []byte {
+	for _, a := range all.unlogged {
+		b = a.appendTo(b)
+		a.unlogged = false
 	}
+	all.unlogged = nil
 	return b
 }

@@ -60,7 +60,7 @@ func (d *Directory) startWriter() {
 }
 
 func (d *Directory) unwritten() bool {
-	return len(d.queue) > 0 || len(d.state.dirty) > 0 || (d.state.nodes.unlogged || d.state.home.unlogged || d.state.decisions.unlogged || d.state.acknowledgements.unlogged()) && d.loaded.Load()
+	return len(d.queue) > 0 || len(d.state.dirty) > 0 || (d.state.nodes.unlogged || d.state.home.unlogged || d.state.decisions.unlogged || len(d.state.acknowledgements.unlogged) > 0) && d.loaded.Load()
 }
 
 // owes reports whether the queue has a drop or an acknowledgement.
