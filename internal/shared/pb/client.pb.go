@@ -656,6 +656,7 @@ type Request struct {
 	//	*Request_Contacts
 	//	*Request_ShowProof
 	//	*Request_Acknowledge
+	//	*Request_Ticket
 	//	*Request_Follow
 	//	*Request_ClusterStatus
 	//	*Request_RotateKeys
@@ -1039,6 +1040,15 @@ func (x *Request) GetAcknowledge() *Acknowledge {
 	return nil
 }
 
+func (x *Request) GetTicket() *TicketCall {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Ticket); ok {
+			return x.Ticket
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetFollow() *Follow {
 	if x != nil {
 		if x, ok := x.Call.(*Request_Follow); ok {
@@ -1270,6 +1280,10 @@ type Request_Acknowledge struct {
 	Acknowledge *Acknowledge `protobuf:"bytes,370,opt,name=acknowledge,proto3,oneof"`
 }
 
+type Request_Ticket struct {
+	Ticket *TicketCall `protobuf:"bytes,1200,opt,name=ticket,proto3,oneof"`
+}
+
 type Request_Follow struct {
 	Follow *Follow `protobuf:"bytes,41,opt,name=follow,proto3,oneof"` // for nodes
 }
@@ -1376,6 +1390,8 @@ func (*Request_ShowProof) isRequest_Call() {}
 
 func (*Request_Acknowledge) isRequest_Call() {}
 
+func (*Request_Ticket) isRequest_Call() {}
+
 func (*Request_Follow) isRequest_Call() {}
 
 func (*Request_ClusterStatus) isRequest_Call() {}
@@ -1417,7 +1433,7 @@ func (*Request_Acknowledgements) isRequest_Call() {}
 // Ping is answered by the node that receives it.
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These test whether large packets get through. Only a node gets padding.
+	// These test whether large packets get through. Only a node gets padding, and the sender of a datagram, whose reply then fills one.
 	Padding      []byte `protobuf:"bytes,410,opt,name=padding,proto3" json:"padding,omitempty"`
 	WantsPadding bool   `protobuf:"varint,411,opt,name=wants_padding,json=wantsPadding,proto3" json:"wants_padding,omitempty"`
 	// The client has given up these connections, and their nodes may not have heard of that.
@@ -2176,8 +2192,20 @@ type Reply struct {
 	Revision             uint64         `protobuf:"varint,70,opt,name=revision,proto3" json:"revision,omitempty"`                     // answers install_keys: the revision of the keyring, once the shard has completed it
 	Nodes                *NodeList      `protobuf:"bytes,51,opt,name=nodes,proto3" json:"nodes,omitempty"`                            // in a notice, once they have changed
 	LastOwned            uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Ticket               *Ticket        `protobuf:"bytes,1200,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The rest are only for datagrams. Their replies also have what a connection gets in notices: earliest_ms after a loss,
+	// renew, wants_proofs, slow_node, and queue_ms whenever there is a queue.
+	Hello      *Hello `protobuf:"bytes,1201,opt,name=hello,proto3" json:"hello,omitempty"`                               // answers a Ping
+	NodesStamp uint32 `protobuf:"fixed32,1202,opt,name=nodes_stamp,json=nodesStamp,proto3" json:"nodes_stamp,omitempty"` // changes whenever the nodes in that Hello have news
+	DueInMs    int64  `protobuf:"varint,1203,opt,name=due_in_ms,json=dueInMs,proto3" json:"due_in_ms,omitempty"`         // with key_generation: as in Keys
+	// With BUSY, each of these says that the request was not served, or not this copy of it.
+	UnderWay    bool  `protobuf:"varint,1204,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`            // an earlier copy is, and its reply will go to where this one came from
+	WrongDateMs int64 `protobuf:"varint,1205,opt,name=wrong_date_ms,json=wrongDateMs,proto3" json:"wrong_date_ms,omitempty"` // its date is not accepted, and this is the node's time
+	NeedsTicket bool  `protobuf:"varint,1206,opt,name=needs_ticket,json=needsTicket,proto3" json:"needs_ticket,omitempty"`   // its ticket has run out, or only a handshake can judge its holder
+	// With BUSY: the request was served, but its reply is too large for it. It needs padding to this size, or else TLS.
+	NeedsSize     uint32 `protobuf:"varint,1207,opt,name=needs_size,json=needsSize,proto3" json:"needs_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -2549,6 +2577,62 @@ func (x *Reply) GetNodes() *NodeList {
 func (x *Reply) GetLastOwned() uint64 {
 	if x != nil {
 		return x.LastOwned
+	}
+	return 0
+}
+
+func (x *Reply) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *Reply) GetHello() *Hello {
+	if x != nil {
+		return x.Hello
+	}
+	return nil
+}
+
+func (x *Reply) GetNodesStamp() uint32 {
+	if x != nil {
+		return x.NodesStamp
+	}
+	return 0
+}
+
+func (x *Reply) GetDueInMs() int64 {
+	if x != nil {
+		return x.DueInMs
+	}
+	return 0
+}
+
+func (x *Reply) GetUnderWay() bool {
+	if x != nil {
+		return x.UnderWay
+	}
+	return false
+}
+
+func (x *Reply) GetWrongDateMs() int64 {
+	if x != nil {
+		return x.WrongDateMs
+	}
+	return 0
+}
+
+func (x *Reply) GetNeedsTicket() bool {
+	if x != nil {
+		return x.NeedsTicket
+	}
+	return false
+}
+
+func (x *Reply) GetNeedsSize() uint32 {
+	if x != nil {
+		return x.NeedsSize
 	}
 	return 0
 }
@@ -3006,7 +3090,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\"\x93\x06\n" +
+	"ledgerlock\x1a\faccess.proto\x1a\x0farchiving.proto\x1a\rcluster.proto\x1a\x0econtacts.proto\x1a\rstorage.proto\x1a\vwatch.proto\x1a\x0eidentity.proto\x1a\fnotice.proto\x1a\rrecords.proto\x1a\fresume.proto\x1a\rtickets.proto\"\x93\x06\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vwire_format\x18\x01 \x01(\rR\n" +
 	"wireFormat\x123\n" +
@@ -3056,7 +3140,7 @@ const file_client_proto_rawDesc = "" +
 	"\x06Writer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xf5\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xa8\x15\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x14\n" +
@@ -3106,7 +3190,8 @@ const file_client_proto_rawDesc = "" +
 	"\bcontacts\x18\xc6\x05 \x01(\v2\x18.ledgerlock.ContactsCallH\x00R\bcontacts\x123\n" +
 	"\n" +
 	"show_proof\x18\xca\x02 \x01(\v2\x11.ledgerlock.ProofH\x00R\tshowProof\x12<\n" +
-	"\vacknowledge\x18\xf2\x02 \x01(\v2\x17.ledgerlock.AcknowledgeH\x00R\vacknowledge\x12,\n" +
+	"\vacknowledge\x18\xf2\x02 \x01(\v2\x17.ledgerlock.AcknowledgeH\x00R\vacknowledge\x121\n" +
+	"\x06ticket\x18\xb0\t \x01(\v2\x16.ledgerlock.TicketCallH\x00R\x06ticket\x12,\n" +
 	"\x06follow\x18) \x01(\v2\x12.ledgerlock.FollowH\x00R\x06follow\x12F\n" +
 	"\x0ecluster_status\x18\x14 \x01(\v2\x1d.ledgerlock.ClusterStatusCallH\x00R\rclusterStatus\x129\n" +
 	"\vrotate_keys\x18\x15 \x01(\v2\x16.ledgerlock.RotateKeysH\x00R\n" +
@@ -3188,7 +3273,7 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xb8\x10\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xd5\x12\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3247,7 +3332,17 @@ const file_client_proto_rawDesc = "" +
 	"\brevision\x18F \x01(\x04R\brevision\x12*\n" +
 	"\x05nodes\x183 \x01(\v2\x14.ledgerlock.NodeListR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"last_owned\x182 \x01(\x06R\tlastOwned\"\xac\x01\n" +
+	"last_owned\x182 \x01(\x06R\tlastOwned\x12+\n" +
+	"\x06ticket\x18\xb0\t \x01(\v2\x12.ledgerlock.TicketR\x06ticket\x12(\n" +
+	"\x05hello\x18\xb1\t \x01(\v2\x11.ledgerlock.HelloR\x05hello\x12 \n" +
+	"\vnodes_stamp\x18\xb2\t \x01(\aR\n" +
+	"nodesStamp\x12\x1b\n" +
+	"\tdue_in_ms\x18\xb3\t \x01(\x03R\adueInMs\x12\x1c\n" +
+	"\tunder_way\x18\xb4\t \x01(\bR\bunderWay\x12#\n" +
+	"\rwrong_date_ms\x18\xb5\t \x01(\x03R\vwrongDateMs\x12\"\n" +
+	"\fneeds_ticket\x18\xb6\t \x01(\bR\vneedsTicket\x12\x1e\n" +
+	"\n" +
+	"needs_size\x18\xb7\t \x01(\rR\tneedsSize\"\xac\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3356,34 +3451,36 @@ var file_client_proto_goTypes = []any{
 	(*Unwatch)(nil),            // 29: ledgerlock.Unwatch
 	(*ContactsCall)(nil),       // 30: ledgerlock.ContactsCall
 	(*Acknowledge)(nil),        // 31: ledgerlock.Acknowledge
-	(*Follow)(nil),             // 32: ledgerlock.Follow
-	(*ClusterStatusCall)(nil),  // 33: ledgerlock.ClusterStatusCall
-	(*RotateKeys)(nil),         // 34: ledgerlock.RotateKeys
-	(*MapChange)(nil),          // 35: ledgerlock.MapChange
-	(*UseRoot)(nil),            // 36: ledgerlock.UseRoot
-	(*Resume)(nil),             // 37: ledgerlock.Resume
-	(*AccessCall)(nil),         // 38: ledgerlock.AccessCall
-	(*ReadRecords)(nil),        // 39: ledgerlock.ReadRecords
-	(*ReadControl)(nil),        // 40: ledgerlock.ReadControl
-	(*NodeStatusCall)(nil),     // 41: ledgerlock.NodeStatusCall
-	(*EvidenceCall)(nil),       // 42: ledgerlock.EvidenceCall
-	(*Keyring)(nil),            // 43: ledgerlock.Keyring
-	(*ControlCall)(nil),        // 44: ledgerlock.ControlCall
-	(*Retention)(nil),          // 45: ledgerlock.Retention
-	(*Release)(nil),            // 46: ledgerlock.Release
-	(*Restate)(nil),            // 47: ledgerlock.Restate
-	(*Acknowledgements)(nil),   // 48: ledgerlock.Acknowledgements
-	(*Versions)(nil),           // 49: ledgerlock.Versions
-	(*Acknowledged)(nil),       // 50: ledgerlock.Acknowledged
-	(*Listing)(nil),            // 51: ledgerlock.Listing
-	(*Followed)(nil),           // 52: ledgerlock.Followed
-	(*Contacts)(nil),           // 53: ledgerlock.Contacts
-	(*ClusterStatus)(nil),      // 54: ledgerlock.ClusterStatus
-	(*NodeStatus)(nil),         // 55: ledgerlock.NodeStatus
-	(*ResumePlan)(nil),         // 56: ledgerlock.ResumePlan
-	(*NodeEvidence)(nil),       // 57: ledgerlock.NodeEvidence
-	(*ControlState)(nil),       // 58: ledgerlock.ControlState
-	(*AccessReply)(nil),        // 59: ledgerlock.AccessReply
+	(*TicketCall)(nil),         // 32: ledgerlock.TicketCall
+	(*Follow)(nil),             // 33: ledgerlock.Follow
+	(*ClusterStatusCall)(nil),  // 34: ledgerlock.ClusterStatusCall
+	(*RotateKeys)(nil),         // 35: ledgerlock.RotateKeys
+	(*MapChange)(nil),          // 36: ledgerlock.MapChange
+	(*UseRoot)(nil),            // 37: ledgerlock.UseRoot
+	(*Resume)(nil),             // 38: ledgerlock.Resume
+	(*AccessCall)(nil),         // 39: ledgerlock.AccessCall
+	(*ReadRecords)(nil),        // 40: ledgerlock.ReadRecords
+	(*ReadControl)(nil),        // 41: ledgerlock.ReadControl
+	(*NodeStatusCall)(nil),     // 42: ledgerlock.NodeStatusCall
+	(*EvidenceCall)(nil),       // 43: ledgerlock.EvidenceCall
+	(*Keyring)(nil),            // 44: ledgerlock.Keyring
+	(*ControlCall)(nil),        // 45: ledgerlock.ControlCall
+	(*Retention)(nil),          // 46: ledgerlock.Retention
+	(*Release)(nil),            // 47: ledgerlock.Release
+	(*Restate)(nil),            // 48: ledgerlock.Restate
+	(*Acknowledgements)(nil),   // 49: ledgerlock.Acknowledgements
+	(*Versions)(nil),           // 50: ledgerlock.Versions
+	(*Acknowledged)(nil),       // 51: ledgerlock.Acknowledged
+	(*Listing)(nil),            // 52: ledgerlock.Listing
+	(*Followed)(nil),           // 53: ledgerlock.Followed
+	(*Contacts)(nil),           // 54: ledgerlock.Contacts
+	(*ClusterStatus)(nil),      // 55: ledgerlock.ClusterStatus
+	(*NodeStatus)(nil),         // 56: ledgerlock.NodeStatus
+	(*ResumePlan)(nil),         // 57: ledgerlock.ResumePlan
+	(*NodeEvidence)(nil),       // 58: ledgerlock.NodeEvidence
+	(*ControlState)(nil),       // 59: ledgerlock.ControlState
+	(*AccessReply)(nil),        // 60: ledgerlock.AccessReply
+	(*Ticket)(nil),             // 61: ledgerlock.Ticket
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: ledgerlock.Hello.purpose:type_name -> ledgerlock.Hello.Purpose
@@ -3409,59 +3506,62 @@ var file_client_proto_depIdxs = []int32{
 	30, // 20: ledgerlock.Request.contacts:type_name -> ledgerlock.ContactsCall
 	19, // 21: ledgerlock.Request.show_proof:type_name -> ledgerlock.Proof
 	31, // 22: ledgerlock.Request.acknowledge:type_name -> ledgerlock.Acknowledge
-	32, // 23: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
-	33, // 24: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
-	34, // 25: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
-	35, // 26: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
-	36, // 27: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
-	37, // 28: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
-	38, // 29: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
-	39, // 30: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
-	40, // 31: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
-	41, // 32: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
-	42, // 33: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
-	43, // 34: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
-	44, // 35: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
-	9,  // 36: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
-	10, // 37: ledgerlock.Request.split:type_name -> ledgerlock.Split
-	45, // 38: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
-	46, // 39: ledgerlock.Request.release:type_name -> ledgerlock.Release
-	47, // 40: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
-	48, // 41: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
-	25, // 42: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
-	5,  // 43: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
-	6,  // 44: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
-	6,  // 45: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
-	13, // 46: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
-	6,  // 47: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
-	6,  // 48: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
-	5,  // 49: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	1,  // 50: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	19, // 51: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	5,  // 52: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	6,  // 53: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	6,  // 54: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
-	20, // 55: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	21, // 56: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	22, // 57: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	49, // 58: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	50, // 59: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	51, // 60: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	52, // 61: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	53, // 62: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	54, // 63: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	55, // 64: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	56, // 65: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	57, // 66: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	58, // 67: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	59, // 68: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 69: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	12, // 70: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	32, // 23: ledgerlock.Request.ticket:type_name -> ledgerlock.TicketCall
+	33, // 24: ledgerlock.Request.follow:type_name -> ledgerlock.Follow
+	34, // 25: ledgerlock.Request.cluster_status:type_name -> ledgerlock.ClusterStatusCall
+	35, // 26: ledgerlock.Request.rotate_keys:type_name -> ledgerlock.RotateKeys
+	36, // 27: ledgerlock.Request.change_map:type_name -> ledgerlock.MapChange
+	37, // 28: ledgerlock.Request.use_root:type_name -> ledgerlock.UseRoot
+	38, // 29: ledgerlock.Request.resume:type_name -> ledgerlock.Resume
+	39, // 30: ledgerlock.Request.access:type_name -> ledgerlock.AccessCall
+	40, // 31: ledgerlock.Request.read_records:type_name -> ledgerlock.ReadRecords
+	41, // 32: ledgerlock.Request.read_control:type_name -> ledgerlock.ReadControl
+	42, // 33: ledgerlock.Request.node_status:type_name -> ledgerlock.NodeStatusCall
+	43, // 34: ledgerlock.Request.node_evidence:type_name -> ledgerlock.EvidenceCall
+	44, // 35: ledgerlock.Request.install_keys:type_name -> ledgerlock.Keyring
+	45, // 36: ledgerlock.Request.control:type_name -> ledgerlock.ControlCall
+	9,  // 37: ledgerlock.Request.probe:type_name -> ledgerlock.Probe
+	10, // 38: ledgerlock.Request.split:type_name -> ledgerlock.Split
+	46, // 39: ledgerlock.Request.retain:type_name -> ledgerlock.Retention
+	47, // 40: ledgerlock.Request.release:type_name -> ledgerlock.Release
+	48, // 41: ledgerlock.Request.restate:type_name -> ledgerlock.Restate
+	49, // 42: ledgerlock.Request.acknowledgements:type_name -> ledgerlock.Acknowledgements
+	25, // 43: ledgerlock.Ping.replaces:type_name -> ledgerlock.ConnectionID
+	5,  // 44: ledgerlock.Transaction.expected:type_name -> ledgerlock.Head
+	6,  // 45: ledgerlock.Transaction.writer:type_name -> ledgerlock.Writer
+	6,  // 46: ledgerlock.Transaction.replaces:type_name -> ledgerlock.Writer
+	13, // 47: ledgerlock.Transaction.wraps:type_name -> ledgerlock.Wrap
+	6,  // 48: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
+	6,  // 49: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
+	5,  // 50: ledgerlock.Read.base:type_name -> ledgerlock.Head
+	1,  // 51: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	19, // 52: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	5,  // 53: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	6,  // 54: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	6,  // 55: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
+	20, // 56: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	21, // 57: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	22, // 58: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	50, // 59: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	51, // 60: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	52, // 61: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	53, // 62: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	54, // 63: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	55, // 64: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	56, // 65: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	57, // 66: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	58, // 67: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	59, // 68: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	60, // 69: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 70: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	61, // 71: ledgerlock.Reply.ticket:type_name -> ledgerlock.Ticket
+	2,  // 72: ledgerlock.Reply.hello:type_name -> ledgerlock.Hello
+	12, // 73: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -3479,6 +3579,7 @@ func file_client_proto_init() {
 	file_notice_proto_init()
 	file_records_proto_init()
 	file_resume_proto_init()
+	file_tickets_proto_init()
 	file_client_proto_msgTypes[5].OneofWrappers = []any{
 		(*Request_Ping)(nil),
 		(*Request_Prepare)(nil),
@@ -3494,6 +3595,7 @@ func file_client_proto_init() {
 		(*Request_Contacts)(nil),
 		(*Request_ShowProof)(nil),
 		(*Request_Acknowledge)(nil),
+		(*Request_Ticket)(nil),
 		(*Request_Follow)(nil),
 		(*Request_ClusterStatus)(nil),
 		(*Request_RotateKeys)(nil),

@@ -321,6 +321,15 @@ func (m *Request_Acknowledge) CloneVT() isRequest_Call {
 	return r
 }
 
+func (m *Request_Ticket) CloneVT() isRequest_Call {
+	if m == nil {
+		return (*Request_Ticket)(nil)
+	}
+	r := new(Request_Ticket)
+	r.Ticket = m.Ticket.CloneVT()
+	return r
+}
+
 func (m *Request_Follow) CloneVT() isRequest_Call {
 	if m == nil {
 		return (*Request_Follow)(nil)
@@ -804,6 +813,14 @@ func (m *Reply) CloneVT() *Reply {
 	r.Revision = m.Revision
 	r.Nodes = m.Nodes.CloneVT()
 	r.LastOwned = m.LastOwned
+	r.Ticket = m.Ticket.CloneVT()
+	r.Hello = m.Hello.CloneVT()
+	r.NodesStamp = m.NodesStamp
+	r.DueInMs = m.DueInMs
+	r.UnderWay = m.UnderWay
+	r.WrongDateMs = m.WrongDateMs
+	r.NeedsTicket = m.NeedsTicket
+	r.NeedsSize = m.NeedsSize
 	if rhs := m.Proofs; rhs != nil {
 		tmpContainer := make([]*Proof, len(rhs))
 		for k, v := range rhs {
@@ -2123,6 +2140,31 @@ func (this *Request_Contacts) EqualVT(thatIface isRequest_Call) bool {
 	return true
 }
 
+func (this *Request_Ticket) EqualVT(thatIface isRequest_Call) bool {
+	that, ok := thatIface.(*Request_Ticket)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Ticket, that.Ticket; p != q {
+		if p == nil {
+			p = &TicketCall{}
+		}
+		if q == nil {
+			q = &TicketCall{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Ping) EqualVT(that *Ping) bool {
 	if this == that {
 		return true
@@ -2619,6 +2661,30 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Tenure != that.Tenure {
+		return false
+	}
+	if !this.Ticket.EqualVT(that.Ticket) {
+		return false
+	}
+	if !this.Hello.EqualVT(that.Hello) {
+		return false
+	}
+	if this.NodesStamp != that.NodesStamp {
+		return false
+	}
+	if this.DueInMs != that.DueInMs {
+		return false
+	}
+	if this.UnderWay != that.UnderWay {
+		return false
+	}
+	if this.WrongDateMs != that.WrongDateMs {
+		return false
+	}
+	if this.NeedsTicket != that.NeedsTicket {
+		return false
+	}
+	if this.NeedsSize != that.NeedsSize {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4344,6 +4410,33 @@ func (m *Request_Contacts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_Ticket) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Ticket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Ticket != nil {
+		size, err := m.Ticket.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Ping) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5038,6 +5131,83 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeedsSize))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.NeedsTicket {
+		i--
+		if m.NeedsTicket {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.WrongDateMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrongDateMs))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.UnderWay {
+		i--
+		if m.UnderWay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.DueInMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueInMs))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.NodesStamp != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.NodesStamp))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x95
+	}
+	if m.Hello != nil {
+		size, err := m.Hello.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.Ticket != nil {
+		size, err := m.Ticket.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Tenure != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tenure))
@@ -6609,6 +6779,20 @@ func (m *Request_Contacts) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_Ticket) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Ticket != nil {
+		l = m.Ticket.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Ping) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7041,6 +7225,32 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Tenure != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tenure))
+	}
+	if m.Ticket != nil {
+		l = m.Ticket.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Hello != nil {
+		l = m.Hello.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NodesStamp != 0 {
+		n += 6
+	}
+	if m.DueInMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueInMs))
+	}
+	if m.UnderWay {
+		n += 3
+	}
+	if m.WrongDateMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrongDateMs))
+	}
+	if m.NeedsTicket {
+		n += 3
+	}
+	if m.NeedsSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeedsSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10141,6 +10351,47 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Directory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Call.(*Request_Ticket); ok {
+				if err := oneof.Ticket.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TicketCall{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Call = &Request_Ticket{Ticket: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13092,6 +13343,185 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Tenure |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Ticket == nil {
+				m.Ticket = &Ticket{}
+			}
+			if err := m.Ticket.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hello", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Hello == nil {
+				m.Hello = &Hello{}
+			}
+			if err := m.Hello.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1202:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesStamp", wireType)
+			}
+			m.NodesStamp = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodesStamp = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 1203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueInMs", wireType)
+			}
+			m.DueInMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueInMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1204:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderWay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnderWay = bool(v != 0)
+		case 1205:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrongDateMs", wireType)
+			}
+			m.WrongDateMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrongDateMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1206:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsTicket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsTicket = bool(v != 0)
+		case 1207:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSize", wireType)
+			}
+			m.NeedsSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeedsSize |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

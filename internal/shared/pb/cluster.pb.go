@@ -87,11 +87,12 @@ type ClusterMap struct {
 	// The control group, with ID 0, and then the shards by rising hash range.
 	Shards        []*ShardInfo `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	Settings      *Settings    `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
-	Version       uint64       `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                           // 0 as init made it, and one more after each change
-	Values        []*Value     `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`                              // by rising name
-	FormerNodes   []*NodeInfo  `protobuf:"bytes,7,rep,name=former_nodes,json=formerNodes,proto3" json:"former_nodes,omitempty"` // those that were removed; their names and IDs are never used again
-	LastShard     uint32       `protobuf:"varint,8,opt,name=last_shard,json=lastShard,proto3" json:"last_shard,omitempty"`      // no ID up to this one is free, even if no shard has it now
-	Access        *AccessState `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`                            // absent until the access log has a change
+	Version       uint64       `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                                    // 0 as init made it, and one more after each change
+	Values        []*Value     `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`                                       // by rising name
+	FormerNodes   []*NodeInfo  `protobuf:"bytes,7,rep,name=former_nodes,json=formerNodes,proto3" json:"former_nodes,omitempty"`          // those that were removed; their names and IDs are never used again
+	LastShard     uint32       `protobuf:"varint,8,opt,name=last_shard,json=lastShard,proto3" json:"last_shard,omitempty"`               // no ID up to this one is free, even if no shard has it now
+	Access        *AccessState `protobuf:"bytes,350,opt,name=access,proto3" json:"access,omitempty"`                                     // absent until the access log has a change
+	TicketKeys    []uint32     `protobuf:"fixed32,1200,rep,packed,name=ticket_keys,json=ticketKeys,proto3" json:"ticket_keys,omitempty"` // the IDs of those in the control group's state, oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +186,13 @@ func (x *ClusterMap) GetLastShard() uint32 {
 func (x *ClusterMap) GetAccess() *AccessState {
 	if x != nil {
 		return x.Access
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetTicketKeys() []uint32 {
+	if x != nil {
+		return x.TicketKeys
 	}
 	return nil
 }
@@ -1412,11 +1420,12 @@ type ControlState struct {
 	Refusal           string                 `protobuf:"bytes,51,opt,name=refusal,proto3" json:"refusal,omitempty"`                                               // why the call's change of the map was refused; never stored
 	InstalledRevision uint64                 `protobuf:"varint,70,opt,name=installed_revision,json=installedRevision,proto3" json:"installed_revision,omitempty"` // of the keyring, on every shard
 	// A restored cluster starts with so many changes in its access log, which its nodes have. So many are rows by now.
-	AccessInherited uint64     `protobuf:"varint,350,opt,name=access_inherited,json=accessInherited,proto3" json:"access_inherited,omitempty"`
-	AccessImported  uint64     `protobuf:"varint,351,opt,name=access_imported,json=accessImported,proto3" json:"access_imported,omitempty"`
-	Issuer          *IssuerKey `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"`                                       // absent until one is needed, and again after a change of the root key
-	JoinVersions    uint64     `protobuf:"varint,661,opt,name=join_versions,json=joinVersions,proto3" json:"join_versions,omitempty"`      // so many of the map's last versions have come only from joins and renewals
-	AskedToRetire   uint64     `protobuf:"varint,730,opt,name=asked_to_retire,json=askedToRetire,proto3" json:"asked_to_retire,omitempty"` // at level 2, the last key generation from which an admin has asked for a rotation
+	AccessInherited uint64       `protobuf:"varint,350,opt,name=access_inherited,json=accessInherited,proto3" json:"access_inherited,omitempty"`
+	AccessImported  uint64       `protobuf:"varint,351,opt,name=access_imported,json=accessImported,proto3" json:"access_imported,omitempty"`
+	Issuer          *IssuerKey   `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"`                                       // absent until one is needed, and again after a change of the root key
+	TicketKeys      []*TicketKey `protobuf:"bytes,1200,rep,name=ticket_keys,json=ticketKeys,proto3" json:"ticket_keys,omitempty"`            // oldest first; none until a client asks for a ticket
+	JoinVersions    uint64       `protobuf:"varint,661,opt,name=join_versions,json=joinVersions,proto3" json:"join_versions,omitempty"`      // so many of the map's last versions have come only from joins, renewals and ticket keys
+	AskedToRetire   uint64       `protobuf:"varint,730,opt,name=asked_to_retire,json=askedToRetire,proto3" json:"asked_to_retire,omitempty"` // at level 2, the last key generation from which an admin has asked for a rotation
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1514,6 +1523,13 @@ func (x *ControlState) GetIssuer() *IssuerKey {
 	return nil
 }
 
+func (x *ControlState) GetTicketKeys() []*TicketKey {
+	if x != nil {
+		return x.TicketKeys
+	}
+	return nil
+}
+
 func (x *ControlState) GetJoinVersions() uint64 {
 	if x != nil {
 		return x.JoinVersions
@@ -1539,12 +1555,13 @@ type ControlCall struct {
 	Rewrapped         *Keyring               `protobuf:"bytes,71,opt,name=rewrapped,proto3" json:"rewrapped,omitempty"`                                           // under another root key; takes effect only on its own generation and revision
 	Author            string                 `protobuf:"bytes,350,opt,name=author,proto3" json:"author,omitempty"`                                                // for the access log
 	// These need feature level 2:
-	Record         []byte        `protobuf:"bytes,351,opt,name=record,proto3" json:"record,omitempty"`          // an AccessChange with entries for the register
-	Confirm        *uint64       `protobuf:"varint,352,opt,name=confirm,proto3,oneof" json:"confirm,omitempty"` // takes effect only if this is the number of the access log's last change
-	Inherited      [][]byte      `protobuf:"bytes,353,rep,name=inherited,proto3" json:"inherited,omitempty"`    // take effect only if inherited_after is ControlState.access_imported
-	InheritedAfter uint64        `protobuf:"varint,354,opt,name=inherited_after,json=inheritedAfter,proto3" json:"inherited_after,omitempty"`
-	Issuer         *IssuerChange `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	JudgedAt       *uint64       `protobuf:"varint,661,opt,name=judged_at,json=judgedAt,proto3,oneof" json:"judged_at,omitempty"` // from feature level 3: the last change of the access log that the record's prefixes were checked against
+	Record         []byte           `protobuf:"bytes,351,opt,name=record,proto3" json:"record,omitempty"`          // an AccessChange with entries for the register
+	Confirm        *uint64          `protobuf:"varint,352,opt,name=confirm,proto3,oneof" json:"confirm,omitempty"` // takes effect only if this is the number of the access log's last change
+	Inherited      [][]byte         `protobuf:"bytes,353,rep,name=inherited,proto3" json:"inherited,omitempty"`    // take effect only if inherited_after is ControlState.access_imported
+	InheritedAfter uint64           `protobuf:"varint,354,opt,name=inherited_after,json=inheritedAfter,proto3" json:"inherited_after,omitempty"`
+	Issuer         *IssuerChange    `protobuf:"bytes,660,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	TicketKeys     *TicketKeyChange `protobuf:"bytes,1200,opt,name=ticket_keys,json=ticketKeys,proto3" json:"ticket_keys,omitempty"`
+	JudgedAt       *uint64          `protobuf:"varint,661,opt,name=judged_at,json=judgedAt,proto3,oneof" json:"judged_at,omitempty"` // from feature level 3: the last change of the access log that the record's prefixes were checked against
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1659,6 +1676,13 @@ func (x *ControlCall) GetInheritedAfter() uint64 {
 func (x *ControlCall) GetIssuer() *IssuerChange {
 	if x != nil {
 		return x.Issuer
+	}
+	return nil
+}
+
+func (x *ControlCall) GetTicketKeys() *TicketKeyChange {
+	if x != nil {
+		return x.TicketKeys
 	}
 	return nil
 }
@@ -2720,7 +2744,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\n" +
 	"ledgerlock\x1a\rstorage.proto\x1a\x0econtacts.proto\x1a\rfigures.proto\x1a\fhealth.proto\x1a\x0eidentity.proto\x1a\n" +
-	"join.proto\x1a\vlinks.proto\x1a\x0eregister.proto\"\x9a\x03\n" +
+	"join.proto\x1a\vlinks.proto\x1a\x0eregister.proto\x1a\rtickets.proto\"\xbc\x03\n" +
 	"\n" +
 	"ClusterMap\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.ledgerlock.NodeInfoR\x05nodes\x120\n" +
@@ -2732,7 +2756,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\fformer_nodes\x18\a \x03(\v2\x14.ledgerlock.NodeInfoR\vformerNodes\x12\x1d\n" +
 	"\n" +
 	"last_shard\x18\b \x01(\rR\tlastShard\x120\n" +
-	"\x06access\x18\xde\x02 \x01(\v2\x17.ledgerlock.AccessStateR\x06access\"/\n" +
+	"\x06access\x18\xde\x02 \x01(\v2\x17.ledgerlock.AccessStateR\x06access\x12 \n" +
+	"\vticket_keys\x18\xb0\t \x03(\aR\n" +
+	"ticketKeys\"/\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x8a\x02\n" +
@@ -2862,7 +2888,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05level\x18\xac\x02 \x01(\rR\x05level\x12#\n" +
 	"\rroot_revision\x18G \x01(\x04R\frootRevision\x12 \n" +
 	"\vrevocations\x18H \x01(\x04R\vrevocations\x12\"\n" +
-	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\xc9\x03\n" +
+	"\rin_turn_since\x18I \x01(\x04R\vinTurnSince\"\x82\x04\n" +
 	"\fControlState\x12-\n" +
 	"\akeyring\x18\x01 \x01(\v2\x13.ledgerlock.KeyringR\akeyring\x12\x1d\n" +
 	"\n" +
@@ -2873,9 +2899,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12installed_revision\x18F \x01(\x04R\x11installedRevision\x12*\n" +
 	"\x10access_inherited\x18\xde\x02 \x01(\x04R\x0faccessInherited\x12(\n" +
 	"\x0faccess_imported\x18\xdf\x02 \x01(\x04R\x0eaccessImported\x12.\n" +
-	"\x06issuer\x18\x94\x05 \x01(\v2\x15.ledgerlock.IssuerKeyR\x06issuer\x12$\n" +
+	"\x06issuer\x18\x94\x05 \x01(\v2\x15.ledgerlock.IssuerKeyR\x06issuer\x127\n" +
+	"\vticket_keys\x18\xb0\t \x03(\v2\x15.ledgerlock.TicketKeyR\n" +
+	"ticketKeys\x12$\n" +
 	"\rjoin_versions\x18\x95\x05 \x01(\x04R\fjoinVersions\x12'\n" +
-	"\x0fasked_to_retire\x18\xda\x05 \x01(\x04R\raskedToRetire\"\xfc\x04\n" +
+	"\x0fasked_to_retire\x18\xda\x05 \x01(\x04R\raskedToRetire\"\xbb\x05\n" +
 	"\vControlCall\x126\n" +
 	"\x06rotate\x18\x01 \x01(\v2\x1e.ledgerlock.ControlCall.RotateR\x06rotate\x12!\n" +
 	"\fretire_below\x18\x02 \x01(\x04R\vretireBelow\x12-\n" +
@@ -2888,7 +2916,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\aconfirm\x18\xe0\x02 \x01(\x04H\x00R\aconfirm\x88\x01\x01\x12\x1d\n" +
 	"\tinherited\x18\xe1\x02 \x03(\fR\tinherited\x12(\n" +
 	"\x0finherited_after\x18\xe2\x02 \x01(\x04R\x0einheritedAfter\x121\n" +
-	"\x06issuer\x18\x94\x05 \x01(\v2\x18.ledgerlock.IssuerChangeR\x06issuer\x12!\n" +
+	"\x06issuer\x18\x94\x05 \x01(\v2\x18.ledgerlock.IssuerChangeR\x06issuer\x12=\n" +
+	"\vticket_keys\x18\xb0\t \x01(\v2\x1b.ledgerlock.TicketKeyChangeR\n" +
+	"ticketKeys\x12!\n" +
 	"\tjudged_at\x18\x95\x05 \x01(\x04H\x01R\bjudgedAt\x88\x01\x01\x1aA\n" +
 	"\x06Rotate\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12#\n" +
@@ -3038,16 +3068,18 @@ var file_cluster_proto_goTypes = []any{
 	(*Loss)(nil),               // 30: ledgerlock.Loss
 	(*Release)(nil),            // 31: ledgerlock.Release
 	(*IssuerKey)(nil),          // 32: ledgerlock.IssuerKey
-	(*IssuerChange)(nil),       // 33: ledgerlock.IssuerChange
-	(*SightingsCall)(nil),      // 34: ledgerlock.SightingsCall
-	(*KeyringStatus)(nil),      // 35: ledgerlock.KeyringStatus
-	(*Sightings)(nil),          // 36: ledgerlock.Sightings
-	(*NodeIdentity)(nil),       // 37: ledgerlock.NodeIdentity
-	(*NodeFigures)(nil),        // 38: ledgerlock.NodeFigures
-	(*LinkReport)(nil),         // 39: ledgerlock.LinkReport
-	(*Slowness)(nil),           // 40: ledgerlock.Slowness
-	(*StoreStatus)(nil),        // 41: ledgerlock.StoreStatus
-	(*ReplicaFigures)(nil),     // 42: ledgerlock.ReplicaFigures
+	(*TicketKey)(nil),          // 33: ledgerlock.TicketKey
+	(*IssuerChange)(nil),       // 34: ledgerlock.IssuerChange
+	(*TicketKeyChange)(nil),    // 35: ledgerlock.TicketKeyChange
+	(*SightingsCall)(nil),      // 36: ledgerlock.SightingsCall
+	(*KeyringStatus)(nil),      // 37: ledgerlock.KeyringStatus
+	(*Sightings)(nil),          // 38: ledgerlock.Sightings
+	(*NodeIdentity)(nil),       // 39: ledgerlock.NodeIdentity
+	(*NodeFigures)(nil),        // 40: ledgerlock.NodeFigures
+	(*LinkReport)(nil),         // 41: ledgerlock.LinkReport
+	(*Slowness)(nil),           // 42: ledgerlock.Slowness
+	(*StoreStatus)(nil),        // 43: ledgerlock.StoreStatus
+	(*ReplicaFigures)(nil),     // 44: ledgerlock.ReplicaFigures
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: ledgerlock.ClusterMap.nodes:type_name -> ledgerlock.NodeInfo
@@ -3079,35 +3111,37 @@ var file_cluster_proto_depIdxs = []int32{
 	14, // 26: ledgerlock.ControlState.keyring:type_name -> ledgerlock.Keyring
 	1,  // 27: ledgerlock.ControlState.map:type_name -> ledgerlock.ClusterMap
 	32, // 28: ledgerlock.ControlState.issuer:type_name -> ledgerlock.IssuerKey
-	28, // 29: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
-	10, // 30: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
-	1,  // 31: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
-	14, // 32: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
-	33, // 33: ledgerlock.ControlCall.issuer:type_name -> ledgerlock.IssuerChange
-	34, // 34: ledgerlock.NodeStatusCall.sightings:type_name -> ledgerlock.SightingsCall
-	1,  // 35: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
-	22, // 36: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
-	21, // 37: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
-	35, // 38: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
-	5,  // 39: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
-	36, // 40: ledgerlock.NodeStatus.sightings:type_name -> ledgerlock.Sightings
-	12, // 41: ledgerlock.NodeStatus.space:type_name -> ledgerlock.Space
-	23, // 42: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
-	24, // 43: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
-	37, // 44: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
-	38, // 45: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
-	39, // 46: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
-	40, // 47: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
-	40, // 48: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
-	0,  // 49: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
-	41, // 50: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
-	42, // 51: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
-	14, // 52: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	33, // 29: ledgerlock.ControlState.ticket_keys:type_name -> ledgerlock.TicketKey
+	28, // 30: ledgerlock.ControlCall.rotate:type_name -> ledgerlock.ControlCall.Rotate
+	10, // 31: ledgerlock.ControlCall.change:type_name -> ledgerlock.MapChange
+	1,  // 32: ledgerlock.ControlCall.first_map:type_name -> ledgerlock.ClusterMap
+	14, // 33: ledgerlock.ControlCall.rewrapped:type_name -> ledgerlock.Keyring
+	34, // 34: ledgerlock.ControlCall.issuer:type_name -> ledgerlock.IssuerChange
+	35, // 35: ledgerlock.ControlCall.ticket_keys:type_name -> ledgerlock.TicketKeyChange
+	36, // 36: ledgerlock.NodeStatusCall.sightings:type_name -> ledgerlock.SightingsCall
+	1,  // 37: ledgerlock.ClusterStatus.map:type_name -> ledgerlock.ClusterMap
+	22, // 38: ledgerlock.ClusterStatus.nodes:type_name -> ledgerlock.NodeStatus
+	21, // 39: ledgerlock.ClusterStatus.shards:type_name -> ledgerlock.ShardStatus
+	37, // 40: ledgerlock.ClusterStatus.keyring:type_name -> ledgerlock.KeyringStatus
+	5,  // 41: ledgerlock.ClusterStatus.moved:type_name -> ledgerlock.NewAddress
+	38, // 42: ledgerlock.NodeStatus.sightings:type_name -> ledgerlock.Sightings
+	12, // 43: ledgerlock.NodeStatus.space:type_name -> ledgerlock.Space
+	23, // 44: ledgerlock.NodeStatus.anchors:type_name -> ledgerlock.AnchorStatus
+	24, // 45: ledgerlock.NodeStatus.replicas:type_name -> ledgerlock.ReplicaStatus
+	39, // 46: ledgerlock.NodeStatus.identity:type_name -> ledgerlock.NodeIdentity
+	40, // 47: ledgerlock.NodeStatus.figures:type_name -> ledgerlock.NodeFigures
+	41, // 48: ledgerlock.NodeStatus.links:type_name -> ledgerlock.LinkReport
+	42, // 49: ledgerlock.NodeStatus.slowness:type_name -> ledgerlock.Slowness
+	42, // 50: ledgerlock.AnchorStatus.slowness:type_name -> ledgerlock.Slowness
+	0,  // 51: ledgerlock.AnchorStatus.life:type_name -> ledgerlock.AnchorLifeState
+	43, // 52: ledgerlock.ReplicaStatus.store:type_name -> ledgerlock.StoreStatus
+	44, // 53: ledgerlock.ReplicaStatus.figures:type_name -> ledgerlock.ReplicaFigures
+	14, // 54: ledgerlock.ControlCall.Rotate.to:type_name -> ledgerlock.Keyring
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3123,6 +3157,7 @@ func file_cluster_proto_init() {
 	file_join_proto_init()
 	file_links_proto_init()
 	file_register_proto_init()
+	file_tickets_proto_init()
 	file_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[11].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[15].OneofWrappers = []any{}

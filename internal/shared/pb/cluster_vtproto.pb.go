@@ -65,6 +65,11 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 		}
 		r.FormerNodes = tmpContainer
 	}
+	if rhs := m.TicketKeys; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TicketKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -546,6 +551,13 @@ func (m *ControlState) CloneVT() *ControlState {
 	r.Issuer = m.Issuer.CloneVT()
 	r.JoinVersions = m.JoinVersions
 	r.AskedToRetire = m.AskedToRetire
+	if rhs := m.TicketKeys; rhs != nil {
+		tmpContainer := make([]*TicketKey, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TicketKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -589,6 +601,7 @@ func (m *ControlCall) CloneVT() *ControlCall {
 	r.Author = m.Author
 	r.InheritedAfter = m.InheritedAfter
 	r.Issuer = m.Issuer.CloneVT()
+	r.TicketKeys = m.TicketKeys.CloneVT()
 	if rhs := m.Record; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -963,6 +976,15 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 	}
 	if !this.Access.EqualVT(that.Access) {
 		return false
+	}
+	if len(this.TicketKeys) != len(that.TicketKeys) {
+		return false
+	}
+	for i, vx := range this.TicketKeys {
+		vy := that.TicketKeys[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1705,6 +1727,23 @@ func (this *ControlState) EqualVT(that *ControlState) bool {
 	if this.AskedToRetire != that.AskedToRetire {
 		return false
 	}
+	if len(this.TicketKeys) != len(that.TicketKeys) {
+		return false
+	}
+	for i, vx := range this.TicketKeys {
+		vy := that.TicketKeys[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TicketKey{}
+			}
+			if q == nil {
+				q = &TicketKey{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1786,6 +1825,9 @@ func (this *ControlCall) EqualVT(that *ControlCall) bool {
 		return false
 	}
 	if p, q := this.JudgedAt, that.JudgedAt; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if !this.TicketKeys.EqualVT(that.TicketKeys) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2235,6 +2277,17 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TicketKeys) > 0 {
+		for iNdEx := len(m.TicketKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.TicketKeys[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TicketKeys)*4))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Access != nil {
 		size, err := m.Access.MarshalToSizedBufferVT(dAtA[:i])
@@ -3690,6 +3743,20 @@ func (m *ControlState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TicketKeys) > 0 {
+		for iNdEx := len(m.TicketKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TicketKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4b
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.AskedToRetire != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedToRetire))
 		i--
@@ -3858,6 +3925,18 @@ func (m *ControlCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TicketKeys != nil {
+		size, err := m.TicketKeys.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.JudgedAt != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.JudgedAt))
@@ -4880,6 +4959,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 		l = m.Access.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.TicketKeys) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.TicketKeys)*4)) + len(m.TicketKeys)*4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5452,6 +5534,12 @@ func (m *ControlState) SizeVT() (n int) {
 	if m.AskedToRetire != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedToRetire))
 	}
+	if len(m.TicketKeys) > 0 {
+		for _, e := range m.TicketKeys {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5527,6 +5615,10 @@ func (m *ControlCall) SizeVT() (n int) {
 	}
 	if m.JudgedAt != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.JudgedAt))
+	}
+	if m.TicketKeys != nil {
+		l = m.TicketKeys.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6160,6 +6252,58 @@ func (m *ClusterMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1200:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.TicketKeys = append(m.TicketKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.TicketKeys) == 0 {
+					m.TicketKeys = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.TicketKeys = append(m.TicketKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketKeys", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9902,6 +10046,40 @@ func (m *ControlState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TicketKeys = append(m.TicketKeys, &TicketKey{})
+			if err := m.TicketKeys[len(m.TicketKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10434,6 +10612,42 @@ func (m *ControlCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.JudgedAt = &v
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TicketKeys == nil {
+				m.TicketKeys = &TicketKeyChange{}
+			}
+			if err := m.TicketKeys.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -149,7 +149,9 @@ type NodeFigures struct {
 	WaitingHandshakes uint32                 `protobuf:"varint,462,opt,name=waiting_handshakes,json=waitingHandshakes,proto3" json:"waiting_handshakes,omitempty"` // in the queue now
 	TurnedAway        uint64                 `protobuf:"varint,1020,opt,name=turned_away,json=turnedAway,proto3" json:"turned_away,omitempty"`                     // clients' connections for which it had no room
 	TurnsClientsAway  bool                   `protobuf:"varint,1021,opt,name=turns_clients_away,json=turnsClientsAway,proto3" json:"turns_clients_away,omitempty"` // it has no room for another, or has just turned one away
-	Joins             uint64                 `protobuf:"varint,660,opt,name=joins,proto3" json:"joins,omitempty"`                                                  // certificates that the node has issued
+	Datagrams         *DatagramFigures       `protobuf:"bytes,1200,opt,name=datagrams,proto3" json:"datagrams,omitempty"`
+	ConnectionCalls   uint64                 `protobuf:"varint,1201,opt,name=connection_calls,json=connectionCalls,proto3" json:"connection_calls,omitempty"` // clients' calls that came over TLS
+	Joins             uint64                 `protobuf:"varint,660,opt,name=joins,proto3" json:"joins,omitempty"`                                             // certificates that the node has issued
 	Renewals          uint64                 `protobuf:"varint,661,opt,name=renewals,proto3" json:"renewals,omitempty"`
 	AccessLogBytes    uint64                 `protobuf:"varint,662,opt,name=access_log_bytes,json=accessLogBytes,proto3" json:"access_log_bytes,omitempty"`
 	Watches           uint32                 `protobuf:"varint,40,opt,name=watches,proto3" json:"watches,omitempty"`                                              // held now
@@ -313,6 +315,20 @@ func (x *NodeFigures) GetTurnsClientsAway() bool {
 		return x.TurnsClientsAway
 	}
 	return false
+}
+
+func (x *NodeFigures) GetDatagrams() *DatagramFigures {
+	if x != nil {
+		return x.Datagrams
+	}
+	return nil
+}
+
+func (x *NodeFigures) GetConnectionCalls() uint64 {
+	if x != nil {
+		return x.ConnectionCalls
+	}
+	return 0
 }
 
 func (x *NodeFigures) GetJoins() uint64 {
@@ -563,7 +579,7 @@ var File_figures_proto protoreflect.FileDescriptor
 const file_figures_proto_rawDesc = "" +
 	"\n" +
 	"\rfigures.proto\x12\n" +
-	"ledgerlock\"\x94\x01\n" +
+	"ledgerlock\x1a\rtickets.proto\"\x94\x01\n" +
 	"\tHistogram\x126\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1c.ledgerlock.Histogram.BucketR\abuckets\x12\x15\n" +
 	"\x06sum_us\x18\x02 \x01(\x03R\x05sumUs\x1a8\n" +
@@ -572,7 +588,7 @@ const file_figures_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"1\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x8b\a\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf3\a\n" +
 	"\vNodeFigures\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x1d\n" +
@@ -594,7 +610,9 @@ const file_figures_proto_rawDesc = "" +
 	"\x12waiting_handshakes\x18\xce\x03 \x01(\rR\x11waitingHandshakes\x12 \n" +
 	"\vturned_away\x18\xfc\a \x01(\x04R\n" +
 	"turnedAway\x12-\n" +
-	"\x12turns_clients_away\x18\xfd\a \x01(\bR\x10turnsClientsAway\x12\x15\n" +
+	"\x12turns_clients_away\x18\xfd\a \x01(\bR\x10turnsClientsAway\x12:\n" +
+	"\tdatagrams\x18\xb0\t \x01(\v2\x1b.ledgerlock.DatagramFiguresR\tdatagrams\x12*\n" +
+	"\x10connection_calls\x18\xb1\t \x01(\x04R\x0fconnectionCalls\x12\x15\n" +
 	"\x05joins\x18\x94\x05 \x01(\x04R\x05joins\x12\x1b\n" +
 	"\brenewals\x18\x95\x05 \x01(\x04R\brenewals\x12)\n" +
 	"\x10access_log_bytes\x18\x96\x05 \x01(\x04R\x0eaccessLogBytes\x12\x18\n" +
@@ -640,6 +658,7 @@ var file_figures_proto_goTypes = []any{
 	(*NodeFigures)(nil),      // 2: ledgerlock.NodeFigures
 	(*ReplicaFigures)(nil),   // 3: ledgerlock.ReplicaFigures
 	(*Histogram_Bucket)(nil), // 4: ledgerlock.Histogram.Bucket
+	(*DatagramFigures)(nil),  // 5: ledgerlock.DatagramFigures
 }
 var file_figures_proto_depIdxs = []int32{
 	4, // 0: ledgerlock.Histogram.buckets:type_name -> ledgerlock.Histogram.Bucket
@@ -648,11 +667,12 @@ var file_figures_proto_depIdxs = []int32{
 	0, // 3: ledgerlock.NodeFigures.durable:type_name -> ledgerlock.Histogram
 	1, // 4: ledgerlock.NodeFigures.closures:type_name -> ledgerlock.Count
 	1, // 5: ledgerlock.NodeFigures.failures:type_name -> ledgerlock.Count
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 6: ledgerlock.NodeFigures.datagrams:type_name -> ledgerlock.DatagramFigures
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_figures_proto_init() }
@@ -660,6 +680,7 @@ func file_figures_proto_init() {
 	if File_figures_proto != nil {
 		return
 	}
+	file_tickets_proto_init()
 	file_figures_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

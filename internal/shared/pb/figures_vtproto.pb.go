@@ -101,6 +101,8 @@ func (m *NodeFigures) CloneVT() *NodeFigures {
 	r.WaitingHandshakes = m.WaitingHandshakes
 	r.TurnedAway = m.TurnedAway
 	r.TurnsClientsAway = m.TurnsClientsAway
+	r.Datagrams = m.Datagrams.CloneVT()
+	r.ConnectionCalls = m.ConnectionCalls
 	r.Joins = m.Joins
 	r.Renewals = m.Renewals
 	r.AccessLogBytes = m.AccessLogBytes
@@ -351,6 +353,12 @@ func (this *NodeFigures) EqualVT(that *NodeFigures) bool {
 	if this.TurnsClientsAway != that.TurnsClientsAway {
 		return false
 	}
+	if !this.Datagrams.EqualVT(that.Datagrams) {
+		return false
+	}
+	if this.ConnectionCalls != that.ConnectionCalls {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -586,6 +594,25 @@ func (m *NodeFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConnectionCalls != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectionCalls))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Datagrams != nil {
+		size, err := m.Datagrams.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.TurnsClientsAway {
 		i--
@@ -1043,6 +1070,13 @@ func (m *NodeFigures) SizeVT() (n int) {
 	}
 	if m.TurnsClientsAway {
 		n += 3
+	}
+	if m.Datagrams != nil {
+		l = m.Datagrams.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConnectionCalls != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConnectionCalls))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1984,6 +2018,61 @@ func (m *NodeFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TurnsClientsAway = bool(v != 0)
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Datagrams", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Datagrams == nil {
+				m.Datagrams = &DatagramFigures{}
+			}
+			if err := m.Datagrams.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConnectionCalls", wireType)
+			}
+			m.ConnectionCalls = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConnectionCalls |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
