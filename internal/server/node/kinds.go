@@ -58,6 +58,7 @@ var kinds = map[reflect.Type]kind{
 	of[pb.Request_Watch]():       {service, access.ToRead, access.Small, (*handler).watch, nil},
 	of[pb.Request_List]():        {service, access.ToList, access.Small, nil, shard.List},
 	of[pb.Request_ReadRecords](): {service, access.ToReadRecords, access.Small, nil, shard.ReadRecords},
+	of[pb.Request_Ticket]():      {service, access.Only(pki.Client), access.Small, (*handler).giveTicket, nil},
 	of[pb.Request_Acknowledge](): {service, access.ToAcknowledge, access.Large, (*handler).acknowledge, nil},
 	// Package contact checks the right to each marker, away from the event loop.
 	of[pb.Request_Contacts](): {service, access.Only(pki.Admin, pki.Client), pb.MaxContactsCall, (*handler).inquire, nil},
