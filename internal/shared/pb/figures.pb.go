@@ -385,6 +385,8 @@ type ReplicaFigures struct {
 	New           bool                   `protobuf:"varint,10,opt,name=new,proto3" json:"new,omitempty"`                                          // a move or a split is still making it, so nothing relies on it yet
 	NoRoom        bool                   `protobuf:"varint,120,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                     // it leads, and refuses commits because too many replicas are short of disk space
 	DiskBytes     uint64                 `protobuf:"varint,121,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`            // about what it takes on its node's disk
+	HotRate       uint32                 `protobuf:"varint,1300,opt,name=hot_rate,json=hotRate,proto3" json:"hot_rate,omitempty"`                 // calls a second, if it leads, and has long had more of them than moving leaders can even out
+	Handovers     uint64                 `protobuf:"varint,1301,opt,name=handovers,proto3" json:"handovers,omitempty"`                            // how often it has begun to give the lead away because its node was slow or busy
 	// The control group's:
 	RetiredBelow      uint64 `protobuf:"varint,6,opt,name=retired_below,json=retiredBelow,proto3" json:"retired_below,omitempty"`
 	RotatedMs         int64  `protobuf:"varint,7,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`
@@ -490,6 +492,20 @@ func (x *ReplicaFigures) GetNoRoom() bool {
 func (x *ReplicaFigures) GetDiskBytes() uint64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *ReplicaFigures) GetHotRate() uint32 {
+	if x != nil {
+		return x.HotRate
+	}
+	return 0
+}
+
+func (x *ReplicaFigures) GetHandovers() uint64 {
+	if x != nil {
+		return x.Handovers
 	}
 	return 0
 }
@@ -618,7 +634,7 @@ const file_figures_proto_rawDesc = "" +
 	"\x10access_log_bytes\x18\x96\x05 \x01(\x04R\x0eaccessLogBytes\x12\x18\n" +
 	"\awatches\x18( \x01(\rR\awatches\x12,\n" +
 	"\x12disk_reserve_bytes\x18x \x01(\x04R\x10diskReserveBytes\x12$\n" +
-	"\x0eshort_of_space\x18y \x01(\bR\fshortOfSpace\"\xe4\x03\n" +
+	"\x0eshort_of_space\x18y \x01(\bR\fshortOfSpace\"\x9f\x04\n" +
 	"\x0eReplicaFigures\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\x04R\acommits\x12)\n" +
 	"\rshard_commits\x18\xe0\b \x01(\x04H\x00R\fshardCommits\x88\x01\x01\x12\x14\n" +
@@ -631,7 +647,11 @@ const file_figures_proto_rawDesc = "" +
 	" \x01(\bR\x03new\x12\x17\n" +
 	"\ano_room\x18x \x01(\bR\x06noRoom\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18y \x01(\x04R\tdiskBytes\x12#\n" +
+	"disk_bytes\x18y \x01(\x04R\tdiskBytes\x12\x1a\n" +
+	"\bhot_rate\x18\x94\n" +
+	" \x01(\rR\ahotRate\x12\x1d\n" +
+	"\thandovers\x18\x95\n" +
+	" \x01(\x04R\thandovers\x12#\n" +
 	"\rretired_below\x18\x06 \x01(\x04R\fretiredBelow\x12\x1d\n" +
 	"\n" +
 	"rotated_ms\x18\a \x01(\x03R\trotatedMs\x12)\n" +

@@ -148,6 +148,8 @@ func (m *ReplicaFigures) CloneVT() *ReplicaFigures {
 	r.New = m.New
 	r.NoRoom = m.NoRoom
 	r.DiskBytes = m.DiskBytes
+	r.HotRate = m.HotRate
+	r.Handovers = m.Handovers
 	r.RetiredBelow = m.RetiredBelow
 	r.RotatedMs = m.RotatedMs
 	r.KeyringRevision = m.KeyringRevision
@@ -415,6 +417,12 @@ func (this *ReplicaFigures) EqualVT(that *ReplicaFigures) bool {
 		return false
 	}
 	if p, q := this.ShardCommits, that.ShardCommits; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.HotRate != that.HotRate {
+		return false
+	}
+	if this.Handovers != that.Handovers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -830,6 +838,20 @@ func (m *ReplicaFigures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Handovers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Handovers))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.HotRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HotRate))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ShardCommits != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ShardCommits))
 		i--
@@ -1129,6 +1151,12 @@ func (m *ReplicaFigures) SizeVT() (n int) {
 	}
 	if m.ShardCommits != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ShardCommits))
+	}
+	if m.HotRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HotRate))
+	}
+	if m.Handovers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Handovers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2395,6 +2423,44 @@ func (m *ReplicaFigures) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShardCommits = &v
+		case 1300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HotRate", wireType)
+			}
+			m.HotRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HotRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Handovers", wireType)
+			}
+			m.Handovers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Handovers |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -93,6 +93,11 @@ type HealthReport struct {
 	Slow        bool        `protobuf:"varint,8,opt,name=slow,proto3" json:"slow,omitempty"`                                    // it has found itself much slower than its peers, and has yet to prove healthy
 	Unreached   []uint32    `protobuf:"varint,410,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`                 // the nodes of its groups to which its link is broken
 	Room        *ClientRoom `protobuf:"bytes,460,opt,name=room,proto3" json:"room,omitempty"`
+	// Release 0.5 sets none of these.
+	PeakUs      int64  `protobuf:"varint,1300,opt,name=peak_us,json=peakUs,proto3" json:"peak_us,omitempty"`                // write_us and round_trip_us together, as only the worst two recent intervals reach them
+	Recovering  bool   `protobuf:"varint,1301,opt,name=recovering,proto3" json:"recovering,omitempty"`                      // it is quick again, though slow is still set
+	AppliedRate uint32 `protobuf:"varint,1302,opt,name=applied_rate,json=appliedRate,proto3" json:"applied_rate,omitempty"` // calls a second in all of its replicas
+	LedRate     uint32 `protobuf:"varint,1303,opt,name=led_rate,json=ledRate,proto3" json:"led_rate,omitempty"`             // the part of that in the groups which it leads
 	// These time a round trip.
 	SentUs        int64 `protobuf:"varint,9,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`  // by the sender's clock
 	EchoUs        int64 `protobuf:"varint,10,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"` // sent_us of the receiver's oldest report that has not been echoed yet, or 0
@@ -199,6 +204,34 @@ func (x *HealthReport) GetRoom() *ClientRoom {
 		return x.Room
 	}
 	return nil
+}
+
+func (x *HealthReport) GetPeakUs() int64 {
+	if x != nil {
+		return x.PeakUs
+	}
+	return 0
+}
+
+func (x *HealthReport) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
+}
+
+func (x *HealthReport) GetAppliedRate() uint32 {
+	if x != nil {
+		return x.AppliedRate
+	}
+	return 0
+}
+
+func (x *HealthReport) GetLedRate() uint32 {
+	if x != nil {
+		return x.LedRate
+	}
+	return 0
 }
 
 func (x *HealthReport) GetSentUs() int64 {
@@ -357,7 +390,7 @@ var File_health_proto protoreflect.FileDescriptor
 const file_health_proto_rawDesc = "" +
 	"\n" +
 	"\fhealth.proto\x12\n" +
-	"ledgerlock\"\x8b\x03\n" +
+	"ledgerlock\"\x86\x04\n" +
 	"\fHealthReport\x12\x19\n" +
 	"\bwrite_us\x18\x01 \x01(\x03R\awriteUs\x12\x17\n" +
 	"\async_us\x18\x02 \x01(\x03R\x06syncUs\x12\"\n" +
@@ -370,7 +403,17 @@ const file_health_proto_rawDesc = "" +
 	"\rlast_write_us\x18\a \x01(\x03R\vlastWriteUs\x12\x12\n" +
 	"\x04slow\x18\b \x01(\bR\x04slow\x12\x1d\n" +
 	"\tunreached\x18\x9a\x03 \x03(\rR\tunreached\x12+\n" +
-	"\x04room\x18\xcc\x03 \x01(\v2\x16.ledgerlock.ClientRoomR\x04room\x12\x17\n" +
+	"\x04room\x18\xcc\x03 \x01(\v2\x16.ledgerlock.ClientRoomR\x04room\x12\x18\n" +
+	"\apeak_us\x18\x94\n" +
+	" \x01(\x03R\x06peakUs\x12\x1f\n" +
+	"\n" +
+	"recovering\x18\x95\n" +
+	" \x01(\bR\n" +
+	"recovering\x12\"\n" +
+	"\fapplied_rate\x18\x96\n" +
+	" \x01(\rR\vappliedRate\x12\x1a\n" +
+	"\bled_rate\x18\x97\n" +
+	" \x01(\rR\aledRate\x12\x17\n" +
 	"\asent_us\x18\t \x01(\x03R\x06sentUs\x12\x17\n" +
 	"\aecho_us\x18\n" +
 	" \x01(\x03R\x06echoUs\x12\x17\n" +

@@ -35,6 +35,10 @@ func (m *HealthReport) CloneVT() *HealthReport {
 	r.LastWriteUs = m.LastWriteUs
 	r.Slow = m.Slow
 	r.Room = m.Room.CloneVT()
+	r.PeakUs = m.PeakUs
+	r.Recovering = m.Recovering
+	r.AppliedRate = m.AppliedRate
+	r.LedRate = m.LedRate
 	r.SentUs = m.SentUs
 	r.EchoUs = m.EchoUs
 	r.HeldUs = m.HeldUs
@@ -144,6 +148,18 @@ func (this *HealthReport) EqualVT(that *HealthReport) bool {
 	if !this.Room.EqualVT(that.Room) {
 		return false
 	}
+	if this.PeakUs != that.PeakUs {
+		return false
+	}
+	if this.Recovering != that.Recovering {
+		return false
+	}
+	if this.AppliedRate != that.AppliedRate {
+		return false
+	}
+	if this.LedRate != that.LedRate {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -236,6 +252,39 @@ func (m *HealthReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LedRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedRate))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.AppliedRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedRate))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Recovering {
+		i--
+		if m.Recovering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.PeakUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakUs))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Room != nil {
 		size, err := m.Room.MarshalToSizedBufferVT(dAtA[:i])
@@ -495,6 +544,18 @@ func (m *HealthReport) SizeVT() (n int) {
 	if m.Room != nil {
 		l = m.Room.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PeakUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakUs))
+	}
+	if m.Recovering {
+		n += 3
+	}
+	if m.AppliedRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedRate))
+	}
+	if m.LedRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -884,6 +945,83 @@ func (m *HealthReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakUs", wireType)
+			}
+			m.PeakUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recovering = bool(v != 0)
+		case 1302:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedRate", wireType)
+			}
+			m.AppliedRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1303:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedRate", wireType)
+			}
+			m.LedRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
