@@ -410,9 +410,12 @@ func (x *NodeList) GetDisowned() *DisownedNodes {
 
 // DisownedNodes names the removed nodes whose folders may be in other hands. A client never speaks to one again.
 type DisownedNodes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"` // by the CA's key
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Names     []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"` // by the CA's key
+	// If that CA has replaced another, these are its key and the other's signature of that, for the clients that have only the other.
+	Ca            []byte `protobuf:"bytes,3,opt,name=ca,proto3" json:"ca,omitempty"`
+	Endorsement   []byte `protobuf:"bytes,4,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +460,20 @@ func (x *DisownedNodes) GetNames() []string {
 func (x *DisownedNodes) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *DisownedNodes) GetCa() []byte {
+	if x != nil {
+		return x.Ca
+	}
+	return nil
+}
+
+func (x *DisownedNodes) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
 	}
 	return nil
 }
@@ -3130,10 +3147,12 @@ const file_client_proto_rawDesc = "" +
 	"\bNodeList\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x126\n" +
-	"\bdisowned\x18\x88\t \x01(\v2\x19.ledgerlock.DisownedNodesR\bdisowned\"C\n" +
+	"\bdisowned\x18\x88\t \x01(\v2\x19.ledgerlock.DisownedNodesR\bdisowned\"u\n" +
 	"\rDisownedNodes\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"4\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x0e\n" +
+	"\x02ca\x18\x03 \x01(\fR\x02ca\x12 \n" +
+	"\vendorsement\x18\x04 \x01(\fR\vendorsement\"4\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"L\n" +

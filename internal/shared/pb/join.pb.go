@@ -29,6 +29,7 @@ type TokenSecret struct {
 	Seed          []byte                 `protobuf:"bytes,1,opt,name=seed,proto3" json:"seed,omitempty"` // of an Ed25519 key
 	Ca            []byte                 `protobuf:"bytes,2,opt,name=ca,proto3" json:"ca,omitempty"`     // the CA's public key
 	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Disowned      []string               `protobuf:"bytes,4,rep,name=disowned,proto3" json:"disowned,omitempty"` // the removed nodes whose folders may be in other hands
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +81,13 @@ func (x *TokenSecret) GetCa() []byte {
 func (x *TokenSecret) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *TokenSecret) GetDisowned() []string {
+	if x != nil {
+		return x.Disowned
 	}
 	return nil
 }
@@ -754,11 +762,12 @@ const file_join_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"join.proto\x12\n" +
-	"ledgerlock\x1a\x0eregister.proto\"O\n" +
+	"ledgerlock\x1a\x0eregister.proto\"k\n" +
 	"\vTokenSecret\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\fR\x04seed\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1c\n" +
-	"\taddresses\x18\x03 \x03(\tR\taddresses\"\xa3\x02\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x1a\n" +
+	"\bdisowned\x18\x04 \x03(\tR\bdisowned\"\xa3\x02\n" +
 	"\x05Token\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12-\n" +

@@ -157,6 +157,7 @@ type Enrolment struct {
 	Token         string                 `protobuf:"bytes,660,opt,name=token,proto3" json:"token,omitempty"`      // the ID of the one with which the names have joined
 	Renews        bool                   `protobuf:"varint,661,opt,name=renews,proto3" json:"renews,omitempty"`   // The names renew by themselves, which does not move expires.
 	Follow        []*Enrolment_Prefix    `protobuf:"bytes,640,rep,name=follow,proto3" json:"follow,omitempty"`
+	Rollouts      bool                   `protobuf:"varint,1700,opt,name=rollouts,proto3" json:"rollouts,omitempty"` // The names may plan and abort rollouts.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +255,13 @@ func (x *Enrolment) GetFollow() []*Enrolment_Prefix {
 	return nil
 }
 
+func (x *Enrolment) GetRollouts() bool {
+	if x != nil {
+		return x.Rollouts
+	}
+	return false
+}
+
 // Prefix is the text around each place where a prefix has its holder's name.
 type Enrolment_Prefix struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +323,7 @@ const file_register_proto_rawDesc = "" +
 	"\fRegisterPage\x125\n" +
 	"\n" +
 	"enrolments\x18\x01 \x03(\v2\x15.ledgerlock.EnrolmentR\n" +
-	"enrolments\"\xd8\x02\n" +
+	"enrolments\"\xf5\x02\n" +
 	"\tEnrolment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x120\n" +
@@ -325,7 +333,8 @@ const file_register_proto_rawDesc = "" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x15\n" +
 	"\x05token\x18\x94\x05 \x01(\tR\x05token\x12\x17\n" +
 	"\x06renews\x18\x95\x05 \x01(\bR\x06renews\x125\n" +
-	"\x06follow\x18\x80\x05 \x03(\v2\x1c.ledgerlock.Enrolment.PrefixR\x06follow\x1a\x1e\n" +
+	"\x06follow\x18\x80\x05 \x03(\v2\x1c.ledgerlock.Enrolment.PrefixR\x06follow\x12\x1b\n" +
+	"\brollouts\x18\xa4\r \x01(\bR\brollouts\x1a\x1e\n" +
 	"\x06Prefix\x12\x14\n" +
 	"\x05parts\x18\x01 \x03(\fR\x05partsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 

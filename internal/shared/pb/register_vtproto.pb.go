@@ -103,6 +103,7 @@ func (m *Enrolment) CloneVT() *Enrolment {
 	r.Expires = m.Expires
 	r.Token = m.Token
 	r.Renews = m.Renews
+	r.Rollouts = m.Rollouts
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -310,6 +311,9 @@ func (this *Enrolment) EqualVT(that *Enrolment) bool {
 	if this.Renews != that.Renews {
 		return false
 	}
+	if this.Rollouts != that.Rollouts {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -509,6 +513,18 @@ func (m *Enrolment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rollouts {
+		i--
+		if m.Rollouts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6a
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Renews {
 		i--
 		if m.Renews {
@@ -701,6 +717,9 @@ func (m *Enrolment) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Renews {
+		n += 3
+	}
+	if m.Rollouts {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1347,6 +1366,26 @@ func (m *Enrolment) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Renews = bool(v != 0)
+		case 1700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rollouts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rollouts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

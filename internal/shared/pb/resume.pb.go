@@ -25,14 +25,15 @@ const (
 
 // Resume is answered with a plan. With that plan's token, the node also gives the word, unless something stands in the way.
 type Resume struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Confirm       string                 `protobuf:"bytes,1,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	Without       []string               `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"` // anchors that are left out, even if that leaves a bare majority
-	Moved         bool                   `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`    // anchors that run on copies were moved, and their originals are off for good
-	Archive       *ArchiveReach          `protobuf:"bytes,620,opt,name=archive,proto3" json:"archive,omitempty"`
-	WithinMs      int64                  `protobuf:"varint,1060,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"` // how long the caller waits, and so how long the anchors may take to store the word
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Confirm            string                 `protobuf:"bytes,1,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Without            []string               `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"`                                                       // anchors that are left out, even if that leaves a bare majority
+	Moved              bool                   `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`                                                          // anchors that run on copies were moved, and their originals are off for good
+	AnchorsNotRestored bool                   `protobuf:"varint,1700,opt,name=anchors_not_restored,json=anchorsNotRestored,proto3" json:"anchors_not_restored,omitempty"` // the anchors beside nodes that are behind were not put back with those
+	Archive            *ArchiveReach          `protobuf:"bytes,620,opt,name=archive,proto3" json:"archive,omitempty"`
+	WithinMs           int64                  `protobuf:"varint,1060,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"` // how long the caller waits, and so how long the anchors may take to store the word
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Resume) Reset() {
@@ -82,6 +83,13 @@ func (x *Resume) GetWithout() []string {
 func (x *Resume) GetMoved() bool {
 	if x != nil {
 		return x.Moved
+	}
+	return false
+}
+
+func (x *Resume) GetAnchorsNotRestored() bool {
+	if x != nil {
+		return x.AnchorsNotRestored
 	}
 	return false
 }
@@ -808,11 +816,12 @@ var File_resume_proto protoreflect.FileDescriptor
 const file_resume_proto_rawDesc = "" +
 	"\n" +
 	"\fresume.proto\x12\n" +
-	"ledgerlock\x1a\rcluster.proto\"\xa5\x01\n" +
+	"ledgerlock\x1a\rcluster.proto\"\xd8\x01\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aconfirm\x18\x01 \x01(\tR\aconfirm\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\x12\x14\n" +
-	"\x05moved\x18\x03 \x01(\bR\x05moved\x123\n" +
+	"\x05moved\x18\x03 \x01(\bR\x05moved\x121\n" +
+	"\x14anchors_not_restored\x18\xa4\r \x01(\bR\x12anchorsNotRestored\x123\n" +
 	"\aarchive\x18\xec\x04 \x01(\v2\x18.ledgerlock.ArchiveReachR\aarchive\x12\x1c\n" +
 	"\twithin_ms\x18\xa4\b \x01(\x03R\bwithinMs\"\xb8\x01\n" +
 	"\fArchiveReach\x12\x14\n" +

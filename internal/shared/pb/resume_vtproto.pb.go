@@ -28,6 +28,7 @@ func (m *Resume) CloneVT() *Resume {
 	r := new(Resume)
 	r.Confirm = m.Confirm
 	r.Moved = m.Moved
+	r.AnchorsNotRestored = m.AnchorsNotRestored
 	r.Archive = m.Archive.CloneVT()
 	r.WithinMs = m.WithinMs
 	if rhs := m.Without; rhs != nil {
@@ -312,6 +313,9 @@ func (this *Resume) EqualVT(that *Resume) bool {
 		return false
 	}
 	if this.WithinMs != that.WithinMs {
+		return false
+	}
+	if this.AnchorsNotRestored != that.AnchorsNotRestored {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -738,6 +742,18 @@ func (m *Resume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnchorsNotRestored {
+		i--
+		if m.AnchorsNotRestored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6a
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.WithinMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithinMs))
@@ -1443,6 +1459,9 @@ func (m *Resume) SizeVT() (n int) {
 	if m.WithinMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithinMs))
 	}
+	if m.AnchorsNotRestored {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1892,6 +1911,26 @@ func (m *Resume) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnchorsNotRestored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnchorsNotRestored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
