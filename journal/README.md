@@ -202,6 +202,7 @@ Losses, wrong answers and other bugs have [a list of their own](bugs.md).
 - [scale-out](scale-out.md): What broke on many machines.
 - [first-release-at-scale](first-release-at-scale.md): The first release's figures on many machines.
 - [separate-machines](separate-machines.md): The slowest commits when each server has its own machine.
+- [where-the-time-goes](where-the-time-goes.md): A whole fleet on separate machines, by phase, beside the least that they could need.
 - [thousand-machines](thousand-machines.md): The drill on 500 machines, and its rehearsals.
 - [peers-as-a-fleet](peers-as-a-fleet.md): Valkey, PostgreSQL, NATS and etcd with 60,000 mutual TLS clients.
 - [the-load](the-load.md): A real overload, text, and what the load itself costs.
