@@ -53,16 +53,15 @@ func DialFlow(ctx context.Context, network Network, address string) (Flow, error
 	return nil, ErrNoDatagrams
 }
 
-// ExportSize is the length of what Export returns.
-const ExportSize = 64
-
-// Export returns a secret that only the two ends of a client's stream know, and that no other stream has (RFC 8446, section 7.5).
-// The caller must not change it.
-func Export(s Stream) ([]byte, error) {
-	if e, ok := s.(interface{ Export() ([]byte, error) }); ok {
-		return e.Export()
+// ExporterOf returns the function that derives secrets which only the two ends of a stream know (RFC 8446, section 7.5).
+// Any goroutine may call it.
+func ExporterOf(s Stream) func(label string, context []byte, length int) ([]byte, error) {
+	if e, ok := s.(interface {
+		Export(label string, context []byte, length int) ([]byte, error)
+	}); ok {
+		return e.Export
 	}
-	return nil, ErrNoDatagrams
+	return func(string, []byte, int) ([]byte, error) { return nil, ErrNoDatagrams }
 }
 
 // Source is where a datagram came from, and so where its answer goes.

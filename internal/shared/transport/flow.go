@@ -86,17 +86,8 @@ func flowError(err error) error {
 	return errors.Join(ErrUnreachable, err)
 }
 
-// exportLabel is for private use, which RFC 5705 allows without registration if it begins with "EXPERIMENTAL".
-const exportLabel = "EXPERIMENTAL-ledgerlock-datagrams"
-
-// Export is for the function of that name. A listener calls it before trim erases what it is derived from.
-func (s *tlsStream) Export() ([]byte, error) {
-	if s.exported != nil {
-		return s.exported[:], nil
-	}
-	if s.trimmed {
-		return nil, ErrNoDatagrams
-	}
+// Export is for ExporterOf.
+func (s *tlsStream) Export(label string, context []byte, length int) ([]byte, error) {
 	state := s.ConnectionState()
-	return state.ExportKeyingMaterial(exportLabel, nil, ExportSize)
+	return state.ExportKeyingMaterial(label, context, length)
 }

@@ -10,9 +10,9 @@ import (
 
 const errMessageSize = syscall.EMSGSIZE
 
-// sendNow drops a datagram that the system has no room for, where Write would wait.
+// sendNow drops a datagram that the system has no room for, where Write would wait. A test's own kind of socket must not wait.
 func sendNow(conn net.Conn, p []byte) error {
-	socket, ok := conn.(syscall.Conn)
+	socket, ok := conn.(*net.UDPConn)
 	if !ok {
 		_, err := conn.Write(p)
 		return err

@@ -127,7 +127,7 @@ func TestThereAreNoDatagramsPastAProxyOrWithoutAWayToDialThem(t *testing.T) {
 	}
 }
 
-func TestBothEndsExportOneSecretThatNoOtherStreamHas(t *testing.T) {
+func TestBothEndsExportSecretsThatNoOtherStreamHas(t *testing.T) {
 	issuer := must.Get(pki.NewIssuer(time.Now()))
 	l := must.Get(holder(issuer, pki.Node).Listen("127.0.0.1:0", slog.New(slog.DiscardHandler))).(*tlsListener)
 	t.Cleanup(func() { _ = l.Close() })
@@ -135,13 +135,13 @@ func TestBothEndsExportOneSecretThatNoOtherStreamHas(t *testing.T) {
 	go func() { _ = l.Serve(func(s Stream) { accepted <- s }) }()
 	client := holder(issuer, pki.Client)
 	for range 2 {
-		secret := must.Get(Export(must.Get(client.Dial(t.Context(), l.Addr().String(), pki.Node, time.Minute))))
-		must.Equal(t, len(secret), ExportSize)
-		must.Equal(t, string(must.Get(Export(<-accepted))), string(secret))
-		secrets[string(secret)] = true
+		dialed := must.Get(client.Dial(t.Context(), l.Addr().String(), pki.Node, time.Minute))
+		ends := []Stream{dialed, <-accepted}
+		for _, context := range []string{"one", "two"} {
+			secret := must.Get(ExporterOf(ends[0])("EXPERIMENTAL", []byte(context), 64))
+			must.Equal(t, string(must.Get(ExporterOf(ends[1])("EXPERIMENTAL", []byte(context), 64))), string(secret))
+			secrets[string(secret)] = true
+		}
 	}
-	must.Equal(t, len(secrets), 2)
-	must.Get(holder(issuer, pki.Admin).Dial(t.Context(), l.Addr().String(), pki.Node, time.Minute))
-	_, err := Export(<-accepted)
-	must.Equal(t, errors.Is(err, ErrNoDatagrams), true)
+	must.Equal(t, len(secrets), 4)
 }

@@ -10,8 +10,8 @@ import (
 // noCertificate stands in for those that trim has dropped.
 var noCertificate = new(x509.Certificate)
 
-// handshakeOnly names the fields that run the handshake, export keying material, and make session tickets.
-var handshakeOnly = []string{"handshakeFn", "ekm", "resumptionSecret"}
+// handshakeOnly names the fields that run the handshake, and make session tickets.
+var handshakeOnly = []string{"handshakeFn", "resumptionSecret"}
 
 // trim drops what crypto/tls keeps of an accepted connection's handshake, and never reads again. That is a third of
 // the connection's memory, and half of what the garbage collector has to mark. Nothing else may be using the connection.

@@ -2,7 +2,8 @@ package machine
 
 import (
 	"context"
-	"crypto/sha512"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net"
@@ -79,12 +80,6 @@ func (p *Pipe) Hold() (release func()) {
 		p.held--
 		p.advance()
 	}
-}
-
-// Secret is what transport.Export returns at both ends.
-func (p *Pipe) Secret() []byte {
-	secret := sha512.Sum512(fmt.Append(nil, "connection ", p.number))
-	return secret[:]
 }
 
 // Sender is who From has shown itself to be. It is set once OnConnect has returned.
@@ -170,8 +165,14 @@ type stream struct{ out *Pipe }
 
 func (s stream) Peer() pki.Identity { return s.out.Back.sender }
 
-// Export is for transport.Export.
-func (s stream) Export() ([]byte, error) { return s.out.Secret(), nil }
+// Export is for transport.ExporterOf.
+func (s stream) Export(label string, context []byte, length int) ([]byte, error) {
+	secret, err := hkdf.Key(sha256.New, fmt.Append(nil, "connection ", s.out.number), context, label, length)
+	if w := s.out.world; err == nil && w.OnExport != nil && !s.out.Dialed {
+		w.OnExport(s.Peer(), secret)
+	}
+	return secret, err
+}
 
 // Delivery is for transport.DeliveryOn.
 func (s stream) Delivery(silence time.Duration) transport.Delivery {

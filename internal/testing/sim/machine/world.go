@@ -21,6 +21,8 @@ import (
 	"testing"
 	"testing/cryptotest"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
 // Epoch is the true time at which every world begins.
@@ -49,6 +51,8 @@ type World struct {
 	// Weather is what happens to any datagram. OnDatagram, if set, sees each as it leaves, and may keep it.
 	Weather    Weather
 	OnDatagram func(*Datagram)
+	// OnExport, if set, is told of each secret that a listener's end of a connection derives, and of who has dialed it.
+	OnExport func(dialer pki.Identity, secret []byte)
 
 	now       time.Duration
 	timers    timers
