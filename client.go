@@ -60,7 +60,7 @@ func WithIntentStore(store IntentStore) Option { return func(s *setup.Client) { 
 
 // WithDialer replaces TCP. The client runs mutual TLS over what dial returns.
 func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
-	return func(s *setup.Client) { s.Dial = dial }
+	return func(s *setup.Client) { s.Dial, s.DialUDP = dial, nil }
 }
 
 // WithCompression makes every write of a client [Compressed].

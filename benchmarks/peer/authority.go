@@ -14,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 // These files, in a cluster's directory, each hold a certificate and its key. They protect nothing, and go with the cluster.
@@ -89,7 +91,7 @@ func (a *authority) clientConfig(name string) (*tls.Config, error) {
 	pair, err := issue(&a.Certificate, name, &x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}, RootCAs: a.roots, ServerName: loopback,
-		CurvePreferences:            []tls.CurveID{tls.X25519}, // This only shortens the setup.
+		CurvePreferences:            []tls.CurveID{tls.X25519}, // This shortens the setup, and a cold commit.
 		DynamicRecordSizingDisabled: true,                      // So a commit is one record.
 	}, err
 }
@@ -98,5 +100,9 @@ func (a *authority) clientConfig(name string) (*tls.Config, error) {
 var quietDialer = &net.Dialer{KeepAlive: -1}
 
 func dialTLS(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
-	return (&tls.Dialer{NetDialer: quietDialer, Config: config}).DialContext(ctx, "tcp", address)
+	dialer := quietDialer
+	if *cold { // Closed connections keep their ports for a minute.
+		dialer = load.DialerFor("tcp", address)
+	}
+	return (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, "tcp", address)
 }

@@ -161,7 +161,11 @@ func servePart(ctx context.Context, front front) error {
 		if err != nil {
 			return nil, err
 		}
-		return front.dial(ctx, a.Addresses[object%len(a.Addresses)], config)
+		address := a.Addresses[object%len(a.Addresses)]
+		if *cold {
+			return newColdClient(ctx, front, address, config)
+		}
+		return front.dial(ctx, address, config)
 	})
 	if err != nil {
 		return err

@@ -53,7 +53,7 @@ func serveGateway(ctx context.Context, p product, address string) error {
 	}
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own},
-		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: ca.roots, SessionTicketsDisabled: true,
+		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: ca.roots, SessionTicketsDisabled: !*cold,
 	}
 	for {
 		conn, err := listener.Accept()

@@ -149,7 +149,7 @@ func (j *job) offer(ctx context.Context, o offer) (*load.Report, error) {
 	}}.Run(ctx, recorder)
 	return &load.Report{
 		Offered: rate, Summary: recorder.Summary(j.Of > 1), Objects: j.size(), From: w.From, Seconds: w.Duration.Seconds(),
-		Parts: []int{j.Index + 1}, Of: j.Of, Load: <-cost,
+		Parts: []int{j.Index + 1}, Of: j.Of, Load: <-cost, Cold: *cold,
 	}, ctx.Err()
 }
 

@@ -30,6 +30,7 @@ var (
 	objects  = flag.Int("objects", 60_000, "how many objects; a fleet has a client for each")
 	inFlight = flag.Int("in-flight", 16384, "the most calls at once in one process, up to half its objects; later ones wait, and the wait counts")
 	useText  = flag.Bool("text", false, "commit configurations, compressed with Zstandard, in place of random bytes")
+	cold     = flag.Bool("cold", false, "a fleet's clients connect for each commit, and resume their TLS sessions")
 	asJSON   = flag.Bool("json", false, "print the reports as JSON")
 	role     = flag.String("role", "", "set by the program for the processes that it starts: part, or the address of a gateway")
 )

@@ -56,6 +56,7 @@ func drillFleetCommand(d *faults.Drill) *cobra.Command {
 	share := flags.String("part", "1/1", "take share `I/N` of the appliances")
 	flags.IntVar(&d.Entries, "entries", 8, "how many of the nodes these appliances have in their profiles; 0 is all")
 	flags.Uint64Var(&config.Seed, "seed", 1, "picks the contents and the arrivals")
+	flags.BoolVar(&config.TLSOnly, "tls-only", false, "the appliances use no datagrams")
 	flags.DurationVar(&config.Timeout, "timeout", 10*time.Second, "limit on one call, after which the appliance makes another")
 	flags.DurationVar(&config.Patience, "patience", 3*time.Minute, "limit on the start, and on each step of the audit")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

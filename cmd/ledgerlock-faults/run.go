@@ -43,6 +43,7 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&o.Dir, "dir", os.TempDir(), "where to make the run's directory")
 	flags.StringVar(&o.StateDir, "state", "", "where to keep the appliances' state (default: with the rest)")
 	flags.StringVar(&o.Binary, "binary", "", "the ledgerlock command (default: built from the module in the working directory)")
+	flags.BoolVar(&o.TLSOnly, "tls-only", false, "the appliances use no datagrams")
 	flags.BoolVar(&keep, "keep", false, "keep the logs, disks and records of a run that passes")
 	return cmd
 }

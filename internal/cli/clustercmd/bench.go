@@ -57,6 +57,8 @@ With --json it prints committed_per_s, p50_ms, p99_ms, max_ms, closed, unknown, 
 	flags.BoolVar(&c.Fleet, "fleet", false, "give each object a client with its own identity and connection (needs the admin's profile)")
 	flags.IntVar(&c.ObjectsEach, "objects-each", c.ObjectsEach, "give each client of a fleet this many objects, and as many commits at once; --objects then counts the clients")
 	flags.BoolVar(&c.Isolated, "isolated", false, "the clients share no caches or dial limits, so each checks every signature itself")
+	flags.BoolVar(&c.TLSOnly, "tls-only", false, "use no datagrams, as behind a firewall that passes only TCP")
+	flags.BoolVar(&c.Cold, "cold", false, "before each call, a fleet's client loses its sockets and the key generation, as if long idle")
 	flags.BoolVar(&c.Fresh, "fresh", false, "a fleet's clients start at any node, as new ones do, and not at their leaders'")
 	flags.BoolVar(&c.Blocking, "blocking", false, "make blocking calls in place of pipelines, and give each client of a fleet its own state directory")
 	flags.StringVar(&c.Prefix, "prefix", "", `of the objects' names (default "bench/", after the profile's first write prefix)`)

@@ -15,7 +15,7 @@ import (
 
 // Apply returns the settings that some options make of the defaults.
 func Apply[Option ~func(*Client)](opts []Option) *Client {
-	s := &Client{Runtime: host.Real, Dial: transport.DialAsClient}
+	s := &Client{Runtime: host.Real, Dial: transport.DialAsClient, DialUDP: transport.DialUDPAsClient}
 	for _, opt := range opts {
 		opt(s)
 	}
@@ -49,7 +49,7 @@ func (s *Client) PrepareRenewal(p *profile.Profile) *renewal.Config {
 func (s *Client) NewPool(addresses []string, credentials *pki.Credentials, verifier *proof.Verifier) *link.Pool {
 	if s.Network == nil {
 		s.Disowned = cmp.Or(s.Disowned, s.disownedOf(credentials))
-		s.Network = transport.TLS{Credentials: leading(verifier, credentials), DialFunc: link.Reporting(s.Dial), Isolated: s.Isolated, SpeaksFirst: true, Sessions: new(transport.Sessions)}
+		s.Network = transport.TLS{Credentials: leading(verifier, credentials), DialFunc: link.Reporting(s.Dial), UDP: s.DialUDP, Isolated: s.Isolated, SpeaksFirst: true, Sessions: new(transport.Sessions)}
 	}
 	pool := link.New(s.Runtime, s.Network, addresses, verifier)
 	if s.Disowned != nil {

@@ -22,6 +22,10 @@ type Client struct {
 	// Network replaces mutual TLS over Dial.
 	Network transport.Network
 	Dial    transport.DialFunc
+	// DialUDP makes the sockets for datagrams. If it is nil, every call goes over TLS.
+	DialUDP transport.DialFunc
+	// OnAnswer is told how each call's answer has come. It must not wait.
+	OnAnswer func(byDatagram bool)
 	// Applicant goes with Network. It returns the network on which a key asks for a certificate. Without it, such a client does not renew.
 	Applicant func(crypto.Signer) transport.Network
 	// OnRenewal is told of each try to renew.

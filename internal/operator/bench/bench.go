@@ -66,7 +66,7 @@ func Run(ctx context.Context, profile *ledgerlock.Profile, c Config) (*load.Repo
 	if c.Overload {
 		c.InFlight = c.partsObjects()
 	}
-	clients, err := newClients(profile, c.StateDir, c.Isolated)
+	clients, err := newClients(profile, &c)
 	if err != nil {
 		return nil, err
 	}
@@ -172,8 +172,10 @@ func (r *run) offer(ctx context.Context) (*load.Report, error) {
 		From: r.Start.Add(r.Warmup).UTC(), Seconds: r.Duration.Seconds(),
 		Objects: len(r.objects), Parts: []int{r.Part}, Of: r.Parts, Kinds: map[string]load.Summary{},
 	}
-	report.SharedIntentLog, report.Isolated = r.Fleet && !r.Blocking, r.Isolated
+	report.SharedIntentLog, report.Isolated, report.Cold = r.Fleet && !r.Blocking, r.Isolated, r.Cold
 	dialedBefore := int(r.clients.dialed.Load())
+	r.clients.overTLS.Store(0)
+	r.clients.byDatagram.Store(0)
 	r.Progress(fmt.Sprintf("measuring for %v", r.Duration))
 	if r.CPUProfile != nil {
 		if err := pprof.StartCPUProfile(r.CPUProfile); err != nil {
@@ -217,6 +219,7 @@ func (r *run) offer(ctx context.Context) (*load.Report, error) {
 
 	report.Connections = int(r.clients.dialed.Load())
 	report.Dials = report.Connections - dialedBefore
+	report.OverTLS, report.ByDatagram = r.clients.overTLS.Load(), r.clients.byDatagram.Load()
 	report.Summary = commits.Summary(r.Parts > 1)
 	for name, recorder := range kinds {
 		report.Kinds[name] = recorder.Summary(r.Parts > 1)

@@ -37,11 +37,12 @@ func TestRun(t *testing.T) {
 		first   string // the first object's name
 		kinds   int
 	}{
-		"sessions":   {admin, func(*Config) {}, "bench/0000000", 0},
-		"saturation": {admin, func(c *Config) { c.Rate = new(0.0) }, "bench/0000000", 0},
-		"Put":        {admin, func(c *Config) { c.Call = Put }, "bench/0000000", 0},
-		"Update":     {admin, func(c *Config) { c.Call = Update }, "bench/0000000", 0},
-		"a fleet":    {admin, func(c *Config) { c.Fleet = true }, "bench/0000000", 0},
+		"sessions":              {admin, func(*Config) {}, "bench/0000000", 0},
+		"saturation":            {admin, func(c *Config) { c.Rate = new(0.0) }, "bench/0000000", 0},
+		"Put":                   {admin, func(c *Config) { c.Call = Put }, "bench/0000000", 0},
+		"Update":                {admin, func(c *Config) { c.Call = Update }, "bench/0000000", 0},
+		"a fleet":               {admin, func(c *Config) { c.Fleet = true }, "bench/0000000", 0},
+		"a cold fleet over TLS": {admin, func(c *Config) { c.Fleet, c.Cold, c.TLSOnly = true, true, true }, "bench/0000000", 0},
 		"an overload of text": {admin, func(c *Config) {
 			c.Fleet, c.Isolated, c.Text, c.Overload, c.ObjectsEach = true, true, true, true, 3
 			c.Changes = []load.RateChange{{At: 100 * time.Millisecond, Rate: 5000}}
@@ -62,6 +63,9 @@ func TestRun(t *testing.T) {
 			}
 			if report.Void() != nil || report.Max == 0 || report.Unknown+report.Errors > 0 || len(report.Kinds) != c.kinds {
 				t.Errorf("the report is:\n%v", report)
+			}
+			if config.Cold && report.Dials == 0 || config.TLSOnly && report.ByDatagram > 0 {
+				t.Errorf("the calls went the wrong way:\n%v", report)
 			}
 			if after, err := observer.Head(t.Context(), c.first); err != nil || after.Version <= before.Version {
 				t.Errorf("%s went from version %d to %d: %v", c.first, before.Version, after.Version, err)

@@ -22,7 +22,7 @@ func (r *run) commitStream() (s load.Stream) {
 
 func (r *run) commit(ctx context.Context, job load.Job) (load.Outcome, error) {
 	size := r.drawSize()
-	outcome, err := r.objects[job.Object].commit(ctx, r.Call, r.contents(job.Scratch, size))
+	outcome, err := r.objectOf(job.Object).commit(ctx, r.Call, r.contents(job.Scratch, size))
 	r.recordSize(size, job.Due, outcome, err)
 	return outcome, err
 }
@@ -39,7 +39,7 @@ type pipelined struct {
 func (r *run) newPipeline() func(context.Context, *load.Pending) {
 	pipeline := r.objects[0].client.Pipeline(ledgerlock.PipelineLimits{Writes: r.InFlight, Bytes: maxBytesInFlight})
 	return func(ctx context.Context, p *load.Pending) {
-		o := &r.objects[p.Object]
+		o := r.objectOf(p.Object)
 		if o.doubt != nil { // Resolving that takes a blocking call.
 			job := load.Job{Object: p.Object, Due: p.Due, Scratch: load.NewScratch()}
 			go func() { p.End(r.commit(ctx, job)) }()

@@ -53,6 +53,10 @@ type Config struct {
 	ObjectsEach int
 	// Isolated makes the clients share no caches or dial limits. Each then checks every signature itself.
 	Isolated bool
+	// TLSOnly keeps the clients from using datagrams.
+	TLSOnly bool
+	// Cold makes each call of a fleet that of a client which has been idle for several rotations, and whose sockets are gone.
+	Cold bool
 	// Fresh has a fleet's clients start at any node, as new appliances do, and not at their leaders'.
 	Fresh bool
 	// InFlight is the most calls of each kind that one part makes at once.
@@ -133,6 +137,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("--objects is from %d to %d", c.Parts, maxObjects)
 	case c.ObjectsEach < 1 || c.ObjectsEach > maxObjects/c.Objects || c.ObjectsEach > 1 && !c.Fleet:
 		return fmt.Errorf("--objects-each needs --fleet, and is from 1 to %d for so many clients", maxObjects/c.Objects)
+	case c.Cold && (!c.Fleet || c.ObjectsEach > 1 || c.Rate != nil && c.ReadRate != nil):
+		return errors.New("--cold needs --fleet, with one object for each client, and only one of --rate and --read-rate")
 	case c.Overload && c.atOnce(c.partsObjects()) < c.partsObjects():
 		return fmt.Errorf("with --overload, the objects of one part may hold at most %d MiB", maxBytesInFlight>>20)
 	case c.Connections < 1 || c.InFlight < 1:

@@ -32,13 +32,22 @@ func (r *run) enrollFleet(ctx context.Context) (err error) {
 	clients := r.share(r.Objects)
 	return r.eachOf(ctx, clients, func(_ context.Context, first *object, job load.Job) (err error) {
 		first.name = r.objectName(job.Object)
-		first.client, err = r.clients.appliance(first.name, leaderOf(cluster, first.name), !r.Blocking)
+		first.client, first.pool, err = r.clients.appliance(first.name, leaderOf(cluster, first.name), !r.Blocking)
 		for i := 1; i < r.ObjectsEach; i++ {
 			o := &r.objects[i*clients+job.Object]
 			o.name, o.client = first.name+"-"+strconv.Itoa(i), first.client
 		}
 		return err
 	})
+}
+
+// objectOf returns the object for a call of the load. In a cold run, its client first loses its sockets and its keys.
+func (r *run) objectOf(i int) *object {
+	o := &r.objects[i]
+	if r.Cold {
+		o.pool.GoCold()
+	}
+	return o
 }
 
 // settledStatus returns the status once every shard has its preferred leader, or else after maxSettle.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/link"
 	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
@@ -22,6 +23,7 @@ func checksum(contents []byte) uint64 { return maphash.Bytes(checksumSeed, conte
 type object struct {
 	name    string
 	client  *ledgerlock.Client
+	pool    *link.Pool // This is nil unless it is the first object of a fleet's client.
 	session *ledgerlock.Session
 
 	head     ledgerlock.Head

@@ -13,7 +13,7 @@ func (r *run) readStream() load.Stream {
 		return load.Stream{Pipeline: r.newReadPipeline}
 	}
 	return load.Stream{Call: func(ctx context.Context, job load.Job) (load.Outcome, error) {
-		return r.objects[job.Object].read(ctx, r.ReadContents)
+		return r.objectOf(job.Object).read(ctx, r.ReadContents)
 	}}
 }
 
@@ -40,7 +40,7 @@ func (r *run) newReadPipeline() func(context.Context, *load.Pending) {
 		if p.State == nil {
 			p.State = newPipelinedRead(p)
 		}
-		read, o := p.State.(*pipelinedRead), &r.objects[p.Object]
+		read, o := p.State.(*pipelinedRead), r.objectOf(p.Object)
 		read.object, read.oldest = o, o.confirmed.Load()
 		var err error
 		if r.ReadContents {

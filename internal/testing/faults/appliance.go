@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 	"github.com/ledgerlock/ledgerlock/internal/testing/check"
 )
 
@@ -95,7 +96,7 @@ func (a *appliance) install(ctx context.Context) (err error) {
 
 func (a *appliance) boot() (err error) {
 	p := &process{link: new(link)}
-	if p.library, err = ledgerlock.New(a.profile, ledgerlock.WithStateDir(a.dir), ledgerlock.WithCompression(), a.fleet.dialer(p.link), isolated); err != nil {
+	if p.library, err = ledgerlock.New(a.profile, ledgerlock.WithStateDir(a.dir), ledgerlock.WithCompression(), a.fleet.dialer(p.link, a.lacksUDP()), isolated); err != nil {
 		return err
 	}
 	p.Client = a.fleet.witness.Client(a.number, p.library)
@@ -106,13 +107,25 @@ func (a *appliance) boot() (err error) {
 	return nil
 }
 
+// lacksUDP picks the appliances that keep to TLS. A mixed load has some, so that both ways meet every fault.
+func (a *appliance) lacksUDP() bool { return a.fleet.TLSOnly || a.fleet.Mixed && a.number%4 == 3 }
+
 // isolated keeps an appliance from sharing a cache, or a limit on dials, with the others in its process.
 func isolated(c *setup.Client) { c.Isolated = true }
 
-func (f *fleet) dialer(l *link) ledgerlock.Option {
-	return ledgerlock.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		return l.dial(ctx, cmp.Or(f.Aliases[address], address))
-	})
+// dialer has a client reach the cluster over a link.
+func (f *fleet) dialer(l *link, tlsOnly bool) ledgerlock.Option {
+	aliased := func(dial transport.DialFunc) transport.DialFunc {
+		return func(ctx context.Context, address string) (net.Conn, error) {
+			return dial(ctx, cmp.Or(f.Aliases[address], address))
+		}
+	}
+	return func(c *setup.Client) {
+		c.Dial, c.DialUDP, c.OnAnswer = aliased(l.dial), aliased(l.dialUDP), countAnswer
+		if tlsOnly {
+			c.DialUDP = nil
+		}
+	}
 }
 
 // halt ends the process, and returns with the appliance busy.

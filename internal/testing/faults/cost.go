@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -15,26 +16,46 @@ type Effort struct {
 	Connections, Handshakes int64
 	// Of those handshakes, GivenUp ended before the node's answer, and Left after it.
 	GivenUp, Left int64
-	CPU           time.Duration
+	// Datagrams have been sent. OverTLS and ByDatagram count the answers to requests.
+	Datagrams, OverTLS, ByDatagram int64
+	CPU                            time.Duration
 }
 
-func (e *Effort) add(other Effort) {
-	*e = Effort{e.Connections + other.Connections, e.Handshakes + other.Handshakes, e.GivenUp + other.GivenUp, e.Left + other.Left, e.CPU + other.CPU}
+// plus adds another effort so many times.
+func (e Effort) plus(times int64, o Effort) Effort {
+	return Effort{
+		e.Connections + times*o.Connections, e.Handshakes + times*o.Handshakes, e.GivenUp + times*o.GivenUp, e.Left + times*o.Left,
+		e.Datagrams + times*o.Datagrams, e.OverTLS + times*o.OverTLS, e.ByDatagram + times*o.ByDatagram, e.CPU + time.Duration(times)*o.CPU,
+	}
 }
 
-func (e Effort) since(earlier Effort) Effort {
-	e.add(Effort{-earlier.Connections, -earlier.Handshakes, -earlier.GivenUp, -earlier.Left, -earlier.CPU})
-	return e
+func (e *Effort) add(other Effort) { *e = e.plus(1, other) }
+
+func (e Effort) since(earlier Effort) Effort { return e.plus(-1, earlier) }
+
+// ways says how the answers came.
+func (e Effort) ways() string {
+	answers := e.OverTLS + e.ByDatagram
+	return fmt.Sprintf("%.1f%% of %d answers came by datagram, for %d datagrams sent", 100*float64(e.ByDatagram)/float64(max(answers, 1)), answers, e.Datagrams)
 }
 
 // effortSoFar is that of this process.
 func effortSoFar() Effort {
 	cpu, _ := host.Usage()
-	return Effort{dialCounts.connections.Load(), dialCounts.handshakes.Load(), dialCounts.givenUp.Load(), dialCounts.left.Load(), cpu}
+	c := &dialCounts
+	return Effort{c.connections.Load(), c.handshakes.Load(), c.givenUp.Load(), c.left.Load(), c.datagrams.Load(), c.overTLS.Load(), c.byDatagram.Load(), cpu}
 }
 
 // dialCounts are a process's totals for an Effort.
-var dialCounts struct{ connections, handshakes, givenUp, left atomic.Int64 }
+var dialCounts struct{ connections, handshakes, givenUp, left, datagrams, overTLS, byDatagram atomic.Int64 }
+
+func countAnswer(byDatagram bool) {
+	if byDatagram {
+		dialCounts.byDatagram.Add(1)
+	} else {
+		dialCounts.overTLS.Add(1)
+	}
+}
 
 // countEnd counts a connection that has ended after its handshake began.
 func countEnd(received int64) {
@@ -76,8 +97,8 @@ func (r *run) measureCost() (end func(label string, appliances int)) {
 			}
 		}
 		per := func(total int64) float64 { return float64(total) / float64(appliances) }
-		r.note("cost of "+label, "%.2f connections and %.2f handshakes (%.2f given up) for each of %d; all work took %d nodes %.1f core-seconds, and the load %.1f",
+		r.note("cost of "+label, "%.2f connections and %.2f handshakes (%.2f given up) for each of %d; %s; all work took %d nodes %.1f core-seconds, and the load %.1f",
 			per(after.Connections-before.Connections), per(after.Handshakes-before.Handshakes), per(after.GivenUp-before.GivenUp), appliances,
-			answered, used.Seconds(), (after.CPU - before.CPU).Seconds())
+			after.since(before).ways(), answered, used.Seconds(), (after.CPU - before.CPU).Seconds())
 	}
 }

@@ -101,6 +101,7 @@ func (d *Drill) describeReturn(c comeback, all sightings, from int64, line func(
 	line("a head and every verdict", fmt.Sprintf("%.2f%% of %d within %v, %s", per(100*int64(inTime)), d.Appliances, returnGoal, percentiles(waits)))
 	line("for each appliance", fmt.Sprintf("%.2f connections, %.2f handshakes, of which %.2f ended unanswered and %.2f later",
 		per(c.Effort.Connections), per(c.Effort.Handshakes), per(c.Effort.GivenUp), per(c.Effort.Left)))
+	line("their requests", c.Effort.ways())
 
 	before, meanwhile := all.during(0, from).latest(), all.during(from, from+percentile(waits, 100)+int64(statusEvery))
 	var used time.Duration

@@ -33,6 +33,8 @@ type FleetConfig struct {
 	Mixed bool
 	// Replays sends some old changes again, between those commits.
 	Replays bool
+	// TLSOnly keeps every appliance from using datagrams.
+	TLSOnly bool
 	// Victims are the ones that a storm hits.
 	Victims bool
 	// Timeout limits one call, and Patience the start and the finish.
@@ -169,7 +171,7 @@ func (f *fleet) commitEverywhere() error {
 }
 
 func (f *fleet) audit() error {
-	library, err := ledgerlock.New(f.admin, ledgerlock.WithStateDir(filepath.Join(f.stateDir(), "auditor")), f.dialer(new(link)))
+	library, err := ledgerlock.New(f.admin, ledgerlock.WithStateDir(filepath.Join(f.stateDir(), "auditor")), f.dialer(new(link), f.TLSOnly))
 	if err != nil {
 		return err
 	}

@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/operator/bench/load"
 )
 
 // weather is what a link does to one direction of its connections. They are TCP, so a cut holds
-// bytes back and delivers them when it heals, and a loss costs a retransmission.
+// bytes back and delivers them when it heals, and a loss costs a retransmission. For datagrams, see flow.
 type weather struct {
 	Cut   bool
 	Delay time.Duration
@@ -103,7 +105,7 @@ func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
 	if !sleep(ctx, state.out.Delay+state.back.Delay) {
 		return nil, ctx.Err()
 	}
-	raw, err := dialerFor(address).DialContext(ctx, "tcp", address)
+	raw, err := load.DialerFor("tcp", address).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

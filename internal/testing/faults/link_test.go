@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // pair connects through a link, and returns both ends.
@@ -69,4 +71,26 @@ func TestSeveredConnectionStaysDead(t *testing.T) {
 	if _, err := far.Read(make([]byte, 1)); err != nil {
 		t.Errorf("a new connection: %v", err)
 	}
+}
+
+func TestAFlowSuffersItsLinksWeatherAndOutlivesAnEra(t *testing.T) {
+	var l link
+	far := must.Get(net.ListenPacket("udp", "127.0.0.1:0"))
+	near := must.Get(l.dialUDP(t.Context(), far.LocalAddr().String()))
+	t.Cleanup(func() { _ = errors.Join(near.Close(), far.Close()) })
+	l.set(weather{Cut: true}, weather{})
+	for range 100 {
+		send(t, near, "lost")
+	}
+	l.heal(true)
+
+	const delay = 30 * time.Millisecond
+	l.set(weather{Delay: delay}, weather{Delay: delay})
+	began, buffer := time.Now(), make([]byte, 10)
+	send(t, near, "echo")
+	n, from, err := far.ReadFrom(buffer)
+	must.Do(err)
+	must.Get(far.WriteTo(buffer[:n], from))
+	must.Equal(t, string(buffer[:must.Get(near.Read(buffer))]), "echo")
+	must.Equal(t, time.Since(began) >= 2*delay, true)
 }

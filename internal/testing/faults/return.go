@@ -16,7 +16,7 @@ import (
 )
 
 // fleetReturn is an outage of everything, after which two of three sites come back, and then every appliance at once.
-// No process remembers a connection, a ticket or a key. The third site returns last.
+// No process remembers anything that is not on its disk. The third site returns last.
 func fleetReturn(r *run) {
 	c := r.cluster
 	r.quiet(r.Duration / 4)

@@ -40,6 +40,8 @@ type Options struct {
 	FleetCommand []string
 	// Bound is how long the cluster may take to recover, and a call to end, once faults stop.
 	Bound time.Duration
+	// TLSOnly keeps the appliances from using datagrams.
+	TLSOnly bool
 	// Out gets each fault as it happens, and then the figures.
 	Out io.Writer
 }
@@ -48,6 +50,7 @@ type Options struct {
 type Result struct {
 	Report *check.Report
 	Faults Tally
+	Effort Effort
 }
 
 // Limits of one process, which may open 20,000 files.
@@ -142,7 +145,7 @@ func (r *run) play(ctx context.Context, s Scenario) (err error) {
 		}
 		c, err := startChild(command, FleetConfig{
 			Profile: r.cluster.Path("admin.toml"), Record: filepath.Join(r.Dir, fmt.Sprint("fleet-", first, recordSuffix)),
-			StateDir: r.StateDir, First: first, Clients: end - first, Seed: r.Seed,
+			StateDir: r.StateDir, First: first, Clients: end - first, Seed: r.Seed, TLSOnly: r.TLSOnly,
 			Victims: first < r.victims, Mixed: s.mixed, Replays: s.replays, Timeout: s.timeout, Patience: patience, Aliases: r.cluster.aliases(),
 		})
 		if r.must(err) {
@@ -183,6 +186,7 @@ func (r *run) judge() (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	fmt.Fprintf(r.Out, "in the whole run: %s\n", r.effort.ways())
 	if len(r.figures) > 0 {
 		var t *timeline
 		if t, err = readTimeline(records); err != nil {
@@ -192,7 +196,7 @@ func (r *run) judge() (Result, error) {
 			figure(t)
 		}
 	}
-	return Result{report, r.faults}, report.Err()
+	return Result{report, r.faults, r.effort}, report.Err()
 }
 
 // must ends the run at an error, and reports whether the run goes on.

@@ -35,6 +35,11 @@ type Report struct {
 	Isolated bool `json:"isolated,omitempty"`
 	// Dials counts the connections that were opened while the load ran.
 	Dials int `json:"dials,omitempty"`
+	// OverTLS and ByDatagram count the requests that were answered meanwhile. A commit may need more than one.
+	OverTLS    int64 `json:"answers_over_tls,omitempty"`
+	ByDatagram int64 `json:"answers_by_datagram,omitempty"`
+	// Cold is set if each call's client had no socket, and did not know the key generation.
+	Cold bool `json:"cold,omitempty"`
 
 	// Parts are the shares of the run that this report covers, numbered from 1 to Of.
 	Parts []int `json:"parts,omitempty"`
@@ -97,6 +102,8 @@ func (r *Report) add(part *Report) error {
 	r.HeadsChecked += part.HeadsChecked
 	r.Connections += part.Connections
 	r.Dials += part.Dials
+	r.OverTLS += part.OverTLS
+	r.ByDatagram += part.ByDatagram
 	r.Parts = append(r.Parts, part.Parts...)
 	if r.Server == nil {
 		r.Server, r.ServerScope = part.Server, part.ServerScope
@@ -128,6 +135,12 @@ func (r *Report) String() string {
 	}
 	if r.Connections > 0 {
 		fmt.Fprintf(&b, " connections=%d dials=%d", r.Connections, r.Dials)
+	}
+	if answers := r.OverTLS + r.ByDatagram; answers > 0 {
+		fmt.Fprintf(&b, " answers=%d by_datagram=%.1f%%", answers, 100*float64(r.ByDatagram)/float64(answers))
+	}
+	if r.Cold {
+		b.WriteString(" calls=cold")
 	}
 	if r.SharedIntentLog {
 		b.WriteString(" intent_log=shared")

@@ -1,0 +1,17 @@
+package link
+
+import "errors"
+
+var errGoneCold = errors.New("the client has let go of its sockets")
+
+// GoCold makes the pool that of a client which has been idle for several rotations, and whose sockets are gone. It is for benchmarks.
+func (p *Pool) GoCold() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.keys = keyNews{}
+	if p.main != nil {
+		p.drop(p.main, errGoneCold)
+		p.inTouch()
+		p.search.home, p.search.triedHome, p.search.avoid = "", false, ""
+	}
+}
