@@ -211,6 +211,7 @@ func (m *AnchorReply) CloneVT() *AnchorReply {
 	r.Record = m.Record.CloneVT()
 	r.SyncUs = m.SyncUs
 	r.HeldUs = m.HeldUs
+	r.RoundUs = m.RoundUs
 	r.Life = m.Life.CloneVT()
 	if rhs := m.Moved; rhs != nil {
 		tmpContainer := make([]*AnchorInfo, len(rhs))
@@ -924,6 +925,9 @@ func (this *AnchorReply) EqualVT(that *AnchorReply) bool {
 				return false
 			}
 		}
+	}
+	if this.RoundUs != that.RoundUs {
+		return false
 	}
 	if !this.Life.EqualVT(that.Life) {
 		return false
@@ -2075,6 +2079,11 @@ func (m *AnchorReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x13
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.RoundUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundUs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Relayed) > 0 {
 		for iNdEx := len(m.Relayed) - 1; iNdEx >= 0; iNdEx-- {
@@ -3319,6 +3328,9 @@ func (m *AnchorReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RoundUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundUs))
 	}
 	if m.Life != nil {
 		l = m.Life.SizeVT()
@@ -5237,6 +5249,25 @@ func (m *AnchorReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundUs", wireType)
+			}
+			m.RoundUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 310:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
