@@ -112,6 +112,10 @@ var themes = []theme{
 		[]string{"client stream held", "client restore", "client wipe", "client clone", "client frames repeated", "client reset", "node kill"},
 		[]moment{commitSent, callSent, proofSent, keysSent},
 	},
+	{ // datagrams that come late or again, with tickets that are restored and cloned
+		[]string{"client datagrams held", "node datagrams held", "client datagrams replayed", "client bad weather for datagrams", "client new NAT ports", "client restore", "client clone", "node kill", "node overload"},
+		[]moment{commitSent, callSent, proofSent, keysSent},
+	},
 }
 
 func (s *sim) focus(t theme) {

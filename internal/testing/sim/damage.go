@@ -86,6 +86,7 @@ func (s *sim) replaceData(p *program, next *data) {
 func (s *sim) anySaved(m *member) *data { return recent(s, m.saved).copy() }
 
 func (s *sim) restore(p *program, _ scene) bool {
+	p.copied = true
 	return s.replace(p, func(*data) *data { return s.anySaved(p.member) })
 }
 
@@ -203,7 +204,7 @@ func (s *sim) clone(p *program, _ scene) bool {
 	if !s.mayForget(p.member) || len(p.programs) > 2 {
 		return false
 	}
-	p.damaged = true
+	p.damaged, p.copied = true, true
 	twin := s.install(p.member, fmt.Sprintf("%s/clone-%d", p.Name, len(s.undo)), pick(s, p.data.copy(), s.anySaved(p.member)))
 	s.start(twin)
 	// The original may be slow to hear that it is superseded, and meet its peers again before it does.

@@ -48,6 +48,12 @@ func allFaults() (all []fault) {
 	add("frames from a stranger", (*sim).trespass, client)
 	add("seal broken", (*sim).forge, client)
 
+	add("bad weather for datagrams", (*sim).spoilWeather, client, client)
+	add("UDP blocked", (*sim).blockUDP, node, client)
+	add("new NAT ports", (*sim).remap, client)
+	add("datagrams held", (*sim).holdDatagrams, node, client, client)
+	add("datagrams replayed", (*sim).replayDatagrams, client, client)
+
 	add("slow disk", slowDownOne(slowDisk), node, anchor)
 	add("capped IOPS", slowDownOne(capSyncs), node)
 	add("slow reads", slowDownOne(slowReads), node, node)

@@ -54,6 +54,7 @@ func (s *sim) filterLink(p *program, at scene) bool {
 
 // outliveBrokenLink breaks one link of a cluster that has recovered. Until it is mended, every shard must commit through
 // each node within linkBound, for a client that can reach no other. Each node's status must name that link.
+// The cluster must have been flawless.
 func (s *sim) outliveBrokenLink(c *caller) {
 	var nodes []*program
 	for _, info := range s.current.Nodes {
@@ -61,15 +62,13 @@ func (s *sim) outliveBrokenLink(c *caller) {
 	}
 	order, kind := s.Rand.Perm(len(nodes)), pick(s, linkFaults...)
 	from, to := nodes[order[0]], nodes[order[1]]
-	if !s.flawless(c) {
-		return
-	}
 	s.note("lasting fault: "+kind.name, "from", from, "to", to)
 	heal := kind.do(s.World, from.machine, to.machine)
 	defer heal()
 	if s.Chance(0.5) {
 		s.resetBetween(from, to)
 	}
+	named := s.counts["broken links named"]
 	var visitors []*machine.Process
 	for _, node := range []*program{from, to, pick(s, nodes...)} {
 		visitors = append(visitors, s.startAsAdmin("visitor", func(c *caller) {
@@ -87,6 +86,9 @@ func (s *sim) outliveBrokenLink(c *caller) {
 	}
 	for slices.ContainsFunc(visitors, (*machine.Process).Alive) {
 		host.Sleep(context.Background(), c.process, s.election)
+	}
+	if named = s.counts["broken links named"] - named; named != len(visitors) {
+		s.failf("only %d of %d visitors have seen the broken link named", named, len(visitors))
 	}
 }
 

@@ -59,9 +59,11 @@ func (s *sim) startGuest(enrolled uint64) *guest {
 	if g.Named = s.Chance(0.4); g.Named {
 		g.Role, g.Read = pki.Admin, nil
 	}
+	s.guests = append(s.guests, g)
 	s.NewMachine(fmt.Sprint("guest-", enrolled)).Start(g.Identity, func(p *machine.Process) {
-		for !s.recovered { // each client finds a node of its own
-			c := s.newCaller(p, s.issue(g.Identity), s.NewDisk("guest"))
+		credentials, kept := s.issue(g.Identity), s.NewDisk("guest")
+		for !s.recovered { // Each client finds a node of its own, or has the ticket of an earlier one.
+			c := s.newCaller(p, credentials, pick(s, kept, s.NewDisk("guest")))
 			for i := 0; i < 4 && host.Sleep(p.Context(), p, s.elections(0.1, 1.5)); i++ {
 				c.within(s.elections(1, 4), func(ctx context.Context) {
 					revoked := g.revoked

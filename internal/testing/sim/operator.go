@@ -29,7 +29,7 @@ func (s *sim) startOperator() *machine.Process {
 		if !s.recover(c) || !s.liftQuotas(c) {
 			return
 		}
-		if s.Chance(0.25) {
+		if s.Chance(0.25) && s.flawless(c) {
 			s.outliveBrokenLink(c)
 		}
 		if s.settle(c) && s.checkAccessLog(c) && s.checkFactory(c) && s.giveUpRoots(c) && s.Chance(0.05) {

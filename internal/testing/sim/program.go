@@ -29,6 +29,7 @@ type member struct {
 	copying             map[uint32]bool // the shards for which a node has ever asked for a peer's log
 	rotted              bool            // its disk may hold damage that nothing has read yet
 	damaged             bool            // it has run on something other than its own intact disk
+	copied              bool            // it has been restored or cloned
 	folder              *pb.ClusterMap  // of a node that was added later
 	newestIncarnation   uint64          // of a node, among those that have anchored anything
 	heldDown            bool            // it stays down through an admin's change

@@ -51,12 +51,12 @@ func (s *sim) liftQuotas(c *caller) bool {
 }
 
 func (s *sim) countTurnsAndQuotas(at scene, reply *pb.Reply) {
-	switch role := at.pipe.To.Identity.Role; {
+	switch role := at.other.Role; {
 	case role == pki.Node:
 	case reply.Turn:
 		s.counts["answers in a turn"]++
 	case reply.Status == pb.Reply_OVER_QUOTA && (role != pki.Client || s.rationer == nil):
-		s.failf("%s has told %s that it is over a quota: %s", at.actor, at.pipe.To.Identity, reply.Detail)
+		s.failf("%s has told %s that it is over a quota: %s", at.actor, at.other.Identity, reply.Detail)
 	case reply.Status == pb.Reply_OVER_QUOTA:
 		s.counts["commits over a quota"]++
 	}

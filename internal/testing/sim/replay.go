@@ -54,8 +54,11 @@ func (s *sim) trespass(p *program, _ scene) bool {
 // forge waits for an appliance's next commit, and gets a copy with a broken seal there first.
 func (s *sim) forge(*program, scene) bool {
 	s.armed[commitSent] = append(s.armed[commitSent], fault{"seal broken", pki.Client, func(s *sim, p *program, at scene) bool {
+		if len(s.recorded) == 0 {
+			return false
+		}
 		latest := s.recorded[len(s.recorded)-1]
-		if latest.from != p.member || at.pipe == nil {
+		if latest.from != p.member {
 			return false
 		}
 		request := decode[pb.Request](s, slices.Clone(latest.frame))
@@ -69,7 +72,11 @@ func (s *sim) forge(*program, scene) bool {
 		}
 		part[s.Rand.IntN(len(part))] ^= 1
 		latest.frame, _ = request.MarshalVT()
-		s.until(s.election, at.pipe.Hold())
+		if at.pipe != nil {
+			s.until(s.election, at.pipe.Hold())
+		} else {
+			s.holdDatagramsFor(p, s.election)
+		}
 		return s.resend(p.Identity, []recording{latest})
 	}})
 	return false
@@ -81,6 +88,13 @@ func (s *sim) resend(as pki.Identity, frames []recording) bool {
 	}
 	to, purpose := frames[0].to, frames[0].purpose
 	s.NewMachine("echo").Start(as, func(p *machine.Process) {
+		if as.Role == pki.Client && s.Chance(0.5) {
+			if stream, err := p.Dial(p.Context(), to.Name, to.Role, time.Second); err == nil {
+				p.Go(func() { s.resendAsDatagrams(p, stream, frames) })
+				host.Sleep(p.Context(), p, 2*s.election)
+			}
+			return
+		}
 		conn, err := transport.DialMachine(p.Context(), p, p, to.Name, to.Identity, purpose, time.Second)
 		if err != nil {
 			return

@@ -1,7 +1,7 @@
 // Package sim runs the real client, node and anchor on simulated machines, under faults that a seed draws.
 //
 // A run draws a cluster (shape.go, anchors.go, sites.go) and starts it (program.go, appliance.go). Appliances work (workload.go)
-// while faults strike (faults.go, damage.go, lives.go, replay.go), many of them in the protocol's narrow windows (aim.go).
+// while faults strike (faults.go, damage.go, lives.go, replay.go, datagrams.go), many of them in the protocol's narrow windows (aim.go).
 // Then the faults stop, the cluster must recover, and the history must pass the checker (operator.go).
 // All along, watchers check the protocol's rules from outside, by its frames and disks (tap.go, watch_*.go).
 package sim
@@ -48,7 +48,9 @@ type sim struct {
 	workload
 	faults
 	aim
+	recorder
 	officer      *machine.Process // nil if the seed has none
+	guests       []*guest         // whom it has started
 	revokedNames []string         // some of those that the officer was told are revoked
 	rationer     *machine.Process // nil if the seed has none
 	recordReader *recordReader    // nil if the seed has none
@@ -101,6 +103,7 @@ func newSim(t *testing.T, seed uint64, out io.Writer) *sim {
 func (s *sim) begin() {
 	s.log.Info("shape", "drawn", fmt.Sprintf("%+v", s.shape))
 	s.build()
+	s.drawPaths()
 	s.startWatchers()
 	s.startWarden()
 	for _, m := range s.members() {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
@@ -202,9 +203,16 @@ func TestThePreferredLeaderGetsItsGroupBackUnderLoad(t *testing.T) {
 // Every majority of the shard may need either the broken link or the node that loses packets.
 func TestProgressBesideABrokenLinkAndALossyNode(t *testing.T) {
 	tell(t, func(s *sim) {
-		s.staysSlow = pick(s, s.programs(pki.Node)...)
-		losePackets(s.staysSlow, 0)
-		operator := s.startAsAdmin("operator", s.outliveBrokenLink)
-		s.RunUntil(time.Hour, func() bool { return !operator.Alive() })
+		operator := s.startAsAdmin("operator", func(c *caller) {
+			for !s.flawless(c) {
+			}
+			s.staysSlow = pick(s, s.programs(pki.Node)...)
+			losePackets(s.staysSlow, 0)
+			host.Sleep(c.process.Context(), c.process, s.elections(0.1, 10))
+			s.outliveBrokenLink(c)
+		})
+		if !s.RunUntil(time.Hour, func() bool { return !operator.Alive() }) {
+			s.failf("the link was never broken and named")
+		}
 	})
 }

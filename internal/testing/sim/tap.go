@@ -22,6 +22,7 @@ type watchers struct {
 	raftWatcher
 	requestWatcher
 	readWatcher
+	datagramWatcher
 }
 
 // seen is what the watchers keep about one process.
@@ -37,6 +38,7 @@ func (s *sim) startWatchers() {
 	s.startRaftWatcher()
 	s.startRequestWatcher()
 	s.startReadWatcher()
+	s.startDatagramWatcher()
 	s.OnConnect = s.tap
 }
 

@@ -90,7 +90,7 @@ func (s *sim) request(at scene, request *pb.Request) {
 }
 
 func (s *sim) reply(at scene, reply *pb.Reply) {
-	if reply.MoveAfterMs != 0 && at.pipe.To.Identity.Role == pki.Client {
+	if reply.MoveAfterMs != 0 && at.other.Role == pki.Client {
 		s.counts["invitations to move"]++
 	}
 	s.countTurnsAndQuotas(at, reply)

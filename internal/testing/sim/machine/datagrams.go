@@ -36,6 +36,14 @@ type Datagram struct {
 	Drop bool
 }
 
+// Sender is the process that has sent it.
+func (d *Datagram) Sender() *Process {
+	if d.Answer {
+		return d.Node
+	}
+	return d.Flow.From
+}
+
 // Flow is a simulated transport.Flow.
 type Flow struct {
 	From *Process
@@ -61,7 +69,7 @@ func (p *Process) DialFlow(ctx context.Context, address string) (transport.Flow,
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	f := &Flow{From: p, To: address}
+	f := &Flow{From: p, To: address, closed: p.dead}
 	f.Remap()
 	p.flows = append(p.flows, f)
 	return f, nil
@@ -226,6 +234,9 @@ func (l *listener) receive(d *Datagram) {
 		p.dropped++
 		return
 	}
+	if w.OnArrival != nil {
+		w.OnArrival(d)
+	}
 	p.arrived = append(p.arrived, arrival{d, w.now})
 	w.wake(p.waiter)
 }
@@ -296,10 +307,10 @@ func (p *port) Send(payload []byte, to transport.Source) {
 func (p *port) Flush() {
 	node, queued := p.listener.process, p.queued
 	p.queued = nil
-	if node.dead {
-		return
-	}
 	for _, d := range queued {
+		if node.dead { // A fault may strike between two of them.
+			return
+		}
 		w := node.world
 		d.Flow = w.mappings[d.Source]
 		// A flow takes only what comes from the address that it has dialed.

@@ -82,9 +82,6 @@ func (p *Pipe) Hold() (release func()) {
 	}
 }
 
-// Sender is who From has shown itself to be. It is set once OnConnect has returned.
-func (p *Pipe) Sender() pki.Identity { return p.sender }
-
 // Closed reports whether From has closed its end.
 func (p *Pipe) Closed() bool { return p.closed }
 

@@ -51,6 +51,8 @@ type World struct {
 	// Weather is what happens to any datagram. OnDatagram, if set, sees each as it leaves, and may keep it.
 	Weather    Weather
 	OnDatagram func(*Datagram)
+	// OnArrival, if set, sees each datagram that a node's port takes in.
+	OnArrival func(*Datagram)
 	// OnExport, if set, is told of each secret that a listener's end of a connection derives, and of who has dialed it.
 	OnExport func(dialer pki.Identity, secret []byte)
 
