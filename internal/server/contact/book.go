@@ -2,6 +2,7 @@
 //
 // An agent names the marker of its report in each watch, so its node records which connection is whose (book.go). The time of a
 // connection's last request is one that package session keeps anyway, so neither a commit nor a heartbeat does any work here.
+// An agent that waits for its turn to connect polls by datagram, and names its marker in each poll.
 // Nothing is written to a disk. A node that is asked puts the question to every node (inquiry.go), and says that an
 // agent is off only if all of them answer, and none can have forgotten it (judge.go).
 //
@@ -13,6 +14,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +25,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/session"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -58,7 +62,7 @@ type Book struct {
 	mu     sync.Mutex
 	conns  map[*session.Session]agentConn
 	agents map[agentKey][]*session.Session // Invariant: this is the inverse of conns, and has no empty list.
-	// An agent's last connection to have ended is in departed, or else in departedEarlier, which is dropped when departed is full.
+	// An agent's last poll, or connection to have ended, is in departed, or else in departedEarlier, which is dropped when departed is full.
 	departed, departedEarlier map[agentKey]*visit
 	departedSince             time.Duration // Departed was empty at this time.
 	completeSince             time.Duration // No agent that was here after this time has been forgotten.
@@ -130,6 +134,23 @@ func (b *Book) NoteWatch(c *session.Session, request *pb.Request) {
 	b.conns[c] = conn
 }
 
+// NotePoll records an agent that reads by datagram in place of a watch, as it does until its turn to connect has come.
+// The call has been admitted. The poll counts as a connection that the node has ended, which says nothing about the agent.
+// It names no place, so clones are found only once they have connected.
+func (b *Book) NotePoll(who *pki.Identity, from netip.AddrPort, watch *pb.Watch) {
+	if !proof.IsReportMarker(watch.Agent) || !who.CanWrite(watch.Agent) {
+		return
+	}
+	key, now := keyOf(watch.Agent), b.Runtime.Elapsed()
+	v := &visit{
+		Arrival: session.Arrival{Address: net.UDPAddrFromAddrPort(from), Opened: now}, name: strings.Clone(who.Name),
+		heard: now, ended: now, dismissed: true, heartbeat: time.Duration(watch.HeartbeatMs) * time.Millisecond, owesReport: watch.OwesReport,
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.noteDeparture(key, v)
+}
+
 // NoteClosed records the departure of a connection's agents.
 func (b *Book) NoteClosed(c *session.Session) {
 	b.mu.Lock()
@@ -145,13 +166,17 @@ func (b *Book) NoteClosed(c *session.Session) {
 		if b.agents[key] = slices.DeleteFunc(b.agents[key], func(other *session.Session) bool { return other == c }); len(b.agents[key]) == 0 {
 			delete(b.agents, key)
 		}
-		if len(b.departed) >= b.maxDepartures {
-			b.completeSince = max(b.completeSince, b.departedSince)
-			b.departedEarlier, b.departed, b.departedSince = b.departed, map[agentKey]*visit{}, v.ended
-		}
-		if last := b.departure(key); last == nil || last.heard <= v.heard { // A dead connection may end long after its successor.
-			b.departed[key] = &v
-		}
+		b.noteDeparture(key, &v)
+	}
+}
+
+func (b *Book) noteDeparture(key agentKey, v *visit) {
+	if len(b.departed) >= b.maxDepartures {
+		b.completeSince = max(b.completeSince, b.departedSince)
+		b.departedEarlier, b.departed, b.departedSince = b.departed, map[agentKey]*visit{}, v.ended
+	}
+	if last := b.departure(key); last == nil || last.heard <= v.heard { // A dead connection may end long after its successor.
+		b.departed[key] = v
 	}
 }
 

@@ -2,6 +2,7 @@ package contact
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -60,6 +61,18 @@ func TestAnAgentIsSeenFromItsWatchOnItsObject(t *testing.T) {
 	c := &session.Session{Sender: access.Sender{Who: pki.Identity{Role: pki.Admin}}, Source: &session.Source{Arrival: session.Arrival{Opened: r.clock.now}}}
 	r.NoteWatch(c, &pb.Request{Object: "config", Call: &pb.Request_Watch{Watch: &pb.Watch{Agent: markerOf(0)}}})
 	must.Equal(t, r.presenceAfter(0, 0), pb.Contact_ONLINE)
+}
+
+func TestAnAgentThatPollsIsOnlineUntilItsNextPollIsOverdue(t *testing.T) {
+	r := newRig()
+	r.NoteClosed(r.connect(0))
+	must.Equal(t, r.presenceAfter(time.Hour, 0), pb.Contact_OFF)
+	poll := &pb.Watch{Agent: markerOf(0), HeartbeatMs: 20_000}
+	r.NotePoll(&pki.Identity{Role: pki.Client, Write: []string{"another"}}, netip.AddrPort{}, poll)
+	must.Equal(t, r.presenceAfter(0, 0), pb.Contact_OFF)
+	r.NotePoll(&pki.Identity{Role: pki.Client, Write: []string{markerOf(0)}}, netip.AddrPort{}, poll)
+	must.Equal(t, r.presenceAfter(29*time.Second, 0), pb.Contact_ONLINE)
+	must.Equal(t, r.presenceAfter(2*time.Second, 0), pb.Contact_OFF)
 }
 
 func TestAForgottenAgentIsNotOff(t *testing.T) {

@@ -2056,8 +2056,10 @@ type Read struct {
 	Room            uint32 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`                                              // for a node's own reads: unless it is 0, a reply of more bytes comes without its contents
 	TakesCompressed bool   `protobuf:"varint,7,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"` // otherwise each compressed transaction comes in its plain form
 	Base            *Head  `protobuf:"bytes,8,opt,name=base,proto3" json:"base,omitempty"`                                               // the reader has the contents of this version of the object, so contents may come as differences
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A datagram's read stands in for an agent's watch, while that has no connection. Only agent, heartbeat_ms and owes_report count.
+	StandsFor     *Watch `protobuf:"bytes,1210,opt,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -2149,6 +2151,13 @@ func (x *Read) GetTakesCompressed() bool {
 func (x *Read) GetBase() *Head {
 	if x != nil {
 		return x.Base
+	}
+	return nil
+}
+
+func (x *Read) GetStandsFor() *Watch {
+	if x != nil {
+		return x.StandsFor
 	}
 	return nil
 }
@@ -3282,7 +3291,7 @@ const file_client_proto_rawDesc = "" +
 	"\aResolve\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x18\n" +
 	"\x06Lookup\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\xff\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\xb2\x02\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
@@ -3292,7 +3301,9 @@ const file_client_proto_rawDesc = "" +
 	"\aauthors\x18\x05 \x01(\bR\aauthors\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\rR\x04room\x12)\n" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
-	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\"\xd5\x12\n" +
+	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
+	"\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xd5\x12\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3553,34 +3564,35 @@ var file_client_proto_depIdxs = []int32{
 	6,  // 48: ledgerlock.Open.replaces:type_name -> ledgerlock.Writer
 	6,  // 49: ledgerlock.Open.writer:type_name -> ledgerlock.Writer
 	5,  // 50: ledgerlock.Read.base:type_name -> ledgerlock.Head
-	1,  // 51: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
-	19, // 52: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
-	5,  // 53: ledgerlock.Reply.head:type_name -> ledgerlock.Head
-	6,  // 54: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
-	6,  // 55: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
-	20, // 56: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
-	21, // 57: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
-	22, // 58: ledgerlock.Reply.route:type_name -> ledgerlock.Route
-	50, // 59: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
-	51, // 60: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
-	52, // 61: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
-	53, // 62: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
-	54, // 63: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
-	55, // 64: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
-	56, // 65: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
-	57, // 66: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
-	58, // 67: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
-	59, // 68: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
-	60, // 69: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
-	3,  // 70: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
-	61, // 71: ledgerlock.Reply.ticket:type_name -> ledgerlock.Ticket
-	2,  // 72: ledgerlock.Reply.hello:type_name -> ledgerlock.Hello
-	12, // 73: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	28, // 51: ledgerlock.Read.stands_for:type_name -> ledgerlock.Watch
+	1,  // 52: ledgerlock.Reply.status:type_name -> ledgerlock.Reply.Status
+	19, // 53: ledgerlock.Reply.proofs:type_name -> ledgerlock.Proof
+	5,  // 54: ledgerlock.Reply.head:type_name -> ledgerlock.Head
+	6,  // 55: ledgerlock.Reply.fence:type_name -> ledgerlock.Writer
+	6,  // 56: ledgerlock.Reply.last_open:type_name -> ledgerlock.Writer
+	20, // 57: ledgerlock.Reply.keys:type_name -> ledgerlock.Keys
+	21, // 58: ledgerlock.Reply.contents:type_name -> ledgerlock.Sealed
+	22, // 59: ledgerlock.Reply.route:type_name -> ledgerlock.Route
+	50, // 60: ledgerlock.Reply.missing:type_name -> ledgerlock.Versions
+	51, // 61: ledgerlock.Reply.acknowledged:type_name -> ledgerlock.Acknowledged
+	52, // 62: ledgerlock.Reply.listing:type_name -> ledgerlock.Listing
+	53, // 63: ledgerlock.Reply.followed:type_name -> ledgerlock.Followed
+	54, // 64: ledgerlock.Reply.contacts:type_name -> ledgerlock.Contacts
+	55, // 65: ledgerlock.Reply.cluster_status:type_name -> ledgerlock.ClusterStatus
+	56, // 66: ledgerlock.Reply.node_status:type_name -> ledgerlock.NodeStatus
+	57, // 67: ledgerlock.Reply.resume_plan:type_name -> ledgerlock.ResumePlan
+	58, // 68: ledgerlock.Reply.node_evidence:type_name -> ledgerlock.NodeEvidence
+	59, // 69: ledgerlock.Reply.control:type_name -> ledgerlock.ControlState
+	60, // 70: ledgerlock.Reply.access:type_name -> ledgerlock.AccessReply
+	3,  // 71: ledgerlock.Reply.nodes:type_name -> ledgerlock.NodeList
+	61, // 72: ledgerlock.Reply.ticket:type_name -> ledgerlock.Ticket
+	2,  // 73: ledgerlock.Reply.hello:type_name -> ledgerlock.Hello
+	12, // 74: ledgerlock.Sealed.transaction:type_name -> ledgerlock.Transaction
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

@@ -760,6 +760,7 @@ func (m *Read) CloneVT() *Read {
 	r.Room = m.Room
 	r.TakesCompressed = m.TakesCompressed
 	r.Base = m.Base.CloneVT()
+	r.StandsFor = m.StandsFor.CloneVT()
 	if rhs := m.Nonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2480,6 +2481,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if this.Rotations != that.Rotations {
+		return false
+	}
+	if !this.StandsFor.EqualVT(that.StandsFor) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5055,6 +5059,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StandsFor != nil {
+		size, err := m.StandsFor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Rotations {
 		i--
 		if m.Rotations {
@@ -7074,6 +7090,10 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.Rotations {
 		n += 3
+	}
+	if m.StandsFor != nil {
+		l = m.StandsFor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12051,6 +12071,42 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Rotations = bool(v != 0)
+		case 1210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsFor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StandsFor == nil {
+				m.StandsFor = &Watch{}
+			}
+			if err := m.StandsFor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,7 +27,7 @@ type Contact_Presence int32
 
 const (
 	Contact_UNKNOWN      Contact_Presence = 0
-	Contact_ONLINE       Contact_Presence = 1 // it has a connection, on which no heartbeat is overdue
+	Contact_ONLINE       Contact_Presence = 1 // it has a connection or polls by datagram, and no heartbeat is overdue
 	Contact_OFF          Contact_Presence = 2
 	Contact_LEAVING      Contact_Presence = 3 // its connection has only just ended, so it may be on its way to another node
 	Contact_DISCONNECTED Contact_Presence = 4 // no node has a connection of it, but one has forgotten its agents too recently to say that it is off
