@@ -1,6 +1,6 @@
 // Package access decides who makes a call, and whether they may. It knows nothing of connections.
 //
-// A call must be permitted by its sender's certificate (rights.go, plans.go), pass the revocations (revoked.go), and fit its
+// A call must be permitted by its sender's certificate (rights.go, plans.go), pass the revocations (revoked.go, tickets.go), and fit its
 // name's share of the node (shares.go). Only then does it get a Caller. Only admins learn what has halted a shard (alarm.go).
 // Names that the register lacks are recorded as they appear (connected.go).
 //
@@ -41,6 +41,7 @@ type Sender struct {
 	passed pass // This names the last view that had not revoked it.
 	// session lets it call without a new handshake. It is closed when the certificate has to be judged again.
 	session interface{ Close() }
+	ticket  ticket // This stands in for the session of a sender of datagrams.
 }
 
 // HoldUp says when a call last waited for a leader, and for which shard's.

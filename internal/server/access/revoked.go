@@ -28,14 +28,17 @@ func (s *Sender) Revoked() bool { return s.guard.Access.View().Ends(&s.Who) }
 // checkCertificate returns the mark of the revocations that the sender has passed, or else a refusal.
 // An expiry is no denial: the next handshake decides, and may bring a renewed certificate.
 func (s *Sender) checkCertificate() (checked uint64, refused *pb.Reply) {
-	if s.Expired(s.guard.Clock.Now()) {
-		s.session.Close()
-		return 0, refusal(pb.Reply_UNAVAILABLE, "the certificate of %s has expired", s.Who)
+	now := s.guard.Clock.Now()
+	if s.Expired(now) {
+		return 0, s.needHandshake(fmt.Sprintf("the certificate of %s has expired", s.Who))
 	}
 	if !s.Who.Revocable() {
 		return 0, nil
 	}
 	v := s.guard.Access.View()
+	if refused := s.checkTicket(v.Map, now); refused != nil {
+		return 0, refused
+	}
 	if passed := passOf(v); s.passed != passed {
 		if v.Ends(&s.Who) {
 			return 0, s.Denial()
@@ -56,8 +59,8 @@ func passOf(v *accesslog.View) pass { return pass{v.Checked(), v.State.GetNumber
 // Denial is the answer for a client that has been revoked.
 func (s *Sender) Denial() *pb.Reply {
 	if online := s.Who.Online; online != nil && !s.guard.Access.View().Table.ListsIssuer(online.Issuer) {
-		s.session.Close() // The next handshake is refused, and the client then renews if it may.
-		return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: fmt.Sprintf("the issuer of the certificate of %s has been retired", s.Who)}
+		// The next handshake is refused, and the client then renews if it may.
+		return s.needHandshake(fmt.Sprintf("the issuer of the certificate of %s has been retired", s.Who))
 	}
 	if s.guard.Access.View().Lookup(s.Who.Name).Revoked <= s.Who.Enrolled {
 		return &pb.Reply{Status: pb.Reply_DENIED, Detail: fmt.Sprintf("%s has been enrolled again with other rights, which ends this profile", s.Who)}

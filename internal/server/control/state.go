@@ -62,14 +62,15 @@ func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (ro
 	}
 	revise(state, call, keyring, before.GetVersion())
 	rows, refusedAccess := logAccess(state, call, before, root, actsOf(call, before, keyring, state), timeMillis)
-	countJoinVersions(state, call, before)
+	onlyTicketKeys := changeTicketKeys(state, call.TicketKeys, before, keyring, timeMillis)
+	countJoinVersions(state, before, onlyTicketKeys || len(call.Issuer.GetCertified()) > 0)
 	return rows, cmp.Or(refusal, refusedAccess)
 }
 
 // Changes reports whether a call needs to be in the log.
 func Changes(call *pb.ControlCall) bool {
 	return call.GetRotate() != nil || call.GetRewrapped() != nil || call.GetRetireBelow() != 0 || call.GetFirstMap() != nil || call.GetChange().SizeVT() > 0 ||
-		len(call.GetRecord()) > 0 || len(call.GetInherited()) > 0 || call.GetIssuer() != nil || call != nil && call.Confirm != nil
+		len(call.GetRecord()) > 0 || len(call.GetInherited()) > 0 || call.GetIssuer() != nil || call.GetTicketKeys() != nil || call != nil && call.Confirm != nil
 }
 
 // Rotation is the call that moves on from a keyring, which is nil at first. The announced generation

@@ -75,7 +75,7 @@ func Serve(ctx context.Context, path, metrics string, salvage bool) error {
 	useHugePages()
 	config := node.Config{
 		ID: f.Map.Nodes[i].Id, Map: f.Map, Credentials: f.Credentials, Signer: f.Signer, RootKeys: roots,
-		Runtime: host.Real, Network: network, Listener: listener, Logger: log, Monitor: collector{watched, ctx},
+		Runtime: host.Real, Network: network, Listener: listener, NoDatagrams: f.NoDatagrams, Logger: log, Monitor: collector{watched, ctx},
 		NewPoller: transport.NewSystemPoller, Loops: eventLoops(), Cores: share.cores, Crowded: share.crowded, Poison: raceDetector,
 		StoreFS: vfs.Default, StoreDir: filepath.Join(path, folder.DataDir, folder.StoreDir),
 		MarkLevel: func(level uint32) error {

@@ -47,6 +47,7 @@ type Folder struct {
 	// AsksForAutoResume says that the folder has a setting of release 0.5, which is ignored.
 	AsksForAutoResume bool
 	// Only a node has the rest.
+	NoDatagrams bool
 	Signer      *pki.Credentials
 	Map         *pb.ClusterMap
 	RootKeys    seal.RootKeys
@@ -164,6 +165,7 @@ func parseConfig(data []byte) (*Folder, error) {
 		Format     int    `toml:"format"`
 		Listen     string `toml:"listen"`
 		AutoResume bool   `toml:"auto_resume"`
+		Datagrams  *bool  `toml:"datagrams"`
 	}
 	if err := profile.DecodeTOML(data, &config); err != nil && config.Format <= folderFormat {
 		return nil, err
@@ -174,7 +176,7 @@ func parseConfig(data []byte) (*Folder, error) {
 	if _, err := topology.HostOf(config.Listen); err != nil {
 		return nil, fmt.Errorf("listen: %w", err)
 	}
-	return &Folder{Listen: config.Listen, AsksForAutoResume: config.AutoResume}, nil
+	return &Folder{Listen: config.Listen, AsksForAutoResume: config.AutoResume, NoDatagrams: config.Datagrams != nil && !*config.Datagrams}, nil
 }
 
 func readCredentials(path, prefix string, ca *pki.CA, roles ...pki.Role) (*pki.Credentials, error) {

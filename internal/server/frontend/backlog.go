@@ -37,14 +37,14 @@ func (r *received) countReply() {
 	if r.Reply == nil || !r.Request.BringsHistory() {
 		return
 	}
-	size, b := r.Reply.SizeVT(), r.conn.budget
+	size, b := r.Reply.SizeVT(), r.from.budget
 	switch {
 	case size <= r.charge:
-	case r.conn.builtTooMuch(), r.conn.account.limited() && int(b.built.Load()) > b.Node/2:
+	case r.from.builtTooMuch(), r.from.account.limited() && int(b.built.Load()) > b.Node/2:
 		r.Reply = call.BusyReply(tooManyReplies)
 	default:
 		r.built = size
-		r.conn.countBuilt(size)
+		r.from.countBuilt(size)
 	}
 }
 
@@ -59,8 +59,8 @@ func (p *payer) countParked(charge int) {
 func (r *received) NoteParked() (crowded bool) {
 	if !r.parked {
 		r.parked = true
-		r.conn.countParked(r.charge)
+		r.from.countParked(r.charge)
 	}
-	b, a := r.conn.budget, r.conn.account
+	b, a := r.from.budget, r.from.account
 	return int(a.parked.Load())-r.charge > a.shares*b.Conn/2 || a.limited() && int(b.parked.Load())-r.charge > b.Node/8
 }

@@ -13,7 +13,6 @@ type Conn struct {
 	Owner any
 	// WantsProgress says that the caller is told of the progress of its slow requests. It is set before Serve.
 	WantsProgress bool
-	loop          *loop
 	stream        transport.Stream
 	closed        atomic.Bool
 	paused        atomic.Bool
@@ -22,7 +21,7 @@ type Conn struct {
 	adopted bool
 	socket  transport.Socket // This is nil before the loop has the connection, and after it is closed.
 	token   uint32
-	payer
+	caller
 	footprint footprint
 
 	input        []byte // These bytes have been read, and are not yet calls. See inputCharge.
@@ -39,7 +38,6 @@ type Conn struct {
 	signers               []uint64
 
 	unread    unread
-	gate      gate
 	retry     retry
 	busyUntil time.Duration // The client has been told not to expect a reply before then.
 	progress  time.Duration // This is when bytes last moved, or when the connection began to hold a buffer.

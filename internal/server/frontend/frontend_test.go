@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -89,6 +90,9 @@ func (r *rig) Handle(_ *frontend.Conn, c *call.Call) {
 	}
 	r.hold.RUnlock()
 }
+
+func (r *rig) HandleDatagram(_ *access.Sender, c *call.Call) { r.Handle(nil, c) }
+func (r *rig) ReplyingByDatagram(*call.Call)                 {}
 
 func (r *rig) Flush()                              {}
 func (r *rig) Replying(*frontend.Conn, *call.Call) {}

@@ -14,29 +14,38 @@ import (
 // A loop calls back so many clients in each such time.
 const callsBack, callBackEvery = 16, time.Millisecond
 
-// gates are the connections of a loop that have been told of its queue.
+// maxTold bounds the list. The gates of any further clients open by themselves in the end.
+const maxTold = 1 << 17
+
+// gated is a connection or a visit.
+type gated interface {
+	// callBack takes it off the list. It says that the queue has ended, if the client has not heard so, and reports whether it has.
+	callBack() (called bool)
+}
+
+// gates are the clients of a loop that have been told of its queue.
 type gates struct {
-	told         []*Conn // Each is here once at most. Some may have heard since that the queue has ended.
+	told         []gated // Each is here once at most. Some may have heard since that the queue has ended.
 	nextCallBack time.Duration
 }
 
-// gate is one connection's part in that.
+// gate is one client's part in that.
 type gate struct {
 	patienceMs uint32 // This is from its last request that had any.
-	closed     bool   // The last that it was sent named a queue. Invariant: it is then listed.
+	closed     bool   // The last that it was sent named a queue.
 	listed     bool   // It is in told.
 }
 
 // markQueue sees each reply, and each notice that the loop is behind.
-func (l *loop) markQueue(c *Conn, reply *pb.Reply) {
-	g, queue := &c.gate, l.rotation+l.answers.queueTime()
+func (l *loop) markQueue(to gated, c *caller, reply *pb.Reply) {
+	g, queue := &c.gate, max(l.rotation, l.port.delay)+l.answers.queueTime()
 	patience := time.Duration(g.patienceMs) * time.Millisecond
 	g.closed = queue >= shortRotation && patience > 0 && patience < pb.PatientQueues*queue && c.account.key.role == pki.Client
 	if reply.QueueMs = 0; !g.closed {
 		return
 	}
-	if reply.QueueMs = uint32(queue / time.Millisecond); !g.listed {
-		g.listed, l.told = true, append(l.told, c)
+	if reply.QueueMs = milliseconds(queue); !g.listed && len(l.told) < maxTold {
+		g.listed, l.told = true, append(l.told, to)
 	}
 }
 
@@ -48,10 +57,18 @@ func (l *loop) callBack() {
 	l.nextCallBack = l.now + callBackEvery
 	for called := 0; called < callsBack && len(l.told) > 0; {
 		c := l.told[0]
-		if l.told[0], l.told = nil, l.told[1:]; c.gate.closed && c.socket != nil {
-			l.push(c, &pb.Reply{QueueEnded: true}, nil)
+		l.told[0], l.told = nil, l.told[1:]
+		if c.callBack() {
 			called++
 		}
-		c.gate.closed, c.gate.listed = false, false
 	}
+}
+
+// callBack implements gated.
+func (c *Conn) callBack() (called bool) {
+	if called = c.gate.closed && c.socket != nil; called {
+		c.loop.push(c, &pb.Reply{QueueEnded: true}, nil)
+	}
+	c.gate.closed, c.gate.listed = false, false
+	return called
 }

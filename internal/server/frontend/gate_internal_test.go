@@ -29,7 +29,7 @@ func (l *loop) askWith(role pki.Role, patienceMs uint32) (*Conn, uint32) {
 	if l.Server == nil {
 		l.Server = &Server{budget: budget{Limits: DefaultLimits}}
 	}
-	c := &Conn{loop: l, socket: new(calledSocket), payer: payer{budget: &l.budget, account: l.budget.open(pki.Identity{Role: role})}}
+	c := &Conn{socket: new(calledSocket), caller: caller{loop: l, payer: payer{budget: &l.budget, account: l.budget.open(pki.Identity{Role: role})}}}
 	l.shed(receivedOn(c, &pb.Request{PatienceMs: patienceMs}))
 	reply := &pb.Reply{QueueMs: 1} // This is from the leader's node.
 	l.markBusy(c, reply)

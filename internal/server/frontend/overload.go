@@ -103,7 +103,7 @@ func (l *loop) adoptNewcomers() {
 	}
 }
 
-// notePoll follows each poll. Full says that it may have left out some connections that were ready.
+// notePoll follows each poll. Full says that it may have left out some connections that were ready, or that datagrams still wait.
 func (l *loop) notePoll(full bool) {
 	if l.adoptNewcomers(); !l.behind {
 		l.behindSince, l.surveyedAt, l.fullPolls = l.now, l.now, 0
@@ -132,12 +132,10 @@ func (l *loop) notePoll(full bool) {
 
 // survey estimates the time of a rotation, and lists the waiting clients that need a notice. Admins and operators are read at once instead.
 func (l *loop) survey() {
-	l.unread = l.poller.Unread(slices.Grow(l.unread[:0], len(l.conns)))
+	l.unread = slices.DeleteFunc(l.poller.Unread(slices.Grow(l.unread[:0], len(l.conns))), isPorts)
 	rotation := l.meanTurn * time.Duration(len(l.unread)) / time.Duration(cap(l.events))
 	unseen := l.now - l.surveyedAt
-	if l.surveyedAt, l.rotation, l.busyFor = l.now, rotation, 0; rotation >= shortRotation {
-		l.busyFor = min(max(rotationsOfPatience*rotation, leastBusy), mostBusy)
-	}
+	l.surveyedAt, l.rotation, l.busyFor = l.now, rotation, patienceFor(rotation)
 	retries := 0
 	l.untold = l.untold[:0]
 	for _, e := range l.unread {
@@ -161,6 +159,16 @@ func (l *loop) survey() {
 	}
 	l.steady = l.busyFor > 0 && len(l.untold) < len(l.unread)/16
 }
+
+// patienceFor is the patience that a loop asks for while requests wait so long to be read.
+func patienceFor(rotation time.Duration) time.Duration {
+	if rotation < shortRotation {
+		return 0
+	}
+	return min(max(rotationsOfPatience*rotation, leastBusy), mostBusy)
+}
+
+func milliseconds(d time.Duration) uint32 { return uint32(d / time.Millisecond) }
 
 // needsNotice reports whether a client waits to be read, and may lose its patience before the next survey.
 func (l *loop) needsNotice(c *Conn) bool {
@@ -188,10 +196,10 @@ func (l *loop) sendNotices() {
 
 // markBusy sees each reply. It replaces whatever another node has put in one that was forwarded.
 func (l *loop) markBusy(c *Conn, reply *pb.Reply) {
-	if reply.BusyForMs = uint32(l.busyFor / time.Millisecond); l.busyFor > 0 {
+	if reply.BusyForMs = milliseconds(l.busyFor); l.busyFor > 0 {
 		c.busyUntil = l.now + l.busyFor
 	}
-	l.markQueue(c, reply)
+	l.markQueue(c, &c.caller, reply)
 }
 
 // endTurn reports how long turns take. It needs two long ones in a row, since a pause of the whole process says nothing about what follows it.

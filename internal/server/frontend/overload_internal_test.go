@@ -64,7 +64,7 @@ func crowded(clients int) (*loop, *countingSocket) {
 	l.Server = &Server{Config: Config{Pace: host.NewPace(host.Real, 0)}, budget: budget{Limits: DefaultLimits}}
 	l.poller, l.events = waitingSockets{conns: clients}, make([]transport.Event, 0, maxEvents)
 	for range clients {
-		l.conns = append(l.conns, &Conn{loop: l, socket: socket, payer: payer{budget: &l.budget, account: l.budget.open(pki.Identity{Role: pki.Client})}})
+		l.conns = append(l.conns, &Conn{socket: socket, caller: caller{loop: l, payer: payer{budget: &l.budget, account: l.budget.open(pki.Identity{Role: pki.Client})}}})
 	}
 	return l, socket
 }
@@ -148,7 +148,7 @@ func (silentHandler) Replying(*Conn, *call.Call) {}
 
 func TestPushesThatComeFasterThanTheirShareOfATurnDoNotPileUp(t *testing.T) {
 	l, socket := &loop{Server: &Server{budget: budget{Limits: DefaultLimits}}, messages: host.NewMailbox[message](host.Real)}, new(countingSocket)
-	c := &Conn{loop: l, adopted: true, socket: socket, payer: payer{budget: &l.budget, account: l.budget.open(pki.Identity{Role: pki.Client})}}
+	c := &Conn{adopted: true, socket: socket, caller: caller{loop: l, payer: payer{budget: &l.budget, account: l.budget.open(pki.Identity{Role: pki.Client})}}}
 	pushed, notice := 0, &pb.Reply{KeyGeneration: 1}
 	for range 20 {
 		for range maxPendingPushes / 8 {

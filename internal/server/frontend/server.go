@@ -1,4 +1,4 @@
-// Package frontend serves the connections that carry requests, on a few event loops.
+// Package frontend serves the connections and the datagrams that carry requests, on a few event loops.
 //
 // A loop works in rounds. It reads every connection that is ready, and passes each request to its Handler, which hands
 // them on as one batch for each shard. Answered calls come back to the same loop, which signs all their statements
@@ -9,12 +9,15 @@
 //   - A call belongs to one goroutine at a time. The last answers it, once, and must not touch it or its request afterwards.
 //   - Every byte that a connection makes the node hold is charged to a budget, from the read until the reply is written.
 //     A connection without credit is not read (budget.go).
+//   - Each loop has its own share of the datagrams, and they are charged to the same budget (datagrams.go).
 package frontend
 
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -29,6 +32,7 @@ type Config struct {
 	Loops     int
 	Limits    Limits
 	Pace      *host.Pace
+	Datagrams Datagrams
 	// NewHandler is called once for each loop.
 	NewHandler func() Handler
 	// Signer returns what to sign with, and Certificate the certificate of any signer that a reply names.
@@ -43,12 +47,16 @@ type Config struct {
 type Handler interface {
 	// Handle takes a call over.
 	Handle(*Conn, *call.Call)
+	// HandleDatagram does so for a call that has come with a ticket. The sender lasts as long as the call.
+	HandleDatagram(*access.Sender, *call.Call)
 	// Flush passes on the calls that Handle has gathered.
 	Flush()
 	// Complete makes the Reply of a call that has its Result. It returns false if it has taken the call over instead.
 	Complete(*call.Call) bool
 	// Replying sees each connection's call last, just before its reply is written.
 	Replying(*Conn, *call.Call)
+	// ReplyingByDatagram does so for the others.
+	ReplyingByDatagram(*call.Call)
 	// Broken says that a connection has broken the protocol. Nothing more is read from it, and it is closed a moment later.
 	Broken(*Conn, error)
 	// Closed is the last that is heard of a connection, though its calls may still be under way.
@@ -61,6 +69,9 @@ type Server struct {
 	budget budget
 	loops  []*loop
 	next   atomic.Uint64
+
+	startedAt time.Duration
+	replays   replays
 }
 
 // Start runs the loops as goroutines of the group until ctx ends. They then close their connections.
@@ -69,10 +80,17 @@ func Start(ctx context.Context, goroutines *host.Group, c Config) (*Server, erro
 		c.NewPoller = transport.NewGoroutinePoller
 	}
 	pb.PrepareScreen()
-	s := &Server{Config: c, budget: budget{Limits: c.Limits}}
-	for range c.Loops {
+	s := &Server{Config: c, budget: budget{Limits: c.Limits}, startedAt: c.Runtime.Elapsed()}
+	for i := range c.Loops {
 		l, err := newLoop(s)
+		if err == nil && i < len(c.Datagrams.Ports) {
+			l.port.socket = c.Datagrams.Ports[i]
+			err = l.poller.AddPort(l.port.socket, portToken)
+		}
 		if err != nil {
+			for _, p := range c.Datagrams.Ports[min(i, len(c.Datagrams.Ports)):] {
+				p.Close()
+			}
 			return nil, err
 		}
 		s.loops = append(s.loops, l)
@@ -83,7 +101,16 @@ func Start(ctx context.Context, goroutines *host.Group, c Config) (*Server, erro
 
 // NewConn prepares to serve a stream whose Hellos have been exchanged. Owner is for the Handler.
 func (s *Server) NewConn(stream transport.Stream, owner any) *Conn {
-	return &Conn{Owner: owner, stream: stream, loop: s.loops[s.next.Add(1)%uint64(len(s.loops))], payer: payer{budget: &s.budget, replyGuess: firstReplyGuess}}
+	l := s.loops[s.next.Add(1)%uint64(len(s.loops))]
+	return &Conn{Owner: owner, stream: stream, caller: caller{loop: l, payer: payer{budget: &s.budget, replyGuess: firstReplyGuess}}}
+}
+
+// ConnectionCalls counts the calls that clients have sent on connections.
+func (s *Server) ConnectionCalls() (calls uint64) {
+	for _, l := range s.loops {
+		calls += l.connectionCalls.Load()
+	}
+	return calls
 }
 
 // Held is the number of bytes that the node's clients make it hold.

@@ -72,23 +72,41 @@ func (u *unread) leastAge(request *pb.Request, now time.Duration) time.Duration 
 	return max(now-u.since-time.Duration(request.SentMs-u.firstSent)*time.Millisecond, 0)
 }
 
+// onlyReads reports whether a request is no part of a write.
+func onlyReads(request *pb.Request) bool {
+	return request.GetLookup() != nil || request.GetRead() != nil && request.TurnToken == 0
+}
+
+// endsDoubt reports whether a request may end its caller's doubt.
+func endsDoubt(request *pb.Request) bool { return request.GetResolve() != nil || onlyReads(request) }
+
+// timeLeft is the most that the caller of a call that is being begun will still wait.
+func (l *loop) timeLeft(r *received, patience time.Duration) time.Duration {
+	if r.visit != nil {
+		return patience - max(l.now-r.sentAt, 0)
+	}
+	left := patience - r.conn.unread.leastAge(r.Request, l.now)
+	r.lateAt = r.conn.unread.lateAt(l.now, left, patience)
+	return left
+}
+
 // shed ends a call that would be served too late, and reports whether it has.
 func (l *loop) shed(r *received) bool {
-	c, patience := r.conn, time.Duration(r.Request.PatienceMs)*time.Millisecond
-	left := patience - c.unread.leastAge(r.Request, l.now)
-	r.lateAt = c.unread.lateAt(l.now, left, patience)
-	// Commits give way first. A Resolve or a read may end a caller's doubt, so it may use all of its time.
-	onlyReads := r.Request.GetLookup() != nil || r.Request.GetRead() != nil && r.Request.TurnToken == 0
-	if !onlyReads {
+	c, patience := r.from, time.Duration(r.Request.PatienceMs)*time.Millisecond
+	left := l.timeLeft(r, patience)
+	if !onlyReads(r.Request) {
 		c.gate.patienceMs = cmp.Or(r.Request.PatienceMs, c.gate.patienceMs)
 	}
-	if r.Request.GetResolve() == nil && !onlyReads {
+	if !endsDoubt(r.Request) { // Commits give way first. The others may use all of their time.
 		left = min(left, patience/2)
 	}
 	switch wait := l.answers.queueTime(); {
 	case patience == 0 || wait < left || c.account.key.role != pki.Client:
 		return false
 	case left <= 0:
+		if r.visit != nil {
+			l.port.dropped[expired].Add(1)
+		}
 		r.Answer(nil) // A reply would cost the loop nearly as much as serving the call.
 	default:
 		r.Answer(&pb.Reply{Status: pb.Reply_BUSY, Detail: tooLate, RetryAfterMs: uint32(wait / time.Millisecond)})

@@ -50,7 +50,7 @@ func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
 		"a resolve with none":             {serving(time.Millisecond, 1), resolve, pki.Client, 1100 * time.Millisecond, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l, c := test.loop, &Conn{loop: test.loop, payer: payer{account: new(account)}}
+			l, c := test.loop, &Conn{caller: caller{loop: test.loop, payer: payer{account: new(account)}}}
 			c.account.key.role, c.unread.since, test.request.SentMs = test.role, l.now-test.unread, 1
 			call := receivedOn(c, test.request)
 			must.Equal(t, l.shed(call), test.shed)
@@ -61,7 +61,7 @@ func TestOnlyCallsThatWouldBeAnsweredTooLateAreShed(t *testing.T) {
 
 func TestRetryBehindAnExpiredRequestIsServed(t *testing.T) {
 	l := serving(time.Millisecond, 1)
-	c := &Conn{loop: l, payer: payer{account: new(account)}}
+	c := &Conn{caller: caller{loop: l, payer: payer{account: new(account)}}}
 	c.account.key.role, c.unread.since = pki.Client, l.now-25*time.Second
 	for try := range uint32(3) {
 		request := &pb.Request{PatienceMs: 10000, SentMs: 1<<32 - 5000 + try*10000, Call: &pb.Request_Commit{Commit: new(pb.Transaction)}}
@@ -70,7 +70,7 @@ func TestRetryBehindAnExpiredRequestIsServed(t *testing.T) {
 }
 
 func receivedOn(c *Conn, request *pb.Request) *received {
-	r := &received{Call: call.Call{Request: request}, conn: c}
+	r := &received{Call: call.Call{Request: request}, from: &c.caller, conn: c}
 	r.Replier = r
 	return r
 }

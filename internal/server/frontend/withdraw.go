@@ -31,7 +31,7 @@ func (r *received) Unwanted() string {
 	switch {
 	case r.Withdrawn():
 		return givenUp
-	case r.conn.overdrawn.Load() || r.conn.builtTooMuch():
+	case r.from.overdrawn.Load() || r.from.builtTooMuch():
 		return tooManyReplies
 	}
 	return ""

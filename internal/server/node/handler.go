@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/ledgerlock/ledgerlock/internal/server/access"
 	"github.com/ledgerlock/ledgerlock/internal/server/call"
 	"github.com/ledgerlock/ledgerlock/internal/server/cluster"
 	"github.com/ledgerlock/ledgerlock/internal/server/frontend"
@@ -15,29 +16,40 @@ import (
 type handler struct {
 	*node
 	batch shard.Batch
+	stamp stamp
 }
 
 // Handle admits a call, and passes it to the handler of its kind.
 func (h *handler) Handle(conn *frontend.Conn, c *call.Call) {
 	from, k := conn.Owner.(*session.Session), kindOf(c.Request)
 	from.Calling(c)
-	if refusal := k.admit(&from.Sender, c); refusal != nil {
-		c.Answer(refusal)
+	if !h.admit(k, &from.Sender, from.Level, c) {
 		return
 	}
 	if c.Origin == call.Client {
 		h.resume.AskForProofs(from)
-		if refusal := k.checkLevels(c.Request, h.BelowServedLevel(), h.Map().LevelInUse(), from.Level); refusal != nil {
-			h.refuseForLevel(c, refusal)
-			return
-		}
-		c.Deadline = c.Arrived + h.RouteTimeout()
 	}
 	if k.here != nil {
 		k.here(h, from, c)
 	} else {
 		h.router.Route(c, &h.batch)
 	}
+}
+
+// admit reports whether a call may go on, given the feature level of its sender's release. Otherwise it has answered it.
+func (h *handler) admit(k kind, from *access.Sender, level uint32, c *call.Call) bool {
+	if refusal := k.admit(from, c); refusal != nil {
+		c.Answer(refusal)
+		return false
+	}
+	if c.Origin == call.Client {
+		if refusal := k.checkLevels(c.Request, h.BelowServedLevel(), h.Map().LevelInUse(), level); refusal != nil {
+			h.refuseForLevel(c, refusal)
+			return false
+		}
+		c.Deadline = c.Arrived + h.RouteTimeout()
+	}
+	return true
 }
 
 // refuseForLevel allows for a map that is merely old. The node asks for a newer one, or sends the client on if it can't get any.
@@ -55,14 +67,19 @@ func (h *handler) Flush() { h.batch.Flush() }
 // Complete makes the reply for a result.
 func (h *handler) Complete(c *call.Call) bool { return h.shards.Complete(c) }
 
-// Replying counts a reply to a client.
+// Replying completes the reply to a connection's call.
 func (h *handler) Replying(conn *frontend.Conn, c *call.Call) {
+	h.finish(c)
+	conn.Owner.(*session.Session).Replying(c)
+}
+
+// finish counts a reply to a client, and takes out of it what that may not see.
+func (h *handler) finish(c *call.Call) {
 	if c.Reply != nil && c.Origin == call.Client {
 		h.countReply(c)
 		h.names.NoteRead(c)
 	}
 	c.Reply = c.Caller.Finish(c.Request, c.Reply)
-	conn.Owner.(*session.Session).Replying(c)
 }
 
 // Broken tells the peer what it did wrong.
@@ -121,11 +138,22 @@ func (h *handler) unwatch(from *session.Session, c *call.Call) {
 // pong answers a ping. A client that was greeted without the time is sent that, or else sent on to another node.
 func (n *node) pong(from *session.Session, c *call.Call) {
 	from.Replace(c)
-	if c.Origin == call.Client && n.router.CutOff() {
-		c.Fail(pb.Reply_UNAVAILABLE, "this node knows of no leader")
-		return
+	reply := n.pongFor(&from.Sender, c)
+	if from.Untimed && reply.Status == pb.Reply_OK {
+		if reply.Keys = (&pb.Keys{TimeMs: n.time.TimeFor(&from.Who)}); reply.Keys.TimeMs == 0 {
+			c.Fail(pb.Reply_UNAVAILABLE, cluster.UnknownTime)
+			return
+		}
 	}
-	reply := &pb.Reply{Detail: n.router.HoldingUp(&from.Sender), EarliestMs: n.clients.LossFloor()}
+	c.Answer(reply)
+}
+
+// pongFor returns the answer to a ping, whatever has carried it.
+func (n *node) pongFor(from *access.Sender, c *call.Call) *pb.Reply {
+	if c.Origin == call.Client && n.router.CutOff() {
+		return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: "this node knows of no leader"}
+	}
+	reply := &pb.Reply{Detail: n.router.HoldingUp(from), EarliestMs: n.clients.LossFloor()}
 	if c.Request.GetPing().GetWantsPadding() && c.Origin == call.Forwarded {
 		reply.Padding = make([]byte, pb.PingPadding)
 	}
@@ -133,13 +161,7 @@ func (n *node) pong(from *session.Session, c *call.Call) {
 	if reply.Detail != "" && n.resume.Waits() {
 		reply.Detail = "the anchors have lost their memory, and wait for an admin to run ledgerlock resume"
 	}
-	if from.Untimed {
-		if reply.Keys = (&pb.Keys{TimeMs: n.time.TimeFor(&from.Who)}); reply.Keys.TimeMs == 0 {
-			c.Fail(pb.Reply_UNAVAILABLE, cluster.UnknownTime)
-			return
-		}
-	}
-	c.Answer(reply)
+	return reply
 }
 
 // signer returns what to sign with. A renewed certificate is learned first, since replies take it from the verifier.

@@ -31,6 +31,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/server/session"
 	"github.com/ledgerlock/ledgerlock/internal/server/shard"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
+	"github.com/ledgerlock/ledgerlock/internal/server/tickets"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/server/watch"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -57,8 +58,10 @@ type Config struct {
 	StoreDir string
 	// ReadOnly says that the disk can't be written. The node then only offers it for a salvage.
 	ReadOnly bool
-	Logger   *slog.Logger
-	Monitor  Monitor // This may be nil.
+	// NoDatagrams has the node serve only connections.
+	NoDatagrams bool
+	Logger      *slog.Logger
+	Monitor     Monitor // This may be nil.
 	// MarkLevel durably keeps builds below a feature level from opening the data directory. It may be nil.
 	MarkLevel func(level uint32) error
 
@@ -111,18 +114,22 @@ type node struct {
 	issuer   *issuer.Service
 	resume   *resume.Service
 	names    *notice.Names
+	tickets  *tickets.Service
 
 	listenings  []listening // Only followMap uses these.
 	metrics     metrics
 	knownSigner atomic.Pointer[pki.Credentials] // The verifier has last learned this signer.
 	// refusedOldRaft says that a node of release 0.5 has offered entries of a feature level that this one does not serve.
 	refusedOldRaft atomic.Bool
+	// dismissed says that the node has been removed. Its event loops then close their ports.
+	dismissed atomic.Bool
 }
 
 // Run runs a node until ctx ends. An error means that it had to stop; a new start recovers, if anything can.
 func Run(ctx context.Context, c Config) error {
 	defer c.Listener.Close()
 	c.Sizes, c.Limits = cmp.Or(c.Sizes, replica.DefaultSizes), cmp.Or(c.Limits, frontend.DefaultLimits)
+	c.Loops = max(c.Loops, 1)
 	disk, logs, err := wal.Open(c.LogDir, c.Sizes.Segment)
 	for host.NoRoom(err) && host.Sleep(ctx, c.Runtime, time.Second) {
 		c.Logger.Error("waiting for room on the disk", "error", err)
@@ -150,16 +157,19 @@ func Run(ctx context.Context, c Config) error {
 	if !c.ReadOnly {
 		n.hosting.WatchDisk()
 	}
-	if c.Monitor != nil {
-		c.Monitor.Watch(View{n})
-	}
+	var ports []transport.Port
+	ports, n.tickets.Off = c.openPorts()
 	n.frontend, err = frontend.Start(n.Ctx, n.Goroutines, frontend.Config{
-		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: max(c.Loops, 1), Limits: c.Limits, Pace: n.rounds,
+		Runtime: c.Runtime, NewPoller: c.NewPoller, Loops: c.Loops, Limits: c.Limits, Pace: n.rounds,
 		NewHandler: func() frontend.Handler { return &handler{node: n} },
 		Signer:     n.signer, Certificate: n.verifier.Certificate, Poison: c.Poison,
+		Datagrams: frontend.Datagrams{Ports: ports, Key: n.tickets.Key, Now: n.Clock.Now, Guard: n.guard, Ended: n.dismissed.Load},
 	})
 	if err != nil {
 		return err
+	}
+	if c.Monitor != nil {
+		c.Monitor.Watch(View{n})
 	}
 	n.shards.StartReaders()
 	n.Start(func() error { return n.hosting.Run(logs) })
@@ -181,6 +191,7 @@ func Run(ctx context.Context, c Config) error {
 	n.Goroutines.Go(n.clients.CloseEnded)
 	n.Goroutines.Go(n.clients.TestQuietConnections)
 	n.Goroutines.Go(n.issuer.Run)
+	n.Goroutines.Go(n.tickets.Run)
 	n.Goroutines.Go(n.noteRootKeysOfLeavers)
 	n.Goroutines.Go(func() { n.clients.AnnounceRenewals(n.issuer.Edition, n.issuer.Outdated) })
 	if !c.RecordsNoNames {
@@ -244,6 +255,9 @@ func newNode(c Config, disk *wal.Log, stores store.Config) (*node, error) {
 		Env: env, Credentials: c.Credentials, RootKeys: c.RootKeys,
 		AskControl: n.cluster.AskControl, Learn: n.router.Learn, Anchored: n.log.AccessNumber, KnowsTime: n.time.KnowsTime,
 	})
+	n.tickets = tickets.New(tickets.Config{
+		Env: env, Credentials: c.Credentials, RootKeys: c.RootKeys, AskControl: n.cluster.AskControl, Learn: n.router.Learn, KnowsTime: n.time.KnowsTime,
+	})
 	n.shards = shard.NewSet(shard.Config{
 		Env: env, Router: n.router, Names: n.names, Time: n.time, ChangeMap: n.cluster.ChangeMap, NoteRotation: n.clients.NoteRotation,
 		CompareMap: n.cluster.CompareMap, HandlerOf: func(request *pb.Request) shard.Handler { return kindOf(request).atLeader },
@@ -284,6 +298,7 @@ func (n *node) followMap(old, latest *pb.ClusterMap) {
 	n.cluster.FollowLevel(old, latest, n.config.MarkLevel)
 	n.shards.FollowMap(latest)
 	n.clients.FollowMap(latest)
+	n.tickets.FollowMap(latest)
 	n.clients.AnnouncePlanFloor(old, latest)
 	n.cluster.FollowMap(latest)
 	if old == n.config.Map {

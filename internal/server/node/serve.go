@@ -26,11 +26,8 @@ func (n *node) accept(stream transport.Stream) {
 		_ = stream.Close()
 		return
 	}
-	greeting := &pb.Hello{
-		TimeMs: n.time.TimeFor(&who), EarliestMs: n.shards.Earliest(), Nodes: n.clients.NodeList(), Address: n.Map().Node(n.ID).GetAddress(),
-		ReportsProgress: true, Renews: n.issuer.Renews(&who), Renew: n.issuer.Outdated(&who),
-		Connection: &pb.ConnectionID{Node: n.ID, Number: host.Random() | 1},
-	}
+	greeting := n.greeting(&who)
+	greeting.TimeMs, greeting.ReportsProgress, greeting.Connection = n.time.TimeFor(&who), true, &pb.ConnectionID{Node: n.ID, Number: host.Random() | 1}
 	conn := transport.NewConn(n.Runtime, stream, greeting)
 	c := n.clients.Add(conn, who, greeting)
 	hello, err := conn.ReceiveHelloWithin(transport.MaxDial)
@@ -69,6 +66,14 @@ func (n *node) accept(stream transport.Stream) {
 	c.Release()
 }
 
+// greeting is what a Hello says of the cluster, apart from the time.
+func (n *node) greeting(who *pki.Identity) *pb.Hello {
+	return &pb.Hello{
+		EarliestMs: n.shards.Earliest(), Nodes: n.clients.NodeList(), Address: n.Map().Node(n.ID).GetAddress(),
+		Renews: n.issuer.Renews(who), Renew: n.issuer.Outdated(who),
+	}
+}
+
 func (n *node) removed() bool { return n.router.Peer(n.ID) == nil }
 
 // onlySalvaged reports whether this node has been removed, and was started to offer its disk. It goes on listening for that alone.
@@ -87,6 +92,7 @@ func (n *node) dismissRemoved(old *pb.ClusterMap) {
 		}
 		if was.Id == n.ID && !n.onlySalvaged() {
 			_ = n.config.Listener.Close()
+			n.dismissed.Store(true)
 		}
 		n.clients.CloseIf(func(c *session.Session) bool {
 			return was.Id == n.ID || c.Who.Role == pki.Node && c.Who.Name == was.Name

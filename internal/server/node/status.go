@@ -93,6 +93,7 @@ func (n *node) describeMetrics() *pb.NodeFigures {
 	n.clients.DescribeHandshakes(m)
 	n.clients.DescribeRoom(m)
 	n.issuer.DescribeMetrics(m)
+	n.describeDatagrams(m)
 	for status := pb.Reply_BUSY; int(status) < len(f.failures); status++ {
 		if name, known := pb.Reply_Status_name[int32(status)]; known {
 			m.Failures = append(m.Failures, &pb.Count{Name: strings.ToLower(name), Count: f.failures[status].Load()})

@@ -174,6 +174,9 @@ type Assembly struct {
 	pieces      [MaxParts][]byte
 }
 
+// Reset forgets the parts so far.
+func (a *Assembly) Reset() { a.count = 0 }
+
 // Add takes a part, and returns the message once that is whole. The message lasts as long as the part, and until the next call.
 // A part of another copy replaces those so far, unless it is a message by itself.
 func (a *Assembly) Add(p *Part) (message []byte, whole bool) {

@@ -27,6 +27,9 @@ const (
 // TicketID tells tickets apart. It is the key's ID and the nonce.
 type TicketID [keyIDSize + 12]byte
 
+// Key returns the ID of the key that has sealed the ticket.
+func (id TicketID) Key() uint32 { return binary.BigEndian.Uint32(id[:]) }
+
 // TicketKey seals and opens tickets. Any goroutine may use it.
 type TicketKey struct {
 	ID   uint32
