@@ -67,5 +67,5 @@ func changeTicketKeys(state *pb.ControlState, call *pb.TicketKeyChange, before *
 func mayHaveLeaked(state *pb.ControlState, before *pb.ClusterMap, keyring *pb.Keyring) bool {
 	active := state.Keyring.Active
 	emergency := active != keyring.GetActive() && active != keyring.GetNext()
-	return emergency || Root(state.Keyring) != Root(keyring) || len(state.Map.FormerNodes) > len(before.FormerNodes)
+	return emergency || Root(state.Keyring) != seal.RootOf(state.TicketKeys[0].Wrapped) || len(state.Map.FormerNodes) > len(before.FormerNodes)
 }

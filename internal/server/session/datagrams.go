@@ -1,7 +1,11 @@
 package session
 
 import (
+	"sync"
+	"time"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/call"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
 )
@@ -16,6 +20,10 @@ func (s *Set) ReplyingByDatagram(answered *call.Call) {
 	reply.SlowNode = reply.SlowNode || s.draining.Load()
 	if answered.Request.GetPing() != nil {
 		reply.KeyGeneration = s.generation.Load()
+		if answered.Request.WouldMove && reply.Status == pb.Reply_OK {
+			after := s.appointments.next(s.Runtime.Elapsed(), time.Second/time.Duration(s.listener.SpareHandshakes()))
+			reply.MoveAfterMs = uint32(after.Milliseconds())
+		}
 	}
 	if reply.KeyGeneration != 0 {
 		s.noteGeneration(reply.KeyGeneration)
@@ -25,6 +33,27 @@ func (s *Set) ReplyingByDatagram(answered *call.Call) {
 		s.describeRotation(reply)
 	}
 	reply.EarliestMs = max(reply.EarliestMs, s.LossFloor())
+}
+
+// A ping with would_move asks when its client may connect, as a watching agent does after an outage.
+// A second's worth of the spare handshakes may come at once, and nobody waits for longer than latestAppointment.
+const appointmentBurst, latestAppointment = time.Second, 170 * time.Second
+
+// appointments spaces those connections out. The zero value is ready.
+type appointments struct {
+	mu   sync.Mutex
+	last time.Duration // This is the latest time that was given out, plus appointmentBurst.
+}
+
+func (a *appointments) next(now, interval time.Duration) (after time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.last = min(max(a.last, now)+interval, now+appointmentBurst+latestAppointment)
+	after = max(a.last-appointmentBurst-now, 0)
+	if after == latestAppointment { // The schedule is full, and those beyond it must not all come together.
+		return host.Jitter(latestAppointment)
+	}
+	return after
 }
 
 // NodesStamp changes whenever the list of nodes in a map has news for a client.

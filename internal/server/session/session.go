@@ -44,6 +44,7 @@ type Set struct {
 	rounds       *host.Pace // This says whether the node is busy.
 	quotas       quotas
 	invitations  invitations
+	appointments appointments
 	lateness     lateness
 	untold       untold
 	shortage     shortage

@@ -156,7 +156,10 @@ func (s *Service) answer(c request) (answered bool) {
 		return false
 	}
 	who := &c.Caller.Sender().Who
-	ends := slices.MinFunc([]time.Time{now.Add(Lifetime), who.Expires, time.UnixMilli(k.MadeMs).Add(control.TicketKeyLife)}, time.Time.Compare).Truncate(time.Second)
+	ends := now.Add(min(Lifetime, control.TicketKeyLife-now.Sub(time.UnixMilli(k.MadeMs)))).Truncate(time.Second)
+	if c.Caller.Sender().Expired(ends) {
+		ends = who.Expires
+	}
 	t := &pb.Ticket{Context: make([]byte, 16), LifetimeMs: ends.Sub(now).Milliseconds(), TimeMs: now.UnixMilli()}
 	rand.Read(t.Context)
 	keys, err := datagram.ExportKeys(c.export, t.Context)
