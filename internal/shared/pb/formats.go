@@ -60,5 +60,6 @@ const (
 
 	AgentRecordFormat = 3 // Format 1 is written outside trials, and format 2 is only read (agent/legacy.go).
 	ReportFormat      = 1
+	EnvelopeFormat    = 1
 	PlanFormat        = 2 // Format 1 is the record of a rollout from before Level2, which is only read (fleet/old_record.go).
 )
