@@ -3042,6 +3042,7 @@ type Growth struct {
 	Overdrawn     int64                  `protobuf:"varint,3,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"` // what its small calls have taken beyond the allowance
 	PerDay        int64                  `protobuf:"varint,4,opt,name=per_day,json=perDay,proto3" json:"per_day,omitempty"`
 	TimeMs        int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // only in a store: the time of the entry that brought it
+	Total         int64                  `protobuf:"varint,6,opt,name=total,proto3" json:"total,omitempty"`                 // all that it has ever sent to the shard; needs feature level 4
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3107,6 +3108,13 @@ func (x *Growth) GetPerDay() int64 {
 func (x *Growth) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Growth) GetTotal() int64 {
+	if x != nil {
+		return x.Total
 	}
 	return 0
 }
@@ -3426,13 +3434,14 @@ const file_client_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12(\n" +
 	"\x10into_leader_zone\x18\x05 \x01(\bR\x0eintoLeaderZone\x12\x14\n" +
-	"\x05shard\x182 \x01(\rR\x05shard\"\x84\x01\n" +
+	"\x05shard\x182 \x01(\rR\x05shard\"\x9a\x01\n" +
 	"\x06Growth\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x1c\n" +
 	"\toverdrawn\x18\x03 \x01(\x03R\toverdrawn\x12\x17\n" +
 	"\aper_day\x18\x04 \x01(\x03R\x06perDay\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMsB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\x05total\x18\x06 \x01(\x03R\x05totalB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once

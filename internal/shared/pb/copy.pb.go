@@ -167,6 +167,10 @@ func (m *NodeIdentity) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }
 
+func (m *OldWraps) UnmarshalVT(data []byte) error {
+	return m.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
 func (m *AccessState) UnmarshalVT(data []byte) error {
 	return m.UnmarshalVTUnsafe(bytes.Clone(data))
 }

@@ -211,15 +211,16 @@ type NodeIdentity struct {
 	RootKeys        []string               `protobuf:"bytes,1,rep,name=root_keys,json=rootKeys,proto3" json:"root_keys,omitempty"`                        // the IDs of those in the node's folder
 	MissingRootKeys []string               `protobuf:"bytes,2,rep,name=missing_root_keys,json=missingRootKeys,proto3" json:"missing_root_keys,omitempty"` // that its next start needs, and would not find there
 	// The disks of all its replicas hold this change of the root key, and need no earlier key.
-	RootRevision      uint64   `protobuf:"varint,3,opt,name=root_revision,json=rootRevision,proto3" json:"root_revision,omitempty"`
-	ClientExpiresMs   int64    `protobuf:"varint,5,opt,name=client_expires_ms,json=clientExpiresMs,proto3" json:"client_expires_ms,omitempty"` // the first to expire of the connected clients and admins; 0 if there are none
-	Client            string   `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`                                             // its name
-	NeededRootKeys    []string `protobuf:"bytes,160,rep,name=needed_root_keys,json=neededRootKeys,proto3" json:"needed_root_keys,omitempty"`   // the IDs of those that its replicas' keys are under
-	SignerKey         []byte   `protobuf:"bytes,170,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
-	FormerClients     uint32   `protobuf:"varint,171,opt,name=former_clients,json=formerClients,proto3" json:"former_clients,omitempty"`              // the names that are connected with a certificate of a CA that has been replaced
-	FormerClientNames []string `protobuf:"bytes,172,rep,name=former_client_names,json=formerClientNames,proto3" json:"former_client_names,omitempty"` // the first few
-	ExpiresMs         int64    `protobuf:"varint,173,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`                          // the first to expire of the node's own two certificates
-	Unreadable        string   `protobuf:"bytes,174,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                                          // why its next start could not use its folder's root keys or certificates
+	RootRevision      uint64    `protobuf:"varint,3,opt,name=root_revision,json=rootRevision,proto3" json:"root_revision,omitempty"`
+	ClientExpiresMs   int64     `protobuf:"varint,5,opt,name=client_expires_ms,json=clientExpiresMs,proto3" json:"client_expires_ms,omitempty"` // the first to expire of the connected clients and admins; 0 if there are none
+	Client            string    `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`                                             // its name
+	NeededRootKeys    []string  `protobuf:"bytes,160,rep,name=needed_root_keys,json=neededRootKeys,proto3" json:"needed_root_keys,omitempty"`   // the IDs of those that its replicas' keys are under
+	SignerKey         []byte    `protobuf:"bytes,170,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
+	FormerClients     uint32    `protobuf:"varint,171,opt,name=former_clients,json=formerClients,proto3" json:"former_clients,omitempty"`              // the names that are connected with a certificate of a CA that has been replaced
+	FormerClientNames []string  `protobuf:"bytes,172,rep,name=former_client_names,json=formerClientNames,proto3" json:"former_client_names,omitempty"` // the first few
+	ExpiresMs         int64     `protobuf:"varint,173,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`                          // the first to expire of the node's own two certificates
+	Unreadable        string    `protobuf:"bytes,174,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                                          // why its next start could not use its folder's root keys or certificates
+	OldWraps          *OldWraps `protobuf:"bytes,1400,opt,name=old_wraps,json=oldWraps,proto3" json:"old_wraps,omitempty"`                             // absent in release 0.5
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -331,6 +332,66 @@ func (x *NodeIdentity) GetUnreadable() string {
 	return ""
 }
 
+func (x *NodeIdentity) GetOldWraps() *OldWraps {
+	if x != nil {
+		return x.OldWraps
+	}
+	return nil
+}
+
+// OldWraps says whether a node's data directory may hold keys that are wrapped under an earlier root key than its replicas use.
+type OldWraps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Where         string                 `protobuf:"bytes,1,opt,name=where,proto3" json:"where,omitempty"` // empty if it holds none
+	Stay          bool                   `protobuf:"varint,2,opt,name=stay,proto3" json:"stay,omitempty"`  // they go only if an operator acts
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OldWraps) Reset() {
+	*x = OldWraps{}
+	mi := &file_identity_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OldWraps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OldWraps) ProtoMessage() {}
+
+func (x *OldWraps) ProtoReflect() protoreflect.Message {
+	mi := &file_identity_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OldWraps.ProtoReflect.Descriptor instead.
+func (*OldWraps) Descriptor() ([]byte, []int) {
+	return file_identity_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OldWraps) GetWhere() string {
+	if x != nil {
+		return x.Where
+	}
+	return ""
+}
+
+func (x *OldWraps) GetStay() bool {
+	if x != nil {
+		return x.Stay
+	}
+	return false
+}
+
 var File_identity_proto protoreflect.FileDescriptor
 
 const file_identity_proto_rawDesc = "" +
@@ -349,7 +410,7 @@ const file_identity_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12-\n" +
 	"\x12installed_revision\x18\x02 \x01(\x04R\x11installedRevision\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x12#\n" +
-	"\rroot_revision\x18\x04 \x01(\x04R\frootRevision\"\xa5\x03\n" +
+	"\rroot_revision\x18\x04 \x01(\x04R\frootRevision\"\xd9\x03\n" +
 	"\fNodeIdentity\x12\x1b\n" +
 	"\troot_keys\x18\x01 \x03(\tR\brootKeys\x12*\n" +
 	"\x11missing_root_keys\x18\x02 \x03(\tR\x0fmissingRootKeys\x12#\n" +
@@ -365,7 +426,12 @@ const file_identity_proto_rawDesc = "" +
 	"expires_ms\x18\xad\x01 \x01(\x03R\texpiresMs\x12\x1f\n" +
 	"\n" +
 	"unreadable\x18\xae\x01 \x01(\tR\n" +
-	"unreadableB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
+	"unreadable\x122\n" +
+	"\told_wraps\x18\xf8\n" +
+	" \x01(\v2\x14.ledgerlock.OldWrapsR\boldWraps\"4\n" +
+	"\bOldWraps\x12\x14\n" +
+	"\x05where\x18\x01 \x01(\tR\x05where\x12\x12\n" +
+	"\x04stay\x18\x02 \x01(\bR\x04stayB5Z3github.com/ledgerlock/ledgerlock/internal/shared/pbb\x06proto3"
 
 var (
 	file_identity_proto_rawDescOnce sync.Once
@@ -379,19 +445,21 @@ func file_identity_proto_rawDescGZIP() []byte {
 	return file_identity_proto_rawDescData
 }
 
-var file_identity_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_identity_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_identity_proto_goTypes = []any{
 	(*UseRoot)(nil),       // 0: ledgerlock.UseRoot
 	(*Rewrap)(nil),        // 1: ledgerlock.Rewrap
 	(*KeyringStatus)(nil), // 2: ledgerlock.KeyringStatus
 	(*NodeIdentity)(nil),  // 3: ledgerlock.NodeIdentity
+	(*OldWraps)(nil),      // 4: ledgerlock.OldWraps
 }
 var file_identity_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: ledgerlock.NodeIdentity.old_wraps:type_name -> ledgerlock.OldWraps
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_identity_proto_init() }
@@ -405,7 +473,7 @@ func file_identity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_identity_proto_rawDesc), len(file_identity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
