@@ -1,7 +1,6 @@
 package control
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 
 // The group's state has the ticket keys, and the map their IDs. A node adds one when a client asks for a ticket, and the newest is a day old.
 // A key's thief can act as any client, so all are dropped whenever one may have got out.
+// A new CA needs no change here: each node refuses the keys of any CA but its own, and nodes with both may run side by side.
 
 const (
 	// TicketKeyUse is how long a key seals new tickets, and TicketKeyLife how long it is kept.
@@ -19,24 +19,16 @@ const (
 	maxTicketKeys = 16
 )
 
-// NewestTicketKey returns the ID of the last of some keys, or 0.
-func NewestTicketKey(keys []*pb.TicketKey) uint32 {
-	if len(keys) == 0 {
-		return 0
-	}
-	return keys[len(keys)-1].Id
-}
-
 // changeTicketKeys completes a call, which found a map and a keyring as they were before. It reports whether the keys alone have made a new map.
 func changeTicketKeys(state *pb.ControlState, call *pb.TicketKeyChange, before *pb.ClusterMap, keyring *pb.Keyring, timeMillis int64) (alone bool) {
 	if before.LevelInUse() < pb.Level4 || state.Keyring == nil {
 		return false
 	}
 	add := call.GetAdd()
-	if add.GetId() == 0 || call.After != NewestTicketKey(state.TicketKeys) || seal.RootOf(add.Wrapped) != Root(state.Keyring) {
+	if add.GetId() == 0 || call.Version != before.Version || seal.RootOf(add.Wrapped) != Root(state.Keyring) {
 		add = nil
 	}
-	distrusted := len(state.TicketKeys) > 0 && (mayHaveLeaked(state, before, keyring) || add != nil && !bytes.Equal(add.Ca, state.TicketKeys[0].Ca))
+	distrusted := len(state.TicketKeys) > 0 && mayHaveLeaked(state, before, keyring)
 	state.TicketKeys = slices.DeleteFunc(slices.Clone(state.TicketKeys), func(k *pb.TicketKey) bool {
 		return distrusted || max(timeMillis-k.MadeMs, k.MadeMs-timeMillis) > TicketKeyLife.Milliseconds()
 	})

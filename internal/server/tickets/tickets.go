@@ -58,7 +58,9 @@ type Service struct {
 // ring is what the control group has had at one moment. It is never changed.
 type ring struct {
 	keys []key // The oldest is first.
-	root string
+	// These are the ID of the root key in use, and the version of the map.
+	root    string
+	version uint64
 }
 
 type key struct {
@@ -128,12 +130,9 @@ func (s *Service) Given() uint64 { return s.given.Load() }
 
 // Give takes over a client's call for a ticket. It never waits.
 func (s *Service) Give(c *call.Call, export datagram.Exporter) {
-	who := &c.Caller.Sender().Who
 	switch why := s.Unserved(); {
 	case why != "":
 		decline(c, "this node serves no datagrams: "+why, askLater)
-	case s.Credentials.Current().CA.Former != nil && who.NewCA == nil: // Only a handshake can tell whether that CA still counts.
-		decline(c, "the certificate is from a CA that has been replaced", askLater)
 	case !s.KnowsTime():
 		decline(c, "this node does not know the time", askSoon)
 	case !s.answer(request{c, export}):
@@ -156,6 +155,10 @@ func (s *Service) answer(c request) (answered bool) {
 		return false
 	}
 	who := &c.Caller.Sender().Who
+	if s.Credentials.Current().CA.Former != nil && who.NewCA == nil { // Only a handshake can tell whether that CA still counts.
+		decline(c.Call, "the certificate is from a CA that has been replaced", askLater)
+		return true
+	}
 	ends := now.Add(min(Lifetime, control.TicketKeyLife-now.Sub(time.UnixMilli(k.MadeMs)))).Truncate(time.Second)
 	if c.Caller.Sender().Expired(ends) {
 		ends = who.Expires
@@ -217,17 +220,20 @@ func (s *Service) Run() {
 
 // refresh fetches the keys. If one is wanted and the newest is old, it adds another.
 func (s *Service) refresh(wantsKey bool) error {
-	if err := s.ask(nil); err != nil {
-		return err
+	const tries = 8 // Each fails only if the map has changed meanwhile, as it often does while a fleet joins.
+	err := s.ask(nil)
+	for range tries {
+		if _, fresh := s.sealingKey(s.Clock.Now()); err != nil || fresh || !wantsKey {
+			break
+		}
+		err = s.addKey()
 	}
-	if _, fresh := s.sealingKey(s.Clock.Now()); fresh || !wantsKey {
-		return nil
-	}
+	return err
+}
+
+func (s *Service) addKey() error {
 	r, ca := s.ring.Load(), s.Credentials.Current().CA
-	change := &pb.TicketKeyChange{Add: &pb.TicketKey{Id: uint32(host.Random()) | 1, Ca: ca.Key()}}
-	for _, k := range r.keys {
-		change.After = k.Id
-	}
+	change := &pb.TicketKeyChange{Version: r.version, Add: &pb.TicketKey{Id: uint32(host.Random()) | 1, Ca: ca.Key()}}
 	var err error
 	if change.Add.Wrapped, err = s.RootKeys.Current().NewTicketKey(r.root); err != nil {
 		return err
@@ -248,7 +254,7 @@ func (s *Service) ask(change *pb.TicketKeyChange) error {
 		return errors.New("the control group does not answer: " + reply.Detail)
 	}
 	s.Learn(state.Map)
-	r := &ring{root: control.Root(state.Keyring)}
+	r := &ring{root: control.Root(state.Keyring), version: state.Map.Version}
 	var failures error
 	for _, k := range state.TicketKeys {
 		secret, err := s.RootKeys.Current().UnwrapTicketKey(k.Wrapped)

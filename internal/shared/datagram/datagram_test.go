@@ -195,3 +195,16 @@ func BenchmarkNodesSideOfACommit(b *testing.B) {
 		out, _ = SealReply(out[:0], &r.Ticket.Keys, 1, reply, 0)
 	}
 }
+
+func TestThePartsOfTwoCopiesAreNeverJoined(t *testing.T) {
+	var a Assembly
+	for _, p := range []Part{{Copy: Copy{1}, Piece: []byte("old ")}, {Copy: Copy{2}, Index: 1, Piece: []byte("end")}} {
+		p.Count = 2
+		if message, whole := a.Add(&p); whole {
+			t.Fatalf("they make %q", message)
+		}
+	}
+	if message, _ := a.Add(&Part{Copy: Copy{2}, Count: 2, Piece: []byte("new ")}); string(message) != "new end" {
+		t.Errorf("the second copy is %q", message)
+	}
+}

@@ -24,7 +24,7 @@ const (
 	// and replacements of anchors that are final. It needs no migration.
 	Level3 = 3
 
-	// Level4 came with release 0.6. It adds the admins' record, and each name's last Open of an object.
+	// Level4 came with release 0.6. It adds the admins' record, ticket keys, and each name's last Open of an object.
 	//
 	// Migration: finish-upgrade begins the record from the admin's files (adminrecord/oldfiles.go).
 	Level4 = 4

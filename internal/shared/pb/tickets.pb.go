@@ -201,8 +201,8 @@ func (x *TicketKey) GetMadeMs() int64 {
 // TicketKeyChange is a node's call to the control group. It needs feature level 4.
 type TicketKeyChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint32                 `protobuf:"fixed32,1,opt,name=after,proto3" json:"after,omitempty"` // takes effect only if this is the ID of the newest key, or 0 if there is none
-	Add           *TicketKey             `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`       // absent to drop the keys that are too old, and nothing else
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // takes effect only if this is the map's
+	Add           *TicketKey             `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,9 +237,9 @@ func (*TicketKeyChange) Descriptor() ([]byte, []int) {
 	return file_tickets_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *TicketKeyChange) GetAfter() uint32 {
+func (x *TicketKeyChange) GetVersion() uint64 {
 	if x != nil {
-		return x.After
+		return x.Version
 	}
 	return 0
 }
@@ -390,9 +390,9 @@ const file_tickets_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x18\n" +
 	"\awrapped\x18\x02 \x01(\fR\awrapped\x12\x0e\n" +
 	"\x02ca\x18\x03 \x01(\fR\x02ca\x12\x17\n" +
-	"\amade_ms\x18\x04 \x01(\x03R\x06madeMs\"P\n" +
-	"\x0fTicketKeyChange\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\aR\x05after\x12'\n" +
+	"\amade_ms\x18\x04 \x01(\x03R\x06madeMs\"T\n" +
+	"\x0fTicketKeyChange\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x03add\x18\x02 \x01(\v2\x15.ledgerlock.TicketKeyR\x03add\"\x8b\x01\n" +
 	"\x0fDatagramFigures\x12\x10\n" +
 	"\x03off\x18\x01 \x01(\tR\x03off\x12\x14\n" +

@@ -98,7 +98,7 @@ func (m *TicketKeyChange) CloneVT() *TicketKeyChange {
 		return (*TicketKeyChange)(nil)
 	}
 	r := new(TicketKeyChange)
-	r.After = m.After
+	r.Version = m.Version
 	r.Add = m.Add.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -233,7 +233,7 @@ func (this *TicketKeyChange) EqualVT(that *TicketKeyChange) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.After != that.After {
+	if this.Version != that.Version {
 		return false
 	}
 	if !this.Add.EqualVT(that.Add) {
@@ -501,11 +501,10 @@ func (m *TicketKeyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.After != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.After))
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
-		dAtA[i] = 0xd
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -681,8 +680,8 @@ func (m *TicketKeyChange) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.After != 0 {
-		n += 5
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
 	if m.Add != nil {
 		l = m.Add.SizeVT()
@@ -1109,15 +1108,24 @@ func (m *TicketKeyChange) UnmarshalVTUnsafe(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field After", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
 			}
-			m.After = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.After = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 2:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Add", wireType)
