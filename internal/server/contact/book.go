@@ -14,8 +14,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
-	"net"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -137,13 +135,13 @@ func (b *Book) NoteWatch(c *session.Session, request *pb.Request) {
 // NotePoll records an agent that reads by datagram in place of a watch, as it does until its turn to connect has come.
 // The call has been admitted. The poll counts as a connection that the node has ended, which says nothing about the agent.
 // It names no place, so clones are found only once they have connected.
-func (b *Book) NotePoll(who *pki.Identity, from netip.AddrPort, watch *pb.Watch) {
+func (b *Book) NotePoll(who *pki.Identity, watch *pb.Watch) {
 	if !proof.IsReportMarker(watch.Agent) || !who.CanWrite(watch.Agent) {
 		return
 	}
 	key, now := keyOf(watch.Agent), b.Runtime.Elapsed()
 	v := &visit{
-		Arrival: session.Arrival{Address: net.UDPAddrFromAddrPort(from), Opened: now}, name: strings.Clone(who.Name),
+		Arrival: session.Arrival{Opened: now}, name: strings.Clone(who.Name),
 		heard: now, ended: now, dismissed: true, heartbeat: time.Duration(watch.HeartbeatMs) * time.Millisecond, owesReport: watch.OwesReport,
 	}
 	b.mu.Lock()

@@ -36,6 +36,9 @@ func (h *handler) HandleDatagram(from *access.Sender, c *call.Call) {
 	case c.Request.GetPing() != nil:
 		h.greetByDatagram(from, c)
 	default:
+		if watch := c.Request.GetRead().GetStandsFor(); watch != nil {
+			h.agents.NotePoll(&from.Who, watch)
+		}
 		h.router.Route(c, &h.batch)
 	}
 }

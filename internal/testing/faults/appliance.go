@@ -47,6 +47,9 @@ type process struct {
 	link    *link
 	ctx     context.Context
 	kill    context.CancelFunc
+
+	watching sync.WaitGroup
+	watched  atomic.Uint64 // This is the last version that its watch has shown.
 }
 
 // memory is what the application keeps on its disk, beside the library's state directory.
@@ -104,6 +107,9 @@ func (a *appliance) boot() (err error) {
 	p.ctx, p.kill = context.WithCancel(a.fleet.ctx)
 	a.session = nil
 	a.process.Store(p)
+	if known := a.known; a.fleet.Watching {
+		p.watching.Go(func() { a.watch(p, known) })
+	}
 	return nil
 }
 
@@ -136,6 +142,7 @@ func (a *appliance) halt() {
 	}
 	p.kill()
 	a.busy.Lock()
+	p.watching.Wait()
 	_ = p.library.Close() // a crash reports nothing
 }
 

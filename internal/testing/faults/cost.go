@@ -57,9 +57,11 @@ func countAnswer(byDatagram bool) {
 	}
 }
 
+// A node's answer to a handshake has more bytes than mostSigns, and its signs of life fewer.
+const mostSigns = 1000
+
 // countEnd counts a connection that has ended after its handshake began.
 func countEnd(received int64) {
-	const mostSigns = 1000 // A node's answer has more bytes than this, and its signs of life fewer.
 	if received > mostSigns {
 		dialCounts.left.Add(1)
 	} else {

@@ -1,10 +1,8 @@
 package faults
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ledgerlock/ledgerlock/admin"
 )
@@ -12,22 +10,8 @@ import (
 // deadConnections gives the nodes as many files as docs/scale.md asks for: the fleet fits if one node is lost, but not twice.
 // The dead connections are still acknowledged by TCP, as they are behind a load balancer, so no keep-alive ever ends them.
 func deadConnections(r *run) {
-	c := r.cluster
-	status := r.awaitStatus("give its status", (*admin.Status).Healthy)
-	if status == nil {
-		return
-	}
-	room, replicas := r.Clients/(r.Nodes-1)+1, map[string]int{}
-	for _, shard := range status.Shards {
-		for _, replica := range shard.Replicas {
-			replicas[replica.Node]++
-		}
-	}
-	for _, node := range c.Nodes() {
-		limit := filesFor(room, replicas[node], r.Nodes)
-		r.must(c.Restart(node, "sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, limit), "sh"))
-		r.recovery()
-	}
+	room := r.Clients/(r.Nodes-1) + 1
+	r.limitClients(room)
 	r.tell(order{Do: commit})
 	r.inject("every link cut", fmt.Sprintf("%d appliances, on %d nodes with room for %d each", r.Clients, r.Nodes, room))
 	r.tell(order{Do: strand})
@@ -45,15 +29,28 @@ func deadConnections(r *run) {
 	if !<-failed {
 		return
 	}
-	waits := r.returns
-	for i := range waits {
-		waits[i] -= healed
-	}
-	r.note("time to a verified head and every pending verdict", "%d appliances, %s", len(waits), percentiles(waits))
-	if len(waits) != r.Clients || time.Duration(slices.Max(waits)) > r.Bound {
-		r.fail(errors.New("appliances were locked out for longer than the bound"))
-	}
+	r.noteReturns("time to a verified head and every pending verdict", healed, r.Bound)
 	r.recovery()
+}
+
+// limitClients restarts each node with files for about so many clients.
+func (r *run) limitClients(room int) {
+	c := r.cluster
+	status := r.awaitStatus("give its status", (*admin.Status).Healthy)
+	if status == nil {
+		return
+	}
+	replicas := map[string]int{}
+	for _, shard := range status.Shards {
+		for _, replica := range shard.Replicas {
+			replicas[replica.Node]++
+		}
+	}
+	for _, node := range c.Nodes() {
+		limit := filesFor(room, replicas[node], r.Nodes)
+		r.must(c.Restart(node, "sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, limit), "sh"))
+		r.recovery()
+	}
 }
 
 // filesFor is a limit on open files that leaves a node room for at least so many clients, by the rules in docs/internals/node.md.

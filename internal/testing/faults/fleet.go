@@ -35,6 +35,8 @@ type FleetConfig struct {
 	Replays bool
 	// TLSOnly keeps every appliance from using datagrams.
 	TLSOnly bool
+	// Watching has each appliance watch its object.
+	Watching bool
 	// Victims are the ones that a storm hits.
 	Victims bool
 	// Timeout limits one call, and Patience the start and the finish.

@@ -34,6 +34,8 @@ type link struct {
 	mu      sync.Mutex
 	state   linkState
 	changed chan struct{} // closed at the next change; nil if nobody waits
+	// greeted has the open connections on which a node has answered the handshake, and when it did.
+	greeted map[*conn]int64
 }
 
 type linkState struct {
@@ -69,6 +71,30 @@ func (l *link) now() linkState {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.state
+}
+
+// connectedSince returns when a node answered the oldest connection that is still alive.
+func (l *link) connectedSince() (since int64, connected bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for c, at := range l.greeted {
+		if c.era == l.state.era && (!connected || at < since) {
+			since, connected = at, true
+		}
+	}
+	return since, connected
+}
+
+func (c *conn) noteGreeted(greeted bool) {
+	l := c.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.greeted == nil {
+		l.greeted = map[*conn]int64{}
+	}
+	if l.greeted[c] = now(); !greeted {
+		delete(l.greeted, c)
+	}
 }
 
 // await returns the link's state once it is ready, or false if done closes first.
@@ -191,7 +217,9 @@ func (c *conn) deliver(held chan packet) {
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.received.Add(int64(n))
+	if received := c.received.Add(int64(n)); err != nil || received > mostSigns && received-int64(n) <= mostSigns {
+		c.noteGreeted(err == nil)
+	}
 	state, open := c.link.await(c.closed, func(s linkState) bool { return !s.back.Cut && s.era == c.era })
 	if !open {
 		return 0, net.ErrClosed

@@ -25,18 +25,20 @@ type order struct {
 type verb int
 
 const (
-	pace       verb = iota // change the rate
-	abuse                  // start the clients' own faults
-	spare                  // stop them
-	commit                 // have every appliance commit once
-	doubt                  // cut the victims off, each with a request in flight
-	reconnect              // heal their links, and leave their connections dead
-	loseIntent             // restart them with empty state directories
-	powerOff               // end every appliance's process
-	powerOn                // start them all at once, and wait until each has its head and its verdicts
-	strand                 // cut every link, and leave its connections open at the nodes for good
-	comeBack               // heal the links, and wait as for powerOn
-	account                // only report
+	pace         verb = iota // change the rate
+	abuse                    // start the clients' own faults
+	spare                    // stop them
+	commit                   // have every appliance commit once
+	doubt                    // cut the victims off, each with a request in flight
+	reconnect                // heal their links, and leave their connections dead
+	loseIntent               // restart them with empty state directories
+	powerOff                 // end every appliance's process
+	powerOn                  // start them all at once, and wait until each has its head and its verdicts
+	strand                   // cut every link, and leave its connections open at the nodes for good
+	comeBack                 // heal the links, and wait as for powerOn
+	awaitWatches             // wait until each has a live connection
+	awaitNews                // wait until each one's watch has shown its last commit
+	account                  // only report
 	finish
 	abandon // finish with no audit
 )
@@ -44,7 +46,7 @@ const (
 type report struct {
 	Faults  Tally
 	Effort  Effort  // since the process began
-	Returns []int64 // when each appliance was back, after powerOn
+	Returns []int64 // when each appliance was back, after an order that waits for that
 	Error   string
 }
 
@@ -58,8 +60,8 @@ func ServeFleet(ctx context.Context, in io.Reader, out io.Writer) error {
 	f, err := startFleet(ctx, config)
 	for o := (order{}); ; {
 		r := report{Effort: effortSoFar()}
-		if err == nil && (o.Do == powerOn || o.Do == comeBack) {
-			r.Returns = f.returns
+		if err == nil && (o.Do == powerOn || o.Do == comeBack || o.Do == awaitWatches) {
+			r.Returns, f.returns = f.returns, nil
 		}
 		if err == nil && o.Do >= finish {
 			r.Faults, err = f.finish(o.Do == finish)
@@ -92,6 +94,10 @@ func (f *fleet) obey(o order) {
 		f.hit(everyone, (*appliance).strand)
 	case comeBack:
 		f.hit(everyone, (*appliance).comeBack)
+	case awaitWatches:
+		f.awaitWatches()
+	case awaitNews:
+		f.awaitNews()
 	case commit:
 		if err := f.commitEverywhere(); err != nil {
 			f.fail(err)

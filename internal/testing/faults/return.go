@@ -44,12 +44,7 @@ func fleetReturn(r *run) {
 	r.tell(order{Do: powerOn})
 	rotating.Wait()
 	stopAsking()
-	waits := r.returns
-	for i := range waits {
-		waits[i] -= on
-	}
-	r.note("time to a verified head and every pending verdict", "%d appliances, %s, so %.0f a second",
-		len(waits), percentiles(waits), 0.99*float64(len(waits))/time.Duration(percentile(waits, 99)).Seconds())
+	r.noteReturns("time to a verified head and every pending verdict", on, patience+r.Bound)
 	cost("the return", r.Clients)
 	r.latencyOfNew("commits of those that were back, meanwhile", on, now())
 	r.checkMemory()

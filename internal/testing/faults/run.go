@@ -86,7 +86,7 @@ type run struct {
 	safetyOnly bool
 	figures    []func(*timeline)
 	afterAudit func() error // It may be nil.
-	// effort and returns are from the fleets' reports.
+	// effort and returns are from the fleets' last reports.
 	effort  Effort
 	returns []int64
 
@@ -145,7 +145,7 @@ func (r *run) play(ctx context.Context, s Scenario) (err error) {
 		}
 		c, err := startChild(command, FleetConfig{
 			Profile: r.cluster.Path("admin.toml"), Record: filepath.Join(r.Dir, fmt.Sprint("fleet-", first, recordSuffix)),
-			StateDir: r.StateDir, First: first, Clients: end - first, Seed: r.Seed, TLSOnly: r.TLSOnly,
+			StateDir: r.StateDir, First: first, Clients: end - first, Seed: r.Seed, TLSOnly: r.TLSOnly || s.tlsOnly, Watching: s.watching,
 			Victims: first < r.victims, Mixed: s.mixed, Replays: s.replays, Timeout: s.timeout, Patience: patience, Aliases: r.cluster.aliases(),
 		})
 		if r.must(err) {
@@ -262,7 +262,7 @@ func (r *run) broadcast(o order) error {
 
 // collect waits for each fleet's report, and forgets the fleets that have failed.
 func (r *run) collect() (first error) {
-	r.effort = Effort{}
+	r.effort, r.returns = Effort{}, nil
 	r.fleets = slices.DeleteFunc(r.fleets, func(c *child) bool {
 		reported, err := c.await()
 		r.count(reported.Faults)

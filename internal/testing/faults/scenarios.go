@@ -25,6 +25,8 @@ type Scenario struct {
 	replays     bool          // of old requests
 	proxied     bool          // the links between machines can fail
 	zoned       bool          // the machines are in three sites
+	watching    bool          // each appliance watches its object
+	tlsOnly     bool          // its subject is connections
 	traced      bool          // it needs strace
 }
 
@@ -163,7 +165,12 @@ var Scenarios = []Scenario{
 	},
 	{
 		Name: "dead-connections", About: "the fleet returns to nodes with few open files, which still hold its dead connections",
-		Size: Size{Clients: 1500, Rate: 500, Duration: 30 * time.Second, Nodes: 4}, script: deadConnections, timeout: usualTimeout,
+		Size: Size{Clients: 1500, Rate: 500, Duration: 30 * time.Second, Nodes: 4}, script: deadConnections, timeout: usualTimeout, tlsOnly: true,
+	},
+	{
+		Name: "watchers-return", About: "a fleet that watches returns at once, to nodes that are nine tenths full of its dead connections",
+		Size:   Size{Clients: 48000, Rate: 2000, Duration: 20 * time.Second, Nodes: 4},
+		script: watchersReturn, victims: 0.2, timeout: usualTimeout, watching: true,
 	},
 	{
 		Name: "collection", About: "old requests are replayed while a retention drops history, and then four fifths of the clients reconcile at once",

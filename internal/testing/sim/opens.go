@@ -77,10 +77,10 @@ func (s *sim) openElsewhere(ctx context.Context, c *caller, object string) {
 }
 
 // mayBeOvertaken reports whether a verdict is what the first write gets after an Open that its state directory has lost.
-// That takes a restore or a clone, since a directory remembers its own, and another's closes no later write. Shards keep Opens from level 4 on.
+// That takes a directory which has gone back, since another's Open closes no later write. Shards keep Opens from level 4 on.
 func (s *sim) mayBeOvertaken(c *caller, v ledgerlock.Verdict) bool {
 	byAnother := slices.ContainsFunc(s.openedBy[opener{c.credentials.Identity.Name, v.Object}], func(by *caller) bool { return by != c })
 	p := s.running[c.process]
-	mayHaveLost := p != nil && p.copied && s.current.LevelInUse() >= pb.Level4
+	mayHaveLost := p != nil && p.wentBack && s.current.LevelInUse() >= pb.Level4
 	return v.Outcome == ledgerlock.Closed && v.Closure.Reason == ledgerlock.Resolved && byAnother && mayHaveLost
 }

@@ -250,8 +250,6 @@ func (s *sim) countAnswer(reply *pb.Reply) (served bool) {
 	switch {
 	case reply.QueueEnded:
 		s.counts["datagrams answered: the queue has ended"]++
-	case reply.UnderWay:
-		s.counts["datagrams answered: under way"]++
 	case reply.WrongDateMs != 0:
 		s.counts["datagrams answered: wrong date"]++
 	case reply.NeedsTicket:
