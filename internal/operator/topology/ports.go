@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strconv"
 	"syscall"
 )
@@ -17,11 +18,11 @@ const firstPort, lastPort = 10000, 32000
 // Ports are loopback addresses that no other call of ReservePorts returns, in any process, until Release, nor within a minute.
 type Ports struct {
 	Addresses []string
-	// holds are UDP sockets with the same numbers. They serve as locks that end with the process.
+	// holds are sockets that serve as locks that end with the process.
 	holds []net.PacketConn
 }
 
-// ReservePorts finds n free TCP ports on loopback.
+// ReservePorts finds n ports on loopback that are free for both TCP and UDP.
 func ReservePorts(n int) (*Ports, error) {
 	p := new(Ports)
 	var err error
@@ -36,7 +37,7 @@ func ReservePorts(n int) (*Ports, error) {
 }
 
 func (p *Ports) reserve(address string) error {
-	hold, err := net.ListenPacket("udp", address)
+	hold, err := lock(address)
 	if err != nil {
 		return err
 	}
@@ -46,6 +47,19 @@ func (p *Ports) reserve(address string) error {
 	}
 	p.Addresses, p.holds = append(p.Addresses, address), append(p.holds, hold)
 	return nil
+}
+
+// lock returns a socket that only one process at a time can have for an address, and only if its UDP port is free.
+// Nodes on Linux serve datagrams there, so the lock is then a name that no file stands for.
+func lock(address string) (net.PacketConn, error) {
+	syscall.ForkLock.RLock() // As in lease.
+	defer syscall.ForkLock.RUnlock()
+	udp, err := net.ListenPacket("udp", address)
+	if err != nil || runtime.GOOS != "linux" {
+		return udp, err
+	}
+	defer udp.Close()
+	return net.ListenPacket("unixgram", "@ledgerlock-port-"+address)
 }
 
 // lease leaves a closed connection on a free port, which the kernel remembers for a minute. A server can listen

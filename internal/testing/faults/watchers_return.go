@@ -60,7 +60,7 @@ func (r *run) noteReturns(label string, since int64, bound time.Duration) {
 	r.note(label, "%d appliances, %s, so %.0f a second",
 		len(waits), percentiles(waits), 0.99*float64(len(waits))/time.Duration(percentile(waits, 99)).Seconds())
 	if len(waits) != r.Clients || time.Duration(slices.Max(waits)) > bound {
-		r.fail(fmt.Errorf("%s: only %d appliances, or over %v: %s", label, len(waits), bound, percentiles(waits)))
+		r.fail(fmt.Errorf("%s: %d of %d appliances came, and the bound is %v: %s", label, len(waits), r.Clients, bound, percentiles(waits)))
 	}
 }
 
