@@ -13,11 +13,13 @@ import (
 type Holder struct {
 	Name string `json:"name"`
 	// Role is client, admin, operator or archiver. It is empty, like the rights, if the name's enrolment is not on record.
-	Role    string    `json:"role,omitempty"`
-	Read    []string  `json:"read,omitempty"`
-	Write   []string  `json:"write,omitempty"`
-	Follow  []string  `json:"follow,omitempty"`
-	Expires time.Time `json:"expires_at,omitzero"` // Expires is when the holder's latest certificate expires.
+	Role   string   `json:"role,omitempty"`
+	Read   []string `json:"read,omitempty"`
+	Write  []string `json:"write,omitempty"`
+	Follow []string `json:"follow,omitempty"`
+	// Rollouts means that the holder may plan and abort rollouts.
+	Rollouts bool      `json:"rollouts,omitempty"`
+	Expires  time.Time `json:"expires_at,omitzero"` // Expires is when the holder's latest certificate expires.
 	// Renews is set, in place of Expires, if the holder renews by itself. The register does not record each renewal.
 	Renews bool `json:"renews,omitempty"`
 	// Lapses is set in place of both if the holder has renewed by itself, and may no longer. Its last certificate runs out at an unrecorded time.
@@ -34,7 +36,7 @@ type Holder struct {
 }
 
 func holderOf(e register.Entry) Holder {
-	h := Holder{Name: e.Name, Role: string(e.Role), Read: e.Read, Write: e.Write, Follow: e.Follow, Expires: e.Expires, Connected: e.Connected && e.Role == ""}
+	h := Holder{Name: e.Name, Role: string(e.Role), Read: e.Read, Write: e.Write, Follow: e.Follow, Rollouts: e.Rollouts, Expires: e.Expires, Connected: e.Connected && e.Role == ""}
 	if h.Token, h.Renews = e.Token, e.Renews; e.Renews {
 		h.Expires = time.Time{}
 	}

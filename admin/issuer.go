@@ -84,6 +84,15 @@ func (c *Client) ReplaceIssuer(ctx context.Context) (Issuer, error) {
 	return issuerOf(reply), c.recorded(ctx, err)
 }
 
+// restoreIssuerKey gives the online issuer a key, if it has had one that is gone. A node would do that too, but after the admin's last write to the record.
+func (c *Client) restoreIssuerKey(ctx context.Context) error {
+	reply, err := c.pool.AskAccess(ctx, new(pb.AccessCall))
+	if err == nil && newestKey(reply) != nil {
+		_, err = c.pool.AskAccess(ctx, &pb.AccessCall{Call: new(pb.AccessCall_ReplaceIssuer)}) // It names no key, so it replaces none.
+	}
+	return err
+}
+
 // RetireIssuers ends the certificates of all the online issuer's keys but the newest, as a revocation would. Their holders may still renew,
 // but since their dates may be forged, the grace counts from the expiry of the last certificate that the register has recorded.
 func (c *Client) RetireIssuers(ctx context.Context) (Issuer, error) {

@@ -64,7 +64,7 @@ func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 
 // UseRootKey wraps all the cluster's keys under the root key with an ID, and returns once no node needs any other.
 // It starts only when every node has the key. The cluster then finishes the job by itself, whatever becomes
-// of this call.
+// of this call. The online issuer gets a new key.
 //
 // It makes a change even to the key in use. That ends any earlier call, which might otherwise
 // arrive late and bring in a key that has been given up.
@@ -113,5 +113,5 @@ func (c *Client) UseRootKey(ctx context.Context, id string) error {
 	if err = cmp.Or(err, overtaken); err != nil {
 		return fmt.Errorf("keep all root keys for now: %w", err)
 	}
-	return c.recorded(ctx, nil)
+	return c.recorded(ctx, c.restoreIssuerKey(ctx))
 }

@@ -73,7 +73,12 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 	if err := register.CheckToken(token); err != nil {
 		return "", Token{}, fmt.Errorf("%w: %w", link.ErrInvalid, err)
 	}
-	if err := c.date(ctx, token, cmp.Or(terms.ExpiresIn, day)); err != nil {
+	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
+	if err != nil {
+		return "", Token{}, err
+	}
+	made.Disowned = m.ToDisown()
+	if err := c.date(ctx, m, token, cmp.Or(terms.ExpiresIn, day)); err != nil {
 		return "", Token{}, err
 	}
 	if _, err := c.pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_CreateToken{CreateToken: token}, KeepApart: !terms.OpenPrefix}); err != nil {
@@ -86,16 +91,13 @@ func (c *Client) CreateToken(ctx context.Context, terms TokenTerms) (secret stri
 }
 
 // date gives a token its expiry, by the cluster's time, and the last loss, which none of its names can have seen.
-func (c *Client) date(ctx context.Context, token *pb.Token, expiresIn time.Duration) error {
+func (c *Client) date(ctx context.Context, m *pb.ClusterMap, token *pb.Token, expiresIn time.Duration) (err error) {
 	// A node that has greeted this client without the time sends that with a pong.
 	if _, err := c.pool.Ask(ctx, &pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}}); err != nil {
 		return err
 	}
 	token.ExpiresMs = c.pool.Clock().Add(expiresIn).UnixMilli()
-	m, err := c.pool.ChangeMap(ctx, new(pb.MapChange))
-	if err == nil {
-		token.LossEpoch, err = c.pool.LatestLoss(ctx)
-	}
+	token.LossEpoch, err = c.pool.LatestLoss(ctx)
 	if err == nil && token.LossEpoch > 0 {
 		token.LossRestore = m.RestoreTag()
 	}

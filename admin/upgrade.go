@@ -18,7 +18,13 @@ func (c *Client) FinishUpgrade(ctx context.Context) (level uint32, err error) {
 
 // FinishUpgradeWithRecord is FinishUpgrade with the record's place: a shared directory, or s3://bucket/prefix.
 func (c *Client) FinishUpgradeWithRecord(ctx context.Context, place string) (level uint32, err error) {
-	if err := c.recorder.Upgrade(ctx, place, func() error { return c.pool.UseLevel(ctx, pb.Level) }); err != nil {
+	useLevel := func() error {
+		if err := c.pool.UseLevel(ctx, pb.Level); err != nil {
+			return err
+		}
+		return c.restoreIssuerKey(ctx) // A restore by release 0.5 has made none.
+	}
+	if err := c.recorder.Upgrade(ctx, place, useLevel); err != nil {
 		return 0, err
 	}
 	return pb.Level, c.awaitShardsLevel(ctx)

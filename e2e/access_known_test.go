@@ -34,19 +34,6 @@ func TestNoCertificateIsWrittenThatTheRegisterLacks(t *testing.T) {
 	admin.cannotEnroll("gateway", "--write", "fleet/a").says("--open-prefix")
 }
 
-func TestAnEnrolledApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced(t *testing.T) {
-	t.Parallel()
-	admin := start(t, local.Options{Nodes: 1}).admin()
-	a1 := admin.enroll("a1", "--write", "a1/")
-	admin.run(ok, "issuer", "allow", "*")
-	snapshot := newShell(t, file(t, read(a1.profile)))
-	admin.run(ok, "keys", "ca", "rotate")
-	admin.run(ok, "renew", a1.profile)
-	a1.run(ok, "list") // The old CA is retired only once the appliance has connected with its new profile.
-	eventually(t, "the old CA is retired", func() bool { return admin.spawn("keys", "ca", "retire").code() == ok })
-	known.Issue(t, "old-profile-outlives-its-ca", brokenIf(snapshot.spawn("renew", "--self").code() != ok, "the appliance is shut out"))
-}
-
 func TestAClientsGrowthOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Nodes: 1})

@@ -27,7 +27,7 @@ func TestEveryCommandGetsBackTheRightsThatAnOldCopyOfItsProfileLacks(t *testing.
 	admin.run(ok, "issuer", "allow", "*")
 	a1 := admin.enroll("a1", "--write", "a1/")
 	narrow := read(a1.profile)
-	admin.enroll("a1", "--write", "a1/", "--write", "more/")
+	admin.enroll("a1", "--write", "a1/", "--write", "more/", "--rollouts")
 	a1.run(ok, "renew", "--self")
 	admin.put("a1/x", "v1")
 	admin.put("more/x", "v1")

@@ -79,7 +79,7 @@ func TestAppliancesJoinByAToken(t *testing.T) {
 	token.repeats(a1, "a3").exits(failed).says("not replaced")
 	own := a1.ownCredentials()
 	victim := pki.Identity{Role: pki.Client, Name: "a2", Expires: own.Identity.Expires}
-	forged := must(pki.CertifyOnline(own.Key.(ed25519.PrivateKey), own.CA, own.CA.Key(), victim, own.Key.Public(), own.Term()))
+	forged := must(pki.CertifyOnline(own.Key.(ed25519.PrivateKey), own.CA, own.CA.Key(), victim, own.Key.Public(), own.Term(), nil))
 	first.run(failed, "revoke", "--certificate", file(t, profile.CertificatePEM(must(x509.ParseCertificate(forged))))).says("retired or unknown")
 	first.run(ok, "revoke", "--certificate", a1.profile)
 	a1.isRevoked("fleet/a1/x")

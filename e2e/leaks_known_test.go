@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
 	"github.com/ledgerlock/ledgerlock/internal/testing/known"
@@ -31,20 +30,4 @@ func TestNoLiveDiskKeepsAKeyUnderARootKeyThatWasGivenUp(t *testing.T) {
 		return nil
 	}))
 	known.Issue(t, "live-disk-keeps-old-wraps", brokenIf(opens, "the old root key opens a generation's key on the node's disk"))
-}
-
-func TestARestoreKeepsALaterRemovalsDisowning(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Options{Nodes: 4, Shards: 1})
-	admin, signer, backup := c.admin(), must(folder.Read(c.Path("node-4"))).Signer, t.TempDir()
-	v := admin.put("object", "v1")
-	stolen := signedAgain(admin.run(ok, "lookup", "object", v.ID, "--json").stdout.String(), signer)
-	admin.run(ok, "backup", "create", backup)
-	c.resize(ok, "node", "remove", "node-4")
-	admin.with(stolen).run(unknown, "verify", "-", "--ca", c.Path(profile.CAFile))
-	c.each(c.Nodes(), c.Kill)
-
-	restored := admin.restored("--from", backup, "--root-keys", c.Path("node-1/root-keys"))
-	verify := admin.with(stolen).spawn("verify", "-", "--ca", restored.Path(profile.CAFile))
-	known.Issue(t, "restore-forgets-a-disowned-node", brokenIf(verify.code() == ok, "the new ca.pem verifies what the removed node signs"))
 }

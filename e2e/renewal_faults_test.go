@@ -85,7 +85,7 @@ func TestAClientsRolloutSeeksNoRightsToItsPlansRoot(t *testing.T) {
 	admin := start(t, local.Options{Nodes: 1}).admin()
 	admin.run(ok, "issuer", "allow", "*")
 	admin.put("site/1/config", "old")
-	region := admin.enroll("region", "--write", "site/")
+	region := admin.enroll("region", "--write", "site/", "--rollouts")
 	region.with("new").run(ok, "rollout", "-", "--prefix", "site/", "--objects", names(t, "site/1/config"), "--id", admin.newID())
 	if region.ownCredentials().Identity.Online != nil {
 		t.Error("the client has renewed its certificate")

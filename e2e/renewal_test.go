@@ -185,5 +185,8 @@ func TestAnApplianceReturnsFromASnapshotOfBeforeTheCAWasReplaced(t *testing.T) {
 
 	snapshot.run(ok, "get", "fleet/a1/config")
 	revokedSnapshot.run(failed, "renew", "--self").says("revoked")
-	absent.run(failed, "renew", "--self").says("counts no more")
+	absent.run(failed, "renew", "--self").says("counts no more", "--keep-joined")
+	admin.run(ok, "keys", "ca", "retire", "--keep-joined")
+	absent.run(failed, "get", "fleet/a3/config").says("no version")
+	revokedSnapshot.run(failed, "renew", "--self").says("revoked")
 }

@@ -118,7 +118,7 @@ func TestNoPlanReplacesALaterVersionWhateverTheClocksSay(t *testing.T) {
 	w.watcher, w.shells = w.client(), []shell{w.admin().using(binary)}
 	for i, prefix := range rollouts.Profiles[1:] {
 		profile := filepath.Join(t.TempDir(), "profile.toml")
-		w.admin().run(ok, "enroll", fmt.Sprint("team", i), "--write", prefix, "--out", profile)
+		w.admin().run(ok, "enroll", fmt.Sprint("team", i), "--write", prefix, "--rollouts", "--out", profile)
 		w.shells = append(w.shells, newShell(t, profile).using(binary))
 	}
 	install(t, binary, installed)

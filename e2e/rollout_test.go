@@ -170,7 +170,7 @@ func TestRolloutRefusesBadInputAndSendsNothing(t *testing.T) {
 	sh.run(failed, list("\r\n")...).says("names no object")
 
 	profile := filepath.Join(t.TempDir(), "operator.toml")
-	sh.run(ok, "enroll", "operator", "--read", "site/", "--write", site(0), "--out", profile)
+	sh.run(ok, "enroll", "operator", "--read", "site/", "--write", site(0), "--rollouts", "--out", profile)
 	newShell(t, profile).run(failed, rollout()...).says("nothing was sent", "may not write")
 	if n := c.sitesAt(c.client(), 1); n != 3 {
 		t.Fatalf("only %d sites are as they were", n)

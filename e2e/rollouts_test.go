@@ -103,7 +103,7 @@ func TestOneApplianceCannotStopARollout(t *testing.T) {
 	c := start(t, local.Options{Nodes: 1})
 	c.commitAll(map[string]string{"fleet/a1/config": "old", "fleet/a1/status": "up", "fleet/a2/config": "old"})
 	sh, profile := c.admin(), filepath.Join(t.TempDir(), "a1.toml")
-	sh.run(ok, "enroll", "a1", "--write", "fleet/a1/", "--out", profile)
+	sh.run(ok, "enroll", "a1", "--write", "fleet/a1/", "--rollouts", "--out", profile)
 	id, a1 := sh.newID(), newShell(t, profile)
 	rollout := []string{"rollout", file(t, []byte("new")), "--prefix", "fleet/", "--id", id, "--json"}
 	sh.run(ok, append(rollout, "--objects", names(t, "fleet/a1/config"))...)

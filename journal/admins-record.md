@@ -38,7 +38,7 @@ One series of signed objects in a directory or a bucket, each made by a write th
 
 - A record that is rolled back together with the loss of the cluster passes, if it still has the backup's mark. The restore then serves only `admin.toml` until access is confirmed, unless the anchors prove it current.
 - Whoever can write the place can destroy the record, though not forge it without an admin's key. `record restart` begins it anew.
-- Joins, and an issuer that a node makes, reach it only with the next admin's command.
+- Joins reach it only with the next admin's command.
 
 ## Checks
 

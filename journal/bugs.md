@@ -143,7 +143,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [agent-record-bit-stops-updates](bugs/agent-record-bit-stops-updates.md): One flipped bit in the agent's record stopped its updates for good.
 - [agent-rewinds-file-after-state-restore](bugs/agent-rewinds-file-after-state-restore.md): After its state was restored, the agent put an older version into the file.
 - [agent-wont-start-on-dangling-link](bugs/agent-wont-start-on-dangling-link.md): The agent would not start on a link whose target was missing.
-- [any-writer-reaches-a-plans-root](bugs/any-writer-reaches-a-plans-root.md) (open): Any writer that knows a rollout's ID can take it before it has a plan, and learn its prefix afterwards.
+- [any-writer-reaches-a-plans-root](bugs/any-writer-reaches-a-plans-root.md): Any writer that knows a rollout's ID can take it before it has a plan, and learn its prefix afterwards.
 - [check-cannot-find-includes](bugs/check-cannot-find-includes.md): The check judges a file away from its neighbours.
 - [clean-restarts-reject-good-version](bugs/clean-restarts-reject-good-version.md): Three restarts rejected a good version, with the link up all the time.
 - [cut-off-agent-goes-back-to-lost-version](bugs/cut-off-agent-goes-back-to-lost-version.md) (a limit): An agent that is cut off can go back to a version that the cluster has lost meanwhile.
@@ -490,7 +490,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [lost-split-child-cannot-be-accepted](bugs/lost-split-child-cannot-be-accepted.md): The loss of a split's child could not be accepted while the map called it unborn.
 - [plain-backup-waits-on-unreadable-version](bugs/plain-backup-waits-on-unreadable-version.md): A plain backup never ended if one version was unreadable everywhere.
 - [restore-brings-back-given-up-ids](bugs/restore-brings-back-given-up-ids.md): A restore brought back a verdict that an accepted loss had given up.
-- [restore-forgets-a-disowned-node](bugs/restore-forgets-a-disowned-node.md) (open): A restore from before a node's removal trusts that node again.
+- [restore-forgets-a-disowned-node](bugs/restore-forgets-a-disowned-node.md): A restore from before a node's removal trusts that node again.
 - [restore-lacks-unseen-changes](bugs/restore-lacks-unseen-changes.md): A restore lacks the revocations and settings that only the lost cluster knew.
 - [restore-overlooks-another](bugs/restore-overlooks-another.md): A restore overlooks an earlier one if nothing that it can reach knows of it.
 - [restore-plan-hides-damage](bugs/restore-plan-hides-damage.md): The plan of `restore` hid a salvage's gaps.
@@ -646,7 +646,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 ## `server/issuer`
 
 - [renew-hides-appliance-from-ca-retire](bugs/renew-hides-appliance-from-ca-retire.md): A profile that never left the admin hid a joined appliance from keys ca retire.
-- [root-change-forgets-lost-issuer](bugs/root-change-forgets-lost-issuer.md) (open): After a restore, a change of the root key shuts out renewed appliances that are still off.
+- [root-change-forgets-lost-issuer](bugs/root-change-forgets-lost-issuer.md): After a restore, a change of the root key shuts out renewed appliances that are still off.
 
 ## `server/ledger`
 
@@ -856,7 +856,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [ca-rotation-trusts-the-network](bugs/ca-rotation-trusts-the-network.md): A replaced CA's thief keeps some access.
 - [expired-certificate-stays-served](bugs/expired-certificate-stays-served.md): An expired certificate went on committing.
 - [full-revocations-strand-accept-loss](bugs/full-revocations-strand-accept-loss.md): With the revocations full, a loss can't be accepted.
-- [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md) (open): An appliance whose profile is from a replaced CA can be shut out.
+- [old-profile-outlives-its-ca](bugs/old-profile-outlives-its-ca.md): An appliance whose profile is from a replaced CA can be shut out.
 - [prefix-covers-later-neighbour](bugs/prefix-covers-later-neighbour.md): A prefix without a separator covers a neighbour that is enrolled later.
 - [rejoined-name-is-not-told](bugs/rejoined-name-is-not-told.md): A name that joined again after a restore was not told of the loss.
 - [restore-during-ca-replacement](bugs/restore-during-ca-replacement.md): A restore during a replacement of the CA shut out the joined appliances.

@@ -37,10 +37,10 @@ func (c *Cluster) AdminFile() string { return c.local.Path(profile.AdminFile) }
 // CAFile is the path of the CA's certificate, which verifies verdicts offline.
 func (c *Cluster) CAFile() string { return c.local.Path(profile.CAFile) }
 
-// Enroll returns the profile of a new client, which may write and read the objects under the prefixes.
+// Enroll returns the profile of a new client, which may write and read the objects under the prefixes, and plan rollouts.
 func (c *Cluster) Enroll(t testing.TB, name string, prefixes ...string) *ledgerlock.Profile {
 	t.Helper()
-	profile, err := enrolment.Enroll(c.Admin(), name, nil, prefixes)
+	profile, err := enrolment.EnrollPlanner(c.Admin(), name, prefixes)
 	check(t, err)
 	return profile
 }

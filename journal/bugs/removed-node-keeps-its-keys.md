@@ -29,7 +29,7 @@ These were weighed, and not built:
 - Sending the whole certificate would add over 400 bytes to every greeting, where the names add 64 and their own length.
 - A client's stored proofs still count as evidence of a rollback, whoever signed them. Refusing them would blind every client that last spoke to that node.
 
-News can't reach a client that hears only the thief, or a verifier with an earlier `ca.pem`, and release 0.5 ignores it. That [a restore, a new profile or an old CA's client can lack it](restore-forgets-a-disowned-node.md) is open.
+News can't reach a client that hears only the thief, or a verifier with an earlier `ca.pem`, and release 0.5 ignores it. [A restore, a new profile and an old CA's client](restore-forgets-a-disowned-node.md) got it later.
 
 ## Test
 

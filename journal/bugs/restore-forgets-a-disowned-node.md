@@ -1,6 +1,6 @@
 # A restore from before a node's removal trusts that node again
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -12,18 +12,24 @@ After a backup, `node remove` disowned a node whose folder survived. The cluster
 
 ## Cause
 
-The [disowned names](removed-node-keeps-its-keys.md), and what is known of each folder, are in the map alone. The record has the access log, and a restore takes the rest from its source.
+The [disowned names](removed-node-keeps-its-keys.md), and what is known of each folder, were in the map alone. The record has the access log, and a restore took the rest from its source.
 
-The names have two more gaps. No profile has them, so a client with an empty state directory trusts the thief if it dials that first. And after `keys ca rotate` only the new CA signs them, so a client with an old profile learns of no later removal.
+The names had two more gaps. No profile had them, so a client with an empty state directory trusted the thief if it dialled that first. And after `keys ca rotate` only the new CA signed them, so a client with an old profile learned of no later removal.
 
-## What a fix needs
+## Fix
 
-The access log must carry each removed node's folder, `node remove` must fail unless the record has that, and the restore must add those nodes to its map and sign the list. The log's `removed_node` act will not do: it does not say whether the folder was destroyed, and disowning such a node would make its genuine proofs unverifiable.
+- The access log's list of machines has each removed node's folder, and `node remove` exits 4 until the record has that. A restore takes the folders over, also of nodes that its source has never had, and signs the list again.
+- Each client's certificate has the signed names of its day, and each token has the names.
+- The signed names bring the former CA's endorsement of the signer.
+
+We first meant to put the reissued CA's certificate in new profiles. But a node can't reissue that for a client that joins, and the map would have had to carry it, with a line for every machine. A new field of the profile would make release 0.5 refuse the file. The client's own certificate already passes through every way of saving and renewing a profile.
+
+A client whose certificate and last contact are both from before the removal still trusts the thief. Nothing has reached it since, so a run with the removal and one without are the same to it.
 
 ## Test
 
-`e2e.TestARestoreKeepsALaterRemovalsDisowning` is expected to fail.
+`e2e.TestARestoreKeepsALaterRemovalsDisowning`, `e2e.TestAClientWithNoStateRefusesANodeThatWasDisownedBeforeItsCertificateWasMade` and `link.TestAClientOfAReplacedCAHearsOfADisowningByTheSuccessorThatItHasEndorsed`.
 
 ## Cost
 
-Take a backup after such a removal. Otherwise keep the earlier `ca.pem` for `verify`, and replace the CA. A client that had heard of the disowning keeps refusing the node.
+While any node is disowned, a new certificate has about 100 more bytes, and the names.

@@ -1,6 +1,6 @@
 # After a restore, a change of the root key shuts out renewed appliances that are still off
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -14,20 +14,23 @@ A restore had lost the issuer's key. The root key was then changed, and the old 
 
 Only a mark by the old root key shows that the lost issuer was the cluster's own. Without it, the date of the key's first record counts.
 
-## What was tried
+## Fix
 
 A root key is changed because it may have leaked, and its thief can make such marks, so keeping a way to check them would let that thief forge dates.
 
-[The record](../admins-record.md) now has every issuer that an admin's command makes, and `keys root use` makes the next one itself. The refusal says that the dates can't be verified, and no longer that the certificate has expired.
+So the issuer must not be lost. [The record](../admins-record.md) has every issuer that an admin's command makes, and each command that ends an issuer's key now makes the next:
 
-One issuer is still made by a node: the first after a restore. So the bug now takes a restore, a renewal, a second restore with no admin's change in between, and then a change of the root key.
-Forbidding nodes to make it would refuse every renewal after a restore until an admin's command, which is the likelier lock-out. `issuer grace` lets the appliances back in.
+- `restore` makes it, and the record gets it with the claim, before any node starts. The nodes find the wrapped key in their first map. The control group moves it out of the map as it starts, since backups copy the map.
+- `UseRootKey` has one made before it writes to the record, and so does `finish-upgrade`, for a cluster that release 0.5 has restored.
 
-`restore` could make that key itself, since its access log reaches the record before any node starts. The only way that it has to hand the nodes a wrapped key is the first map, which every backup copies, and no backup may have the issuer's key. So the control group would have to move it out of the map as it starts. A node also makes an issuer after the library's `UseRootKey`, which would have to replace it too. Neither is built.
+A node still makes a key if a change of the root key was interrupted. That command has failed, and any later one records the key. Forbidding it would refuse every renewal until then, which is the likelier lock-out.
+Deriving the key from the root key would need no handing over, but a leaked root key alone would then be enough to sign.
+
+A restore without the record can still lose an issuer. After a change of the root key, that one's certificates are the same as those of the old key's thief. The refusal says that the dates can't be verified, and `issuer grace` lets the appliances back in.
 
 ## Test
 
-`issuer.TestARestoredClusterBelievesALostIssuerAfterAChangeOfTheRootKey` is expected to fail.
+`e2e.TestNoRestoreLosesAnIssuer`, and for the limit, `issuer.TestNoMarkOutlastsItsRootKey`.
 
 ## Cost
 

@@ -1,8 +1,10 @@
 import { resolve as resolvePath } from "node:path";
+import { fromBinary } from "@bufbuild/protobuf";
 import { type Bytes, hex, sha256 } from "./bytes.js";
 import { Calls, type Cluster } from "./calls.js";
 import { Disowned } from "./disowned.js";
 import { messageOf } from "./errors.js";
+import { DisownedNodesSchema } from "./gen/client_pb.js";
 import { Heads } from "./heads.js";
 import { Intents } from "./intents.js";
 import { formatId, mintId, parseId } from "./names.js";
@@ -60,7 +62,9 @@ export class Client {
     const directory = resolvePath(stateDirectory, hex(trust.cluster), trust.rehearsal ? `rehearsal-${trust.rehearsal}` : "");
     const intents = await Intents.open(resolvePath(directory, "intents"));
     const heads = new Heads(resolvePath(directory, "heads"), trust);
-    const nodes = new Nodes(profile, () => heads.latestProofs(), new Disowned(directory, trust));
+    const disowned = new Disowned(directory, trust);
+    disowned.add(fromBinary(DisownedNodesSchema, profile.disowned));
+    const nodes = new Nodes(profile, () => heads.latestProofs(), disowned);
     const acknowledgement = resolvePath(directory, `acknowledged-${hex(sha256(profile.subject))}.json`);
     return new Client({ nodes, trust, heads, notices: new Notices(nodes, acknowledgement), races: new Races() }, intents);
   }

@@ -15,6 +15,8 @@ export interface Profile {
   readonly identity: SecureContext;
   /** The certificate's subject, which has the client's name. */
   readonly subject: string;
+  /** The nodes that were disowned when the certificate was made, as an encoded DisownedNodes. */
+  readonly disowned: Uint8Array;
 }
 
 export function parseAddress(address: string): { host: string; port: number } {
@@ -43,7 +45,8 @@ export async function readProfile(path: string): Promise<Profile> {
     const key = "key_file" in table ? await readText(keyPath) : text("key");
     const identity = createSecureContext({ cert: certificateIn(text("certificate")), key, ca: text("ca"), minVersion: "TLSv1.3" });
     await makePrivate(keyPath);
-    return { path: resolve(path), addresses, trust: new Trust(text("ca")), identity, subject: new X509Certificate(text("certificate")).subject };
+    const [, locality = "", subject = ""] = /^(?:L=([\w-]+)\n)?(.*)$/s.exec(new X509Certificate(text("certificate")).subject) ?? [];
+    return { path: resolve(path), addresses, trust: new Trust(text("ca")), identity, subject, disowned: Buffer.from(locality, "base64url") };
   } catch (cause) {
     // The parser's own error quotes nearby lines, which may be a private key's.
     const flaw = cause instanceof TomlError ? `line ${cause.line} is not valid TOML` : messageOf(cause);

@@ -1,5 +1,5 @@
 // What a cluster's CA vouches for: certificates, and through them proofs.
-import { X509Certificate, verify } from "node:crypto";
+import { X509Certificate, createPublicKey, verify } from "node:crypto";
 import { type Bytes, concat, equal, sha256, unsigned } from "./bytes.js";
 import { check } from "./errors.js";
 import type { DisownedNodes, Proof } from "./gen/client_pb.js";
@@ -54,8 +54,13 @@ export class Trust {
     return sha256(this.#ca.publicKey.export({ format: "der", type: "spki" })).toString("hex", 0, 8);
   }
 
-  hasSigned({ names, signature }: DisownedNodes): boolean {
-    return verify(null, concat("ledgerlock disowned nodes\0", names.join("\0")), this.#ca.publicKey, signature);
+  /** The signer may also be the successor that this CA has endorsed. */
+  hasSigned({ names, signature, ca, endorsement }: DisownedNodes): boolean {
+    const message = concat("ledgerlock disowned nodes\0", names.join("\0"));
+    if (verify(null, message, this.#ca.publicKey, signature)) return true;
+    if (ca.length !== 32 || !verify(null, concat("ledgerlock successor\0", ca), this.#ca.publicKey, endorsement)) return false;
+    const key = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: Buffer.from(ca).toString("base64url") } });
+    return verify(null, message, key, signature);
   }
 
   /** Refuses a proof from a file if the CA's certificate lists its signer as disowned. */

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerlock/ledgerlock/admin"
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
@@ -93,6 +94,10 @@ func (r *resizing) removeNode(before *pb.ClusterMap, name string, destroyed bool
 	}
 	r.forgetNode(node)
 	disowned := r.disown(after, name)
+	r.Timer.Reset(r.Timeout)
+	if err := r.Admin().Record(r.Ctx); err != nil {
+		return fmt.Errorf("%s is removed, but a restore would trust its folder again. %w: %w", name, admin.ErrNotRecorded, err)
+	}
 	return r.printRemoval(name, after.FolderDestroyed(name), disowned)
 }
 

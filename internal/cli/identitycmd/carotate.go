@@ -134,9 +134,11 @@ func caRetireCommand() *cobra.Command {
 that run elsewhere. A node then closes the connections of the old CA's clients, and refuses new ones.
 
 The command refuses while such a client is connected, or any other has not been seen with the new CA.
-With --force it names those. Each needs a new profile, and until it has one, the thief of the old CA can pose as a node to it.`,
+With --force it names those. One whose profile you have renewed fetches the new CA when it connects, and with --keep-joined,
+so does one that has joined. Any other needs a new profile. Until then, the thief of the old CA can pose as a node to it.`,
 	}
 	force := cmd.Flags().Bool("force", false, "go on though that shuts out clients with old profiles, or a machine does not answer")
+	keepJoined := cmd.Flags().Bool("keep-joined", false, "don't wait for the joined appliances: each, or a thief of its profile, gets the new CA whenever it connects")
 	return rotationCommand(cmd, func(r *rotation) error {
 		if r.Admin.Credentials.CA.Former == nil {
 			return cli.CodeInvalid.Errorf("the CA has never been replaced: see ledgerlock keys ca rotate --help")
@@ -153,7 +155,10 @@ With --force it names those. Each needs a new profile, and until it has one, the
 			left, err = findStragglers(r.ctx, r.cmd, survey, r.Admin, r.Progress)
 		}
 		if err == nil && !*force {
-			err = checkStragglers(left)
+			err = checkStragglers(left, *keepJoined)
+		}
+		if err == nil && *keepJoined {
+			err = r.KeepJoined(r.ctx)
 		}
 		if err == nil {
 			_, err = r.Retire(r.ctx, survey)
@@ -175,7 +180,8 @@ With --force it names those. Each needs a new profile, and until it has one, the
 		}
 		text, names := "The old CA is retired on every machine.", slices.Sorted(slices.Values(slices.Concat(left.Joined, left.Enrolled)))
 		if len(names) > 0 {
-			text += "\nThese clients have not been seen with the new CA. Until one has a new profile, it is shut out, and the old CA's thief can pose as a node to it:"
+			text += "\nThese clients have not been seen with the new CA. One that you have renewed, or kept with --keep-joined, fetches it when it connects. " +
+				"Any other is shut out until it has a new profile. Meanwhile the old CA's thief can pose as a node to it:"
 		}
 		lines := []string{text}
 		for _, name := range names {
@@ -231,12 +237,13 @@ func findStragglers(ctx context.Context, cmd *cobra.Command, survey deploy.CASur
 }
 
 // checkStragglers refuses to shut out the appliances that have been off since the rotation.
-func checkStragglers(left deploy.Stragglers) error {
-	const advice = "keys ca status --json lists them. Wait until each has connected%s, or revoke those that are gone. To shut them out until you bring each a new profile, add --force"
+func checkStragglers(left deploy.Stragglers, keepJoined bool) error {
+	const advice = "keys ca status --json lists them. Wait until each has connected%s, or revoke those that are gone. To shut them out, add --force"
 	switch {
 	case !left.Unretired:
-	case len(left.Joined) > 0:
-		return cli.CodeUnconfirmed.Errorf("nothing has changed, since the new CA has yet to reach %d of the joined appliances, such as %s. "+advice, len(left.Joined), cli.Quote(left.Joined[0]), "")
+	case len(left.Joined) > 0 && !keepJoined:
+		return cli.CodeUnconfirmed.Errorf("nothing has changed, since the new CA has yet to reach %d of the joined appliances, such as %s. "+advice+
+			". To let them return later, add --keep-joined", len(left.Joined), cli.Quote(left.Joined[0]), "")
 	case len(left.Enrolled) > 0:
 		return cli.CodeUnconfirmed.Errorf("nothing has changed, since the new CA has yet to reach %d of the enrolled clients, such as %s. "+advice, len(left.Enrolled), cli.Quote(left.Enrolled[0]), " with a new profile")
 	}

@@ -112,7 +112,7 @@ func formatHolders(holders []admin.Holder, asJSON, headings bool) []byte {
 	for _, h := range holders {
 		expires, revoked, rights := "-", "-", "unknown"
 		if h.Role != "" {
-			expires, rights = cli.Date(h.Expires), pki.Identity{Role: pki.Role(h.Role), Read: h.Read, Write: h.Write, Follow: h.Follow}.Rights()
+			expires, rights = cli.Date(h.Expires), pki.Identity{Role: pki.Role(h.Role), Read: h.Read, Write: h.Write, Follow: h.Follow, Rollouts: h.Rollouts}.Rights()
 		} else if h.Connected {
 			rights = "unknown, and it has connected"
 		}

@@ -24,8 +24,8 @@ With --list it writes PATH/NAME.toml for each name, and running it again finishe
 A prefix is plain text. One such as fleet/a1, which would cover fleet/a10 too, needs --open-prefix.
 The empty prefix covers every object. In prefixes and paths, {name} stands for the client's name.
 
-A writer may also plan and abort rollouts, and so take any ID that has no plan yet. Give an appliance --rollouts=false,
-which is the default with --list. Without the flag, a profile that is replaced keeps what it has.
+With --rollouts a writer may also plan and abort rollouts, and so take any ID that has no plan yet.
+Give that to pipelines and people, and never to an appliance.
 
 With --role admin the holder may do all but issue certificates. With --role operator it may only run
 status, page, keys status and shard list. With --role archiver it may only keep an archive. Each can be revoked.
@@ -33,7 +33,8 @@ status, page, keys status and shard list. With --role archiver it may only keep 
 To narrow a name's rights, revoke it, and then enroll it with --readmit.
 
 With --request the private key stays on the client's machine. See: ledgerlock request --help`,
-		Example: `  ledgerlock enroll a17 --write fleet/a17/ --read shared/ --rollouts=false --out a17.toml
+		Example: `  ledgerlock enroll a17 --write fleet/a17/ --read shared/ --out a17.toml
+  ledgerlock enroll ci --write fleet/ --rollouts --out ci.toml
   ledgerlock enroll alice --role admin --out alice.toml
   ledgerlock enroll --list fleet.txt --write 'fleet/{name}/' --out profiles
   ledgerlock enroll --list fleet.txt --write 'fleet/{name}/' --request 'requests/{name}.csr' --out profiles`,
@@ -48,7 +49,7 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 	cmd.Flags().BoolVar(&e.Readmit, "readmit", false, "let a revoked name back in; its old certificates stay revoked, and a request must be for a new key")
 	cmd.Flags().StringVar((*string)(&e.Role), "role", string(pki.Client), "the holder's `role`: client, admin, operator or archiver")
 	cmd.Flags().BoolVar(&e.NoRenewal, "no-renewal", false, "the client can't renew by itself, so its access ends with --valid-for")
-	rollouts := cmd.Flags().Bool("rollouts", false, "the client may plan and abort rollouts, or with =false may not (default: it may, unless with --list)")
+	cmd.Flags().BoolVar(&e.Rollouts, "rollouts", false, "the client may plan and abort rollouts")
 	cmd.Flags().BoolVar(&e.Joined, "joined", false, "the name has joined by a token, and that appliance is to get these rights when it next renews")
 	cli.AddOpenPrefixFlag(cmd, &e.OpenPrefix)
 	cli.RemovedFlag(cmd, "offline", errors.New("a certificate is now written only once the running cluster has registered it. "+
@@ -57,9 +58,6 @@ With --request the private key stays on the client's machine. See: ledgerlock re
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	cmd.MarkFlagsOneRequired("write", "read", "follow", "role")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if cmd.Flags().Changed("rollouts") {
-			e.Rollouts = rollouts
-		}
 		if err := checkEnrollFlags(cmd, &e, list.Path != "", *out); err != nil {
 			return err
 		}
@@ -89,7 +87,7 @@ func checkEnrollFlags(cmd *cobra.Command, e *enrolment.Enrolment, listed bool, o
 		return cli.UsageErrorf("--role is client, admin, operator or archiver")
 	case (e.Role == pki.Client) != (len(e.Prefixes()) > 0):
 		return cli.UsageErrorf("a client needs --write, --read or --follow, and the other roles take none of those")
-	case given("rollouts") && len(e.Write) == 0:
+	case e.Rollouts && len(e.Write) == 0:
 		return cli.UsageErrorf("--rollouts goes with --write")
 	case given("key-file") && e.Request == "":
 		return cli.UsageErrorf("--key-file goes with --request")

@@ -130,19 +130,15 @@ It then replaces the keys that the old one could unwrap: it rotates twice, and r
 	return cmd
 }
 
-// replaceWrappedKeys ends the use of the keys that a thief of the old root key may have unwrapped: both key generations, and the issuer's.
-// A node would make a new key for the issuer by itself, but the admins' record would then lack that.
+// replaceWrappedKeys ends the use of the keys that a thief of the old root key may have unwrapped: both key generations.
+// The issuer's has been replaced already.
 func replaceWrappedKeys(c *cli.Invocation) (admin.Issuer, error) {
 	c.Timer.Reset(c.Timeout)
 	if err := c.Admin().RetireWrappedKeys(c.Ctx); err != nil {
 		return admin.Issuer{}, err
 	}
-	issuer, err := c.Admin().Issuer(c.Ctx)
-	if err != nil || issuer.Key == "" {
-		c.NoteAccess()
-		return issuer, err
-	}
-	return c.Admin().ReplaceIssuer(c.Ctx)
+	c.NoteAccess()
+	return c.Admin().Issuer(c.Ctx)
 }
 
 func rootStatusCommand() *cobra.Command {

@@ -43,13 +43,20 @@ func (p *Pool) CheckNode(name string) error {
 	return nil
 }
 
+// AddFrom takes in the names that a client's own certificate has.
+func (d *Disowned) AddFrom(own *pki.Credentials) {
+	if news := new(pb.DisownedNodes); news.UnmarshalVT(own.Disowned()) == nil && len(news.Names) > 0 {
+		d.add(own.CA.Current(), news)
+	}
+}
+
 // add takes in some names, if the CA has signed them.
 func (d *Disowned) add(ca *pki.CA, news *pb.DisownedNodes) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.useCA(ca)
 	isNew := func(name string) bool { return !slices.Contains(d.names, name) }
-	if slices.ContainsFunc(news.Names, isNew) && ca.SignedDisowned(news.Names, news.Signature) {
+	if slices.ContainsFunc(news.Names, isNew) && ca.SignedDisowned(news.Names, news.Signature, news.Ca, news.Endorsement) {
 		d.merge(news.Names)
 		d.saved = false
 	}

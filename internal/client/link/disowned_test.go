@@ -34,3 +34,16 @@ func TestOnlyTheCADisownsANodeAndForGood(t *testing.T) {
 	must.Equal(t, refuses(start(issuer.CA)), "true true false")
 	must.Equal(t, refuses(start(must.Get(issuer.CA.Successor(nil, time.Now())).CA)), "false false false")
 }
+
+func TestAClientOfAReplacedCAHearsOfADisowningByTheSuccessorThatItHasEndorsed(t *testing.T) {
+	old := must.Get(pki.NewIssuer(time.Now()))
+	next, impostor := must.Get(old.Endorse(must.Get(old.CA.Successor(nil, time.Now())))), must.Get(old.CA.Successor(nil, time.Now()))
+	p := New(host.Real, nil, []string{"node:1"}, proof.NewVerifier(old.CA))
+	defer p.Close()
+	for name, by := range map[string]*pki.Issuer{"a": next, "b": impostor} {
+		names := []string{name}
+		p.learn(&pb.NodeList{Disowned: &pb.DisownedNodes{Names: names, Signature: by.SignDisowned(names), Ca: by.CA.Key(), Endorsement: next.CA.Endorsement()}})
+	}
+	must.Fail(t, p.CheckNode("a"), "has been removed")
+	must.Equal(t, p.CheckNode("b"), nil)
+}

@@ -68,9 +68,9 @@ func (p *Pool) renewAfter(c *conn, err error) error {
 }
 
 // seekNewCA returns the error with which a dial ends. A node that the client can't verify may have only its CA's successor,
-// which a client that has joined gets by renewing. An impostor causes at most a renewal a minute.
+// which a client gets by renewing. An impostor causes at most a renewal a minute.
 func (p *Pool) seekNewCA(shown *pki.Credentials, err error) error {
-	if shown == nil || shown.Identity.Online == nil || shown.Enrolled != nil || !errors.Is(err, pki.ErrOtherCA) {
+	if shown == nil || !errors.Is(err, pki.ErrOtherCA) {
 		return err
 	}
 	if int64(p.rt.Elapsed()) >= p.seekCAAt.Load() {

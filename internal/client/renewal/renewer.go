@@ -355,5 +355,5 @@ func (r *Renewer) try(ctx context.Context, old *pki.Credentials) error {
 
 // follows reports whether a CA is another one, or says that it has replaced that.
 func follows(ca, old *pki.CA) bool {
-	return ca.SameCluster(old) && (ca.Key().Equal(old.Key()) || ca.Former.Equal(old.Key()))
+	return ca.SameCluster(old) && (ca.Key().Equal(old.Key()) || ca.Former.Equal(old.Key()) || ca.EndorsedBy(old))
 }

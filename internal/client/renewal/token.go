@@ -31,13 +31,15 @@ type Token struct {
 	// CA is the key by which an appliance knows the cluster.
 	CA        ed25519.PublicKey
 	Addresses []string
+	// Disowned names the removed nodes that may pose as the cluster.
+	Disowned []string
 }
 
 // NewToken makes a secret for a CA's cluster.
 func NewToken(ca ed25519.PublicKey, addresses []string) Token {
 	seed := make([]byte, ed25519.SeedSize)
 	rand.Read(seed)
-	return Token{ed25519.NewKeyFromSeed(seed), ca, addresses}
+	return Token{Key: ed25519.NewKeyFromSeed(seed), CA: ca, Addresses: addresses}
 }
 
 // Public is all of the key that the cluster gets.
@@ -45,7 +47,7 @@ func (t Token) Public() ed25519.PublicKey { return t.Key.Public().(ed25519.Publi
 
 // Text encodes the token, secret included.
 func (t Token) Text() string {
-	data, _ := (&pb.TokenSecret{Seed: t.Key.Seed(), Ca: t.CA, Addresses: t.Addresses}).MarshalVT() // It has no field that can fail.
+	data, _ := (&pb.TokenSecret{Seed: t.Key.Seed(), Ca: t.CA, Addresses: t.Addresses, Disowned: t.Disowned}).MarshalVT() // It has no field that can fail.
 	return tokenMark + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
@@ -61,7 +63,7 @@ func ParseToken(text string) (Token, error) {
 		len(secret.Seed) != ed25519.SeedSize || len(secret.Ca) != ed25519.PublicKeySize || len(secret.Addresses) == 0 {
 		return Token{}, fmt.Errorf("%w: the token is cut short, or mistyped", link.ErrInvalid)
 	}
-	return Token{ed25519.NewKeyFromSeed(secret.Seed), secret.Ca, secret.Addresses}, nil
+	return Token{ed25519.NewKeyFromSeed(secret.Seed), secret.Ca, secret.Addresses, secret.Disowned}, nil
 }
 
 // Join gets a certificate for a name and a key, on a network on which that key is the applicant's. It tries until it is refused, or ctx ends.
@@ -69,8 +71,10 @@ func (t Token) Join(ctx context.Context, rt host.Runtime, network transport.Netw
 	if err := errors.Join(register.CheckJoinedName(name), pki.CheckKey(pki.Client, key.Public())); err != nil {
 		return nil, fmt.Errorf("%w: %w", link.ErrInvalid, err)
 	}
-	a := applicant{rt: rt, network: network, name: name, key: key, check: func(ca *pki.CA, _ transport.Stream) error {
-		switch {
+	a := applicant{rt: rt, network: network, name: name, key: key, check: func(ca *pki.CA, stream transport.Stream) error {
+		switch node := transport.NodeName(stream); {
+		case slices.Contains(t.Disowned, node):
+			return fmt.Errorf("it is that of %s, which has been removed from the cluster", node)
 		case ca.Key().Equal(t.CA):
 			return nil
 		case ca.Former.Equal(t.CA):

@@ -53,6 +53,7 @@ func (s *Client) NewPool(addresses []string, credentials *pki.Credentials, verif
 	}
 	pool := link.New(s.Runtime, s.Network, addresses, verifier)
 	if s.Disowned != nil {
+		s.Disowned.AddFrom(credentials.Current())
 		pool.RefuseDisowned(s.Disowned)
 	}
 	if s.Place == nil && s.Runtime == host.Real {

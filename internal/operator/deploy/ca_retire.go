@@ -55,6 +55,24 @@ func (r *CARotation) Retire(ctx context.Context, survey CASurvey) (folders []str
 	return folders, nil
 }
 
+// KeepJoined lets the listed clients that have joined fetch the new CA after the former one is retired.
+func (r *CARotation) KeepJoined(ctx context.Context) error {
+	issuer, err := r.Admin.Issuer()
+	if err != nil {
+		return err
+	}
+	pool := connect(r.Admin)
+	defer pool.Close()
+	switch m, err := pool.ChangeMap(ctx, new(pb.MapChange)); {
+	case err != nil:
+		return err
+	case m.LevelInUse() < pb.Level4:
+		return errors.New("nothing has changed, since the joined appliances can be kept only after finish-upgrade")
+	}
+	_, err = pool.AskAccess(ctx, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: register.ListRenewed(issuer, []pki.ClientKey{pki.AllJoined})[0]}})
+	return err
+}
+
 // endList tells any later restore that the former CA's clients count no more.
 func (r *CARotation) endList(ctx context.Context, issuer *pki.Issuer) error {
 	if !issuer.CA.ListsClients {

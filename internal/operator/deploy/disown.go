@@ -46,7 +46,11 @@ func (r *Resizer) disownInMap(ctx context.Context, admin *profile.Profile) error
 func disownedValue(issuer *pki.Issuer, names []string) (*pb.Value, error) {
 	value := &pb.Value{Name: pb.DisownedValue}
 	if len(names) > 0 {
-		value.Data, _ = (&pb.DisownedNodes{Names: names, Signature: issuer.SignDisowned(names)}).MarshalVT() // It has no field that can fail.
+		signed := &pb.DisownedNodes{Names: names, Signature: issuer.SignDisowned(names), Endorsement: issuer.CA.Endorsement()}
+		if signed.Endorsement != nil {
+			signed.Ca = issuer.CA.Key()
+		}
+		value.Data, _ = signed.MarshalVT() // It has no field that can fail.
 	}
 	if len(value.Data) > pb.MaxDisowned {
 		return nil, fmt.Errorf("the names of %d removed nodes are over the limit of %d bytes: say which folders are destroyed", len(names), pb.MaxDisowned)

@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
@@ -70,6 +71,9 @@ func (r *Restore) prepare(ctx context.Context, c *newCluster, scratch string) er
 	if err != nil {
 		return err
 	}
+	if err := r.completeMap(m); err != nil { // This must not fail once the old cluster has been ended.
+		return err
+	}
 	if err := r.placeSeeds(ctx, m, scratch); err != nil {
 		return err
 	}
@@ -80,6 +84,9 @@ func (r *Restore) prepare(ctx context.Context, c *newCluster, scratch string) er
 		if m, err = r.Map(t.ClusterMap(), seeds, time.Now()); err != nil { // The anchors' ceiling may have risen.
 			return err
 		}
+	}
+	if err := r.completeMap(m); err != nil {
+		return err
 	}
 	log := r.Access.Restore(m, r.Backup.RootKey, pki.FirstAdminName, time.Now(), rehearsal)
 	for _, node := range m.Nodes {
@@ -105,6 +112,21 @@ func (r *Restore) prepare(ctx context.Context, c *newCluster, scratch string) er
 	}
 	c.announce = func() error { return c.attempt.announce(ctx, r.record) }
 	return r.nameSuccessor(ctx, m)
+}
+
+// completeMap adds what takes a private key: the CA's word on the disowned nodes, and a key for the online issuer.
+// The record gets that key's public half with the claim, so no later restore loses it.
+func (r *Restore) completeMap(m *pb.ClusterMap) error {
+	disowned, err := disownedValue(r.Evidence.Issuer, m.ToDisown())
+	if err != nil {
+		return err
+	}
+	m.Values = slices.DeleteFunc(register.With(m.Values, []*pb.Value{disowned}), func(v *pb.Value) bool { return v == disowned && v.Data == nil })
+	if r.Access.Table.NewestIssuer() != nil {
+		r.Access.Issuer = new(pb.IssuerKey)
+		r.Access.Issuer.Public, r.Access.Issuer.Wrapped, err = r.rootKeys.NewIssuerKey(r.Backup.RootKey)
+	}
+	return err
 }
 
 // Waits reports whether the restore will take MemoryWait. On loopback, memory never expires, and the restore ends it itself.

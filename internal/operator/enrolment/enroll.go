@@ -14,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -31,7 +32,12 @@ const NamePlace = register.NamePlace
 // Enroll makes the profile of a client that may read and write the objects under these prefixes.
 // The empty prefix covers every object. It touches neither the disk nor the cluster.
 func Enroll(admin *profile.Profile, name string, read, write []string) (*profile.Profile, error) {
-	return (&Enrolment{Admin: admin, Read: read, Write: write}).profile(name, "", true)
+	return (&Enrolment{Admin: admin, Read: read, Write: write}).profile(name, "")
+}
+
+// EnrollPlanner is Enroll for a writer that may also plan rollouts.
+func EnrollPlanner(admin *profile.Profile, name string, write []string) (*profile.Profile, error) {
+	return (&Enrolment{Admin: admin, Write: write, Rollouts: true}).profile(name, "")
 }
 
 // Enrolment is the terms on which clients are enrolled. Its prefixes and paths may hold NamePlace.
@@ -49,9 +55,8 @@ type Enrolment struct {
 	Joined bool
 	// NoRenewal keeps the clients from renewing by themselves.
 	NoRenewal bool
-	// Rollouts gives or withholds the right to plan and abort rollouts. If it is nil, a profile that is replaced
-	// keeps what it has, and a new one has the right, unless it is one of a list.
-	Rollouts *bool
+	// Rollouts lets the clients plan and abort rollouts.
+	Rollouts bool
 	// OpenPrefix allows a prefix such as fleet/a1, which covers fleet/a10 too.
 	OpenPrefix bool
 	// Request is the path of the client's certificate request, and KeyFile that of its key, on its own machine.
@@ -94,8 +99,8 @@ func (e *Enrolment) identity(name string) (pki.Identity, error) {
 	return id, checkName(name)
 }
 
-// profile makes the profile that is to be written to a path. mayPlan is the default for Rollouts.
-func (e *Enrolment) profile(name, path string, mayPlan bool) (*profile.Profile, error) {
+// profile makes the profile that is to be written to a path.
+func (e *Enrolment) profile(name, path string) (*profile.Profile, error) {
 	issuer, err := e.Admin.Issuer()
 	if err != nil {
 		return nil, err
@@ -104,8 +109,10 @@ func (e *Enrolment) profile(name, path string, mayPlan bool) (*profile.Profile, 
 	if err != nil {
 		return nil, err
 	}
-	id.NewAfter, id.NoRenewal = e.newAfter(name, path), e.NoRenewal
-	id.NoRollouts = len(id.Write) > 0 && !*cmp.Or(e.Rollouts, &mayPlan)
+	id.NewAfter, id.NoRenewal, id.Rollouts = e.newAfter(name, path), e.NoRenewal, e.Rollouts
+	if e.Registrar != nil {
+		issuer.Disowned = e.Registrar.cluster.Value(pb.DisownedValue)
+	}
 	p := &profile.Profile{Addresses: e.Admin.Addresses}
 	if e.Request == "" {
 		p.Credentials, err = issuer.Issue(id, time.Now())
@@ -140,37 +147,31 @@ func (e *Enrolment) Save(ctx context.Context, name, path string) error {
 	if err != nil {
 		return err
 	}
-	p, err := e.profile(name, path, !withholdsRollouts(old))
+	p, err := e.profile(name, path)
 	if err != nil {
 		return err
 	}
 	if err := e.checkPrefixes(ctx, []string{name}); err != nil {
 		return err
 	}
-	if err := cmp.Or(e.checkEarlier(p, old), e.checkRolloutsStay(old)); err != nil {
+	if err := e.checkEarlier(p, old); err != nil {
 		return err
 	}
 	if err := e.record(ctx, []pki.Identity{p.Credentials.Identity}); err != nil {
 		return err
 	}
-	e.Registrar.noteIssued(ctx, issuedOf(p.Credentials))
+	if err := e.noteIssued(ctx, issuedOf(p.Credentials)); err != nil {
+		return err
+	}
 	return (&newFile{path: path, data: p.Marshal()}).write()
 }
 
-// withholdsRollouts reports whether an earlier profile, which may be nil, is that of a writer without the right to plan.
-func withholdsRollouts(old *profile.Profile) bool {
-	return old != nil && old.Credentials.Identity.NoRollouts
-}
-
-// checkRolloutsStay refuses to say that the right to plan is withheld, while an earlier profile would go on having it.
-func (e *Enrolment) checkRolloutsStay(old *profile.Profile) error {
-	if old == nil || e.Rollouts == nil || *e.Rollouts {
+// noteIssued follows the recording of some certificates. A key from a request may be one that the former CA had certified.
+func (e *Enrolment) noteIssued(ctx context.Context, all ...Issued) error {
+	if e.Registrar.noteIssued(ctx, all...); e.Request == "" {
 		return nil
 	}
-	if id := old.Credentials.Identity; len(id.Write) > 0 && !id.NoRollouts && !e.revoked(id) {
-		return fmt.Errorf("%q may plan rollouts, and that certificate would stay valid: revoke the name first, and then enroll it with --readmit", id.Name)
-	}
-	return nil
+	return e.Registrar.vouch(ctx, all)
 }
 
 // earlierProfile returns the profile of the same client that is at path, or nil if nothing is. Anything else is an error.

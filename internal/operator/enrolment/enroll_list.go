@@ -1,7 +1,6 @@
 package enrolment
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -29,7 +28,7 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 	certificates, issued := make([]pki.Identity, len(names)), make([]Issued, len(names))
 	return writeAll(ctx, len(names), progress, func(i int) (*newFile, error) {
 		path := filepath.Join(dir, names[i]+profileSuffix)
-		p, err := e.profile(names[i], path, false)
+		p, err := e.profile(names[i], path)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", names[i], err)
 		}
@@ -41,22 +40,21 @@ func (e *Enrolment) SaveAll(ctx context.Context, names []string, dir string, pro
 			certificates[i], issued[i] = p.Credentials.Identity, issuedOf(p.Credentials)
 			return &newFile{path: path, data: p.Marshal()}, e.checkEarlier(p, old)
 		case !sameTerms(old, p):
-			return nil, fmt.Errorf("%s has other prefixes or another key, and may be in use: remove it, or name another directory", path)
+			return nil, fmt.Errorf("%s has other prefixes or rights, or another key, and may be in use: remove it, or name another directory", path)
 		}
 		certificates[i], issued[i] = old.Credentials.Identity, issuedOf(old.Credentials)
-		return nil, cmp.Or(e.checkNotEnded(p, old), e.checkRolloutsStay(old))
+		return nil, e.checkNotEnded(p, old)
 	}, func() error {
-		err := e.record(ctx, certificates)
-		if err == nil {
-			e.Registrar.noteIssued(ctx, issued...)
+		if err := e.record(ctx, certificates); err != nil {
+			return err
 		}
-		return err
+		return e.noteIssued(ctx, issued...)
 	})
 }
 
 func sameTerms(old, p *profile.Profile) bool {
 	a, b := old.Credentials, p.Credentials
-	return a.Identity.SameRights(b.Identity) && (!a.Identity.NoRollouts || b.Identity.NoRollouts) && old.KeyFile == p.KeyFile &&
+	return a.Identity.SameRights(b.Identity) && old.KeyFile == p.KeyFile &&
 		(p.KeyFile == "" || pki.SameKey(a.Certificate.PublicKey, b.Certificate.PublicKey))
 }
 

@@ -1,10 +1,14 @@
 package enrolment
 
 import (
+	"context"
 	"crypto/x509"
 	"fmt"
+	"slices"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 )
 
 // renewable returns the credentials in a certificate that may be renewed. One of the former CA may be a thief's work,
@@ -34,4 +38,47 @@ func (r *Registrar) renewable(ca *pki.CA, der []byte) (*pki.Credentials, error) 
 		return nil, fmt.Errorf("the certificate of %s is from a CA that has been replaced, and the register does not bear it out: enroll the name again", id)
 	}
 	return &pki.Credentials{CA: ca, Certificate: cert, Identity: id}, nil
+}
+
+// vouch tells the cluster that some keys have new certificates since the CA was replaced. An appliance that has one of them,
+// and only a profile of the old CA, can then fetch the new CA from the online issuer, which this starts if need be.
+func (r *Registrar) vouch(ctx context.Context, certificates []Issued) error {
+	isClients := func(c Issued) bool { return c.Name != "" }
+	if !r.admin.Credentials.CA.ListsClients || !slices.ContainsFunc(certificates, isClients) {
+		return nil
+	}
+	issuer, err := r.admin.Issuer()
+	if err != nil {
+		return err
+	}
+	all, err := r.whole()
+	if err != nil {
+		return err
+	}
+	var keys []pki.ClientKey
+	for _, c := range certificates {
+		if public, _, ok := c.Subject.Parse(); ok {
+			key := pki.RenewedKey(public, c.Name)
+			if listed, _ := all.FormerClient(issuer.CA.Key(), key); !listed {
+				keys = append(keys, key)
+			}
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	calls := []*pb.AccessCall{{Call: new(pb.AccessCall_ReplaceIssuer)}} // It names no key, so it replaces none.
+	for _, change := range register.ListRenewed(issuer, keys) {
+		calls = append(calls, &pb.AccessCall{Call: &pb.AccessCall_Record{Record: change}})
+	}
+	for _, call := range calls {
+		err := r.bounded(ctx, func(ctx context.Context) error {
+			_, err := r.pool.AskAccess(ctx, call)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return r.sync(ctx)
 }

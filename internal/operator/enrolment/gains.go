@@ -12,6 +12,13 @@ import (
 
 // renewWithGains is pki.Issuer.Renew with such rights.
 func (r *Registrar) renewWithGains(issuer *pki.Issuer, old *pki.Credentials, now, expires time.Time) (*pki.Credentials, error) {
+	if old.Identity.Revocable() && !r.ClusterIsDown {
+		disowned, err := r.disowned()
+		if err != nil {
+			return nil, err
+		}
+		issuer = &pki.Issuer{CA: issuer.CA, Key: issuer.Key, Restore: issuer.Restore, Disowned: disowned}
+	}
 	if id := old.Identity; id.Role == pki.Client && !id.NoRenewal && !r.ClusterIsDown {
 		all, err := r.whole()
 		if err != nil {

@@ -33,6 +33,8 @@ type Registrar struct {
 	known   *register.Table // This has what the register says of the names that have been looked up.
 	// whole reads all of the register, at most once. Any goroutine may call it.
 	whole func() (*register.Table, error)
+	// disowned does the same for the map's signed names of disowned nodes.
+	disowned func() ([]byte, error)
 }
 
 // NewRegistrar uses no network yet. The context and the time-out, which is for each step, bound its reading of the whole register.
@@ -40,6 +42,10 @@ type Registrar struct {
 func NewRegistrar(ctx context.Context, admin *profile.Profile, timeout time.Duration, note func(format string, args ...any)) *Registrar {
 	r := &Registrar{admin: admin, notes: Notes{admin}, pool: adminrecord.Connect(admin, timeout).Pool, timeout: timeout, note: note, known: register.NewTable()}
 	r.whole = sync.OnceValues(func() (*register.Table, error) { return r.readWhole(ctx) })
+	r.disowned = sync.OnceValues(func() ([]byte, error) {
+		err := r.connect(ctx)
+		return r.cluster.Value(pb.DisownedValue), err
+	})
 	return r
 }
 

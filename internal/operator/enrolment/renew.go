@@ -78,7 +78,7 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 		return first, err
 	}
 	now, renewed := time.Now().UTC().Truncate(time.Second), make([]pki.Identity, len(files))
-	issued := make([]Issued, len(files))
+	issued, moved := make([]Issued, len(files)), make([]Issued, len(files))
 	err = writeAll(ctx, len(files), progress, func(i int) (*newFile, error) {
 		data, err := profile.ParseFile(files[i], func(text []byte) ([]byte, error) {
 			if filepath.Ext(files[i]) != filepath.Ext(folder.CertificateFile) {
@@ -97,6 +97,9 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 				c, err := r.renewWithGains(issuer, old, now, now.Add(cmp.Or(term, old.Term())))
 				if err == nil {
 					renewed[i], issued[i] = c.Identity, issuedOf(c)
+					if issuer.CA.FormerIssued(old.Certificate) {
+						moved[i] = issued[i]
+					}
 				}
 				return c, err
 			})
@@ -115,7 +118,10 @@ func (r *Registrar) Renew(ctx context.Context, files []string, term time.Duratio
 		}
 		first = slices.MinFunc(renewed, func(a, b pki.Identity) int { return a.Expires.Compare(b.Expires) }).Expires
 		r.noteIssued(ctx, issued...)
-		return r.renewed(ctx, renewed)
+		if err := r.renewed(ctx, renewed); err != nil {
+			return err
+		}
+		return r.vouch(ctx, moved)
 	})
 	return first, err
 }

@@ -52,7 +52,9 @@ func Restored(b *pb.Backup, machines *pb.ClusterMap, now time.Time) (*pb.Cluster
 		shard.Loss = lossOf(part, s.FirstEpoch, part.Shard.Id)
 		m.Values = append(m.Values, control.ReleaseValue(shard.Id, release))
 	}
-	m.Values = slices.DeleteFunc(m.Values, func(v *pb.Value) bool { return v.Name == control.FirstRootName || pb.NamesPlace(v) })
+	m.Values = slices.DeleteFunc(m.Values, func(v *pb.Value) bool {
+		return v.Name == control.FirstRootName || v.Name == control.FirstIssuerName || pb.NamesPlace(v)
+	})
 	if b.RootKey != "" {
 		m.Values = append(m.Values, &pb.Value{Name: control.FirstRootName, Data: []byte(b.RootKey)})
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
@@ -34,6 +35,8 @@ type Access struct {
 	Proven bool
 	// Origin says, for the admin log, what the cluster is restored from. It may be nil.
 	Origin *pb.Act
+	// Issuer is the restored cluster's key for the online issuer, or nil. No backup has the old one.
+	Issuer *pb.IssuerKey
 
 	hashes   []uint64           // These are the short hashes of the changes.
 	complete bool               // The log goes on from the backup's, with no gap.
@@ -109,6 +112,19 @@ func (a *Access) takeSettings(m *pb.ClusterMap, change *pb.AccessChange, retenti
 	}
 	if change.Machines != nil {
 		a.Machines = change.Machines
+		takeFolders(m, change.Machines)
+	}
+}
+
+// takeFolders gives a backup's map what was later known of the folders of leaving and removed nodes. It adds those that it has never had.
+func takeFolders(m, later *pb.ClusterMap) {
+	for _, n := range slices.Concat(later.Nodes, later.FormerNodes) {
+		known := slices.Concat(m.Nodes, m.FormerNodes)
+		if i := slices.IndexFunc(known, func(k *pb.NodeInfo) bool { return k.Name == n.Name }); i >= 0 {
+			known[i].Folder = n.Folder
+		} else if n.Folder != nil {
+			m.FormerNodes = append(m.FormerNodes, &pb.NodeInfo{Id: uint32(len(known) + 1), Name: n.Name, Folder: n.Folder})
+		}
 	}
 }
 
@@ -147,7 +163,12 @@ func (a *Access) NeedsConfirmation() bool { return !a.Proven || a.State.GetUncon
 // Restore gives a restored cluster's first map its access, at this release's feature level. It returns the log that every node starts with.
 // A rehearsal has none of the old clients, and so waits for no confirmation.
 func (a *Access) Restore(m *pb.ClusterMap, rootKey, author string, now time.Time, rehearsal bool) (log [][]byte) {
+	m.Values = register.With(slices.DeleteFunc(m.Values, register.Owns), pb.FirstValues())
 	last := &pb.AccessChange{Event: pb.AccessChange_UNPROVEN_RESTORE, Retentions: register.RetentionsOf(m), RootKey: rootKey, Machines: register.MachinesOf(m)}
+	if a.Issuer != nil {
+		last.Issuer = a.Issuer.Public
+		m.Values = register.With(m.Values, []*pb.Value{control.FirstIssuerValue(a.Issuer)})
+	}
 	if a.Proven {
 		last.Event = pb.AccessChange_RESTORE
 	}
@@ -165,7 +186,6 @@ func (a *Access) Restore(m *pb.ClusterMap, rootKey, author string, now time.Time
 		encoded, m.Access = register.Append(m.Access, change)
 		log = append(log, encoded)
 	}
-	m.Values = register.With(slices.DeleteFunc(m.Values, register.Owns), pb.FirstValues())
 	m.Settings.SpareRoom = false
 	return log
 }

@@ -40,7 +40,7 @@ func (s *Sender) checkPlan(request *pb.Request) *pb.Reply {
 	}
 	if s.lacksRightToPlan(request) {
 		return refusal(pb.Reply_DENIED, "%s may not plan or abort rollouts. Use an admin's profile, "+
-			"or have this name enrolled again with --rollouts: a token can't give that right", s.Who)
+			"or have this name enrolled again with --rollouts", s.Who)
 	}
 	floor := control.PlanFloor(s.guard.Map())
 	if id, isRoot := proof.IsPlanRoot(request.Object); isRoot && id.Time().Before(time.UnixMilli(floor)) {
@@ -53,26 +53,13 @@ func (s *Sender) checkPlan(request *pb.Request) *pb.Reply {
 }
 
 // lacksRightToPlan reports whether a client without that right would decide an ID's root, or hold its writers up.
-// It is refused at a plan's first page already, so that it leaves none behind. A writer of every object can close any ID anyway.
+// It is refused at a plan's first page already, so that it leaves none behind.
 func (s *Sender) lacksRightToPlan(request *pb.Request) bool {
 	_, isRoot := proof.IsPlanRoot(request.Object)
 	_, _, _, isPage := proof.CutPlanPage(request.Object)
 	t := request.GetCommit()
 	plans := isRoot && (t != nil || request.GetResolve() != nil || request.TurnToken != 0) || isPage && t != nil && !seal.IsDeletion(t)
-	if !plans || s.Who.CanWrite("") || s.guard.Map().LevelInUse() < pb.Level4 {
-		return false
-	}
-	return s.Who.NoRollouts || s.hasJoined()
-}
-
-// hasJoined reports whether the sender's key came by a token. One that the register lacks counts as such.
-func (s *Sender) hasJoined() bool {
-	online := s.Who.Online
-	if online == nil {
-		return false
-	}
-	grant, found := s.guard.Access.View().Table.Grant(online.CA, online.Key)
-	return !found || grant.Token != ""
+	return plans && !s.Who.CanPlan() && s.guard.Map().LevelInUse() >= pb.Level4
 }
 
 // checkPlanWrite lets a root have one version, under its own ID, whoever asks. It also refuses the old form of

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -83,11 +84,29 @@ func readChanges(seen, last uint64, rows func(number uint64) ([]byte, error)) (c
 	return changes, true, nil
 }
 
+// FirstIssuerName names a value in a restored cluster's first map: the key that the restore has made for the online issuer.
+const FirstIssuerName = "first-issuer"
+
+// FirstIssuerValue returns that value.
+func FirstIssuerValue(key *pb.IssuerKey) *pb.Value {
+	data, _ := key.MarshalVT() // It has no field that can fail.
+	return &pb.Value{Name: FirstIssuerName, Data: data}
+}
+
+// takeFirstIssuer moves that key out of the first map, since every backup copies the map.
+func takeFirstIssuer(state *pb.ControlState) {
+	if key := new(pb.IssuerKey); key.UnmarshalVT(state.Map.Value(FirstIssuerName)) == nil && key.Public != nil {
+		state.Issuer, state.Map = key, state.Map.CloneVT()
+		state.Map.Values = slices.DeleteFunc(state.Map.Values, func(v *pb.Value) bool { return v.Name == FirstIssuerName })
+	}
+}
+
 // changeIssuer adds to a change the keys that a call records, and gives the state the call's new key for the issuer.
-// A key that is under an earlier root key is dropped, since that may have leaked. The next node that needs one makes another.
+// A key that is under an earlier root key is dropped, since that may have leaked. The admin's call then has another made.
+// If that is interrupted, the next node that needs one makes it.
 func changeIssuer(state *pb.ControlState, call *pb.IssuerChange, change *pb.AccessChange) {
 	root := Root(state.Keyring)
-	if seal.RootOf(state.Issuer.GetWrapped()) != root {
+	if state.Keyring != nil && seal.RootOf(state.Issuer.GetWrapped()) != root {
 		state.Issuer = nil
 	}
 	if key := call.GetKey(); key != nil && seal.RootOf(key.Wrapped) == root && (state.Issuer == nil || bytes.Equal(state.Issuer.Public, call.Replaces)) {

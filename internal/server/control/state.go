@@ -54,7 +54,10 @@ func Advance(state *pb.ControlState, call *pb.ControlCall, timeMillis int64) (ro
 		}
 	}
 	state.RetiredBelow = max(state.RetiredBelow, call.RetireBelow)
-	state.Map = cmp.Or(state.Map, call.FirstMap)
+	if state.Map == nil {
+		state.Map = call.FirstMap
+		takeFirstIssuer(state)
+	}
 	if call.Change != nil && state.Map != nil {
 		old := state.Map
 		state.Map, refusal = Changed(old, withPlanFloor(old, acrossJoins(state, call.Change), timeMillis))

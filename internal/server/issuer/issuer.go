@@ -161,7 +161,7 @@ func (s *Service) learnFacts(change *pb.IssuerChange) (f *facts, number uint64, 
 		f.mark = f.roots.IssuerMark(seal.RootOf(state.Issuer.Wrapped), state.Issuer.Public)
 	case change.GetKey() != nil:
 		err = errors.New("the root key is being changed")
-	case f.NewestIssuer() != nil: // The key has gone with a restore, or with its root key.
+	case f.NewestIssuer() != nil: // A change of the root key was interrupted, or release 0.5 has restored the cluster.
 		change = &pb.IssuerChange{Key: new(pb.IssuerKey)}
 		if change.Key.Public, change.Key.Wrapped, err = s.RootKeys.Current().NewIssuerKey(seal.RootOf(state.Keyring.Secret)); err == nil {
 			return s.learnFacts(change)

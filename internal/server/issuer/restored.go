@@ -2,7 +2,6 @@ package issuer
 
 import (
 	"crypto/ed25519"
-	"slices"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
@@ -41,16 +40,4 @@ func (f *facts) recordOf(old held) (_ keyRecord, found bool) {
 		}
 	}
 	return keyRecord{}, false
-}
-
-// mayStillMove reports whether a client of the former CA may renew, though no node serves that CA. It must have joined.
-// Then it may if the cluster was restored before that CA was retired, or if its key has the new CA already, and only its disk has gone back.
-func (f *facts) mayStillMove(old held) bool {
-	ca := f.own.CA.Key()
-	grant, _ := f.Grant(old.ca, pki.ClientKeyFor(old.public, old.Identity))
-	hasMoved := slices.ContainsFunc(f.CertifiedRights(old.Name), func(rights pki.Identity) bool {
-		_, found := f.Grant(ca, pki.ClientKeyFor(old.public, old.WithRights(rights)))
-		return found
-	})
-	return grant.Token != "" && (hasMoved || f.RestoredBeforeRetiring(ca))
 }

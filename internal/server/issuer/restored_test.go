@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 	"github.com/ledgerlock/ledgerlock/internal/shared/register"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -51,12 +50,13 @@ func TestARestoredClusterRenewsAnEnrolledKeyWhoseFirstRenewalItHasLost(t *testin
 	must.Equal(t, with(d.roots), nil)
 }
 
-func TestARestoredClusterBelievesALostIssuerAfterAChangeOfTheRootKey(t *testing.T) {
+// Only a restore without the record loses an issuer. The old root key may have leaked, so its marks show nothing.
+func TestNoMarkOutlastsItsRootKey(t *testing.T) {
 	d := newDesk()
 	d.roots = seal.RootKeys{seal.NewRootKey()}
 	genuine := d.renewedAfterBackup(must.Get(d.joins("a")), d.roots)
 	d.roots = seal.RootKeys{seal.NewRootKey()}
-	known.Issue(t, "root-change-forgets-lost-issuer", failure(d.renews(genuine)))
+	must.Fail(t, failure(d.renews(genuine)), "can't be verified")
 }
 
 func TestAKeyIsInTransitToANewCAUntilItShowsTheNewCertificate(t *testing.T) {

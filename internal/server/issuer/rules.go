@@ -79,7 +79,7 @@ func (f *facts) isReserved(name string) bool {
 		slices.ContainsFunc(m.Anchors, func(a *pb.AnchorInfo) bool { return strings.EqualFold(a.Name, name) })
 }
 
-// held is a certificate whose key an applicant holds, and which is from a CA that the node serves, or names one.
+// held is a certificate whose key an applicant holds, and which is from one of the cluster's CAs, or names one.
 type held struct {
 	pki.Identity
 	public crypto.PublicKey
@@ -91,13 +91,9 @@ type held struct {
 
 // renew decides an application for a new certificate in place of one.
 func (f *facts) renew(old held) (decision, error) {
-	if ca := f.own.CA; !old.ca.Equal(ca.Key()) { // Without a list, the certificate may be the thief's.
-		if listed, _ := f.FormerClient(ca.Key(), pki.ClientKeyFor(old.public, old.Identity)); !listed {
-			return decision{}, fmt.Errorf("the certificate of %s is from a CA that has been replaced, and was not listed at the rotation", old.Identity)
-		}
-		if !f.own.ServesFormer() && !f.mayStillMove(old) {
-			return decision{}, fmt.Errorf("the certificate of %s is from a CA that has been replaced, and counts no more", old.Identity)
-		}
+	returns, err := f.checkReplaced(old)
+	if err != nil {
+		return decision{}, err
 	}
 	entry, grant, claimed := f.Lookup(old.Name), register.Grant{Term: old.term}, old.Expires
 	if online := old.Online; online != nil {
@@ -113,14 +109,17 @@ func (f *facts) renew(old held) (decision, error) {
 	} else if later := old.later; f.MayLackJoins() && later.Name == old.Name && later.Expires.After(old.Expires) && f.believes(later.Online) {
 		old.Expires = later.Expires // The restore has lost the key's first renewal.
 	}
+	// A client that may not renew still gets the new CA, with the expiry and the rights that it has.
+	mayRenew := !old.NoRenewal && (grant.Token != "" || f.LetsRenew(&old.Identity))
+	onlyMoves := returns && !mayRenew && f.now.Before(old.Expires)
 	switch {
 	case old.Role != pki.Client || entry.Role != "" && entry.Role != pki.Client:
 		return decision{}, fmt.Errorf("only clients renew by themselves, and not %q: run ledgerlock renew with ca.key", old.Name)
 	case f.Ends(&old.Identity) || old.Enrolled < entry.Enrolled:
 		return decision{}, fmt.Errorf("%s has been revoked", old.Identity)
-	case old.NoRenewal:
+	case old.NoRenewal && !onlyMoves:
 		return decision{}, fmt.Errorf("%s was enrolled with --no-renewal", old.Identity)
-	case grant.Token == "" && !f.LetsRenew(&old.Identity):
+	case !mayRenew && !onlyMoves:
 		return decision{}, fmt.Errorf("%s was enrolled, and renews by itself only once an admin has named it in ledgerlock issuer allow", old.Identity)
 	case entry.Role == "" && !old.Recorded: // Recording its rights could end a wider certificate of the name.
 		return decision{}, fmt.Errorf("the register has no rights for %s: enroll the name again", old.Identity)
@@ -128,15 +127,20 @@ func (f *facts) renew(old held) (decision, error) {
 		return decision{}, errExpired(old.Identity, claimed, f.Grace())
 	}
 	d := decision{id: old.Identity, ca: old.ca, term: grant.Term}
-	d.id.Expires = f.expiry(d.term)
-	// An enrolled key may have been stolen with the former CA's, so only the admin moves it to the new CA.
+	if mayRenew {
+		d.id.Expires = f.expiry(d.term)
+	}
+	// An enrolled key may have been stolen with the former CA's, so it moves to the new CA only on the admin's word.
+	if returns {
+		d.ca = f.own.CA.Key()
+	}
 	rights := entry.Identity
 	if grant.Token != "" { // An appliance that has joined gets no rights that were meant for another.
 		d.ca, rights = f.own.CA.Key(), entry.Joiner()
 		grant.InTransit = !d.ca.Equal(old.ca)
 	}
 	// The former CA's clients are listed with their rights.
-	if d.ca.Equal(f.own.CA.Key()) && widens(rights, old.Identity) {
+	if mayRenew && d.ca.Equal(f.own.CA.Key()) && widens(rights, old.Identity) {
 		d.id = d.id.WithRights(rights)
 	}
 	key := pki.ClientKeyFor(old.public, d.id)

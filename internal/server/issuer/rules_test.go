@@ -54,7 +54,7 @@ func (d *desk) certify(issuer ed25519.PrivateKey, made decision, key *pki.Creden
 	if !made.ca.Equal(ca.Key()) {
 		ca = d.ca.CA
 	}
-	return must.Get(pki.NewCredentials(ca, must.Get(pki.CertifyOnline(issuer, ca, made.ca, made.id, key.Key.Public(), made.term)), key.Key))
+	return must.Get(pki.NewCredentials(ca, must.Get(pki.CertifyOnline(issuer, ca, made.ca, made.id, key.Key.Public(), made.term, nil)), key.Key))
 }
 
 func (d *desk) application(name string, key *pki.Credentials) *pb.Application {
@@ -148,4 +148,22 @@ func TestOnlyTheFormerCAsListedClientsRenewAndOnlyThoseThatJoinedLeaveIt(t *test
 	must.Equal(t, must.Get(d.renews(joined)).CA, next.CA) // Its key has moved, so only its disk can have gone back.
 	must.Fail(t, failure(d.renews(absent)), "replaced")
 	must.Fail(t, failure(d.renews(enrolled)), "replaced")
+	d.Apply(register.ListRenewed(next, []pki.ClientKey{pki.AllJoined})[0])
+	must.Equal(t, must.Get(d.renews(absent)).CA, next.CA)
+	must.Fail(t, failure(d.renews(enrolled)), "replaced")
+
+	// Only the new CA can say that an enrolled key goes on, and that lets in no certificate that it has not listed.
+	renewedKey := func(c *pki.Credentials) []pki.ClientKey {
+		return []pki.ClientKey{pki.RenewedKey(c.Certificate.PublicKey, c.Identity.Name)}
+	}
+	forged := register.ListRenewed(d.ca, renewedKey(enrolled))[0]
+	forged.FormerClients.Ca = next.CA.Key()
+	d.Apply(forged)
+	must.Fail(t, failure(d.renews(enrolled)), "replaced")
+	d.Apply(register.ListRenewed(next, renewedKey(enrolled))[0])
+	must.Equal(t, must.Get(d.renews(enrolled)).CA, next.CA)
+	for _, c := range unlisted {
+		d.Apply(register.ListRenewed(next, renewedKey(c))[0])
+		must.Fail(t, failure(d.renews(c)), "not listed")
+	}
 }

@@ -74,7 +74,7 @@ func (s *Service) apply(own *pki.Credentials, public crypto.PublicKey, a *pb.App
 		return &pb.Reply{Status: pb.Reply_UNAVAILABLE, Detail: "the online issuer has no key"}
 	}
 	d.id.Online = &pki.Online{Mark: by.mark}
-	issued, err := pki.CertifyOnline(by.key, own.CA, d.ca, d.id, public, d.term)
+	issued, err := pki.CertifyOnline(by.key, own.CA, d.ca, d.id, public, d.term, by.machines.Value(pb.DisownedValue))
 	if err != nil {
 		return &pb.Reply{Status: pb.Reply_INVALID, Detail: err.Error()}
 	}
@@ -104,8 +104,8 @@ func ruleFor(own *pki.Credentials, public crypto.PublicKey, a *pb.Application) (
 	old := held{public: public, term: (&pki.Credentials{Certificate: cert}).Term()}
 	old.Identity, old.ca, err = own.CheckCaller(cert)
 	if err != nil {
-		if id, ok := pki.OnlineIdentity(cert); ok && id.Online.CA.Equal(own.CA.Former) { // Only the log knows whether that is retired.
-			old.Identity, old.ca, err = id, id.Online.CA, nil
+		if old.ca = own.CA.ReplacedIssuerOf(cert); old.ca != nil { // Only the log knows whether its key may come back.
+			old.Identity, err = pki.IdentityOf(cert)
 		}
 	}
 	if later, malformed := x509.ParseCertificate(a.Refused); malformed == nil && pki.SameKey(later.PublicKey, public) {

@@ -124,7 +124,7 @@ func TestARefusalIsShortAndNamesItsTicket(t *testing.T) {
 func TestATicketHoldsTheWholeIdentity(t *testing.T) {
 	full := pki.Identity{
 		Role: pki.Client, Name: "n", Read: []string{"r", ""}, Write: []string{"w1", "w2", "w3"}, Follow: []string{"f"}, Enrolled: 1 << 60,
-		Expires: testDate.Add(time.Hour), Recorded: true, NewAfter: pki.Loss{Restore: "tag", Epoch: 3}, NoRenewal: true, NoRollouts: true,
+		Expires: testDate.Add(time.Hour), Recorded: true, NewAfter: pki.Loss{Restore: "tag", Epoch: 3}, NoRenewal: true, Rollouts: true,
 		Online: &pki.Online{Issuer: bytes.Repeat([]byte{9}, 32), CA: testCA, Key: pki.ClientKey{4}}, NewCA: testCA,
 	}
 	for field, value := range reflect.ValueOf(full).Fields() {

@@ -61,7 +61,7 @@ type Holder struct {
 const (
 	isRecorded = 1 << iota
 	noRenewal
-	noRollouts
+	plansRollouts
 	isOnline
 	underNewCA
 )
@@ -91,7 +91,7 @@ func (k *TicketKey) seal(id TicketID, keys Keys, who *pki.Identity, ends time.Ti
 
 func appendHolder(out []byte, who *pki.Identity, ends time.Time) []byte {
 	var flags byte
-	for bit, set := range [...]bool{who.Recorded, who.NoRenewal, who.NoRollouts, who.Online != nil, who.NewCA != nil} {
+	for bit, set := range [...]bool{who.Recorded, who.NoRenewal, who.Rollouts, who.Online != nil, who.NewCA != nil} {
 		if set {
 			flags |= 1 << bit
 		}
@@ -143,7 +143,7 @@ func (t *OpenedTicket) ReadHolder(h *Holder) (ok bool) {
 	r := reader{rest: string(t.holder)}
 	flags := r.number()
 	h.Ends = time.Unix(int64(r.number()), 0)
-	h.Who = pki.Identity{Role: pki.Client, Recorded: flags&isRecorded != 0, NoRenewal: flags&noRenewal != 0, NoRollouts: flags&noRollouts != 0}
+	h.Who = pki.Identity{Role: pki.Client, Recorded: flags&isRecorded != 0, NoRenewal: flags&noRenewal != 0, Rollouts: flags&plansRollouts != 0}
 	who := &h.Who
 	who.Expires = time.Unix(int64(r.number()), 0)
 	who.Enrolled = r.number()

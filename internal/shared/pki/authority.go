@@ -27,6 +27,8 @@ type CA struct {
 	// Former is the key of the CA that this one has replaced, or nil. Listed are those who count without this one's signature.
 	Former ed25519.PublicKey
 	Listed []Holder
+	// ancestors are the earlier CAs that have each endorsed the next, back from Former.
+	ancestors []ancestor
 	// ListsClients means that the former CA counts only for the clients on this one's list. An earlier release made no such list.
 	ListsClients bool
 	// Disowned has the names of the removed nodes whose proofs a thief may have made. Check does not look at them.
@@ -128,6 +130,8 @@ type Issuer struct {
 	Key ed25519.PrivateKey
 	// Restore is the tag of the restored cluster that it issues for, if any. Admins' certificates get it.
 	Restore string
+	// Disowned is the encoded pb.DisownedNodes that its certificates carry, or nil.
+	Disowned []byte
 }
 
 const (
@@ -181,7 +185,7 @@ func (i *Issuer) Certify(id Identity, public crypto.PublicKey, now time.Time) (*
 	if err := CheckKey(id.Role, public); err != nil {
 		return nil, err
 	}
-	subject := pkix.Name{CommonName: id.Name}
+	subject := subjectOf(id.Name, i.Disowned)
 	if id.Role == Admin {
 		subject = marked(subject, restoreMark, i.Restore)
 	}
@@ -216,6 +220,9 @@ func (i *Issuer) Renew(old *Credentials, now, expires time.Time) (*Credentials, 
 		return nil, err
 	}
 	id.Expires = expires
-	same := Issuer{CA: i.CA, Key: i.Key, Restore: old.Restore()}
+	same := Issuer{CA: i.CA, Key: i.Key, Restore: old.Restore(), Disowned: i.Disowned}
+	if same.Disowned == nil {
+		same.Disowned = old.Disowned()
+	}
 	return same.Certify(id, old.Certificate.PublicKey, now)
 }

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -18,6 +19,14 @@ func ClientKeyOf(cert *x509.Certificate, id Identity) ClientKey {
 	sum := sha256.Sum256(slices.Concat(cert.RawSubjectPublicKeyInfo, []byte(id.uri().String())))
 	return ClientKey(sum[:len(ClientKey{})])
 }
+
+// RenewedKey is the entry of that list which says that the admin has certified a name's key again, and so holds that it has not leaked.
+func RenewedKey(public crypto.PublicKey, name string) ClientKey {
+	return ClientKeyFor(public, Identity{Role: "renewed", Name: name})
+}
+
+// AllJoined is the entry which says the same of every listed key that has joined. It is the hash of no key.
+var AllJoined = ClientKey{0: 1}
 
 // clientListMessage can't be the start of a certificate or of a statement.
 func clientListMessage(keys []byte, last bool) []byte {

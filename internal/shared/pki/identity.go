@@ -36,6 +36,8 @@ type Identity struct {
 	Read, Write []string
 	// Follow has the prefixes under which a client learns of each version, but not of its contents. Reading includes following.
 	Follow []string
+	// Rollouts lets a writer give a rollout's ID its plan, or abort it. An ID has no owner, so that is a right over every ID.
+	Rollouts bool
 	// Enrolled is the number of the last revocation of a client's name before it was enrolled, or 0.
 	// Only later ones concern it. A renewal keeps it.
 	Enrolled uint64
@@ -49,8 +51,6 @@ type Identity struct {
 	NewAfter Loss
 	// NoRenewal means that only an admin can renew the certificate.
 	NoRenewal bool
-	// NoRollouts means that a writer may not give a rollout's ID its plan, or abort it.
-	NoRollouts bool
 	// Online is set if the certificate is from an online issuer.
 	Online *Online
 	// NewCA is the key of the CA by which a caller counts, if that is the listener's own, and has replaced another. No certificate has this field.
@@ -101,8 +101,8 @@ func (id Identity) uri() *url.URL {
 	if id.NoRenewal {
 		query.Set("renewal", "none")
 	}
-	if id.NoRollouts {
-		query.Set("rollouts", "no")
+	if id.Rollouts {
+		query.Set("plans", "1")
 	}
 	if id.NewAfter.Epoch != 0 {
 		query.Set("after", strconv.FormatUint(uint64(id.NewAfter.Epoch), 10))
@@ -126,7 +126,7 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	id := Identity{
 		Role: Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/"), Read: query["read"], Write: query["write"], Follow: query["follow"],
 		Enrolled: enrolled, Expires: cert.NotAfter, Recorded: query.Has("recorded"), NewAfter: Loss{query.Get("in"), uint32(after)},
-		NoRenewal: query.Has("renewal"), NoRollouts: query.Has("rollouts"),
+		NoRenewal: query.Has("renewal"), Rollouts: query.Has("plans"),
 	}
 	if id.Role == namedAdmin {
 		id.Role, id.Named = Admin, true

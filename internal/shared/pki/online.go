@@ -73,8 +73,8 @@ func (ca *CA) checkOwn(cert *x509.Certificate) (Identity, error) {
 }
 
 // CertifyOnline makes an online issuer's certificate, in DER, for a client of a CA or of the one that this has replaced.
-// Of the identity's Online, which may be nil, it takes only the mark.
-func CertifyOnline(issuer ed25519.PrivateKey, ca *CA, under ed25519.PublicKey, id Identity, public crypto.PublicKey, term time.Duration) ([]byte, error) {
+// Of the identity's Online, which may be nil, it takes only the mark. Disowned is as in Issuer.
+func CertifyOnline(issuer ed25519.PrivateKey, ca *CA, under ed25519.PublicKey, id Identity, public crypto.PublicKey, term time.Duration, disowned []byte) ([]byte, error) {
 	name := pkix.Name{
 		CommonName:   onlineName + base64.RawURLEncoding.EncodeToString(issuer.Public().(ed25519.PublicKey)),
 		Organization: []string{base64.RawURLEncoding.EncodeToString(under)}, SerialNumber: ca.Cluster.String(),
@@ -83,7 +83,7 @@ func CertifyOnline(issuer ed25519.PrivateKey, ca *CA, under ed25519.PublicKey, i
 		name.Locality = []string{base64.RawURLEncoding.EncodeToString(id.Online.Mark)}
 	}
 	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject: pkix.Name{CommonName: id.Name}, URIs: []*url.URL{id.uri()},
+		Subject: subjectOf(id.Name, disowned), URIs: []*url.URL{id.uri()},
 		NotBefore: id.Expires.Add(-term - backdate), NotAfter: id.Expires, KeyUsage: x509.KeyUsageDigitalSignature,
 	}, &x509.Certificate{Subject: marked(name, rehearsalMark, ca.Rehearsal())}, public, issuer)
 }

@@ -23,20 +23,25 @@ func (id Identity) CanFollow(prefix string) bool {
 	return id.CanRead(prefix) || id.Role == Client && covers(id.Follow, prefix)
 }
 
-// SameRights reports whether two certificates have the same role and list the same prefixes.
+// CanPlan reports whether the holder may plan and abort rollouts. A writer of every object can close any ID anyway.
+func (id Identity) CanPlan() bool { return id.Rollouts || id.CanWrite("") }
+
+// SameRights reports whether two certificates list the same role and rights.
 func (id Identity) SameRights(other Identity) bool {
-	return id.Role == other.Role && slices.Equal(id.Read, other.Read) && slices.Equal(id.Write, other.Write) && slices.Equal(id.Follow, other.Follow)
+	return id.Role == other.Role && id.Rollouts == other.Rollouts &&
+		slices.Equal(id.Read, other.Read) && slices.Equal(id.Write, other.Write) && slices.Equal(id.Follow, other.Follow)
 }
 
-// WithRights returns the identity with another's role and prefixes.
+// WithRights returns the identity with another's role and rights.
 func (id Identity) WithRights(other Identity) Identity {
 	id.Role, id.Read, id.Write, id.Follow = other.Role, other.Read, other.Write, other.Follow
+	id.Rollouts = other.Rollouts
 	return id
 }
 
 // Covers reports whether the holder may do all that another may.
 func (id Identity) Covers(other Identity) bool {
-	return id.Role == Admin || id.Role == other.Role &&
+	return id.Role == Admin || id.Role == other.Role && (!other.Rollouts || id.CanPlan()) &&
 		!slices.ContainsFunc(other.Write, func(prefix string) bool { return !id.CanWrite(prefix) }) &&
 		!slices.ContainsFunc(other.Read, func(prefix string) bool { return !id.CanRead(prefix) }) &&
 		!slices.ContainsFunc(other.Follow, func(prefix string) bool { return !id.CanFollow(prefix) })
@@ -56,6 +61,9 @@ func (id Identity) Rights() string {
 	}
 	for _, prefix := range id.Follow {
 		rights = append(rights, fmt.Sprintf("follow %q", prefix))
+	}
+	if id.Rollouts {
+		rights = append(rights, "plan rollouts")
 	}
 	return strings.Join(rights, ", ")
 }

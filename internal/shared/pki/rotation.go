@@ -61,6 +61,9 @@ func (ca *CA) readList() error {
 			return errors.New("the CA's certificate lists a malformed key")
 		case role == formerCA:
 			ca.Former, ca.ListsClients = key, uri.Query().Has(listsClients)
+			ca.addAncestor(key, uri)
+		case role == earlierCA:
+			ca.addAncestor(key, uri)
 		case role == disownedNode:
 			ca.Disowned = append(ca.Disowned, strings.TrimPrefix(uri.Path, "/"))
 		case role == Node || role == Anchor || role == Signer:

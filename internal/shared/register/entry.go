@@ -130,6 +130,7 @@ func join(entry, id pki.Identity) pki.Identity {
 		entry = id
 	case id.Role == entry.Role:
 		entry.Read, entry.Write, entry.Follow = union(entry.Read, id.Read), union(entry.Write, id.Write), union(entry.Follow, id.Follow)
+		entry.Rollouts = entry.Rollouts || id.Rollouts
 	}
 	entry.Expires = expires
 	return entry

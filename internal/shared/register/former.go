@@ -31,6 +31,16 @@ func ListClients(issuer *pki.Issuer, keys []pki.ClientKey) (changes []*pb.Access
 	return changes
 }
 
+// ListRenewed returns the changes by which a CA adds some pki.RenewedKeys, or pki.AllJoined, to that list.
+func ListRenewed(issuer *pki.Issuer, keys []pki.ClientKey) []*pb.AccessChange {
+	changes := ListClients(issuer, keys)
+	for _, change := range changes {
+		part := change.FormerClients
+		part.Last, part.Tracked, part.Signature = false, true, issuer.SignClientList(part.Keys, false)
+	}
+	return changes
+}
+
 // EndList returns the change by which a CA says that its predecessor is about to be retired: an empty part that is not the last.
 // It must be in the log before any node retires that. Unlike an act it is anchored, so a restore notices if it is missing.
 func EndList(issuer *pki.Issuer) *pb.AccessChange {

@@ -138,8 +138,15 @@ func RetentionsOf(m *pb.ClusterMap) *pb.AccessChange_Retentions {
 }
 
 // MachinesOf returns a map's nodes and anchors, as a change has them.
+// From level 4 on it has the removed nodes too, with what is known of their folders, so that a restore disowns them again.
 func MachinesOf(m *pb.ClusterMap) *pb.ClusterMap {
-	return &pb.ClusterMap{Nodes: m.GetNodes(), Anchors: m.GetAnchors()}
+	machines := &pb.ClusterMap{Nodes: m.GetNodes(), Anchors: m.GetAnchors()}
+	for _, n := range m.GetFormerNodes() {
+		if n.Folder != nil && m.LevelInUse() >= pb.Level4 {
+			machines.FormerNodes = append(machines.FormerNodes, &pb.NodeInfo{Name: n.Name, Folder: n.Folder})
+		}
+	}
+	return machines
 }
 
 func encode(message interface{ MarshalVT() ([]byte, error) }) []byte {

@@ -74,7 +74,7 @@ func writePage(page int, entries []pki.Identity) *pb.Value {
 func termsOf(id pki.Identity) *pb.Enrolment {
 	return &pb.Enrolment{
 		Role: string(id.Role), Read: patterns(id.Read, id.Name), Write: patterns(id.Write, id.Name), Enrolled: id.Enrolled, Expires: id.Expires.Unix(),
-		Follow: patterns(id.Follow, id.Name),
+		Follow: patterns(id.Follow, id.Name), Rollouts: id.Rollouts,
 	}
 }
 
@@ -83,7 +83,7 @@ func unixTime(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
 func identity(terms *pb.Enrolment, name string) pki.Identity {
 	return pki.Identity{
 		Role: pki.Role(terms.Role), Name: name, Read: prefixes(terms.Read, name), Write: prefixes(terms.Write, name), Follow: prefixes(terms.Follow, name),
-		Enrolled: terms.Enrolled, Expires: unixTime(terms.Expires),
+		Rollouts: terms.Rollouts, Enrolled: terms.Enrolled, Expires: unixTime(terms.Expires),
 	}
 }
 

@@ -232,7 +232,7 @@ func (t *Table) enroll(terms *pb.Enrolment) {
 }
 
 func (t *Table) intern(terms *pb.Enrolment) uint32 {
-	rights := &pb.Enrolment{Role: terms.Role, Read: terms.Read, Write: terms.Write, Follow: terms.Follow, Token: terms.Token, Renews: terms.Renews}
+	rights := &pb.Enrolment{Role: terms.Role, Read: terms.Read, Write: terms.Write, Follow: terms.Follow, Rollouts: terms.Rollouts, Token: terms.Token, Renews: terms.Renews}
 	key := string(encode(rights))
 	if _, ok := t.known[key]; !ok {
 		t.known[key], t.rights = uint32(len(t.rights)), append(t.rights, rights)

@@ -17,7 +17,7 @@ import (
 func (p *porch) online(role pki.Role) TLS {
 	as := holder(p.issuer, role)
 	c := as.Credentials
-	der := must.Get(pki.CertifyOnline(c.Key.(ed25519.PrivateKey), c.CA, c.CA.Key(), c.Identity, c.Key.Public(), time.Hour))
+	der := must.Get(pki.CertifyOnline(c.Key.(ed25519.PrivateKey), c.CA, c.CA.Key(), c.Identity, c.Key.Public(), time.Hour, nil))
 	c.Certificate.Raw, as.Sessions = der, new(Sessions)
 	return as
 }

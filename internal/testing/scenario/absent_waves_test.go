@@ -88,7 +88,7 @@ func TestAProfileThatCannotRecordAWaveExcusesNobody(t *testing.T) {
 	f.plan.PlanOnly = true
 	f.finish(f.startRun(f.admin))
 	f.plan.PlanOnly, f.plan.All, f.plan.Objects = false, false, []string{configOf(0), configOf(1), configOf(2)}
-	region := f.newClientOn(pki.Identity{Role: pki.Client, Name: "region", Read: []string{"fleet/"}, Write: []string{"fleet/a"}}, f.NewDisk("state"))
+	region := f.newClientOn(pki.Identity{Role: pki.Client, Name: "region", Read: []string{"fleet/"}, Write: []string{"fleet/a"}, Rollouts: true}, f.NewDisk("state"))
 	must.Equal(t, f.finish(f.startRun(region)).Stopped, ledgerlock.StoppedSilent)
 	f.shows("applied silent pending")
 }

@@ -19,7 +19,7 @@ import (
 const object = "config"
 
 var (
-	applianceID = pki.Identity{Role: pki.Client, Name: "appliance", Write: []string{object}}
+	applianceID = pki.Identity{Role: pki.Client, Name: "appliance", Write: []string{object}, Rollouts: true}
 	adminID     = pki.Identity{Role: pki.Admin, Name: "admin"}
 )
 

@@ -17,8 +17,8 @@ import (
 
 func TestAWriterWithoutTheRightCannotTakeARolloutsID(t *testing.T) {
 	for _, who := range []pki.Identity{
-		{Role: pki.Client, Name: "a17", Write: []string{"depot/a17/"}, NoRollouts: true},
-		{Role: pki.Client, Name: "billing", Write: []string{"depot/", "reports/"}, NoRollouts: true},
+		{Role: pki.Client, Name: "a17", Write: []string{"depot/a17/"}},
+		{Role: pki.Client, Name: "billing", Write: []string{"depot/", "reports/"}},
 	} {
 		r := newRegions(t)
 		k, prefix := r.newClientOn(who, r.NewDisk("state")), who.Write[0]

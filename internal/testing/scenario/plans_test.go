@@ -41,7 +41,7 @@ func newRegions(t *testing.T, changes ...func(*pb.ClusterMap)) *regions {
 }
 
 func (r *regions) writerOf(prefix string) *client {
-	return r.newClientOn(pki.Identity{Role: pki.Client, Name: strings.ReplaceAll(prefix, "/", "-") + "team", Write: []string{prefix}}, r.NewDisk("state"))
+	return r.newClientOn(pki.Identity{Role: pki.Client, Name: strings.ReplaceAll(prefix, "/", "-") + "team", Write: []string{prefix}, Rollouts: true}, r.NewDisk("state"))
 }
 
 // plan takes the objects that are named, or else all of regionObjects under the prefix.
@@ -165,7 +165,7 @@ func TestAProfileThatCannotReadThePlanChangesNothing(t *testing.T) {
 
 func TestAReaderOfThePlanActsOnlyWhereItMayWrite(t *testing.T) {
 	r := newRegions(t)
-	eu := r.newClientOn(pki.Identity{Role: pki.Client, Name: "eu", Read: []string{"site/"}, Write: []string{"site/eu/"}}, r.NewDisk("state"))
+	eu := r.newClientOn(pki.Identity{Role: pki.Client, Name: "eu", Read: []string{"site/"}, Write: []string{"site/eu/"}, Rollouts: true}, r.NewDisk("state"))
 	r.refuses(eu, r.plan("new", "site/", "site/eu/1"), "may make no plan")
 	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1)
 	r.refuses(eu, r.plan("new", "site/"), "may not write")
@@ -324,7 +324,7 @@ func TestADryRunStoresNoPlan(t *testing.T) {
 
 func TestAReaderOfThePlanRunsItsPartInWaves(t *testing.T) {
 	r := newRegions(t)
-	eu := r.newClientOn(pki.Identity{Role: pki.Client, Name: "eu", Read: []string{"site/"}, Write: []string{"site/eu/"}}, r.NewDisk("state"))
+	eu := r.newClientOn(pki.Identity{Role: pki.Client, Name: "eu", Read: []string{"site/"}, Write: []string{"site/eu/"}, Rollouts: true}, r.NewDisk("state"))
 	r.commits(r.admin, r.plan("new", "site/", "site/us/1"), 1)
 	own := r.plan("new", "site/", "site/eu/1")
 	own.Waves, own.Patience = []ledgerlock.RolloutWave{{Percent: 100}}, time.Second

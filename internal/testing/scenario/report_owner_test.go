@@ -25,7 +25,7 @@ func (f *fleetRig) statesAre(want string) {
 }
 
 func (c *cluster) writerNamed(name, prefix string) *client {
-	return c.newClientOn(pki.Identity{Role: pki.Client, Name: name, Write: []string{prefix}}, c.NewDisk("state"))
+	return c.newClientOn(pki.Identity{Role: pki.Client, Name: name, Write: []string{prefix}, Rollouts: true}, c.NewDisk("state"))
 }
 
 // reportApplied has a client write that an appliance has applied its head.

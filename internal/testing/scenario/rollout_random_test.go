@@ -40,7 +40,7 @@ func (w simulatedWorld) skew() time.Duration {
 func (w simulatedWorld) clientOf(profile int) *client {
 	who := adminID
 	if profile > 0 {
-		who = pki.Identity{Role: pki.Client, Name: fmt.Sprint("team", profile), Write: []string{rollouts.Profiles[profile]}}
+		who = pki.Identity{Role: pki.Client, Name: fmt.Sprint("team", profile), Write: []string{rollouts.Profiles[profile]}, Rollouts: true}
 	}
 	k := w.newClientOf([]string{w.nodes[w.random.IntN(len(w.nodes))].Name}, who, w.NewDisk("state"))
 	k.Skew = w.skew()

@@ -1,0 +1,49 @@
+package issuer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+)
+
+// A client may come with a certificate of a CA that no node serves any more: it was off during the replacement, or its disk has gone back.
+// A renewal keeps the private key, so refusing that certificate protects no secret, unless the key itself was meant to end with the CA.
+// The admin's word shows that it was not, and so does a joined key's own move to the new CA.
+
+// checkReplaced refuses a certificate of an earlier CA, unless it may be renewed. It reports whether no node serves that CA any more.
+func (f *facts) checkReplaced(old held) (returns bool, _ error) {
+	ca := f.own.CA
+	if old.ca.Equal(ca.Key()) {
+		return false, nil
+	}
+	if !f.lists(pki.ClientKeyFor(old.public, old.Identity)) { // It may be the thief's.
+		return false, fmt.Errorf("the certificate of %s is from a CA that has been replaced, and was not listed at the rotation", old.Identity)
+	}
+	if old.ca.Equal(ca.Former) && f.own.ServesFormer() {
+		return false, nil
+	}
+	if !f.lists(pki.RenewedKey(old.public, old.Name)) && !f.joinedMayReturn(old) {
+		return false, fmt.Errorf("the certificate of %s is from a CA that has been replaced, and counts no more: "+
+			"an admin lets it back in with ledgerlock renew on a copy of its profile, or if it has joined, with ledgerlock keys ca retire --keep-joined", old.Identity)
+	}
+	return true, nil
+}
+
+// lists reports whether the CA's list has an entry.
+func (f *facts) lists(key pki.ClientKey) bool {
+	listed, _ := f.FormerClient(f.own.CA.Key(), key)
+	return listed
+}
+
+// joinedMayReturn reports whether a key has joined, and the old CA's retirement has not ended it. That is so if the key has the new CA
+// already, if the admin has kept the joined keys, or if a restore has given the nodes new certificates before that retirement.
+func (f *facts) joinedMayReturn(old held) bool {
+	ca := f.own.CA.Key()
+	grant, _ := f.Grant(old.ca, pki.ClientKeyFor(old.public, old.Identity))
+	hasMoved := slices.ContainsFunc(f.CertifiedRights(old.Name), func(rights pki.Identity) bool {
+		_, found := f.Grant(ca, pki.ClientKeyFor(old.public, old.WithRights(rights)))
+		return found
+	})
+	return grant.Token != "" && old.Online != nil && (hasMoved || f.lists(pki.AllJoined) || f.RestoredBeforeRetiring(ca))
+}
