@@ -40,9 +40,10 @@ const (
 	filterSpan = 10 * time.Second
 	// There are more filters than the accepted dates can fall in.
 	filters = int64(2*datagram.Window/filterSpan) + 2
-	// A nonce sets filterBits bits in one of filterWords words. With 100,000 commits a second at one node, it then takes
-	// one new datagram in 400 for a replay, which its client sends again. With 30,000 it is one in 30,000.
-	filterWords, filterBits = 1 << 19, 8
+	// A nonce sets filterBits bits in one word. The first fewNonces of a span go in smallWords words, which is all that a quiet node needs,
+	// and the others in largeWords. With 100,000 commits a second at one node, it then takes
+	// one new datagram in 2,500 for a replay, and its client sends that again.
+	filterBits, fewNonces, smallWords, largeWords = 8, 1 << 11, 1 << 13, 1 << 20
 )
 
 // replays are Bloom filters. A replay may come from any address, so all loops share them. The zero value is ready.
@@ -50,18 +51,31 @@ type replays [filters]atomic.Pointer[filter]
 
 type filter struct {
 	span  int64 // This counts filterSpans since 1970.
-	words [filterWords]atomic.Uint64
+	small [smallWords]atomic.Uint64
+	// large is nil until inSmall has reached fewNonces.
+	large   atomic.Pointer[[largeWords]atomic.Uint64]
+	inSmall atomic.Int64
 }
 
 // add notes a part of an accepted date, and reports whether it is new.
 func (r *replays) add(date time.Time, part *datagram.Part) (isNew bool) {
 	// The bytes of a copy are random. Its parts share a word, and so one miss of the processor's cache.
-	word, random := binary.LittleEndian.Uint32(part.Copy[:])%filterWords, binary.LittleEndian.Uint64(part.Copy[3:])
+	word, random := binary.LittleEndian.Uint32(part.Copy[:]), binary.LittleEndian.Uint64(part.Copy[3:])
 	var bits uint64
 	for i := range filterBits {
 		bits |= 1 << ((random>>(6*i) + uint64(part.Index)) % 64)
 	}
-	return r.filterFor(date).words[word].Or(bits)&bits != bits
+	f := r.filterFor(date)
+	if large := f.large.Load(); large != nil {
+		return f.small[word%smallWords].Load()&bits != bits && large[word%largeWords].Or(bits)&bits != bits
+	}
+	if f.small[word%smallWords].Or(bits)&bits == bits {
+		return false
+	}
+	if f.inSmall.Add(1) == fewNonces {
+		f.large.Store(new([largeWords]atomic.Uint64))
+	}
+	return true
 }
 
 func (r *replays) filterFor(date time.Time) *filter {
