@@ -42,7 +42,7 @@ const (
 	filters = int64(2*datagram.Window/filterSpan) + 2
 	// A nonce sets filterBits bits in one word. The first fewNonces of a span go in smallWords words, which is all that a quiet node needs,
 	// and the others in largeWords. With 100,000 commits a second at one node, it then takes
-	// one new datagram in 2,500 for a replay, and its client sends that again.
+	// one new datagram in 2,200 for a replay, and its client sends that again.
 	filterBits, fewNonces, smallWords, largeWords = 8, 1 << 11, 1 << 13, 1 << 20
 )
 
