@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"crypto/aes"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -67,6 +69,7 @@ type port struct {
 	// These are scratch space.
 	opened          datagram.Request
 	encoded, sealed []byte
+	block           [aes.BlockSize]byte
 }
 
 // closePort leaves the calls that have been taken in to end unheard.
@@ -109,7 +112,7 @@ func (l *loop) drainPort() (more bool) {
 	for range maxDrainedDatagrams / transport.PortBatch {
 		batch, now := p.socket.Receive(), l.Runtime.Elapsed()
 		for i := range batch {
-			if d := &batch[i]; l.authenticate(d) && l.isFresh(d) {
+			if d := &batch[i]; l.authenticate(d) && l.isTimely(d) {
 				l.takePart(d, now-d.Waited)
 			}
 		}
@@ -143,21 +146,17 @@ func (l *loop) authenticate(d *transport.Datagram) bool {
 	return false
 }
 
-// isFresh reports whether the datagram that has been opened is of a date that is accepted, and has not come before.
-func (l *loop) isFresh(d *transport.Datagram) bool {
+// isTimely reports whether the datagram that has been opened is of a date that is accepted.
+func (l *loop) isTimely(d *transport.Datagram) bool {
 	p := &l.port
-	switch {
-	case !p.dates.accept(p.opened.Date):
+	if !p.dates.accept(p.opened.Date) {
 		l.turnAway(d, wrongDate, &pb.Reply{Status: pb.Reply_BUSY, WrongDateMs: p.dates.advice().UnixMilli()})
-	case !l.replays.add(p.opened.Date, &p.opened.Part):
-		p.dropped[replayed].Add(1)
-	default:
-		return true
+		return false
 	}
-	return false
+	return true
 }
 
-// takePart adds the datagram that has been opened to its call, which arrived at some time.
+// takePart adds the datagram that has been opened, which arrived at some time, to its call.
 func (l *loop) takePart(d *transport.Datagram, arrived time.Duration) {
 	p := &l.port
 	v := l.visitOf(&p.opened.Ticket)
@@ -166,6 +165,14 @@ func (l *loop) takePart(d *transport.Datagram, arrived time.Duration) {
 		return
 	}
 	defer l.settleVisit(v)
+	switch l.replays.add(p.opened.Date, v.holder.Who.Name, &p.opened.Part, &p.block) {
+	case seenBefore:
+		p.dropped[replayed].Add(1)
+		return
+	case overShare:
+		l.turnAway(d, noRoom, &pb.Reply{Status: pb.Reply_BUSY, NeedsSize: math.MaxUint32})
+		return
+	}
 	r := v.callWith(p.opened.Tag)
 	switch {
 	case r == nil:

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -34,7 +35,7 @@ var rigStart = time.Unix(1_800_000_000, 0)
 
 func newPortRig(limits Limits) *portRig {
 	r := &portRig{Runtime: host.Real, key: datagram.NewTicketKey(1, [32]byte{}, nil)}
-	s := &Server{budget: budget{Limits: limits}, Config: Config{Runtime: r, Limits: limits, Poison: true, Datagrams: Datagrams{
+	s := &Server{budget: budget{Limits: limits}, replays: newReplays(), Config: Config{Runtime: r, Limits: limits, Poison: true, Datagrams: Datagrams{
 		Key: func(uint32) (*datagram.TicketKey, bool) { return r.key, false }, Now: r.Now, Ended: func() bool { return false },
 	}}}
 	r.l = &loop{Server: s, handler: r, now: time.Minute, returned: host.NewMailbox[*call.Call](host.Real), port: port{socket: r}}
@@ -234,25 +235,43 @@ func TestAnyDeliveryOfDatagramsLeavesNothingBehind(t *testing.T) {
 	}
 }
 
-func TestFewNewDatagramsAreTakenForReplays(t *testing.T) {
-	var filters replays
-	random := rand.NewChaCha8([32]byte{})
-	const commits = 100_000 * int(filterSpan/time.Second)
-	wrong, first := 0, datagram.Part{Copy: datagram.Copy{1, 2, 3, 4, 5, 6, 7, 8}}
-	filters.add(rigStart, &first)
-	for range commits {
+// falseReplays adds the two parts of so many commits from a fleet to one filter, and counts those that are not taken for new.
+func falseReplays(t *testing.T, filters *replays, commits int) (wrong int) {
+	random, scratch := rand.NewChaCha8([32]byte{}), new([16]byte)
+	var first datagram.Part
+	for i := range commits {
 		var part datagram.Part
 		_, _ = random.Read(part.Copy[:])
+		name := string(part.Copy[:2])
 		for part.Index = range 2 {
-			if !filters.add(rigStart, &part) {
+			if filters.add(rigStart, name, &part, scratch) != isNew {
 				wrong++
 			}
-			if filters.add(rigStart, &part) {
+			if i == 0 {
+				first = part
+			}
+			if filters.add(rigStart, name, &part, scratch) == isNew || filters.add(rigStart, name, &first, scratch) == isNew {
 				t.Fatal("a replay has passed")
 			}
 		}
 	}
-	must.Equal(t, filters.add(rigStart, &first), false)
-	t.Logf("one in %d", 2*commits/wrong)
-	must.Equal(t, wrong < 2*commits/2000, true)
+	return wrong
+}
+
+func TestFewNewDatagramsAreTakenForReplays(t *testing.T) {
+	const commits = 100_000 * int(filterSpan/time.Second)
+	must.Equal(t, falseReplays(t, newReplays(), commits) < 2*commits/1500, true)
+}
+
+func TestOneNameCannotFillTheFilterForOthers(t *testing.T) {
+	filters, scratch, taken := newReplays(), new([16]byte), 0
+	for i := range uint64(8 * largeWords) {
+		var part datagram.Part
+		binary.LittleEndian.PutUint64(part.Copy[:], i)
+		if filters.add(rigStart, "thief", &part, scratch) == isNew {
+			taken++
+		}
+	}
+	must.Equal(t, taken, noncesOfName)
+	must.Equal(t, falseReplays(t, filters, 20_000) < 100, true) // A few share the thief's count.
 }

@@ -15,7 +15,7 @@ import (
 const callsBack, callBackEvery = 16, time.Millisecond
 
 // maxTold bounds the list. The gates of any further clients open by themselves in the end.
-const maxTold = 1 << 17
+const maxTold = 1 << 16
 
 // gated is a connection or a visit.
 type gated interface {

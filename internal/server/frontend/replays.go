@@ -1,11 +1,17 @@
 package frontend
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
 	"encoding/binary"
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ledgerlock/ledgerlock/internal/shared/datagram"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
 // A replayed request can change no verdict, but it would be charged to its client's quota. So a node takes a datagram only once,
@@ -46,26 +52,67 @@ const (
 	filterBits, fewNonces, smallWords, largeWords = 8, 1 << 11, 1 << 13, 1 << 20
 )
 
-// replays are Bloom filters. A replay may come from any address, so all loops share them. The zero value is ready.
-type replays [filters]atomic.Pointer[filter]
+// A filter that one client had filled would stop everyone's datagrams. So a secret key picks a nonce's bits, and a name may add
+// only noncesOfName to a filter, after which it is sent to TLS. Names share nameCounts counts, by a secret hash.
+const noncesOfName, nameCounts = 1 << 17, 1 << 12
+
+// replays are Bloom filters. A replay may come from any address, so all loops share them.
+type replays struct {
+	filters  [filters]atomic.Pointer[filter]
+	scramble cipher.Block
+	nameSeed uint64 // This is odd.
+}
 
 type filter struct {
-	span  int64 // This counts filterSpans since 1970.
-	small [smallWords]atomic.Uint64
+	span   int64 // This counts filterSpans since 1970.
+	byName [nameCounts]atomic.Uint32
+	small  [smallWords]atomic.Uint64
 	// large is nil until inSmall has reached fewNonces.
 	large   atomic.Pointer[[largeWords]atomic.Uint64]
 	inSmall atomic.Int64
 }
 
-// add notes a part of an accepted date, and reports whether it is new.
-func (r *replays) add(date time.Time, part *datagram.Part) (isNew bool) {
-	// The bytes of a copy are random. Its parts share a word, and so one miss of the processor's cache.
-	word, random := binary.LittleEndian.Uint32(part.Copy[:]), binary.LittleEndian.Uint64(part.Copy[3:])
+func newReplays() *replays {
+	var key [16]byte
+	rand.Read(key[:])
+	scramble, _ := aes.NewCipher(key[:]) // It fails only for a key of another size.
+	return &replays{scramble: scramble, nameSeed: host.Random() | 1}
+}
+
+// novelty is what a filter says of a datagram.
+type novelty int
+
+const (
+	isNew novelty = iota
+	seenBefore
+	overShare // Its name may add no more, so the filter can't tell.
+)
+
+// add notes a part of an accepted date from a name. Scratch is any block that the caller owns.
+func (r *replays) add(date time.Time, name string, part *datagram.Part, scratch *[aes.BlockSize]byte) novelty {
+	f := r.filterFor(date)
+	count := &f.byName[xxhash.Sum64String(name)*r.nameSeed>>32%nameCounts]
+	if count.Load() >= noncesOfName {
+		return overShare
+	}
+	*scratch = [aes.BlockSize]byte{}
+	copy(scratch[:], part.Copy[:])
+	r.scramble.Encrypt(scratch[:], scratch[:])
+	// The parts of a copy share a word, and so one miss of the processor's cache.
+	word, random := binary.LittleEndian.Uint32(scratch[:]), binary.LittleEndian.Uint64(scratch[8:])
 	var bits uint64
 	for i := range filterBits {
 		bits |= 1 << ((random>>(6*i) + uint64(part.Index)) % 64)
 	}
-	f := r.filterFor(date)
+	if !f.set(word, bits) {
+		return seenBefore
+	}
+	count.Add(1) // A replay does not count, or anyone who had recorded a datagram could use its name's share up.
+	return isNew
+}
+
+// set reports whether any of the bits of a word was clear.
+func (f *filter) set(word uint32, bits uint64) bool {
 	if large := f.large.Load(); large != nil {
 		return f.small[word%smallWords].Load()&bits != bits && large[word%largeWords].Or(bits)&bits != bits
 	}
@@ -80,7 +127,7 @@ func (r *replays) add(date time.Time, part *datagram.Part) (isNew bool) {
 
 func (r *replays) filterFor(date time.Time) *filter {
 	span := date.Unix() / int64(filterSpan/time.Second)
-	for slot := &r[span%filters]; ; {
+	for slot := &r.filters[span%filters]; ; {
 		f := slot.Load()
 		if f != nil && f.span == span {
 			return f
@@ -92,9 +139,9 @@ func (r *replays) filterFor(date time.Time) *filter {
 // forget frees the filters whose dates have passed.
 func (r *replays) forget(now time.Time) {
 	oldest := now.Add(-datagram.Window-filterSpan).Unix() / int64(filterSpan/time.Second)
-	for i := range r {
-		if f := r[i].Load(); f != nil && f.span < oldest {
-			r[i].CompareAndSwap(f, nil)
+	for i := range r.filters {
+		if f := r.filters[i].Load(); f != nil && f.span < oldest {
+			r.filters[i].CompareAndSwap(f, nil)
 		}
 	}
 }

@@ -71,7 +71,7 @@ type Server struct {
 	next   atomic.Uint64
 
 	startedAt time.Duration
-	replays   replays
+	replays   *replays
 }
 
 // Start runs the loops as goroutines of the group until ctx ends. They then close their connections.
@@ -80,7 +80,7 @@ func Start(ctx context.Context, goroutines *host.Group, c Config) (*Server, erro
 		c.NewPoller = transport.NewGoroutinePoller
 	}
 	pb.PrepareScreen()
-	s := &Server{Config: c, budget: budget{Limits: c.Limits}, startedAt: c.Runtime.Elapsed()}
+	s := &Server{Config: c, budget: budget{Limits: c.Limits}, startedAt: c.Runtime.Elapsed(), replays: newReplays()}
 	for i := range c.Loops {
 		l, err := newLoop(s)
 		if err == nil && i < len(c.Datagrams.Ports) {
