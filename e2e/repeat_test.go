@@ -282,7 +282,7 @@ func TestCommitRefusesEmptyContents(t *testing.T) {
 	sh.redirected("<&-", "").run(failed, "commit", "a", "-")
 	sh.run(failed, "commit", "a", file(t, nil), "--expect", "1", "--id", sh.newID()).says("--allow-empty")
 	sh.run(failed, "commit", "a", os.DevNull).says("--allow-empty")
-	sh.run(failed, "commit", "a", t.TempDir(), "--allow-empty").says("is a directory")
+	sh.run(failed, "commit", "a", t.TempDir(), "--allow-empty").says("at least one file")
 	sh.redirected(`<"$0"`, t.TempDir()).run(failed, "commit", "a", "-", "--allow-empty").says("is a directory")
 	sh.holds("a", "one")
 	sh.with("").run(ok, "commit", "a", "-", "--allow-empty")

@@ -46,6 +46,7 @@ With --json, the last line has the counts, and the others have these:
   object, report_object
   wanted, applied        the head, and the last version that the agent applied or went back to, or 0
   state                  as above, with any error and rolled_back; with unknown, the error says why
+  repaired               how its directory had been changed when the agent last put the head back
   report_author          the name that wrote the report, if that is not the agent's
   contact                online, off or unknown
   last_contact           when a node last heard from it, with its name and address; or contact_detail says why that is not known
@@ -62,7 +63,8 @@ versions, opened (those whose contents were checked), dropped (those that a rete
 A report, whose name may have up to 480 bytes, has format, object, version, id, hash, epoch and these:
   status                applied, failed, held, or confirming, from before an install with --confirm-within until its trial is over
   confirm_within_s      that flag, in seconds, while the status is confirming
-  step, error           what failed (check, write, hook or confirm), and why, or what delays a trial
+  step, error           what failed (unpack, check, write, hook or confirm), and why, or what delays a trial
+  repaired              how the directory had been changed when the agent last put this version back
   rolled_back, back_to  the version is rejected, and the file holds that earlier one
   earlier               the same for up to seven earlier versions
   last_applied          the last version that has succeeded, if no other field shows it

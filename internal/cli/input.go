@@ -2,13 +2,16 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/operator/enrolment"
 )
 
@@ -36,13 +39,25 @@ func AddContentsFlags(cmd *cobra.Command) *ContentsFlags {
 	return f
 }
 
-// Read is readInput for contents. Empty ones are usually what a failed command has left in a pipe or a file.
+// Read is ReadInput for contents, and packs a directory as a bundle. Empty ones are usually what a failed command has left in a pipe or a file.
 func (f *ContentsFlags) Read(cmd *cobra.Command, path string) ([]byte, error) {
+	if info, err := os.Stat(path); path != "-" && err == nil && info.IsDir() {
+		return Pack(path)
+	}
 	contents, err := ReadInput(cmd, path, ledgerlock.MaxContents)
 	if err == nil && len(contents) == 0 && !f.AllowEmpty {
 		return nil, CodeInvalid.Errorf("%s is empty, so nothing was sent. If that is meant, add --allow-empty", inputName(path))
 	}
 	return contents, err
+}
+
+// Pack returns the bundle of a directory.
+func Pack(dir string) ([]byte, error) {
+	bundle, err := envelope.Pack(dir)
+	if _, isFiles := errors.AsType[*fs.PathError](err); err != nil && !isFiles {
+		err = CodeInvalid.Errorf("%w", err)
+	}
+	return bundle, err
 }
 
 func inputName(path string) string {

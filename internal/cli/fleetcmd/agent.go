@@ -15,17 +15,19 @@ import (
 
 func AgentCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "agent OBJECT --file PATH [--check CMD] [--exec CMD] [--confirm-within D] [--report OBJECT]",
-		Short: "Keep a file equal to an object's verified head",
+		Use:   "agent OBJECT {--file PATH | --dir PATH} [--check CMD] [--exec CMD] [--confirm-within D] [--report OBJECT]",
+		Short: "Keep a file, or a directory, equal to an object's verified head",
 		Long: `Keep PATH equal to the object's verified head, and run --exec after each change.
 
 The file is replaced atomically and durably, and keeps its mode, owner and ACL.
 While the cluster is out of reach, it keeps the last version.
+With --dir, each version is a bundle. The whole directory is replaced in one step, so whatever else it held is removed.
 
 Both commands run in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set.
 
 --check runs before a new version is installed, and the old file stays if it fails. It gets the new contents on
-standard input, and in a file that both "$LEDGERLOCK_FILE" and "$1" name, among links to the neighbours of PATH.
+standard input, and in a file that both "$LEDGERLOCK_FILE" and "$1" name, among copies of the neighbours of PATH.
+With --dir, they name a copy of the new directory. If the agent may mount, the check sees that at PATH too.
 
 --exec runs again for the same version only if it failed, if the agent was killed before it had recorded the
 success, or if the file or the state directory was restored, edited or lost.
@@ -45,15 +47,18 @@ pass it by.` + cli.ReportFormat,
 	f, config := cli.AddFollowFlags(cmd), agent.Config{}
 	f.AddCompressFlag(cmd)
 	cmd.Flags().StringVar(&config.File, "file", "", "the `path` to keep")
+	dir := cmd.Flags().String("dir", "", "keep the directory at this `path`, in place of --file")
 	cmd.Flags().StringVar(&config.Check, "check", "", "a shell `command` that new contents must pass before they are installed")
 	cmd.Flags().StringVar(&config.Report, "report", "", "commit what was applied, or why not, to this `object`")
 	cmd.Flags().StringVar(&config.Hook, "exec", "", "a shell `command` to run after each change")
 	cmd.Flags().DurationVar(&config.HookTimeout, "exec-timeout", 5*time.Minute, "kill either command after so long, and count it as failed")
 	cmd.Flags().DurationVar(&config.ConfirmWithin, "confirm-within", 0, "keep a change on trial for so long, and go back unless new connections reach the cluster")
-	cobra.CheckErr(cmd.MarkFlagRequired("file"))
+	cmd.MarkFlagsOneRequired("file", "dir")
+	cmd.MarkFlagsMutuallyExclusive("file", "dir")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		config.File, config.IsDir = cmp.Or(config.File, *dir), *dir != ""
 		if config.File == "" || config.HookTimeout <= 0 {
-			return cli.UsageErrorf("--file needs a path, and --exec-timeout must be positive")
+			return cli.UsageErrorf("--file or --dir needs a path, and --exec-timeout must be positive")
 		}
 		if cmd.Flags().Changed("confirm-within") && config.ConfirmWithin < time.Second {
 			return cli.UsageErrorf("--confirm-within is at least 1s")

@@ -168,6 +168,9 @@ func applianceLine(a ledgerlock.Appliance) string {
 	if a.RolledBack {
 		line += "  rolled back"
 	}
+	if a.Repaired != "" {
+		line += "  repaired: " + link.Printable(a.Repaired)
+	}
 	if a.Error != "" {
 		line += fmt.Sprintf("  %q", a.Error)
 	}

@@ -39,9 +39,10 @@ type rolloutFlags struct {
 
 func RolloutCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "rollout {FILE | --from DIR} --prefix P {--id ID | --id-file PATH}",
+		Use:   "rollout {FILE | DIR | --from DIR} --prefix P {--id ID | --id-file PATH}",
 		Short: "Commit a file to every object under a prefix",
 		Long: `Commit FILE (- is standard input) to every object under the prefix, under one ID, and count the verdicts.
+A directory in the place of FILE is packed as a bundle, and so is each under --from whose name fits --match.
 The first run stores a plan in the cluster, with the head of each object under --prefix that fits --match. It skips
 deleted objects and agents' reports, and with --from the objects that hold their file already. --objects and --list
 narrow only this run. Running it again with the same ID, from any machine, finishes the job and repeats nothing.
@@ -72,7 +73,7 @@ A dry run exits 0, or 5.` + cli.RolloutFormat,
 
 func planRolloutCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "plan {FILE | --from DIR} --prefix P",
+		Use:   "plan {FILE | DIR | --from DIR} --prefix P",
 		Short: "Store a rollout's plan, to review it and run it later",
 		Long: `Store the plan that rollout would, and commit to none of its objects. Without --id or --id-file it mints an ID.
 It prints the command that runs the plan. That leaves alone any object that changes meanwhile.

@@ -3,6 +3,7 @@ package fleetcmd
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/rogpeppe/go-internal/diff"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 )
 
 // objectDiff is how one object would change. One that changes as an earlier one does has only SameAs, which names that.
@@ -68,7 +70,7 @@ func (p *diffPrinter) flush() {
 		workers.Go(func() {
 			for i := range some {
 				d := &some[i]
-				diff := hunks(d.before, d.after)
+				diff := describeChange(d.before, d.after, false)
 				if d.output = p.format(objectDiff{Object: d.object, Creates: d.before == nil, Diff: diff}); diff != "" {
 					d.sum = sha256.Sum256([]byte(diff))
 				}
@@ -114,6 +116,42 @@ func (p *diffPrinter) format(d objectDiff) []byte {
 }
 
 var visibleSpaces = strings.NewReplacer("\t", "    ", "\r", "^M")
+
+// describeChange returns the diff of two contents. It compares bundles file by file, and shows no line of a secret file unless it is asked to.
+func describeChange(before, after []byte, showSecrets bool) string {
+	old, err := envelope.Open(before)
+	if err != nil { // What is damaged may still hold secrets.
+		old = envelope.Envelope{}
+	}
+	next, err := envelope.Open(after)
+	switch {
+	case bytes.Equal(before, after):
+		return ""
+	case err != nil:
+		return fmt.Sprintf("no agent can install this: %v\n", err)
+	case old.Files == nil && next.Files == nil:
+		return hunks(old.Payload, next.Payload)
+	case next.Files == nil: // The file may be one of the bundle's secrets, but it is the caller's own.
+		return fmt.Sprintf("a single file replaces a bundle of %s\n%s", cli.Plural(len(old.Files), "file"), hunks(nil, next.Payload))
+	}
+	var text strings.Builder
+	if old.Files == nil && len(old.Payload) > 0 {
+		text.WriteString("a bundle replaces a single file\n")
+	}
+	for c := range envelope.Changes(old.Files, next.Files) {
+		was, is := cmp.Or(c.Before, new(envelope.File)), cmp.Or(c.After, new(envelope.File))
+		fmt.Fprintf(&text, "file %s: %s", cli.Quote(c.Path), c.Verb())
+		if c.After != nil && was.Mode != is.Mode {
+			fmt.Fprintf(&text, ", with mode %04o", uint32(is.Mode))
+		}
+		if c.IsSecret() && !showSecrets && !bytes.Equal(was.Data, is.Data) {
+			text.WriteString(" (secret, so not shown)\n")
+		} else {
+			text.WriteString("\n" + hunks(was.Data, is.Data))
+		}
+	}
+	return text.String()
+}
 
 // hunks returns a unified diff, without the lines that name its files.
 func hunks(before, after []byte) string {

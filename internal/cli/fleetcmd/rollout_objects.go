@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -162,6 +163,9 @@ func (o *objectChoice) explain(err error) error {
 	}
 	if errors.Is(err, ledgerlock.ErrNoObject) {
 		err = fmt.Errorf("%w; --create would make it", err)
+		if o.from != "" && o.match == "" {
+			err = fmt.Errorf("%w, and --match would pack each directory that fits it as one object", err)
+		}
 	}
 	return err
 }
@@ -196,7 +200,7 @@ func (o *objectChoice) addFiles(names []string, dir string) ([]string, error) {
 			}
 			kind = info.Mode()
 		}
-		if kind.IsDir() {
+		if kind.IsDir() && !(covered && o.packs(name)) {
 			if names, err = o.addFiles(names, name+"/"); err != nil {
 				return nil, err
 			}
@@ -207,12 +211,15 @@ func (o *objectChoice) addFiles(names []string, dir string) ([]string, error) {
 	return names, nil
 }
 
+// packs reports whether a directory under --from is one object's bundle. Nothing below a name that fits a pattern can fit it too.
+func (o *objectChoice) packs(name string) bool { return o.match != "" && fleet.Matches(o.match, name) }
+
 // inFrom always keeps the directory in the path, so that a file named - is not taken for standard input.
 func (o *objectChoice) inFrom(local string) string {
 	return strings.TrimSuffix(o.from, string(filepath.Separator)) + string(filepath.Separator) + local
 }
 
-// fileOf returns the path and the size of an object's file. Appliances choose names too,
+// fileOf returns the path and the size of an object's file. That of a directory is over any limit. Appliances choose names too,
 // so one such as fleet/a1/../a2/config must not lead to another's file.
 func (o *objectChoice) fileOf(object string) (string, int64, error) {
 	local, err := filepath.Localize(object)
@@ -223,6 +230,10 @@ func (o *objectChoice) fileOf(object string) (string, int64, error) {
 	switch info, err := os.Stat(file); {
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, fs.ErrNotExist):
 		return "", 0, err
+	case err == nil && info.IsDir() && o.packs(object):
+		return file, math.MaxInt64, nil
+	case err == nil && info.IsDir():
+		return "", 0, fmt.Errorf("%s is a directory, which is packed only if its name fits --match: %w", cli.Quote(file), fs.ErrNotExist)
 	case err != nil || !info.Mode().IsRegular():
 		return "", 0, fmt.Errorf("%s is not a plain file: %w", cli.Quote(file), fs.ErrNotExist)
 	default:
@@ -241,6 +252,6 @@ func (o *objectChoice) contentsOf(cmd *cobra.Command) func(object string) ([]byt
 				return contents, err
 			}
 		}
-		return o.contents.Read(cmd, file) // This has the rules for a file that is empty or too large.
+		return o.contents.Read(cmd, file) // This has the rules for a directory, and for a file that is empty or too large.
 	}
 }

@@ -17,9 +17,10 @@ import (
 
 func CommitCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "commit OBJECT FILE",
-		Short: "Commit a file as an object's next version",
+		Use:   "commit OBJECT {FILE | DIR}",
+		Short: "Commit a file, or a directory, as an object's next version",
 		Long: `Commit FILE (- is standard input) as the object's next version, and print the verified verdict.
+A directory is packed as a bundle, for agent --dir. The same files always give the same bytes.
 
 Exit codes: 0 committed, 3 closed (it can never commit), 4 unknown (no proof yet), 5 reused (the ID
 belongs to other contents). 1 means that this call sent nothing, which says nothing about earlier

@@ -11,7 +11,8 @@ import (
 // admission takes the head through its stages, until the file may be given it. The wanted version is kept meanwhile.
 type admission struct {
 	// head is the newest version. It is zero if that is unknown, withdrawn or a deletion.
-	head entry
+	head      entry
+	headTerms terms
 	// candidate is the head, unless that is the wanted version and at hand, or an older candidate may finish first.
 	candidate candidate
 	checking  ledgerlock.Hash // The check runs on this version, unless it is zero.
@@ -22,6 +23,7 @@ type admission struct {
 
 type candidate struct {
 	entry
+	terms   terms
 	stage   stage
 	checked bool
 	// vetted means that the cluster has been asked whether the next version has reverted this one.
@@ -54,6 +56,7 @@ const maxSkips, maxRevertedSkips = 3, 8
 // offered tells of a new head, whose contents the driver has.
 type offered struct {
 	entry
+	terms   terms
 	deleted bool
 }
 
@@ -63,9 +66,11 @@ func (e offered) happen(m *machine) {
 	m.noteEpoch(e.Epoch)
 	m.vouch(e.Hash, true)
 	m.vouch(e.Previous, true)
-	a.head = e.entry
+	a.head, a.headTerms = e.entry, e.terms
 	if e.deleted {
 		a.head = entry{}
+	} else if _, why := m.refusal(e.terms); why != "" && m.find(e.Hash) == nil {
+		m.note("%s is not installed: %s", e.name(), why)
 	}
 	c, w := &a.candidate, m.wanted()
 	if c.Version > 0 && c.Hash == a.head.Hash {
@@ -89,7 +94,7 @@ func (m *machine) dropCandidate() {
 func (s *state) hasTurn() bool {
 	c, k := &s.admission.candidate, &s.keeper
 	switch known := s.find(c.Hash); {
-	case c.Version == 0 || c.stage < waiting || k.held || s.running[admissionPause]:
+	case c.Version == 0 || c.stage < waiting || k.held || s.running[admissionPause] || s.refuses():
 		return false
 	case known != nil && known.Status == rejected && (known.Setback.Step != stepConfirm || known.Setback.Pause > 0):
 		return false
@@ -101,6 +106,12 @@ func (s *state) hasTurn() bool {
 		return s.lastPassed() != nil && s.lastPassed().Contents == c.Contents
 	}
 	return true
+}
+
+// refuses reports whether the candidate may not be installed. That is asked afresh at each stage.
+func (s *state) refuses() bool {
+	step, _ := s.refusal(s.admission.candidate.terms)
+	return step != ""
 }
 
 // admits reports whether a candidate is on its way into the file, and has met no failure. It comes before the wanted version's hook.
@@ -122,8 +133,8 @@ func (m *machine) advanceCandidate() {
 	if c.Version > 0 && c.Hash != a.head.Hash && !m.hasTurn() {
 		m.dropCandidate()
 	}
-	if c.Version == 0 {
-		c.entry = a.head
+	if c.Version == 0 && a.head.Version > 0 {
+		c.entry, c.terms = a.head, a.headTerms
 	}
 	if w := m.wanted(); m.has(w) && w.Hash == c.Hash {
 		*c = candidate{}
@@ -235,9 +246,9 @@ func (s *state) lacksFormer() bool {
 
 // fileRead ends a readFile.
 type fileRead struct {
-	err      error
-	sum      ledgerlock.Hash
-	tooLarge bool
+	err          error
+	sum          ledgerlock.Hash
+	unrestorable bool
 }
 
 // With a link to test, anything that works now is better than nothing, even no file. What the file holds after a loss may be a lost version.
@@ -247,7 +258,7 @@ func (e fileRead) happen(m *machine) {
 	switch {
 	case e.err != nil:
 		m.failCandidate(stepWrite, fmt.Errorf("%s was not installed: %w", c.name(), e.err))
-	case e.tooLarge || e.sum == c.Contents || isBlank(e.sum) && m.within == 0:
+	case e.unrestorable || e.sum == c.Contents || isBlank(e.sum) && m.within == 0:
 		c.former.Status = rejected
 	case m.lastLoss > 0 && !isBlank(e.sum):
 		c.former.Status = lost

@@ -3,6 +3,8 @@
 // A machine with no I/O and no clock makes every decision (machine.go), and a driver takes its actions (driver.go).
 // The machine's record has one list of versions, from which one function picks what the file should hold (versions.go).
 //
+// The file may be a directory, which only the driver knows (tree.go).
+//
 // A new version must first be admitted (admit.go). A change then takes four steps, and the power may fail between any two (keep.go):
 //
 //  1. The record names the new version (record.go).
@@ -25,6 +27,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +41,7 @@ import (
 type Config struct {
 	Profile      *ledgerlock.Profile
 	Object, File string
+	IsDir        bool // File is a directory, and each version is a bundle of its files.
 	StateDir     string
 	Heartbeat    time.Duration
 	// Patience is how long the agent may be unable to follow the object before it exits. It is 0 for ever.
@@ -62,7 +66,6 @@ type Config struct {
 	Trouble func(cause error)
 
 	reached func(step string) // This lets tests kill the agent.
-	top     string            // This spares tests the links for the directories above their own. It is empty for the root.
 }
 
 // Version is the version that the file is to hold.
@@ -86,7 +89,12 @@ func Run(ctx context.Context, c Config) (err error) {
 	if d.target, err = findTarget(c.File); err != nil {
 		return err
 	}
-	d.File = d.target.path
+	d.File, d.target.isDir = d.target.path, c.IsDir
+	if c.IsDir {
+		if err := d.prepareForTrees(); err != nil {
+			return err
+		}
+	}
 	if d.records, err = openRecords(c.StateDir, c.Profile.Credentials.CA.Cluster.String(), c.Object, &d.target); err != nil {
 		return err
 	}
@@ -105,6 +113,11 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	if err := d.target.checkReplaceable(); err != nil {
 		return fmt.Errorf("cannot ever replace %s: %w", d.File, err)
+	}
+	if c.IsDir && start.record.wanted() == nil && !start.record.installs() {
+		if found, _, _ := d.target.contents(); checkRestorable(found) != nil {
+			return fmt.Errorf("the agent would replace all that is in %s, and could not go back to that: %w", d.File, checkRestorable(found))
+		}
 	}
 
 	// Its proofs are its own. A loss that it passes must still reach an application that shares the state directory.
@@ -131,6 +144,36 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer signal.Stop(childEnded)
 	d.loop(ctx, start, childEnded)
 	return context.Cause(ctx)
+}
+
+// prepareForTrees refuses a directory whose replacement would take the agent's own files along.
+func (d *driver) prepareForTrees() error {
+	if err := checkTrees(); err != nil {
+		return err
+	}
+	for _, own := range [][2]string{{"state directory", d.StateDir}, {"profile", d.Profile.Path}, {"working directory", "."}} {
+		if own[1] != "" && isWithin(own[1], d.File) {
+			return fmt.Errorf("the agent replaces all that is in %s, so its %s must be elsewhere", d.File, own[0])
+		}
+	}
+	if d.Check != "" {
+		err := withMount(filepath.Dir(d.File), filepath.Dir(d.File), func() error { return nil })
+		if d.mayMount = err == nil; err != nil {
+			d.Note("this agent may not mount (%v), so its check finds the new files only under \"$1\", and the old ones under %s", err, d.File)
+		}
+	}
+	return nil
+}
+
+// isWithin reports whether a path, which need not exist yet, leads through a directory.
+func isWithin(path, dir string) bool {
+	path, _ = filepath.Abs(path)
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		if real, err := filepath.EvalSymlinks(path); path == dir || err == nil && strings.HasPrefix(real+"/", strings.TrimSuffix(dir, "/")+"/") {
+			return true
+		}
+	}
+	return false
 }
 
 // sleep waits for d, and reports whether ctx is still alive.

@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
@@ -21,25 +20,23 @@ func TestWhatRootsCheckLeavesStopsNoCheckOfTheUser(t *testing.T) {
 		t.Skip("only root can give a file away")
 	}
 	a := offline(t, "")
-	a.records.close()
-	a.contents[ledgerlock.Hash{2}] = []byte("two")
 	t.Chdir(home)
 	a.target = must.Get(findTarget("config"))
 	must.Do(errors.Join(os.WriteFile("config", nil, 0o600), os.Chown("config", user, user)))
 	must.Get(a.target.read(io.Discard))
-	a.records = must.Get(openRecords("state", "cluster", "config", &a.target))
+	must.Do(os.MkdirAll(filepath.Join(a.target.checkFolder(), "cache", "entry"), 0o700))
 
-	t.Run("the folder is the user's", func(t *testing.T) {
-		a.Check = `test "$(stat -c %u state/agent/*/check)" = 4711`
-		must.Equal(t, a.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
-	})
-	t.Run("it holds a folder of root's", func(t *testing.T) {
-		must.Do(os.MkdirAll(filepath.Join(a.records.path, "check", "cache", "entry"), 0o700))
-		runtime.LockOSThread() // Only this thread has the user's rights to files.
-		defer runtime.UnlockOSThread()
-		must.Do(syscall.Setfsuid(user))
-		defer func() { must.Do(syscall.Setfsuid(0)) }()
-		a.Check = `grep -qx two "$1"`
-		must.Equal(t, a.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
-	})
+	runtime.LockOSThread() // Only this thread is the user's.
+	defer runtime.UnlockOSThread()
+	become := func(id uintptr) {
+		_, _, failure := syscall.RawSyscall(syscall.SYS_SETRESUID, ^uintptr(0), id, ^uintptr(0))
+		must.Equal(t, failure, 0)
+	}
+	become(user)
+	defer become(0)
+	must.Do(must.Get(a.target.emptyCheckFolder()).Close())
+	must.Do(os.MkdirAll(a.target.checkFolder()+"/read-only/entry", 0o700))
+	must.Do(os.Chmod(a.target.checkFolder()+"/read-only", 0o500))
+	must.Do(must.Get(a.target.emptyCheckFolder()).Close())
+	must.Equal(t, len(must.Get(os.ReadDir(a.target.checkFolder()))), 0)
 }

@@ -36,7 +36,7 @@ const killGrace = 2 * time.Second
 
 // run runs a script in a process group of its own: a terminal's signals leave it to finish, and a time-out ends all of it.
 // It calls started once the script runs, and then meanwhile about once a second.
-func (r *runner) run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, started, meanwhile func()) error {
+func (r *runner) run(cmd command, output io.Writer, timeout time.Duration, started, meanwhile func()) error {
 	if r.survivor != 0 && survives(r.survivor) {
 		return fmt.Errorf("its last run, with process ID %d, has not ended, and the agent could not kill it", r.survivor)
 	}
@@ -52,7 +52,7 @@ func (r *runner) run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, sta
 	}
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = relay, relay, []*os.File{watchdog}
 	cmd.Args = append([]string{cmd.Path, "-c", enlistScript}, cmd.Args...)
-	if err := errors.Join(cmd.Start(), relay.Close()); err != nil {
+	if err := errors.Join(cmd.start(), relay.Close()); err != nil {
 		return err
 	}
 	defer func() { _ = cmd.Process.Release() }()

@@ -3,9 +3,11 @@
 package agent
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,17 +87,53 @@ func TestAVersionThatIsWithdrawnWhileItsWriteFailsIsNeverWritten(t *testing.T) {
 	must.Equal(t, d.state.Done, true)
 }
 
+// withNeighbours returns a driver whose file has neighbours of each kind, and a function that reads them all.
+func withNeighbours(t *testing.T) (d *driver, all func() string) {
+	d = offline(t, "")
+	dir, elsewhere := filepath.Dir(d.File), t.TempDir()
+	must.Do(os.Mkdir(dir+"/conf.d", 0o700))
+	paths := []string{dir + "/beside", dir + "/conf.d/below.conf", elsewhere + "/far", d.File}
+	for i, path := range paths {
+		must.Do(os.WriteFile(path, []byte{'a' + byte(i)}, 0o600))
+	}
+	for name, to := range map[string]string{"absolute": d.File, "conf.d/relative": "../config", "out": paths[2], "outs": elsewhere, "conf.d/loop": dir, "broken": "/no/such"} {
+		must.Do(os.Symlink(to, filepath.Join(dir, name)))
+	}
+	d.contents[ledgerlock.Hash{2}] = []byte("N")
+	return d, func() (text string) {
+		for _, path := range paths {
+			text += string(must.Get(os.ReadFile(path)))
+		}
+		return fmt.Sprint(text, len(must.Get(os.ReadDir(dir))), len(must.Get(os.ReadDir(elsewhere))))
+	}
+}
+
 func TestTheCheckFindsTheFilesNeighboursHoweverItLooksForThem(t *testing.T) {
 	for _, path := range []string{`"$1"`, `"$(realpath "$1")"`} {
-		d := offline(t, "")
-		dir := filepath.Dir(d.File)
-		must.Do(os.Mkdir(dir+"/conf.d", 0o700))
-		for name, text := range map[string]string{"beside": "a", "conf.d/below.conf": "b", "../above": "c", "config": "old"} {
-			must.Do(os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
-		}
-		d.Check = `at=$(dirname ` + path + `); test "$(cat "$at/beside" "$at"/conf.d/*.conf "$at/conf.d/../beside" "$at/../above" "$1")" = abacnew`
-		d.contents[ledgerlock.Hash{2}] = []byte("new")
+		d, all := withNeighbours(t)
+		before := all()
+		d.Check = `cd "$(dirname ` + path + `)"; test "$(cat beside conf.d/*.conf conf.d/../beside out outs/far absolute conf.d/relative conf.d/loop/config "$1")" = abaccNNNN`
 		must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
-		must.Equal(t, len(must.Get(os.ReadDir(dir))), 3)
+		must.Equal(t, all(), before)
 	}
+}
+
+func TestACheckThatWritesBesideItsFileChangesNothing(t *testing.T) {
+	d, all := withNeighbours(t)
+	before := all()
+	d.Check = `set -e; cd "$(dirname "$(realpath "$1")")"
+		for f in "$1" beside conf.d/below.conf out outs/far outs/new absolute conf.d/relative conf.d/loop/beside ../above new; do : >"$f"; done
+		rm -r conf.d/* outs/*; chmod 0 conf.d`
+	must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
+	must.Equal(t, all(), before)
+}
+
+func TestTheCheckGoesWithoutANeighbourThatIsTooLarge(t *testing.T) {
+	d, _ := withNeighbours(t)
+	var notes string
+	d.Note = func(format string, args ...any) { notes += fmt.Sprintf(format, args...) }
+	must.Do(os.WriteFile(filepath.Dir(d.File)+"/a.log", make([]byte, ledgerlock.MaxContents+1), 0o600))
+	d.Check = `cd "$(dirname "$1")"; test -e beside -a ! -e a.log`
+	must.Equal(t, d.runCheck(t.Context(), entry{Contents: ledgerlock.Hash{2}}), nil)
+	must.Equal(t, strings.Contains(notes, "lacks 1 of") && strings.Contains(notes, "a.log"), true)
 }

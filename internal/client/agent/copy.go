@@ -81,9 +81,14 @@ func (t *target) giveFolder(owner int) error {
 	return errors.Join(f.Chown(owner, -1), f.Chmod(folderMode))
 }
 
-func (t *target) listCopies() []string {
-	names, _ := host.DirAt(t.folder()).List() // What can't be listed can be neither read nor removed.
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, copyPrefix) })
+func (t *target) listCopies() (names []string) {
+	entries, _ := os.ReadDir(t.folder()) // What can't be listed can be neither read nor removed.
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), copyPrefix) && e.IsDir() == t.isDir {
+			names = append(names, e.Name())
+		}
+	}
+	return names
 }
 
 func (t *target) freeName() string {
@@ -149,13 +154,17 @@ func (t *target) heldSum() ledgerlock.Hash {
 // readCopy returns nil if there is no such copy. It takes none from a user other than the agent's own, or the file's owner.
 func (t *target) readCopy(path string) []byte {
 	info, err := os.Lstat(path)
-	if err != nil || !info.Mode().IsRegular() || info.Size() > ledgerlock.MaxContents {
+	if err != nil || !t.isLike(info) || info.Size() > ledgerlock.MaxContents {
 		return nil
 	}
 	if owner := host.OwnerOf(info); owner != os.Geteuid() && owner != t.owner() {
 		return nil
 	}
-	contents, err := os.ReadFile(path)
+	read := os.ReadFile
+	if t.isDir {
+		read = readTree
+	}
+	contents, err := read(path)
 	if err != nil {
 		return nil
 	}
@@ -185,6 +194,9 @@ func (t *target) saveHeldCopy(contents []byte) error {
 }
 
 func (t *target) writeCopy(dir host.Dir, name string, contents []byte) error {
+	if t.isDir {
+		return t.replaceTree(dir.String(), name, name+".tmp", contents, func(string) {}, func() {})
+	}
 	return t.disk.replace(dir, name, name+".tmp", func(f host.File) error {
 		_, err := f.WriteAt(contents, 0)
 		if err == nil && t.access != nil {
@@ -194,12 +206,22 @@ func (t *target) writeCopy(dir host.Dir, name string, contents []byte) error {
 	})
 }
 
+// removeCopy may leave part of a tree if it is cut short. That has another SHA-256, so it passes for no copy that is needed.
+func (t *target) removeCopy(dir host.Dir, name string) error {
+	if path := filepath.Join(dir.String(), name); t.isDir && !strings.HasPrefix(name, mirrorName) {
+		if err := errors.Join(t.disk.sync(host.DirAt(filepath.Dir(t.path))), removeTree(path)); err != nil { // A kill may have left an exchange unsynced.
+			return err
+		}
+	}
+	return t.disk.remove(dir, name)
+}
+
 // removeCopies removes the hold's copy, and those in the folder but some. If that leaves none, the folder goes too.
 // The mirror goes last, so that no copy is left for an older record to find.
 func (t *target) removeCopies(needed []ledgerlock.Hash) error {
 	beside := host.DirAt(filepath.Dir(t.path))
 	if exists(t.heldCopy()) {
-		if err := t.disk.remove(beside, filepath.Base(t.heldCopy())); err != nil {
+		if err := t.removeCopy(beside, filepath.Base(t.heldCopy())); err != nil {
 			return err
 		}
 	}
@@ -218,7 +240,7 @@ func (t *target) removeCopies(needed []ledgerlock.Hash) error {
 	dir, err := t.openFolder(t.owner())
 	for _, name := range spare {
 		if err == nil && exists(filepath.Join(t.folder(), name)) {
-			err = t.disk.remove(dir, name)
+			err = t.removeCopy(dir, name)
 		}
 	}
 	if err != nil || len(needed) > 0 {

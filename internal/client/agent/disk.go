@@ -20,11 +20,20 @@ type disk interface {
 	// move gives a file of another directory a name in this one.
 	move(from string, dir host.Dir, name string) error
 	sync(dir host.Dir) error
+
+	// flush makes a file or a directory of a new tree durable.
+	flush(f *os.File) error
+	// exchange swaps two trees, or renames the first if there is no second. That is durable only once their directories are synced.
+	exchange(from, to string) error
 }
 
 type realDisk struct{}
 
 func (realDisk) sync(dir host.Dir) error { return dir.SyncDir() }
+
+func (realDisk) flush(f *os.File) error { return f.Sync() }
+
+func (realDisk) exchange(from, to string) error { return exchange(from, to) }
 
 func (realDisk) replace(dir host.Dir, name, temporary string, fill func(host.File) error) error {
 	return host.Replace(dir, name, temporary, fill)

@@ -34,6 +34,7 @@ type driver struct {
 	claim                   claim
 	records                 *records
 	checkRunner, hookRunner commands
+	mayMount                bool
 
 	source   source
 	reporter *reporter
@@ -64,7 +65,7 @@ func (d *driver) open() (*started, error) {
 			_ = d.target.disk.sync(host.DirAt(dir))
 		}
 	}
-	_ = os.Remove(d.target.candidate()) // A check that was cut short has left it, if it is there.
+	_ = removeTree(d.target.checkFolder()) // A check that was cut short has left it, if it is there.
 	found, sum, err := d.target.contents()
 	if err != nil {
 		return nil, err
@@ -171,7 +172,7 @@ func (d *driver) pass(ctx context.Context, o *offer) {
 	if o.deleted {
 		d.Note("%q was deleted, in version %d: %s stays as it is until a new version is committed", d.Object, o.Version, d.File)
 	}
-	d.handle(ctx, offered{entry{version: o.version, Contents: d.remember(o.contents, !o.deleted)}, o.deleted})
+	d.handle(ctx, offered{entry{version: o.version, Contents: d.remember(o.contents, !o.deleted)}, o.terms, o.deleted})
 }
 
 // remember keeps contents, if there are any, until the machine has forgotten them. It returns their SHA-256.
@@ -212,7 +213,7 @@ func (d *driver) perform(ctx context.Context, a action) event {
 		return d.records.save(a.record, a.copies, d.contents)
 	case readFile:
 		contents, sum, err := d.target.contents()
-		return fileRead{err, d.remember(contents, !sum.IsZero()), len(contents) > ledgerlock.MaxContents}
+		return fileRead{err, d.remember(contents, !sum.IsZero()), !d.target.canRestore(contents)}
 	case writeFile:
 		return d.write(ctx, a)
 	case runCheck:
@@ -282,7 +283,7 @@ func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
 	if held {
 		return fileWritten{err: errInterrupted}
 	}
-	found, err := t.read(io.Discard) // The new file gets the access that this one has now.
+	was, found, err := t.contents() // The new file gets the access that this one has now.
 	if err = errors.Join(d.claim.hold(t.path), err); err != nil {
 		return fileWritten{err: err}
 	}
@@ -303,12 +304,16 @@ func (d *driver) write(ctx context.Context, w writeFile) fileWritten {
 	if err == nil && w.entry.Version > 0 {
 		d.Installed(Version{d.Object, d.File, w.entry.version})
 	}
-	return fileWritten{err, t.seen != before}
+	written := fileWritten{err: err, changed: t.seen != before}
+	if t.isDir && !w.install && found != sum {
+		written.differed = describeDrift(d.contents[sum], was)
+	}
+	return written
 }
 
 func (d *driver) runHook(ctx context.Context, e entry) hookEnded {
 	given := d.target.seen
-	err := d.runCommand(ctx, d.hookRunner, shell(d.Hook), Version{d.Object, d.File, e.version})
+	err := d.runCommand(ctx, d.hookRunner, command{Cmd: shell(d.Hook)}, Version{d.Object, d.File, e.version})
 	if err == nil {
 		d.step("hooked")
 	}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/ledgerlock/ledgerlock"
@@ -19,6 +21,7 @@ import (
 type target struct {
 	named  string // This is the absolute path that the user gave, which may go through links.
 	path   string
+	isDir  bool
 	former string // A link led here before, so this may still have a recovery folder. It is usually empty.
 	disk   disk
 	seen   fs.FileInfo  // This is the file as it was last read or written. It is nil if the file has never existed.
@@ -29,6 +32,7 @@ type target struct {
 func findTarget(path string) (t target, err error) {
 	t.disk = realDisk{}
 	if t.named, err = host.Abs(path); err == nil {
+		t.named = cmp.Or(strings.TrimRight(t.named, "/"), "/")
 		t.path, err = resolveLinks(t.named)
 	}
 	return t, err
@@ -58,6 +62,7 @@ func resolveLinks(path string) (string, error) {
 		} else if !filepath.IsAbs(path) {
 			path = dir + string(filepath.Separator) + path // Join would take a ".." to undo the link before it.
 		}
+		path = cmp.Or(strings.TrimRight(path, "/"), "/")
 	}
 	return "", fmt.Errorf("%s: %w", path, syscall.ELOOP)
 }
@@ -75,6 +80,9 @@ func (t *target) followLinks() (moved bool) {
 // checkReplaceable tries the steps of replace that change nothing, and returns an error that would never go away.
 // Others, such as a full disk, are left for replace to meet.
 func (t *target) checkReplaceable() error {
+	if t.isDir {
+		return t.checkTreeReplaceable()
+	}
 	dir := host.DirAt(filepath.Dir(t.path))
 	temporary := filepath.Join(dir.String(), t.temporary())
 	f, err := dir.Create(t.temporary())
@@ -100,6 +108,26 @@ func (t *target) checkReplaceable() error {
 	return nil
 }
 
+// checkTreeReplaceable exchanges two empty directories.
+func (t *target) checkTreeReplaceable() error {
+	if err := checkMounts(t.path); err != nil {
+		return err
+	}
+	trial := filepath.Join(filepath.Dir(t.path), t.temporary())
+	defer func() { _ = removeTree(trial) }() // The next change meets any error.
+	err := errors.Join(removeTree(trial), os.MkdirAll(trial+"/a", 0o700), os.MkdirAll(trial+"/b", 0o700))
+	if err == nil {
+		err = exchange(trial+"/a", trial+"/b")
+	}
+	switch {
+	case host.IsReadOnly(err):
+		return fmt.Errorf("the agent must be able to write the directory above it: %w", err)
+	case errors.Is(err, syscall.EINVAL), errors.Is(err, syscall.ENOSYS):
+		return errors.New("its file system can't exchange two directories in one step")
+	}
+	return nil
+}
+
 // temporary is always the same name, so crashes leave at most one such file behind, until the next start or change.
 func (t *target) temporary() string {
 	return fmt.Sprintf(".ledgerlock-%.8x", sha256.Sum256([]byte(t.path)))
@@ -113,7 +141,9 @@ func (t *target) read(w io.Writer) (sum ledgerlock.Hash, err error) {
 		return sum, nil
 	case err != nil:
 		return sum, err
-	case !info.Mode().IsRegular():
+	case t.isDir && !info.IsDir():
+		return sum, fmt.Errorf("%s is not a directory", t.path)
+	case !t.isDir && !info.Mode().IsRegular():
 		return sum, fmt.Errorf("%s is not a regular file", t.path)
 	}
 	f, err := os.Open(t.path)
@@ -126,9 +156,30 @@ func (t *target) read(w io.Writer) (sum ledgerlock.Hash, err error) {
 		return sum, err
 	}
 	t.seen, t.access = info, access
+	contents := io.LimitReader(f, ledgerlock.MaxContents+1)
+	if t.isDir {
+		tree, err := readTree(t.path)
+		if err != nil {
+			return sum, err
+		}
+		contents = bytes.NewReader(tree)
+	}
 	hash := sha256.New()
-	_, err = io.Copy(io.MultiWriter(w, hash), io.LimitReader(f, ledgerlock.MaxContents+1))
+	_, err = io.Copy(io.MultiWriter(w, hash), contents)
 	return ledgerlock.Hash(hash.Sum(nil)), err
+}
+
+// isLike reports whether something is of the target's kind: a regular file, or a directory.
+func (t *target) isLike(info fs.FileInfo) bool {
+	return t.isDir && info.IsDir() || !t.isDir && info.Mode().IsRegular()
+}
+
+// canRestore reports whether the agent could write again what contents has returned.
+func (t *target) canRestore(found []byte) bool {
+	if t.isDir {
+		return checkRestorable(found) == nil
+	}
+	return len(found) <= ledgerlock.MaxContents
 }
 
 // contents is read for a caller that keeps them. They are not nil, even if there is no file.
@@ -138,9 +189,9 @@ func (t *target) contents() ([]byte, ledgerlock.Hash, error) {
 	return found.Bytes(), sum, err
 }
 
-// takeAccess makes a regular file's access the one that the file will be given.
+// takeAccess makes a copy's access the one that the file will be given.
 func (t *target) takeAccess(path string) {
-	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
+	if info, err := os.Lstat(path); err == nil && t.isLike(info) {
 		if access, err := host.ReadAccess(path, info); err == nil {
 			t.seen, t.access = info, access
 		}
@@ -154,12 +205,21 @@ func unchanged(path string, seen fs.FileInfo) bool {
 
 // remove removes the file durably.
 func (t *target) remove() error {
+	if t.isDir {
+		return t.dropTree(filepath.Dir(t.path), filepath.Base(t.path), t.temporary())
+	}
 	return t.disk.remove(host.DirAt(filepath.Dir(t.path)), filepath.Base(t.path))
 }
 
 // replace gives the file new contents, atomically and durably, with the access that it last had.
 func (t *target) replace(contents []byte, reached func(step string)) error {
 	dir, temporary := filepath.Dir(t.path), t.temporary()
+	if t.isDir {
+		return t.replaceTree(dir, filepath.Base(t.path), temporary, contents, reached, func() {
+			reached("renamed")
+			t.takeAccess(t.path)
+		})
+	}
 	var written fs.FileInfo
 	err := t.disk.replace(host.DirAt(dir), filepath.Base(t.path), temporary, func(f host.File) (err error) {
 		reached("created")
@@ -189,6 +249,16 @@ func (t *target) replaceWithCopy(sum ledgerlock.Hash, noRoom error) error {
 	name := t.copyNames()[sum]
 	if err != nil || name == "" {
 		return errors.Join(noRoom, err)
+	}
+	if t.isDir { // The tree that it replaces becomes a copy that is not needed.
+		if err := errors.Join(checkMounts(t.path), t.disk.sync(dir)); err != nil {
+			return err
+		}
+		if err := t.disk.exchange(filepath.Join(t.folder(), name), t.path); err != nil {
+			return err
+		}
+		t.takeAccess(t.path)
+		return errors.Join(t.disk.sync(host.DirAt(filepath.Dir(t.path))), t.disk.sync(dir))
 	}
 	f, err := dir.Open(name)
 	if err != nil {

@@ -45,7 +45,8 @@ type follower struct {
 // offer is a version for the agent to install, unless it is withdrawn first.
 type offer struct {
 	version
-	contents    []byte
+	contents    []byte // These are what the file is to hold, without any envelope of an approval.
+	terms       terms
 	deleted     bool
 	withdrawals int64 // This was the follower's count when it made the offer.
 }
@@ -224,7 +225,9 @@ func (f *follower) watch(ctx context.Context, after ledgerlock.Head) error {
 		case <-f.newest:
 		default:
 		}
-		f.newest <- offer{f.had, value.Contents, value.Verdict.Receipt.Deleted, f.withdrawals.Load()}
+		o := f.unpack(f.had, value.Contents)
+		o.deleted, o.withdrawals = value.Verdict.Receipt.Deleted, f.withdrawals.Load()
+		f.newest <- o
 	}
 	return nil
 }

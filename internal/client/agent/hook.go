@@ -17,9 +17,23 @@ import (
 // maxTail is how much of the end of a failed command's output goes into the report.
 const maxTail = 1 << 10
 
+// command is a check or a hook.
+type command struct {
+	*exec.Cmd
+	// It sees the directory mountFrom in the place of mountAt, unless they are empty.
+	mountFrom, mountAt string
+}
+
+func (c command) start() error {
+	if c.mountAt == "" {
+		return c.Start()
+	}
+	return withMount(c.mountFrom, c.mountAt, c.Start)
+}
+
 // commands is a runner, or a test's stand-in for one.
 type commands interface {
-	run(cmd *exec.Cmd, output io.Writer, timeout time.Duration, started, meanwhile func()) error
+	run(cmd command, output io.Writer, timeout time.Duration, started, meanwhile func()) error
 }
 
 // runner runs the check or the hook, one run at a time.
@@ -44,7 +58,7 @@ func describe(err error) string {
 
 // runCommand passes the version in the environment, so that the shell never parses an object's name.
 // If the file is held, or the agent is ending, it starts nothing, and fails with errInterrupted.
-func (d *driver) runCommand(ctx context.Context, r commands, cmd *exec.Cmd, v Version) error {
+func (d *driver) runCommand(ctx context.Context, r commands, cmd command, v Version) error {
 	cmd.Env = append(os.Environ(),
 		"LEDGERLOCK_OBJECT="+v.Object, "LEDGERLOCK_FILE="+v.File, fmt.Sprint("LEDGERLOCK_VERSION=", v.Version), "LEDGERLOCK_ID="+v.ID.String())
 	started, held := d.target.beginStep()

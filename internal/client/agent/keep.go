@@ -35,6 +35,9 @@ type keeper struct {
 	// failedStep and failure tell of the wanted version's latest failure, until that step succeeds.
 	failedStep, failure string
 
+	// repaired says how a directory differed when the agent last had to put the wanted version back, or is empty.
+	repaired string
+
 	retryAsked, retryTaken bool
 	untidy                 bool // There may be copies that are no longer needed.
 }
@@ -109,7 +112,7 @@ func (m *machine) fileChanged() {
 func (m *machine) wantedChanged() {
 	k := &m.keeper
 	k.placed, k.edited, k.owesHook, k.rerun, k.hookEdits = false, false, true, false, false
-	k.failedStep, k.failure = "", ""
+	k.failedStep, k.failure, k.repaired = "", "", ""
 	m.link.stage = firstTest
 	m.resetPause(writePause, hookPause)
 	m.callOff(forTrial)
@@ -147,6 +150,8 @@ func (s *state) writeIsDue() bool {
 type fileWritten struct {
 	err     error
 	changed bool
+	// differed says how a directory differed from what was written, unless that was an install.
+	differed string
 }
 
 func (e fileWritten) happen(m *machine) {
@@ -166,6 +171,10 @@ func (e fileWritten) happen(m *machine) {
 	case e.err != nil:
 		m.failWrite(e.err)
 	default:
+		if left := m.left(); e.differed != "" && (left == nil || k.file != left.Contents) {
+			k.repaired = e.differed
+			m.note("%s has been put right: %s", m.path, e.differed)
+		}
 		k.file, k.placed, k.edited, k.rewritten = m.wanted().Contents, true, false, true
 		m.resetPause(writePause)
 		m.succeeded(stepWrite)

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
 
@@ -34,7 +33,10 @@ func Hold(path string) error {
 			return fmt.Errorf("%s is held, but its agent has not finished writing it in %s: run this again before you edit it", t.path, holdPatience)
 		}
 	}
-	if contents, sum, unread := t.contents(); err == nil && unread == nil && !sum.IsZero() && len(contents) <= ledgerlock.MaxContents {
+	if info, err := os.Stat(t.path); err == nil {
+		t.isDir = info.IsDir()
+	}
+	if contents, sum, unread := t.contents(); err == nil && unread == nil && !sum.IsZero() && t.canRestore(contents) {
 		_ = t.saveHeldCopy(contents) // A full disk must not prevent a hold. The agent can also fetch the contents.
 	}
 	return err
@@ -73,8 +75,8 @@ func leaveMark(path, suffix string) error {
 	}
 	if info, err := os.Stat(t.path); err != nil && !isClaimed(t.path) {
 		return fmt.Errorf("no agent keeps that file: %w", err)
-	} else if err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file", t.path)
+	} else if err == nil && !info.Mode().IsRegular() && !info.IsDir() {
+		return fmt.Errorf("%s is neither a regular file nor a directory", t.path)
 	}
 	for i, mark := range t.marks(suffix) {
 		dir := host.DirAt(filepath.Dir(mark))

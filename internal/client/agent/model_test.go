@@ -31,6 +31,7 @@ const (
 	cutting  kind = "cutting" // The link is down from the hook, or the boot, on.
 	lateCut  kind = "late"    // The link goes down at some moment before the last test.
 	bothBad  kind = "failing and cutting"
+	unfit    kind = "unfit"  // Their envelope is damaged, or is of the other kind.
 	reverted kind = "revert" // This stands for the first version's contents.
 )
 
@@ -39,7 +40,7 @@ const maxVersions = 6
 // texts has all contents by their SHA-256. Each is a kind and a number.
 var texts = func() map[ledgerlock.Hash]string {
 	all := map[ledgerlock.Hash]string{}
-	for _, k := range []kind{fine, invalid, failing, cutting, lateCut, bothBad} {
+	for _, k := range []kind{fine, invalid, failing, cutting, lateCut, bothBad, unfit} {
 		for n := range 100 {
 			all[sumOf(k, n)] = fmt.Sprint(k, "/", n)
 		}
@@ -68,6 +69,7 @@ type world struct {
 type facts struct {
 	left faults
 
+	isDir                       bool // Each write then says how the directory differed.
 	isUp, inCommand, hasMirror  bool
 	file, heldCopy              ledgerlock.Hash
 	held, retry, isFull, isLate bool
@@ -75,6 +77,7 @@ type facts struct {
 	fileReplaced                bool            // The file is not the one that the running hook was given.
 
 	chain       [maxVersions]entry
+	terms       [maxVersions]terms
 	length, ids int
 	epoch, told uint32
 	offered     ledgerlock.Hash
@@ -83,6 +86,7 @@ type facts struct {
 	// The checks go by the rest, and never by the agent's record. Versions are indexed by the order of their commits.
 	written           version // The agent last gave the file this.
 	writtenSum        ledgerlock.Hash
+	drifted           bool // The agent has had to put that version back.
 	hooked            bool // The hook has succeeded since the agent last wrote the file.
 	proven            [maxVersions + 1]bool
 	reported          [maxVersions + 1]fleet.State
@@ -103,7 +107,10 @@ func (w *world) commit(k kind) {
 	if k == reverted {
 		e.Contents = w.chain[0].Contents
 	}
-	w.chain[w.length] = e
+	w.chain[w.length], w.terms[w.length] = e, terms{}
+	if k == unfit {
+		w.terms[w.length].unfit = "it is damaged"
+	}
 	w.length++
 }
 
@@ -199,6 +206,8 @@ func (w *world) check(r report) {
 		i := int(o.Hash[0])
 		if o.Status == fleet.Applied {
 			require(w.proven[i] || w.forgot, "a version is applied only once its hook and its last test have passed")
+			require(o.Repaired == "" || w.drifted || o.Repaired == texts[editSum]+"." || o.Repaired == ".", "going back is not reported as a repair")
+			require(o.Repaired != "" || !w.isDir || !w.drifted, "a repair is reported")
 			require(w.hooked, "an applied version's hook has succeeded since the file was written")
 			w.applied, w.rolledBack[i] = version{Head: ledgerlock.Head{Version: o.Version, Hash: o.Hash}, Epoch: o.Epoch}, ""
 		}
@@ -233,6 +242,7 @@ func (w *world) perform() event {
 		if refusal != nil {
 			return checkEnded{refusal}
 		}
+		require(!is(a.entry.Contents, unfit), "no command sees what the agent must refuse")
 		w.inCommand = true
 	case runHook:
 		if refusal != nil {
@@ -283,6 +293,7 @@ func (w *world) write(a writeFile) fileWritten {
 	}
 	require(w.agent.retains(e.Contents) || e.Contents.IsZero(), "the driver has what it is to write")
 	require(!is(e.Contents, invalid) || !w.agent.checks, "only what has passed the check is written")
+	require(!is(e.Contents, unfit), "only what has been unpacked is written")
 	require(e.Status != onTrial || w.stored.Next.Head == e.Head || w.stored.wanted() != nil && w.stored.wanted().Head == e.Head && !w.stored.Done,
 		"the record names a version on trial before the file gets it")
 	require(!w.applied.isAfter(e.version) || w.epoch > 1 || w.forgot && w.left.edits == 0, "an applied version is never taken back")
@@ -296,8 +307,13 @@ func (w *world) write(a writeFile) fileWritten {
 	} else if e.Head != w.written.Head && !w.forgot {
 		require(e.Version == 0 || w.proven[i], "the agent goes back only to a version that has passed")
 	}
+	result := fileWritten{changed: true}
+	if w.isDir && !a.install && w.file != e.Contents {
+		result.differed = texts[w.file] + "."
+	}
+	w.drifted = w.isDir && !a.install && e.Head == w.written.Head && (w.drifted || w.file != e.Contents)
 	w.file, w.written, w.writtenSum, w.hooked, w.fileReplaced = e.Contents, e.version, e.Contents, false, true
-	return fileWritten{changed: true}
+	return result
 }
 
 var errExit = errors.New("exit status 1")
@@ -355,14 +371,14 @@ func (w *world) follow(really bool) bool {
 		w.tell(lossHeard{true, w.epoch})
 	default:
 		w.offered = w.head().Hash
-		w.tell(offered{entry: w.head()})
+		w.tell(offered{entry: w.head(), terms: w.terms[w.length-1]})
 	}
 	return true
 }
 
 func (w *world) crash(reboots bool) {
 	w.agent, w.pending, w.isUp, w.inCommand, w.fileReplaced = state{settings: w.agent.settings}, nil, false, false, false
-	w.offered, w.told = ledgerlock.Hash{}, 0
+	w.offered, w.told, w.drifted = ledgerlock.Hash{}, 0, false
 	if reboots {
 		w.load(w.file)
 	}

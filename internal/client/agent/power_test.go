@@ -52,6 +52,7 @@ var stories = []story{
 func (st story) play(t *testing.T, b breaks) (moments int) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t)
+		s.isDir = b.isDir
 		if st.confirms {
 			s.confirmWithin = within
 		}
@@ -133,11 +134,12 @@ func TestGoingBackToNoFileIsDurableBeforeTheHook(t *testing.T) {
 type breaks struct {
 	cuts   map[int]cut
 	outage bool // The cluster is out of reach at the next start.
+	isDir  bool
 }
 
 func (st story) breaksAt(at int) []breaks {
 	const nearby = 60
-	all := []breaks{{cuts: map[int]cut{at: losesState}}, {cuts: map[int]cut{at: losesEtc}}, {cuts: map[int]cut{at: losesBytes}}, {map[int]cut{at: losesState}, true}}
+	all := []breaks{{cuts: map[int]cut{at: losesState}}, {cuts: map[int]cut{at: losesEtc}}, {cuts: map[int]cut{at: losesBytes}}, {cuts: map[int]cut{at: losesState}, outage: true}}
 	// What a kill has left unsynced is lost later. But two cuts and its own reboot would use up a version's three runs.
 	for _, gap := range rand.New(rand.NewPCG(uint64(at), 0)).Perm(nearby) {
 		if !strings.Contains(st.head, "restarts") {

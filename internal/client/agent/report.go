@@ -66,7 +66,9 @@ func (s *state) ofWanted() (none fleet.Outcome) {
 	case s.durablyPassed != e.Hash:
 		return failure(e.version, stepWrite, s.saveFailure)
 	}
-	return outcome(e.version, fleet.Applied)
+	applied := outcome(e.version, fleet.Applied)
+	applied.Repaired = k.repaired
+	return applied
 }
 
 // ofTrial never lets a hold hide a failure, or excuse a version whose link has not passed.
@@ -113,6 +115,9 @@ func (s *state) ofCandidate() (none fleet.Outcome) {
 	case c.failure != "":
 		return failure(c.version, c.failedStep, c.failure)
 	case s.find(c.Hash) != nil: // Its entry speaks for it.
+	case c.Version > 0 && s.refuses():
+		step, why := s.refusal(c.terms)
+		return failure(c.version, step, fleet.Clip(fmt.Sprintf("%s was not installed: %s", c.name(), why)))
 	case s.keeper.held && (w == nil || c.isAfter(w.version)):
 		return outcome(c.version, fleet.Held)
 	case c.stage >= announcing && s.within > 0:

@@ -30,6 +30,7 @@ type bounds struct {
 	applied  int
 	noFile   bool
 	confirms bool
+	isDir    bool
 }
 
 func TestNoSequenceOfEventsBreaksTheAgentsRules(t *testing.T) {
@@ -49,6 +50,8 @@ func TestNoSequenceOfEventsBreaksTheAgentsRules(t *testing.T) {
 		{name: "retries", faults: faults{commits: 1, crashes: 1, retries: 1}, kinds: []kind{failing, cutting}, applied: 1, confirms: true},
 		{name: "the factory's file", faults: faults{commits: 1, crashes: 1, edits: 1}, kinds: link, confirms: true},
 		{name: "no file", faults: faults{commits: 1, crashes: 1, outages: 1}, kinds: link, noFile: true, confirms: true},
+		{name: "bundles", faults: faults{commits: 2, edits: 1}, kinds: []kind{fine, failing, invalid, unfit}, applied: 1, isDir: true},
+		{name: "bundles and crashes", faults: faults{commits: 1, crashes: 2, edits: 1}, kinds: []kind{failing, unfit}, applied: 1, isDir: true},
 	}
 	if *wide {
 		for _, b := range all {
@@ -110,7 +113,7 @@ func (s *search) take(w *world, m move) *world {
 }
 
 func (s *search) begin() *world {
-	w := &world{facts: facts{epoch: 1}}
+	w := &world{facts: facts{epoch: 1, isDir: s.isDir}}
 	w.agent.settings = settings{hooks: true, reporter: true, checks: slices.Contains(s.kinds, invalid)}
 	if s.confirms {
 		w.agent.within = time.Minute

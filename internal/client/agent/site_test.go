@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -10,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 	"github.com/ledgerlock/ledgerlock/internal/client/fleet"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
@@ -36,6 +37,7 @@ type site struct {
 	t             *testing.T
 	root          string
 	disk          volatileDisk
+	isDir         bool // Each version is then a bundle, whose files all have its text.
 	confirmWithin time.Duration
 	checkTakes    time.Duration // This is 0 for no check.
 	log           []string      // This tells what happened, for a failure's message.
@@ -83,7 +85,7 @@ const (
 
 func newSite(t *testing.T) *site {
 	s := &site{t: t, root: must.Get(filepath.EvalSymlinks(t.TempDir())), epoch: 1, runs: map[string]int{}, onCut: func() {}, onHook: func() {}, onInstall: func(Version) {}}
-	s.disk = volatileDisk{dirs: map[string]*volatileDir{}, moment: s.moment}
+	s.disk = volatileDisk{dirs: map[string]*volatileDir{}, moment: s.moment, flushed: map[uint64]bool{}}
 	must.Do(os.Mkdir(s.root+"/etc", 0o700))
 	must.Do(os.MkdirAll(s.recordsFolder(), 0o700))
 	return s
@@ -95,7 +97,20 @@ func (s *site) recordsFolder() string {
 	return fmt.Sprintf("%s/state/agent/%.12x", s.root, sha256.Sum256([]byte(s.path())))
 }
 
+// bundleOf returns files whose names depend on their text, so that a mix of two bundles shows.
+func bundleOf(text string) []byte {
+	data := []byte(text)
+	return must.Get(envelope.Bundle([]envelope.File{{Path: "main", Mode: 0o644, Data: data}, {Path: "more/" + text, Mode: 0o600, Data: data}}))
+}
+
 func (s *site) file() string {
+	if s.isDir && exists(s.path()) {
+		text, _ := os.ReadFile(s.path() + "/main")
+		if len(text) == 0 || !bytes.Equal(must.Get(readTree(s.path())), bundleOf(string(text))) {
+			return "a mix"
+		}
+		return string(text)
+	}
 	data, err := os.ReadFile(s.path())
 	if err != nil {
 		return noFile
@@ -109,7 +124,15 @@ func (s *site) byHand(err error) {
 	clear(s.disk.dirs)
 }
 
-func (s *site) edit(contents string) { s.byHand(os.WriteFile(s.path(), []byte(contents), 0o600)) }
+func (s *site) edit(contents string) {
+	if !s.isDir {
+		s.byHand(os.WriteFile(s.path(), []byte(contents), 0o600))
+		return
+	}
+	etc := must.Get(os.OpenRoot(s.root + "/etc"))
+	defer etc.Close()
+	s.byHand(errors.Join(os.RemoveAll(s.path()), makeTree(etc, "config", bundleOf(contents), nil, func(*os.File) error { return nil })))
+}
 
 // snapshot saves "etc" or "state".
 func (s *site) snapshot(folder string) (restore func()) {
@@ -158,13 +181,14 @@ func (s *site) runUntilQuiet(wanted func() bool) {
 func (s *site) boot(d time.Duration) (lasted bool) {
 	a := &driver{source: s, hookRunner: hookOf{s}, checkRunner: checkOf{s}, target: must.Get(findTarget(s.path())), Config: Config{
 		Object: "config", File: s.path(), Hook: "hook", HookTimeout: 2 * time.Second, ConfirmWithin: s.confirmWithin, Report: "status",
-		Installed: s.onInstall, Note: s.note, top: s.root,
+		Installed: s.onInstall, Note: s.note,
 		reached: func(step string) {
 			if !strings.HasPrefix(step, "done") { // That one comes every second.
 				s.moment(step)
 			}
 		},
 	}}
+	a.IsDir, a.target.isDir = s.isDir, s.isDir
 	if s.checkTakes > 0 {
 		a.Check = "check"
 	}
@@ -184,9 +208,11 @@ func (s *site) boot(d time.Duration) (lasted bool) {
 		case nil:
 		case cut:
 			if how != killed {
-				s.disk.losePower(func(path string) bool {
+				losesNames := func(path string) bool {
 					return how != losesBytes && (how == losesEtc) == strings.HasPrefix(path, s.root+"/etc")
-				})
+				}
+				s.disk.loseTrees(s.root+"/etc", losesNames)
+				s.disk.losePower(losesNames)
 			}
 			if !s.edits {
 				s.checkDisk()
@@ -215,6 +241,7 @@ func (s *site) boot(d time.Duration) (lasted bool) {
 func (s *site) checkDisk() {
 	r, _, err := s.agent.records.load()
 	s.expect("the record's error", err, nil)
+	s.expect("the directory is a mix", s.file() == "a mix", false)
 	sum := must.Get(s.agent.target.read(io.Discard))
 	if last := r.lastPassed(); last != nil && !last.Contents.IsZero() && (r.installs() || r.trial() != nil || r.left() != nil) {
 		s.expect("the record's copy is there", s.agent.target.copyNames()[last.Contents] != "", true)
@@ -227,7 +254,7 @@ func (s *site) checkDisk() {
 
 type hookOf struct{ *site }
 
-func (s hookOf) run(cmd *exec.Cmd, _ io.Writer, timeout time.Duration, started, meanwhile func()) error {
+func (s hookOf) run(cmd command, _ io.Writer, timeout time.Duration, started, meanwhile func()) error {
 	s.disk.catchUp()
 	contents := s.file()
 	s.starts++
@@ -273,7 +300,7 @@ func takes(d time.Duration, meanwhile func()) {
 
 type checkOf struct{ *site }
 
-func (s checkOf) run(cmd *exec.Cmd, _ io.Writer, _ time.Duration, started, meanwhile func()) error {
+func (s checkOf) run(cmd command, _ io.Writer, _ time.Duration, started, meanwhile func()) error {
 	started()
 	contents := string(must.Get(io.ReadAll(cmd.Stdin)))
 	if takes(s.checkTakes, meanwhile); strings.Contains(contents, "invalid") {
@@ -295,7 +322,11 @@ func (s *site) commit(contents string) {
 			v.Previous = s.chain[len(s.chain)-1].Hash
 		}
 		v.Head = ledgerlock.Head{Version: ledgerlock.Version(len(s.chain) + 1), Hash: ledgerlock.Hash{byte(s.epoch), byte(len(s.chain))}}
-		s.chain = append(s.chain, offer{version: v, contents: []byte(contents), deleted: contents == noFile})
+		o := offer{version: v, contents: []byte(contents), deleted: contents == noFile}
+		if s.isDir {
+			o.contents = bundleOf(contents)
+		}
+		s.chain = append(s.chain, o)
 	})
 }
 

@@ -57,7 +57,7 @@ func (f *follower) fetch(ctx context.Context, version ledgerlock.Version) (offer
 	for pause := time.Second; ; pause = min(2*pause, f.Heartbeat) {
 		switch value, err := f.client.Load().GetVersion(ctx, f.Object, version); {
 		case err == nil:
-			return offer{version: versionOf(value), contents: value.Contents}, nil
+			return f.unpack(versionOf(value), value.Contents), nil
 		case errors.Is(err, ledgerlock.ErrDeleted):
 			return offer{deleted: true}, nil
 		case errors.Is(err, ledgerlock.ErrNotFound) || errors.Is(err, ledgerlock.ErrDropped) || errors.Is(err, ledgerlock.ErrDamaged) || ctx.Err() != nil:
@@ -90,7 +90,7 @@ func findOut(ctx context.Context, s source, reporter *reporter, q question) (r r
 	case askToRelease, askToAnnounce:
 		r.err = reporter.flush(ctx)
 	case askContents:
-		if o, err := s.fetch(ctx, q.about.Version); err == nil && o.Head == q.about {
+		if o, err := s.fetch(ctx, q.about.Version); err == nil && o.Head == q.about && o.terms.unfit == "" {
 			r.found.version, r.contents = o.version, o.contents
 		} else {
 			r.err = ctx.Err()

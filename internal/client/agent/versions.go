@@ -82,7 +82,10 @@ const (
 )
 
 // The steps at which a version can fail have these names in the report.
-const stepCheck, stepWrite, stepHook, stepConfirm = "check", "write", "hook", "confirm"
+const (
+	stepUnpack                                  = "unpack"
+	stepCheck, stepWrite, stepHook, stepConfirm = "check", "write", "hook", "confirm"
+)
 
 // The list keeps so many versions that have passed, and so many rejected ones. The earlier ones matter only after a loss.
 const maxPassed, maxRejected = 16, 64

@@ -4,9 +4,11 @@ package agent
 
 import (
 	"bytes"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -23,6 +25,53 @@ type volatileDisk struct {
 	roomy  string // A directory with this prefix is on another disk, which never fills. It is empty for none.
 	// events counts what a test has done on other goroutines, while the agent slept.
 	events atomic.Int64
+
+	flushed map[uint64]bool // This has the inodes of trees that have been flushed since their names were last used.
+	// unflushed has the files and directories that a tree had, without a flush, when it was moved into place.
+	unflushed []uint64
+	exchanges [][2]string // These have not been synced.
+}
+
+func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+
+func (d *volatileDisk) flush(f *os.File) error {
+	if d.catchUp(); d.full {
+		return syscall.ENOSPC
+	}
+	d.moment("flush")
+	d.flushed[inodeOf(must.Get(f.Stat()))] = true
+	return nil
+}
+
+func (d *volatileDisk) exchange(from, to string) error {
+	d.moment("exchange")
+	if strings.HasSuffix(from, ".tmp") || !strings.Contains(from, "-recovery") && strings.Contains(from, ".ledgerlock-") {
+		must.Do(filepath.Walk(from, func(_ string, info fs.FileInfo, err error) error {
+			if !d.flushed[inodeOf(info)] && info.Mode().Type() != fs.ModeSymlink {
+				d.unflushed = append(d.unflushed, inodeOf(info))
+			}
+			return err
+		}))
+		clear(d.flushed)
+	}
+	d.exchanges = append(d.exchanges, [2]string{from, to})
+	return exchange(from, to)
+}
+
+// loseTrees empties what was not flushed, and undoes the exchanges that were not synced.
+func (d *volatileDisk) loseTrees(root string, losesNames func(path string) bool) {
+	must.Do(filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && slices.Contains(d.unflushed, inodeOf(info)) {
+			return os.RemoveAll(path)
+		}
+		return nil
+	}))
+	for _, e := range slices.Backward(d.exchanges) {
+		if losesNames(filepath.Dir(e[1])) && exists(e[1]) {
+			must.Do(exchange(e[1], e[0]))
+		}
+	}
+	d.unflushed, d.exchanges = nil, nil
 }
 
 // catchUp orders those events before what follows. The fake clock alone does not, so each stand-in calls this before it uses the site.
@@ -31,6 +80,7 @@ func (d *volatileDisk) catchUp() { d.events.Load() }
 type volatileDir struct {
 	host.Dir
 	moment         func(string)
+	synced         func(dir string)
 	names, durable map[string]*[]byte // These lead to each file's synced bytes.
 }
 
@@ -47,7 +97,7 @@ func (d *volatileDisk) track(dir host.Dir) *volatileDir {
 		for _, name := range must.Get(dir.List()) {
 			names[name] = new(must.Get(host.ReadFile(dir, name)))
 		}
-		d.dirs[dir.String()] = &volatileDir{dir, d.moment, names, maps.Clone(names)}
+		d.dirs[dir.String()] = &volatileDir{dir, d.moment, d.synced, names, maps.Clone(names)}
 	}
 	return d.dirs[dir.String()]
 }
@@ -97,6 +147,10 @@ func (d *volatileDisk) remove(dir host.Dir, name string) error {
 
 func (d *volatileDisk) sync(dir host.Dir) error { return realDisk{}.sync(d.track(dir)) }
 
+func (d *volatileDisk) synced(dir string) {
+	d.exchanges = slices.DeleteFunc(d.exchanges, func(e [2]string) bool { return filepath.Dir(e[1]) == dir })
+}
+
 // losePower drops all bytes that were not synced. The directories that are chosen also lose such changes to their names.
 func (d *volatileDisk) losePower(losesNames func(path string) bool) {
 	for path, dir := range d.dirs {
@@ -139,6 +193,7 @@ func (d *volatileDir) Remove(name string) error {
 func (d *volatileDir) SyncDir() error {
 	d.moment("sync the directory")
 	d.durable = maps.Clone(d.names)
+	d.synced(d.String())
 	d.moment("synced the directory")
 	return nil
 }

@@ -59,9 +59,11 @@ type Outcome struct {
 	// ConfirmWithin is the agent's --confirm-within, in seconds, if the status is Confirming. Without faults, the trial ends so long
 	// after the hook. Agents of release 0.5 give none, and say Applied about 5 s after the hook, while they may still go back.
 	ConfirmWithin int `json:"confirm_within_s,omitzero"`
-	// Step is the one that failed: check, write, hook or confirm. Error says why, or what delays a version that is Confirming.
+	// Step is the one that failed: unpack, check, write, hook or confirm. Error says why, or what delays a version that is Confirming.
 	Step  string `json:"step,omitzero"`
 	Error string `json:"error,omitzero"`
+	// Repaired says how a directory had been changed when the agent last put this version back, if the status is Applied.
+	Repaired string `json:"repaired,omitzero"`
 	// RolledBack means that the agent has rejected the version, which is Failed, and has put the last good one back.
 	RolledBack bool `json:"rolled_back,omitzero"`
 	// BackTo is that good version. It is 0 for what the file held before its first version.
@@ -90,6 +92,7 @@ func (o Outcome) trial() time.Duration {
 
 func (o Outcome) repeats(earlier Outcome) bool {
 	return o.Hash == earlier.Hash && o.Status == earlier.Status && o.Step == earlier.Step && o.RolledBack == earlier.RolledBack && o.BackTo == earlier.BackTo &&
+		(o.Repaired == "" || o.Repaired == earlier.Repaired) &&
 		(o.Status != Confirming || o.Error == earlier.Error && o.ConfirmWithin == earlier.ConfirmWithin)
 }
 

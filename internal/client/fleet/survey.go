@@ -32,6 +32,7 @@ type Appliance struct {
 	ReportAuthor string        `json:"report_author,omitzero"`
 	RolledBack   bool          `json:"rolled_back"`
 	Error        string        `json:"error,omitzero"`
+	Repaired     string        `json:"repaired,omitzero"`
 	Cloned       bool          `json:"cloned"`
 	Contact
 }
@@ -238,7 +239,9 @@ func (c Contact) vouchesFor(report reportHeads) bool {
 }
 
 // mayBeInstalled reports whether the outcome's version may have reached the file, and stayed there.
-func (o Outcome) mayBeInstalled() bool { return !o.RolledBack && o.Step != "check" }
+func (o Outcome) mayBeInstalled() bool {
+	return !o.RolledBack && !slices.Contains([]string{"unpack", "check"}, o.Step)
+}
 
 // describeAgent leaves the State empty if there is no such agent, as when the report's marker is not from a reader of the object.
 func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appliance, error) {
@@ -284,7 +287,7 @@ func (f Fleet) describeAgent(ctx context.Context, s sighted, sweep *sweep) (Appl
 	case outcomes[onHead].Status == Applied && (outcomes[0].KeepsLost || slices.ContainsFunc(outcomes[:onHead], Outcome.mayBeInstalled)):
 		row.State, row.Error = Unknown, mayRunLost
 	case outcomes[onHead].Status == Applied:
-		row.State = Current
+		row.State, row.Repaired = Current, Clip(outcomes[onHead].Repaired)
 	case slices.Contains([]State{Failed, Held, Confirming}, outcomes[onHead].Status):
 		row.State, row.RolledBack, row.Error = outcomes[onHead].Status, outcomes[onHead].RolledBack, Clip(outcomes[onHead].Error)
 	default:

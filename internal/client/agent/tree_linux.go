@@ -1,0 +1,70 @@
+package agent
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const noWaiting = syscall.O_NONBLOCK
+
+// checkTrees returns an error if the agent can't keep a directory on this operating system.
+func checkTrees() error { return nil }
+
+func ownerOf(info fs.FileInfo) owner {
+	stat := info.Sys().(*syscall.Stat_t)
+	return owner{int(stat.Uid), int(stat.Gid)}
+}
+
+// exchange swaps two paths in one step, or renames the first if there is no second.
+func exchange(from, to string) error {
+	err := unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_EXCHANGE)
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.Rename(from, to)
+	} else if err != nil {
+		return &os.LinkError{Op: "exchange", Old: from, New: to, Err: err}
+	}
+	return nil
+}
+
+// isMountPoint goes by the device where the kernel is older than 5.8, and so misses a bind mount from the same file system there.
+func isMountPoint(path string) bool {
+	var own unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, 0, &own)
+	if err == nil && own.Attributes_mask&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+		return own.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+	}
+	var dir, above unix.Stat_t
+	return unix.Lstat(path, &dir) == nil && dir.Mode&unix.S_IFMT == unix.S_IFDIR && unix.Stat(path+"/..", &above) == nil && dir.Dev != above.Dev
+}
+
+// withMount calls start on a thread for which one directory stands in another's place. The processes that it starts inherit
+// that view, and nothing else sees it. It needs the right to mount.
+func withMount(from, to string, start func() error) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread() // The thread ends with this goroutine, since it stays locked.
+		if unix.Gettid() == unix.Getpid() {
+			defer runtime.UnlockOSThread() // But the first thread never ends, and stands for the process in /proc.
+			done <- withMount(from, to, start)
+			return
+		}
+		err := unix.Unshare(unix.CLONE_NEWNS)
+		if err == nil {
+			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")
+		}
+		if err == nil {
+			err = unix.Mount(from, to, "", unix.MS_BIND, "")
+		}
+		if err != nil {
+			done <- os.NewSyscallError("mount", err)
+			return
+		}
+		done <- start()
+	}()
+	return <-done
+}
