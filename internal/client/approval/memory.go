@@ -1,0 +1,90 @@
+package approval
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
+)
+
+// Rule is what a policy that the roots have signed says about one object. It is zero for no policy. Need is 0 if the object has no approvers.
+type Rule struct {
+	Policy uint64 `json:"policy"`
+	Need   int    `json:"need"`
+	Keys   Keys   `json:"keys"`
+}
+
+// Rank orders approvals. The policy comes first, so a new one outranks whatever date a former approver may have signed.
+type Rank struct {
+	Policy uint64 `json:"policy"`
+	Date   int64  `json:"date_ms"`
+}
+
+// Below reports whether one approval is earlier than another.
+func (r Rank) Below(other Rank) bool {
+	return cmp.Or(cmp.Compare(r.Policy, other.Policy), cmp.Compare(r.Date, other.Date)) < 0
+}
+
+func (r Rank) String() string {
+	return fmt.Sprintf("%s under policy %d", time.UnixMilli(r.Date).UTC().Format(time.RFC3339Nano), r.Policy)
+}
+
+// Grant is what signatures prove about one version.
+type Grant struct {
+	// Rule is that of the version's policy. It counts even if the version has a Flaw.
+	Rule Rule
+	// Flaw says why no approval speaks of the version. If it is empty, Signers have signed for these contents of this object.
+	Flaw    string
+	Signers Keys
+	Rank    Rank
+	Final   bool
+}
+
+// Memory is what an agent remembers of approvals. None of it ever goes down, except with new roots.
+type Memory struct {
+	Roots proof.Hash `json:"roots"`
+	// Rule is that of the highest policy that the agent has seen. It judges every version, so a new policy revokes an approver.
+	Rule Rule `json:"rule,omitzero"`
+	// Highest is the highest rank that has passed its trial here, and Floor is the lowest that may be installed.
+	Highest Rank `json:"highest,omitzero"`
+	Floor   Rank `json:"floor,omitzero"`
+}
+
+// Seeing takes note of a policy.
+func (m Memory) Seeing(r Rule) Memory {
+	if r.Policy > m.Rule.Policy {
+		m.Rule = r
+	}
+	return m
+}
+
+// Refusal says why a version, whose policy has been seen, may not be installed. It is empty if it may.
+func (m Memory) Refusal(g Grant) string {
+	switch signed := m.Rule.Keys.Count(g.Signers); {
+	case g.Flaw != "":
+		return g.Flaw
+	case m.Rule.Need == 0:
+		return fmt.Sprintf("policy %d names no approvers for the object", m.Rule.Policy)
+	case signed < m.Rule.Need:
+		return fmt.Sprintf("it has %d of the %d signatures that it needs from the approvers of policy %d", signed, m.Rule.Need, m.Rule.Policy)
+	case g.Rank.Below(m.Floor):
+		return fmt.Sprintf("its approval is of %s, and this appliance takes none from before %s: approve these contents again", g.Rank, m.Floor)
+	}
+	return ""
+}
+
+// Passing takes note that a version has passed its trial, in the place of one of some rank. The floor rises only to that one,
+// so a revert needs no new signature. It does not rise for a version that fails, so going back is always allowed.
+func (m Memory) Passing(passed Rank, final bool, replaced Rank) Memory {
+	if m.Highest.Below(passed) {
+		m.Highest = passed
+		if m.Floor.Below(replaced) {
+			m.Floor = replaced
+		}
+	}
+	if final && m.Floor.Below(passed) {
+		m.Floor = passed
+	}
+	return m
+}
