@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -59,4 +60,15 @@ func (s *Status) SlowMachines() (machines []string) {
 		add(a.Name, a.Slow)
 	}
 	return machines
+}
+
+// HotShards lists the shards that only a split can spread, each with the command for that. They are not Problems.
+func (s *Status) HotShards() (shards []string) {
+	for _, shard := range s.Shards {
+		if shard.HotRate > 0 && shard.ID != 0 {
+			shards = append(shards, fmt.Sprintf("%s: it takes %d calls a second, which is over twice what another node leads. "+
+				"Unless a few objects cause that, a split spreads it, and can't be undone: ledgerlock shard split %d", shard.Name(), shard.HotRate, shard.ID))
+		}
+	}
+	return shards
 }

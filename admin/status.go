@@ -102,6 +102,8 @@ type ShardStatus struct {
 	Replicas      []ReplicaStatus `json:"replicas"`
 	// Unknown is set if it has not answered in time. Serving is then false, although the shard may only be slow.
 	Unknown bool `json:"unknown,omitempty"`
+	// HotRate is its calls a second, if it has long had too many for moving leaders to even out. Otherwise it is 0.
+	HotRate int `json:"hot_rate,omitempty"`
 	// SplitFrom is the shard that serves its objects until a split has finished making it, and then 0.
 	SplitFrom uint32 `json:"split_from,omitempty"`
 }
@@ -302,6 +304,7 @@ func shardStatus(m *pb.ClusterStatus, info *pb.ShardInfo) ShardStatus {
 					Term: r.Term, Applied: r.Applied, Last: r.Last, Commits: r.Figures.GetCommits(), CopiedBytes: r.CopiedBytes,
 					Damage: link.Printable(r.Store.GetDamage()), DamagedVersions: r.Store.GetUnmended(), Seeking: r.Store.GetSeeking(),
 				}
+				s.HotRate = max(s.HotRate, int(r.Figures.GetHotRate()))
 				if r.Figures.GetNoRoom() && s.Problem == "" {
 					s.Problem = "it takes no new commits: too many of its nodes are short of disk space"
 				}

@@ -197,6 +197,9 @@ func describeStatus(s *admin.Status) string {
 	if slow := s.SlowMachines(); len(slow) > 0 {
 		text += "\n\nSlow:\n  " + strings.Join(slow, "\n  ")
 	}
+	if hot := s.HotShards(); len(hot) > 0 {
+		text += "\n\nHot:\n  " + strings.Join(hot, "\n  ")
+	}
 	if faults := s.Faults(); len(faults) > 0 {
 		text += "\n\nProblems:\n  " + strings.Join(faults, "\n  ")
 	}

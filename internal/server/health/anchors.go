@@ -48,15 +48,15 @@ func (a *Anchor) EndInterval(now, waiting time.Duration) {
 // keep it named, and it then has a probation, as a node does.
 func (a *Anchor) Compare(set []*Anchor, now, election time.Duration) {
 	delay, usual := a.write.trusted, usualDelay(set)
-	if now < a.named.until && !Slower(delay, usual, election) {
+	if now < a.named.until && !farSlower(delay, usual, election) {
 		delay = a.write.suspected
 	}
-	if Slower(delay, usual, election) {
+	if farSlower(delay, usual, election) {
 		a.named.delay, a.named.usual, a.named.until = delay, usual, now+probation*election
 	}
 	if now < a.named.until {
 		a.doubtedUntil = 0
-	} else if Slower(a.latest, usual, election) {
+	} else if farSlower(a.latest, usual, election) {
 		a.doubtedUntil = now + doubt*election
 	}
 }
@@ -78,15 +78,15 @@ func usualDelay(set []*Anchor) time.Duration {
 // Among returns why the anchor is much slower than the quickest majority of its set, or nil if it isn't.
 func (a *Anchor) Among(set []*Anchor, now, election time.Duration) *pb.Slowness {
 	delay, usual := a.write.trusted, usualDelay(set)
-	if now < a.named.until && !Slower(delay, usual, election) {
+	if now < a.named.until && !farSlower(delay, usual, election) {
 		delay, usual = a.named.delay, a.named.usual
 	}
-	if !Slower(delay, usual, election) || now-a.sampledAt > anchorMemory {
+	if !farSlower(delay, usual, election) || now-a.sampledAt > anchorMemory {
 		return nil
 	}
 	found := &pb.Slowness{Cause: pb.Slowness_NETWORK, DelayUs: delay.Microseconds(), PeerDelayUs: usual.Microseconds()}
 	switch s := a.slowest; {
-	case s.sync == 0 || !Slower(s.took, usual, election): // No slow write has been answered yet.
+	case s.sync == 0 || !farSlower(s.took, usual, election): // No slow write has been answered yet.
 		found.Cause = pb.Slowness_UNKNOWN
 	case s.sync > s.took/4:
 		found.Cause = pb.Slowness_DISK

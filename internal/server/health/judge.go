@@ -13,14 +13,20 @@ import (
 const (
 	// IntervalsPerElection is how often a node should call Observe, and send its reports, in an election time-out.
 	IntervalsPerElection = 3
-	// confirmations is for how many intervals in a row a node must be the slower. Trouble that strikes
+	// confirmations is for how many intervals in a row a node must be the slower, or the busier. Trouble that strikes
 	// all nodes at once shows in its own metrics before their reports can.
-	confirmations = 5
+	confirmations = 3
 
-	// A slow node must be quick again for a probation, which is in election time-outs. It doubles with each relapse.
-	probation, maxProbation = 32, 2000
+	// A slow node must be quick again for a probation, which is in election time-outs. It doubles with each relapse
+	// that comes within relapseWithin of the last one's end. Slowness that wanders is no relapse.
+	probation, maxProbation, relapseWithin = 32, 2000, 32
 	// A node that is short of processor time looks better as soon as it has given its work away, so it waits this much longer.
 	starvedProbation = 4
+	// A probation is this much shorter for a node that had no work to give away, or whose peers need it since many have given way.
+	neededProbation = 8
+
+	// busyRatePerCore is how many calls a second a node may lead for each core, whatever its peers lead.
+	busyRatePerCore, usualCores = 1000, 4
 )
 
 // Sample is what a node has measured in one interval.
@@ -35,6 +41,12 @@ type Sample struct {
 	Waiting, LastWrite time.Duration
 	// Cores is how many the process has lately kept busy, of the MaxCores that it may use.
 	Cores, MaxCores float64
+	// Busy is the share of their time that is taken, by anything.
+	Busy float64
+	// Usages has each of the node's replicas.
+	Usages []Usage
+	// BusyRate is how many calls a second the node may lead, whatever its peers lead. Zero means as many as suit its cores.
+	BusyRate float64
 }
 
 // Peer is a node that shares a group with this one.
@@ -59,24 +71,26 @@ type Judge struct {
 	own                   *pb.HealthReport
 	majorityTrip          time.Duration
 
-	slowerFor int           // This counts the intervals in a row in which the node was the slower.
-	slowness  *pb.Slowness  // Invariant: this is nil unless own.Slow is set. It is replaced, never changed.
-	until     time.Duration // This is when the probation ends, or the last one ended.
-	relapses  int
+	groups   map[uint32]*groupLoad
+	busyRate float64
+	busyFor  int // This counts the intervals in a row in which the node was the busier.
+
+	slowerFor int          // This counts the intervals in a row in which the node was the slower.
+	slowness  *pb.Slowness // Invariant: this is nil unless own.Slow is set. It is replaced, never changed.
+	spell     spell
+}
+
+// spell is the latest time for which a node has been slow.
+type spell struct {
+	slowAt, endedAt time.Duration // It was last found slow at the first, and its probation ended at the second.
+	gaveWay         bool          // It led a group when it was found slow.
+	starved         bool
+	relapses        int
 }
 
 // New returns the judge of a node that has measured nothing. All its times are in proportion to the election time-out.
 func New(election time.Duration) *Judge {
-	return &Judge{election: election, peers: map[uint32]*peer{}, own: new(pb.HealthReport)}
-}
-
-// Slower reports whether one machine's delay is so much above another's that callers would gain by the other.
-// Beside a quick machine that is twice as much and 15 ms more, with the default time-out. But a machine whose own
-// delay is growing is near its limit, and more work would make it far worse. So the margin grows with the square
-// of that delay, until it allows four times as much: 6 ms allows 31, 20 ms allows 95, and 50 ms allows 215. From 100 ms on, both are slow.
-func Slower(delay, other, election time.Duration) bool {
-	strain := min(time.Duration(float64(other)*float64(other)/float64(election/30)), 2*other)
-	return other < election/3 && delay > 2*other+election/20+strain
+	return &Judge{election: election, peers: map[uint32]*peer{}, groups: map[uint32]*groupLoad{}, own: new(pb.HealthReport)}
 }
 
 // Observe ends an interval, and judges the node against the peers that have reported lately.
@@ -90,7 +104,7 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 
 	var heard []Peer
 	var unreached []uint32
-	var trip, trustedTrip time.Duration
+	var trip, trustedTrip, peakTrip time.Duration
 	for _, info := range peers {
 		if info.Unreached {
 			unreached = append(unreached, info.ID)
@@ -99,7 +113,7 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 			p.roundTrips.add(p.worstTrip)
 			figure := beyond(p.roundTrips.figure, info.Distance)
 			if p.worstTrip = 0; p.roundTrips.added > 0 && (trip == 0 || figure < trip) {
-				trip, trustedTrip = figure, beyond(p.roundTrips.trusted, info.Distance)
+				trip, trustedTrip, peakTrip = figure, beyond(p.roundTrips.trusted, info.Distance), beyond(p.roundTrips.peak, info.Distance)
 			}
 			heard = append(heard, info)
 		}
@@ -108,12 +122,36 @@ func (j *Judge) Observe(now time.Duration, s Sample, peers []Peer, groups [][]ui
 	for _, others := range groups {
 		j.majorityTrip = max(j.majorityTrip, j.quorumTrip(others, unreached, now))
 	}
+	applied, led, leads := j.measure(now, s.Usages)
+	j.busyRate = cmp.Or(s.BusyRate, busyRatePerCore*cmp.Or(s.MaxCores, usualCores))
 	j.own = &pb.HealthReport{
 		WriteUs: j.write.figure.Microseconds(), SyncUs: j.sync.figure.Microseconds(), RoundTripUs: trip.Microseconds(),
 		LatenessUs: j.lateness.figure.Microseconds(), Cores: s.Cores, WaitingUs: s.Waiting.Microseconds(), LastWriteUs: s.LastWrite.Microseconds(),
+		PeakUs: (j.write.peak + peakTrip).Microseconds(), AppliedRate: uint32(applied), LedRate: uint32(led), Busy: float32(s.Busy),
 	}
-	j.decide(now, j.compare(j.write.trusted+trustedTrip, trustedTrip, s, heard))
-	j.own.Slow = j.slowness != nil
+	heard, needed := j.measures(heard)
+	j.reviewLoad(now, heard)
+	j.decide(now, j.compare(j.write.trusted+trustedTrip, s, leads, heard), leads > 0, needed)
+	j.own.Slow, j.own.Recovering = j.slowness != nil, j.slowness.GetRecovering()
+}
+
+// measures returns the peers to compare the node with. It also reports whether the node is needed,
+// which it is if over a third of its peers and itself would have given way.
+func (j *Judge) measures(peers []Peer) (_ []Peer, needed bool) {
+	those := func(keep func(*pb.HealthReport) bool) []Peer {
+		return slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !keep(j.peers[p.ID].report) })
+	}
+	// A peer that has finished no write since its start would look quick, however slow it is.
+	peers = those(func(r *pb.HealthReport) bool { return r.LastWriteUs != 0 })
+	healthy := those(func(r *pb.HealthReport) bool { return !r.Slow })
+	needed = 3*(len(peers)-len(healthy)+1) > max(len(peers)+1, 3)
+	// A peer that has given way is no measure, unless all have.
+	for _, best := range [][]Peer{healthy, those((*pb.HealthReport).GetRecovering)} {
+		if len(best) > 0 {
+			return best, needed
+		}
+	}
+	return peers, needed
 }
 
 // beyond takes a distance out of a delay. It returns 0 only for 0, which means that nothing was measured.
@@ -150,45 +188,26 @@ func (j *Judge) quorumTrip(others, unreached []uint32, now time.Duration) time.D
 	return trips[min(needed, len(trips)-1)]
 }
 
-// compare returns why the node is slower than most of its peers, or nil if it isn't.
-func (j *Judge) compare(delay, trip time.Duration, s Sample, peers []Peer) *pb.Slowness {
-	// A peer that has finished no write since its start would look quick, however slow it is.
-	peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return j.peers[p.ID].report.LastWriteUs == 0 })
-	// A peer that is slow itself is no measure, unless all are.
-	healthy := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return j.peers[p.ID].report.Slow })
-	shortHanded := 3*(len(peers)-len(healthy)) > len(peers)
-	if len(healthy) > 0 {
-		peers = healthy
-	}
+// compare returns why the node's callers would gain from most of its peers, or nil if they wouldn't.
+// It sets its delay against their peaks, so the margin grows with the noise.
+func (j *Judge) compare(delay time.Duration, s Sample, leads int, peers []Peer) *pb.Slowness {
 	if len(peers) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(delayOf(j.peers[a.ID].report), delayOf(j.peers[b.ID].report)) })
-	middle := j.peers[peers[len(peers)/2].ID].report
-	judged := delay
-	if j.slowness != nil {
-		judged += delay / 5 // A node on the border would otherwise come and go.
+	share := float64(j.own.LedRate) / float64(max(min(leads, len(peers)), 1))
+	after := func(p Peer) time.Duration {
+		return forecast(conditionOf(j.peers[p.ID].report), share, j.busyRate)
 	}
-	quickWithSameAnchors := slices.ContainsFunc(peers[:len(peers)/2+1], func(p Peer) bool { return p.SameAnchors })
-	cause := causeOf(j.own, middle, quickWithSameAnchors)
-	far := cause == pb.Slowness_NETWORK && (!shortHanded || j.slowness != nil) && j.farther(judged, trip, middle)
-	if !Slower(judged, delayOf(middle), j.election) && !far {
+	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(after(a), after(b)) })
+	if !Slower(delay, after(peers[len(peers)/2]), j.election) {
 		return nil
 	}
-	if cause == pb.Slowness_PROCESSOR && s.Cores > s.MaxCores/2 && s.Cores > middle.Cores*3/4 {
-		return nil // It is only busy, and its work would make a peer just as late.
-	}
-	if cause == pb.Slowness_PROCESSOR && shortHanded && j.slowness == nil {
-		return nil // It is late from the work of those who have given way, and passing that on would fell the next.
+	middle := j.peers[peers[len(peers)/2].ID].report
+	cause := causeOf(j.own, middle, slices.ContainsFunc(peers[:len(peers)/2+1], func(p Peer) bool { return p.SameAnchors }))
+	if cause == pb.Slowness_PROCESSOR && s.Cores > s.MaxCores*3/4 && s.Cores > middle.Cores*3/4 {
+		return nil // It has all of its processors and is only busy, so its work would make a peer just as late.
 	}
 	return &pb.Slowness{Cause: cause, DelayUs: delay.Microseconds(), PeerDelayUs: delayOf(middle).Microseconds()}
-}
-
-// farther reports whether the node is twice as slow as a peer, and its round trips alone show much of that.
-// The wider margin beside busy peers is for delays that would move with the work, and this one would not.
-func (j *Judge) farther(delay, trip time.Duration, peer *pb.HealthReport) bool {
-	other, otherTrip := delayOf(peer), micros(peer.RoundTripUs)
-	return delay > 2*other+j.election/20 && Slower(trip, otherTrip, j.election) && trip-otherTrip > (delay-other)/4
 }
 
 // causeOf finds the part of a node's delay that accounts for its excess over a peer's.
@@ -208,31 +227,44 @@ func causeOf(own, peer *pb.HealthReport, anchorsAreQuick bool) pb.Slowness_Cause
 }
 
 // decide moves between healthy, slow and recovering, given what the latest comparison has found.
-func (j *Judge) decide(now time.Duration, found *pb.Slowness) {
+func (j *Judge) decide(now time.Duration, found *pb.Slowness, leads, needed bool) {
 	if j.slowerFor++; found == nil {
 		j.slowerFor = 0
 	}
 	switch was := j.slowness; {
 	case j.slowerFor >= confirmations:
 		if was == nil {
-			if j.relapses++; j.until == 0 || now-j.until > maxProbation*j.election {
-				j.relapses = 0
+			last := j.spell
+			if j.spell = (spell{}); last.endedAt != 0 && now-last.endedAt < relapseWithin*j.election {
+				j.spell.relapses = last.relapses + 1
 			}
 		}
-		elections := probation << min(j.relapses, 8)
-		if found.Cause == pb.Slowness_PROCESSOR {
-			elections *= starvedProbation
-		}
-		j.slowness, j.until = found, max(j.until, now+time.Duration(min(elections, maxProbation))*j.election)
+		j.slowness, j.spell.slowAt = found, now
+		j.spell.gaveWay = j.spell.gaveWay || leads
+		j.spell.starved = j.spell.starved || found.Cause == pb.Slowness_PROCESSOR
 	case was == nil:
-	case now >= j.until:
-		j.slowness = nil
+	case now >= j.spell.slowAt+time.Duration(j.spell.probation(needed))*j.election:
+		j.slowness, j.spell.endedAt = nil, now
 	case !was.Recovering:
 		j.slowness = was.CloneVT()
 		j.slowness.Recovering = true
 	}
-	cause := j.slowness.GetCause()
-	j.shunned.Store(j.slowerFor >= confirmations && (cause == pb.Slowness_NETWORK || cause == pb.Slowness_PROCESSOR))
+	// A client's move costs a handshake, so it must gain more than a leader's.
+	cause, far := found.GetCause(), farSlower(micros(found.GetDelayUs()), micros(found.GetPeerDelayUs()), j.election)
+	j.shunned.Store(j.slowerFor >= confirmations && far && (cause == pb.Slowness_NETWORK || cause == pb.Slowness_PROCESSOR))
+}
+
+// probation is in election time-outs.
+func (s spell) probation(needed bool) int {
+	elections := probation << min(s.relapses, 8)
+	if s.starved {
+		elections *= starvedProbation
+	}
+	elections = min(elections, maxProbation)
+	if needed || !s.gaveWay {
+		elections /= neededProbation
+	}
+	return elections
 }
 
 // Slowness says why the node is passed over, or is nil. The caller must not change it.

@@ -32,6 +32,7 @@ type rig struct {
 	lastWrites  [3]time.Duration
 	silent      [3]bool
 	sameAnchors bool
+	rate        float64 // Each node leads a group with so many calls a second, unless it is slow.
 	everSlow    [3]bool
 }
 
@@ -50,6 +51,9 @@ func (r *rig) run(d time.Duration) {
 			sample := r.samples[i]
 			r.lastWrites[i] = cmp.Or(sample.Write, r.lastWrites[i])
 			sample.LastWrite = r.lastWrites[i]
+			for group := range uint32(3) {
+				sample.Usages = append(sample.Usages, Usage{Group: group, Leads: group == uint32(i) && !j.Own().Slow, Calls: r.rate * r.now.Seconds()})
+			}
 			j.Observe(r.now, sample, others, nil)
 			r.everSlow[i] = r.everSlow[i] || j.Own().Slow
 			for _, other := range others {
@@ -91,7 +95,7 @@ func TestSlowNodeFindsItsCause(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig()
 			c.trouble(r)
-			must.Equal(t, r.until(true) <= 1200*ms, true)
+			must.Equal(t, r.until(true) <= time.Second, true)
 			r.run(time.Minute)
 			must.Equal(t, r.judges[0].Slowness().GetCause(), c.cause)
 			must.Equal(t, r.judges[0].DelaysClients(), c.clientsLeave)
@@ -110,6 +114,17 @@ func TestSlowNodeGivesWayToBusyPeers(t *testing.T) {
 	r.run(time.Minute)
 	must.Equal(t, r.everSlow, [3]bool{true, false, false})
 	must.Equal(t, r.judges[0].Own().Slow, true)
+}
+
+func TestAMildlySlowNodeGivesWayToPeersWithTimeToSpare(t *testing.T) {
+	r := newRig()
+	r.rate = 4000
+	calm := Sample{Write: 20 * ms, Busy: 0.4}
+	r.samples = [3]Sample{calm, calm, calm}
+	r.run(5 * time.Second)
+	r.samples[0].Write = 35 * ms
+	must.Equal(t, r.until(true) <= 900*ms, true)
+	must.Equal(t, r.judges[0].DelaysClients(), false)
 }
 
 // After a power cut, one node has joined its anchors and writes, while its peers are still waiting for theirs.
@@ -131,7 +146,10 @@ func TestNobodyIsSlow(t *testing.T) {
 			r.samples = [3]Sample{{Write: 2 * time.Second}, {Write: 600 * ms}, {Write: 600 * ms}}
 		},
 		"all are near their limit, and one is on a noisy host": func(r *rig) {
-			r.samples = [3]Sample{{Write: 88 * ms, Sync: 50 * ms}, {Write: 20 * ms}, {Write: 22 * ms}}
+			r.rate = 20000
+			r.samples = [3]Sample{{Write: 20 * ms, Busy: 0.9}, {Write: 20 * ms, Busy: 0.9}, {Write: 22 * ms, Busy: 0.9}}
+			r.run(5 * time.Second)
+			r.samples[0] = Sample{Write: 88 * ms, Sync: 50 * ms, Busy: 0.9}
 		},
 		"one has a hiccup now and then": func(r *rig) {
 			for range 20 {
@@ -167,7 +185,8 @@ func TestStarvationDoesNotSpread(t *testing.T) {
 	r := newRig()
 	r.samples[1] = starved
 	r.run(2 * time.Second)
-	r.samples[0], r.samples[1] = starved, quick // The work has moved, and the trouble with it.
+	r.samples[0], r.samples[1] = starved, quick // The work has moved, and has filled the next node's processors.
+	r.samples[0].Cores = 3.5
 	r.run(30 * time.Second)
 	must.Equal(t, r.everSlow, [3]bool{false, true, false})
 }
@@ -186,8 +205,16 @@ func TestProbationDoublesWithEachRelapse(t *testing.T) {
 	for _, seconds := range []int{10, 19, 38, 77, 154, 307, 600, 600} {
 		must.Equal(t, relapse(slowDisk), time.Duration(seconds)*time.Second)
 	}
-	r.run(11 * time.Minute)
+	r.run(time.Minute)
 	must.Equal(t, relapse(starved), 38*time.Second)
+}
+
+func TestANodeThatIsNeededReturnsSooner(t *testing.T) {
+	r := newRig()
+	r.samples[0] = starved
+	r.until(true)
+	r.samples[0], r.samples[1] = quick, slowDisk
+	must.Equal(t, r.until(false) < 8*time.Second, true)
 }
 
 func TestNodeWithoutWritesProvesNothing(t *testing.T) {

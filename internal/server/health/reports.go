@@ -12,15 +12,24 @@ const reportLife = 3
 // Condition is what is known of a node's speed. The zero value stands for a node that has not reported.
 type Condition struct {
 	// Slow is set from when the node finds itself much slower than its peers, until it has proved healthy.
-	Slow bool
-	// Delay is what it would add to its slower commits, if it led.
-	Delay time.Duration
+	// It is Recovering once it is quick again.
+	Slow, Recovering bool
+	// Delay is what it would add to its slower commits, if it led, and Peak what it would add to the slowest.
+	Delay, Peak time.Duration
+	// Applied is how many calls a second its groups take, and Led how many those do that it leads.
+	Applied, Led float64
+	// Busy is as in Sample.
+	Busy float64
 	// Waiting is how long its oldest write has waited, and LastWrite how long the latest finished one took.
 	Waiting, LastWrite time.Duration
 }
 
 func conditionOf(r *pb.HealthReport) Condition {
-	return Condition{Slow: r.GetSlow(), Delay: delayOf(r), Waiting: micros(r.GetWaitingUs()), LastWrite: micros(r.GetLastWriteUs())}
+	return Condition{
+		Slow: r.GetSlow(), Recovering: r.GetRecovering(), Delay: delayOf(r), Peak: max(delayOf(r), micros(r.GetPeakUs())),
+		Applied: float64(r.GetAppliedRate()), Led: float64(r.GetLedRate()), Busy: float64(r.GetBusy()),
+		Waiting: micros(r.GetWaitingUs()), LastWrite: micros(r.GetLastWriteUs()),
+	}
 }
 
 func delayOf(r *pb.HealthReport) time.Duration { return micros(r.GetWriteUs() + r.GetRoundTripUs()) }

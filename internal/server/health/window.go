@@ -13,8 +13,9 @@ const windowSamples, badSamples = 30, 6
 type window struct {
 	samples [windowSamples]time.Duration
 	added   int
-	// figure is reached by a fifth of the samples so far, trusted by badSamples of them, and suspected by a third as many. They are 0 without so many.
-	figure, trusted, suspected time.Duration
+	// figure is reached by a fifth of the samples so far, trusted by badSamples of them, peak by two thirds as many, and suspected by a third.
+	// The last three are 0 without badSamples.
+	figure, trusted, peak, suspected time.Duration
 }
 
 // add takes an interval's worst delay, which is 0 if nothing was measured.
@@ -29,6 +30,6 @@ func (w *window) add(worst time.Duration) {
 	slices.Sort(sorted)
 	w.figure = sorted[len(sorted)*(windowSamples-badSamples)/windowSamples]
 	if len(sorted) >= badSamples {
-		w.trusted, w.suspected = sorted[len(sorted)-badSamples], sorted[len(sorted)-badSamples/3]
+		w.trusted, w.peak, w.suspected = sorted[len(sorted)-badSamples], sorted[len(sorted)-badSamples*2/3], sorted[len(sorted)-badSamples/3]
 	}
 }

@@ -129,6 +129,7 @@ func (s scrape) replica(r *pb.ReplicaStatus) {
 	s.flag("replica_new", "Whether a move or a split is still making it.", f.GetNew())
 	s.flag("replica_leader", "Whether it leads its group.", r.Leader)
 	s.gauge("replica_term", "Its Raft term, which rises with each election.", float64(r.Term))
+	s.counter("replica_handovers_total", "How often it has begun to give the lead away, because its node was slow or busy.", f.GetHandovers())
 	s.gauge("replica_applied_index", "The last entry that it has applied.", float64(r.Applied))
 	if r.Shard == control.Group {
 		return

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -18,6 +19,7 @@ func (n *node) watchHealth() {
 	var known *pb.ClusterMap
 	var peers []health.Peer
 	var groups [][]uint32
+	var usages []health.Usage
 	var processor processorUse
 	for {
 		// The interval varies, or it could keep in step with the periods of a processor quota.
@@ -31,8 +33,11 @@ func (n *node) watchHealth() {
 		}
 		now, sample := n.Runtime.Elapsed(), n.log.Sample()
 		if sample.Lateness = now - began - pause; n.Runtime == host.Real {
-			sample.Cores, sample.MaxCores = processor.measure(now), float64(min(runtime.NumCPU(), runtime.GOMAXPROCS(0)))
+			sample.Cores, sample.MaxCores = processor.measure(now), float64(min(runtime.NumCPU(), cmp.Or(n.config.Cores, runtime.GOMAXPROCS(0))))
+			sample.Busy = sample.Cores / sample.MaxCores
 		}
+		usages = n.shards.Usages(usages)
+		sample.Usages, sample.BusyRate = usages, float64(n.config.PaceStep)/2
 		if m := n.Map(); m != known {
 			known, peers, groups = m, groupMates(m, n.ID), otherMembers(m, n.ID)
 		}

@@ -111,7 +111,8 @@ func (r *Replica) mayStayDormant(d *dormancy) bool {
 			return false
 		}
 	}
-	return r.Shard() == d.shard && !r.Log.Disk().Short && r.Log.Waiting() < timeout && !r.Health.Own().Slow && r.earlyReads.underWay.Load() == 0
+	mayGiveWay := r.Health.Own().Slow || r.Health.Burdens(r.shard)
+	return r.Shard() == d.shard && !r.Log.Disk().Short && r.Log.Waiting() < timeout && !mayGiveWay && r.earlyReads.underWay.Load() == 0
 }
 
 // stepRepeated takes a repeated message that the member did not expect, or was awake for.

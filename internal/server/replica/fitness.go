@@ -92,11 +92,11 @@ func (f *fitness) isSlow(replica uint64) bool {
 	return c.Slow
 }
 
-// provedHealthy reports whether a follower may have the group back. One that has just started has not been judged yet,
-// so its first writes count too. And while all are slow, an election would cost more than an even load gains.
+// provedHealthy reports whether a follower may have the group back.
+// While all are slow, an election would cost more than an even load gains.
 func (f *fitness) provedHealthy(follower uint64) bool {
 	c, _ := f.conditionOf(follower)
-	return !c.Slow && !health.Slower(c.Delay, f.Health.Own().Delay, f.ElectionTimeout) && c.LastWrite < f.Timeout()
+	return health.Sound(c, f.Health.Own(), f.ElectionTimeout) && c.LastWrite < f.Timeout()
 }
 
 // keepsUp reports whether a follower has nearly all that is committed, applies it, and answers.

@@ -19,15 +19,18 @@ const (
 	closeEnough = 2 * maxUnapplied
 	// awaitedTimeouts is for how many election time-outs a silent follower puts a handover off.
 	awaitedTimeouts = 30
+	// restTimeouts is for how many election time-outs a new leader keeps its group, however busy it is.
+	restTimeouts = 3
 )
 
 // handover moves the leadership on purpose: to the group's preferred leader or its deputy, which spreads the work
-// over the nodes, or away from a replica that is leaving, stopping or slow. Calls wait meanwhile, so none is proposed twice.
+// over the nodes, or away from a replica that is leaving, stopping, slow or busy. Calls wait meanwhile, so none is proposed twice.
 type handover struct {
 	*group
 	replica interface {
 		Lacking() uint32
 		Tenure() time.Duration
+		countHandover()
 	}
 	writer   interface{ hold(message *raftpb.Message) }
 	proposer interface {
@@ -82,6 +85,7 @@ func (h *handover) underWay() bool { return h.phase != noHandover }
 
 func (h *handover) begin(phase handoverPhase, successor uint64) {
 	h.attempt = attempt{phase, successor, 2 * electionTicks}
+	h.Health.Pledge(h.shard, pb.NodeOf(successor), h.Runtime.Elapsed())
 }
 
 // balance runs on each tick.
@@ -101,12 +105,18 @@ func (h *handover) balance(tickLate time.Duration) {
 	}
 	if h.rest = max(h.rest-1, 0); h.rest == 0 {
 		if successor := h.quickerSuccessor(tickLate); successor != 0 {
-			h.begin(urgentDue, successor)
+			h.giveWay(urgentDue, successor, "slow")
 			return
 		}
 	}
 	if h.term == 0 {
 		return
+	}
+	if h.keptUp >= 0 && !h.fitness.mustGo() && h.replica.Tenure() > restTimeouts*h.Timeout() {
+		if successor := h.lessBusySuccessor(); successor != 0 {
+			h.giveWay(draining, successor, "busy")
+			return
+		}
 	}
 	successor := h.fitSuccessor()
 	if successor == 0 {
@@ -142,7 +152,7 @@ func (h *handover) fitSuccessor() (successor uint64) {
 		return 0
 	}
 	for _, id := range h.members.Voters {
-		wanted := id == preferred && h.fitness.provedHealthy(id) && h.reachesGroup(id) && (h.space.hasRoom(id) || h.fitness.mustGo()) ||
+		wanted := id == preferred && h.fitness.provedHealthy(id) && h.reachesGroup(id) && (h.space.hasRoom(id) && h.mayReturnTo(id) || h.fitness.mustGo()) ||
 			(successor == 0 || h.fitness.isSlow(successor)) && h.relieves(id, short)
 		if id != h.id && wanted && h.fitness.keepsUp(id) {
 			successor = id

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/health"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
@@ -47,12 +48,28 @@ func (g *Shard) decided(result *ledger.Result, index uint64) {
 	}
 }
 
+// readsPerCommit is about how many reads cost a leader as much as one commit.
+const readsPerCommit = 4
+
+// Usages says how much each of the node's replicas has done. It reuses a slice.
+func (s *Set) Usages(usages []health.Usage) []health.Usage {
+	usages = usages[:0]
+	for g := range s.All() {
+		if r := g.replica.Load(); r != nil {
+			calls := float64(r.Requests()) + float64(g.metrics.reads.Load())/readsPerCommit
+			usages = append(usages, health.Usage{Group: g.Id, Leads: g.Leads(), Calls: calls})
+		}
+	}
+	return usages
+}
+
 // Describe returns the status of the node's replica, or nil if it has none and the map gives it none.
 // Absent is the problem of one that the map gives it, but that has not started.
 func (g *Shard) Describe(absent string) *pb.ReplicaStatus {
 	if r := g.replica.Load(); r != nil {
 		status, replayed := r.Status(), r.Replayed()
 		status.Figures, status.Store = g.describeMetrics(), g.describeStore()
+		status.Figures.Handovers, status.Figures.HotRate = r.Handovers(), uint32(g.set.Health.HotRate(g.Id))
 		if l := g.ledger.Load(); l != nil && replayed && l.Level() >= pb.Level4 {
 			status.Figures.ShardCommits = new(g.metrics.shardCommits.Load().total.Load())
 		}

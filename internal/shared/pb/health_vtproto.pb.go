@@ -39,6 +39,7 @@ func (m *HealthReport) CloneVT() *HealthReport {
 	r.Recovering = m.Recovering
 	r.AppliedRate = m.AppliedRate
 	r.LedRate = m.LedRate
+	r.Busy = m.Busy
 	r.SentUs = m.SentUs
 	r.EchoUs = m.EchoUs
 	r.HeldUs = m.HeldUs
@@ -160,6 +161,9 @@ func (this *HealthReport) EqualVT(that *HealthReport) bool {
 	if this.LedRate != that.LedRate {
 		return false
 	}
+	if this.Busy != that.Busy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -252,6 +256,14 @@ func (m *HealthReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Busy != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Busy))))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xc5
 	}
 	if m.LedRate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedRate))
@@ -556,6 +568,9 @@ func (m *HealthReport) SizeVT() (n int) {
 	}
 	if m.LedRate != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedRate))
+	}
+	if m.Busy != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1022,6 +1037,17 @@ func (m *HealthReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1304:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Busy = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,12 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerlock/ledgerlock/internal/server/health"
+	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // A slow leader gives way by a handover, which needs no write of its own, and only to a majority that would do better.
-// It never falls silent, so if all are slow, it goes on at their pace.
+// It never falls silent, so if all are slow, it goes on at their pace. A busy leader passes on only some of its groups.
+// Package health judges both.
 //
 // This changes only who is asked to lead, so no safety rule depends on it.
 
@@ -35,7 +40,7 @@ func (h *handover) quickerSuccessor(tickLate time.Duration) uint64 {
 		}
 		if able++; !peer.Slow && h.stays(id) && h.space.hasRoom(id) {
 			fit = append(fit, id)
-		} else if stuck {
+		} else if stuck || health.StandsIn(peer, own, h.ElectionTimeout) && h.stays(id) && h.space.hasRoom(id) {
 			lastResorts = append(lastResorts, id)
 		}
 	}
@@ -51,6 +56,55 @@ func (h *handover) quickerSuccessor(tickLate time.Duration) uint64 {
 		return h.deputy()
 	}
 	return fit[host.Random()%uint64(len(fit))] // This spreads a node's groups, and a second try may find a better one.
+}
+
+// lessBusySuccessor returns the follower that should lead the group to even out the load, or 0. The leaders' zone keeps its groups.
+func (h *handover) lessBusySuccessor() uint64 {
+	node := h.Health.Relief(h.shard, h.Runtime.Elapsed(), func() (nodes []uint32) {
+		m := h.Map()
+		if !h.Shard().Settled() || h.catchUp.neededToCatchUp() {
+			return nil
+		}
+		for _, id := range h.members.Voters {
+			inZone := m.InLeaderZone(pb.NodeOf(id)) || !m.InLeaderZone(pb.NodeOf(h.id))
+			if id != h.id && inZone && h.stays(id) && h.fitness.keepsUp(id) && h.fitness.provedHealthy(id) && h.reachesGroup(id) && h.space.hasRoom(id) {
+				nodes = append(nodes, pb.NodeOf(id))
+			}
+		}
+		return nodes
+	})
+	return h.Shard().MemberOn(node).GetReplica()
+}
+
+// mayReturnTo reports whether the load lets the group go back to a follower. It always may go back to the leaders' zone.
+func (h *handover) mayReturnTo(follower uint64) bool {
+	m, node := h.Map(), pb.NodeOf(follower)
+	return m.InLeaderZone(node) && !m.InLeaderZone(pb.NodeOf(h.id)) || h.Health.HasRoom(h.shard, node, h.Runtime.Elapsed())
+}
+
+// giveWay begins a handover that the node's health or load calls for.
+func (h *handover) giveWay(phase handoverPhase, successor uint64, reason string) {
+	h.Logger.Info("handing over the lead, since this node is "+reason, "successor_node", pb.NodeOf(successor))
+	h.replica.countHandover()
+	h.begin(phase, successor)
+}
+
+func (r *Replica) countHandover() { r.handovers.Add(1) }
+
+// Handovers is how often the replica has begun to give the lead away because its node was slow or busy.
+func (r *Replica) Handovers() uint64 { return r.handovers.Load() }
+
+// Requests is how many the replica has applied since it was opened. It is the measure of its load.
+func (r *Replica) Requests() uint64 { return r.requests.Load() }
+
+// requestsIn counts the items of an entry's list (see Entry).
+func requestsIn(e *raftpb.Entry) uint64 {
+	if e.GetType() != raftpb.EntryNormal {
+		return 0
+	}
+	in := wal.NewCursor(e.Data)
+	_, _ = in.Number(), in.Number()
+	return uint64(len(in.Sized()) / listed)
 }
 
 // writeTime is how long a follower's writes take now. If that is long, they vary widely, so its slower ones count.
