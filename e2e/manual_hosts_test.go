@@ -16,7 +16,7 @@ mount -t tmpfs -o mode=700 tmpfs memory
 zones=(- a b c a b)
 echo 'record = "shared/record"' >topology.toml
 for i in 1 2 3; do printf '[[node]]\naddress = "10.0.0.%d:7400"\nzone = "%s"\n' $i ${zones[i]}; done >>topology.toml
-for i in 1 2 3 4 5; do printf '[[anchor]]\naddress = "10.0.1.%d:7401"\nzone = "%s"\n' $i ${zones[i]}; done >>topology.toml
+for i in 1 2 3 4 5; do printf '[[anchor]]\naddress = "10.0.0.%d:7401"\nzone = "%s"\n' $i ${zones[i]}; done >>topology.toml
 
 declare -A pids
 serve() { for folder; do ledgerlock serve "$folder" >>serve.log 2>&1 & pids[${folder##*/}]=$!; done; }

@@ -20,6 +20,7 @@ for arch in amd64 arm64; do
 	mkdir -p "$work/$name/completions"
 	GOOS=linux GOARCH=$arch build "$work/$name/ledgerlock"
 	cp packaging/{*.service,*.sysusers,alerts.yml,prometheus.yml} "$work/$name"
+	packaging/anchor-unit.sh >"$work/$name/ledgerlock-anchor@.service"
 	for shell in bash zsh fish; do
 		"$work/native" completion $shell >"$work/$name/completions/ledgerlock.$shell"
 	done

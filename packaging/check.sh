@@ -19,7 +19,10 @@ sed -n 's/^!//p' ../.dockerignore | while read -r pattern; do compgen -G "../$pa
 CGO_ENABLED=0 go -C "$work/context" build -trimpath -o /dev/null ./cmd/ledgerlock
 
 # systemd-analyze looks for the program, and only warns of a misspelt setting.
-for unit in *.service; do
-	sed "s|/usr/local/bin|$work|" "$unit" >"$work/$unit"
-	systemd-analyze verify --recursive-errors=no "$work/$unit"
+for unit in "$work"/*.service; do
+	sed -i "s|/usr/local/bin|$work|" "$unit"
+	systemd-analyze verify --recursive-errors=no "$unit"
 done
+
+# One host may run all of the units.
+[[ $(sed -n 's/^Environment=LEDGERLOCK_METRICS=//p' "$work"/*.service | sort -u | wc -l) == 3 ]]

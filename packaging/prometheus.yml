@@ -8,4 +8,4 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: ledgerlock
     static_configs:
-      - targets: [n1.example:7410, n2.example:7410, n3.example:7410, a1.example:7410, a2.example:7410, a3.example:7410]
+      - targets: [h1.example:7410, h2.example:7410, h3.example:7410, h1.example:7412, h2.example:7412, h3.example:7412]

@@ -30,6 +30,7 @@ If it can't reach one of those, it says so, and the token confirms that as well.
 	cmd.Flags().StringVar(&call.Confirm, "confirm", "", "the `token` that was shown with the evidence")
 	cmd.Flags().StringSliceVar(&call.Without, "without", nil, "go on without these `anchors`, which are dead or were put back, even if a bare majority is left")
 	cmd.Flags().BoolVar(&call.Moved, "moved", false, "the anchors whose data is a copy were only moved, and their originals are off for good")
+	cmd.Flags().BoolVar(&call.AnchorsNotRestored, "anchors-not-restored", false, "on the hosts whose nodes are behind, the anchors' disks were not put back")
 	var resumer deploy.Resumer
 	cmd.Flags().StringVar(&resumer.Archive, "archive", "", "also compare the disks with this `archive`: a directory, or s3://bucket/prefix")
 	cmd.Flags().StringVar(&resumer.Record, "record", "", "the `place` of the admins' record (default: the one that the cluster names)")
@@ -77,6 +78,9 @@ func resumptionError(cmd *cobra.Command, r *deploy.Resumption, call *pb.Resume) 
 		}
 		if call.Moved {
 			flags = append(flags, "--moved")
+		}
+		if call.AnchorsNotRestored {
+			flags = append(flags, "--anchors-not-restored")
 		}
 		return cli.Unconfirmed(call.Confirm, cli.Suggest(cmd, "resume", nil, flags...))
 	case len(r.Obstacles) > 0:
@@ -153,7 +157,7 @@ func describeResumption(r *deploy.Resumption, call *pb.Resume) string {
 	for _, problem := range unread(r) {
 		text += "NOT READ: " + cli.Harmless(problem) + "\n"
 	}
-	return text + "\n" + describeWord(r, call.Moved)
+	return text + "\n" + describeWord(r, call)
 }
 
 // unread says why the record or some archives could not be read.
@@ -199,7 +203,7 @@ func describeEvidence(r *deploy.Resumption) string {
 }
 
 // describeWord says what the admin states by confirming.
-func describeWord(r *deploy.Resumption, moved bool) string {
+func describeWord(r *deploy.Resumption, call *pb.Resume) string {
 	if r.FirstStart {
 		return "By confirming, you state that these folders have never served, and that no other cluster with this CA will serve again."
 	}
@@ -226,7 +230,10 @@ func describeWord(r *deploy.Resumption, moved bool) string {
 	if len(r.ArchivesUnread) > 0 {
 		text += ";\n  - no archive has anything later than the disks, although not all could be read"
 	}
-	if moved {
+	if call.AnchorsNotRestored {
+		text += ";\n  - no anchor was put back together with the node on its host"
+	}
+	if call.Moved {
 		text += ";\n  - each copy was made after its original last ran, and that original is off for good"
 	}
 	return text + ".\nIf that is false, the cluster can report a committed change as closed."

@@ -64,7 +64,8 @@ func planAnchorSet(m *pb.ClusterMap, dir, set string, addresses, zones []string)
 			return nil, nil, err
 		}
 		if len(zones) > 0 {
-			if err := putInZone(change, m, a.Name, zones[i%len(zones)]); err != nil {
+			a.Zone = zones[i%len(zones)]
+			if err := putInZone(change, m, a.Name, a.Zone); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -182,7 +183,7 @@ func prepareSuccessor(dir string, m *pb.ClusterMap, a *topology.Machine) error {
 		return topology.NoAnchor(m, a.Name)
 	}
 	old := t.Anchors[i]
-	a.Address, a.AnchorSet = cmp.Or(a.Address, old.Address), old.AnchorSet
+	a.Address, a.Zone, a.AnchorSet = cmp.Or(a.Address, old.Address), cmp.Or(a.Zone, old.Zone), old.AnchorSet
 	if f, err := folder.Read(filepath.Join(dir, a.Name)); err == nil && a.Address == old.Address {
 		a.Listen = cmp.Or(a.Listen, f.Listen)
 	}

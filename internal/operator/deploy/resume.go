@@ -68,7 +68,7 @@ func (m Resumer) Resume(ctx context.Context, call *pb.Resume) (*Resumption, erro
 	pool := connect(m.Admin)
 	defer pool.Close()
 	pool.RememberProofs(m.Proofs)
-	ask := &pb.Resume{Without: call.Without, Moved: call.Moved, WithinMs: m.Timeout.Milliseconds()}
+	ask := &pb.Resume{Without: call.Without, Moved: call.Moved, AnchorsNotRestored: call.AnchorsNotRestored, WithinMs: m.Timeout.Milliseconds()}
 	r, err := m.survey(ctx, pool, ask)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/operator/topology"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
 )
 
 // resolveOnly replaces name resolution for one test, which must not be parallel.
@@ -46,6 +47,8 @@ func TestInitSeesTwoNamesForOneHost(t *testing.T) {
 		"n1 n2 n3 a1 192.0.2.2 a3":    "anchor-2 shares the host 192.0.2.2 with node-2",
 		"n1 n2 n3 a1 a2 a1.example":   "anchor-3 shares the host 192.0.2.11 with anchor-1",
 		"n1 n2 here a1 a2 127.0.0.1":  "anchor-3 shares the host localhost with node-3",
+		"n1 n2 n3 n1 N2 n3.":          "",
+		"n1 n2 n3 n1 n2 n1":           "anchor-3 shares the host n1 with anchor-1",
 		"n1 n1.example n3 a1 a2 here": "", // nodes may share a host, and names need not resolve yet
 	} {
 		_, err := deploy.Init(t.TempDir(), onHosts(t, hosts))
@@ -72,4 +75,19 @@ func TestOnlyANewMachineIsRefusedForAnotherNameOfItsHost(t *testing.T) {
 	if _, err := topology.CompleteNode(running.ClusterMap(), &topology.Machine{Address: "a1.example:7400"}); err == nil || !strings.Contains(err.Error(), "shares the host") {
 		t.Errorf("a node on an anchor's host: %v", err)
 	}
+}
+
+func TestANodeAndAnAnchorMayShareAHostInOneZone(t *testing.T) {
+	resolveOnly(t, twoNames)
+	layout := onHosts(t, "n1 n2 n3 n2 n1 a3")
+	layout.DealZones(3)
+	_, err := deploy.Init(t.TempDir(), layout)
+	must.Fail(t, err, `anchor-1 is in the zone "zone-1" and node-2 in "zone-2"`)
+
+	layout = onHosts(t, "n1 n2 n3 n1 n2 a3")
+	layout.DealZones(3)
+	must.Get(deploy.Init(t.TempDir(), layout))
+	_, err = topology.CompleteNode(layout.ClusterMap(), &topology.Machine{Address: "a3:7400", Zone: "zone-1"})
+	must.Fail(t, err, "put them in one zone")
+	must.Get(topology.CompleteNode(layout.ClusterMap(), &topology.Machine{Address: "a3:7400", Zone: "zone-3"}))
 }

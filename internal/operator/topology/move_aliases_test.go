@@ -25,6 +25,7 @@ func TestMoveSeesTwoNamesForOneHost(t *testing.T) {
 	must.Fail(t, move(t, dir, "anchor", "anchor-3", "n1.example:7500"), "anchor-3 shares the host 192.0.2.1 with node-1")
 	must.Fail(t, move(t, dir, "node", "node-3", "a1.example:7500"), "anchor-1 shares the host 192.0.2.11 with node-3")
 	must.Do(move(t, dir, "anchor", "anchor-3", "a4:7500"))
+	must.Do(move(t, dir, "anchor", "anchor-3", "n1:7500"))
 }
 
 func TestEachMoveOfANodeWithAnEmptyDiskIsNews(t *testing.T) {

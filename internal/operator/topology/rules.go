@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/client/profile"
 	"github.com/ledgerlock/ledgerlock/internal/operator/adminrecord"
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
 )
 
@@ -101,24 +102,16 @@ func (t *Topology) completeMachines() error {
 	return nil
 }
 
-// HostOf returns an address's host in one spelling: "localhost" for all of loopback, and "" for every interface.
+// HostOf is pb.HostIn, and refuses a malformed address.
 func HostOf(address string) (string, error) {
 	host, port, err := net.SplitHostPort(address)
 	if n, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || n == 0 {
 		return "", fmt.Errorf("%q is not host:port", address)
 	}
-	ip, err := netip.ParseAddr(host)
-	switch {
-	case host == "" || ip.IsUnspecified():
-		return "", nil
-	case ip.IsLoopback():
-		return "localhost", nil
-	case err == nil:
-		return ip.Unmap().String(), nil
-	case !hostName.MatchString(host):
+	if _, err := netip.ParseAddr(host); err != nil && host != "" && !hostName.MatchString(host) {
 		return "", fmt.Errorf("%q is not a host name or an IP address", host)
 	}
-	return strings.ToLower(strings.TrimSuffix(host, ".")), nil
+	return pb.HostIn(address), nil
 }
 
 // IsLoopback reports whether only its own machine can reach an address.
@@ -184,25 +177,21 @@ func (t *Topology) completeAnchorSets() error {
 	return nil
 }
 
-// checkHosts refuses a layout in which one restored host would take back a node together with an anchor,
-// or two anchors of one set.
+// checkHosts refuses a layout in which one restored host would take back two anchors of one set. An anchor may share a node's host:
+// after a restore it is cold, and fills itself from its peers before it answers. See journal/anchors-on-the-nodes-hosts.md.
 func (t *Topology) checkHosts() error {
 	if t.Development || t.SharesHosts {
 		return nil
 	}
 	type hostInSet struct{ host, set string }
-	nodes, anchors := map[string]string{}, map[hostInSet]string{}
-	for at, m := range t.machines {
-		host, _ := HostOf(m.Address)
-		if at.table == "node" {
-			nodes[host] = m.Name
-			continue
+	anchors := map[hostInSet]string{}
+	for i, a := range t.Anchors {
+		at := hostInSet{pb.HostIn(a.Address), a.AnchorSet}
+		if other := anchors[at]; other != "" {
+			return entry{"anchor", i}.errorf("address", "%s shares the host %s with %s, so one snapshot would roll back both. "+
+				"A host has at most one anchor of a set: use another host, or set development = true", a.Name, at.host, other)
 		}
-		if other := cmp.Or(nodes[host], anchors[hostInSet{host, m.AnchorSet}]); other != "" {
-			return at.errorf("address", "%s shares the host %s with %s, so one snapshot would roll back both. "+
-				"Give it a host of its own, or set development = true", m.Name, host, other)
-		}
-		anchors[hostInSet{host, m.AnchorSet}] = m.Name
+		anchors[at] = a.Name
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ import (
 
 // Topology describes a cluster that is yet to be made. Zero values mean the defaults.
 type Topology struct {
-	// Development allows machines that share a host, a single replica and a single anchor.
+	// Development allows a set of anchors on one host, a single replica and a single anchor.
 	Development bool `toml:"development"`
 	// Record is the directory or the bucket for the admins' record. In a file, a relative path starts beside that file.
 	Record            string   `toml:"record"`

@@ -74,8 +74,7 @@ func TestBrokenTopology(t *testing.T) {
 		{`zone = "b"`, `name = "../b"`, `line 12: name of node 2: "../b" is not`},
 		{`zone = "b"`, `name = "Node-1"`, `line 12: name of node 2: "Node-1" is taken`},
 		{`zone = "b"`, `anchor_set = "west"`, `line 12: anchor_set of node 2: no anchor is in the set "west"`},
-		{`"a2.example:7401"`, `"N3.example.:7401"`, `line 22: address of anchor 2: anchor-2 shares the host n3.example with node-3`},
-		{`"a2.example:7401"`, `"a1.example:7402"`, `line 22: address of anchor 2: anchor-2 shares the host a1.example with anchor-1`},
+		{`"a2.example:7401"`, `"A1.example.:7402"`, `line 22: address of anchor 2: anchor-2 shares the host a1.example with anchor-1`},
 		{"[[anchor]]\naddress = \"a3.example:7401\"", ``, `a set has 3, 5, 6 or 9 anchors, and this one has 2: anchor-1, anchor-2`},
 		{sample(t), ``, `it has no [[node]]`},
 	} {
@@ -92,7 +91,7 @@ func TestLoopbackIsOneHost(t *testing.T) {
 		t.Fatal(err)
 	}
 	topology.Development = false
-	if err := topology.Complete(); err == nil || !strings.Contains(err.Error(), "anchor-1 shares the host localhost") {
+	if err := topology.Complete(); err == nil || !strings.Contains(err.Error(), "anchor-2 shares the host localhost") {
 		t.Fatalf("outside development mode: %v", err)
 	}
 }

@@ -42,10 +42,13 @@ func (v *survey) plan(call *pb.Resume) (*pb.ResumePlan, error) {
 		p.FirstStart = false
 		return p, nil
 	}
+	if !call.AnchorsNotRestored {
+		p.Vetoes = append(p.Vetoes, v.restoredHosts(p)...)
+	}
 	p.Vetoes = append(p.Vetoes, v.behindArchive(anchored, call.Archive)...)
 	// The first start is recorded once, so it can't be given to some sets now and to others later.
 	if p.Vetoes = append(p.Vetoes, v.rollbacks(anchored)...); len(p.Vetoes) == 0 && (!p.FirstStart || len(p.Obstacles) == 0) {
-		p.Token = tokenOf(p, call.Moved)
+		p.Token = tokenOf(p, call)
 	}
 	return p, nil
 }
@@ -211,12 +214,15 @@ func describeAnchor(name string, r *pb.AnchorReport, failure error) *pb.ResumePl
 }
 
 // tokenOf names the lives, and what is said of them. So a token is good for one outage.
-func tokenOf(p *pb.ResumePlan, moved bool) string {
+func tokenOf(p *pb.ResumePlan, call *pb.Resume) string {
 	hash := sha256.New()
 	for _, a := range p.Anchors {
 		if a.NeedsWord {
-			_, _ = fmt.Fprintln(hash, a.Name, a.Life, a.Budget, moved) // Writing to a hash can't fail.
+			_, _ = fmt.Fprintln(hash, a.Name, a.Life, a.Budget, call.Moved) // Writing to a hash can't fail.
 		}
+	}
+	if call.AnchorsNotRestored {
+		hash.Write([]byte("anchors not restored"))
 	}
 	if p.FirstStart {
 		return fmt.Sprintf("first-start-%.6x", hash.Sum(nil))

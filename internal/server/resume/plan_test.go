@@ -291,3 +291,46 @@ func TestNoWordStartsANewHistoryBesideAnAnchorWithAPast(t *testing.T) {
 		}
 	}
 }
+
+func TestMoreSharedHostsBehindThanTheBudgetNeedAFurtherConfirmation(t *testing.T) {
+	const refusal = "--anchors-not-restored"
+	for _, c := range []struct {
+		anchors, without string
+		behind           int // The first so many nodes are.
+		apart            bool
+		want             string
+	}{
+		{anchors: "ccc", behind: 1, want: "111"},
+		{anchors: "ccc", behind: 2, want: "a1, a2 is behind"},
+		{anchors: "ccc", behind: 3, want: refusal},
+		{anchors: "ccc", behind: 3, apart: true, want: "111"},
+		{anchors: "ccw", behind: 2, want: refusal},
+		{anchors: "wcc", behind: 2, want: ".11"}, // A warm anchor remembers.
+		{anchors: "cce", behind: 1, want: refusal},
+		{anchors: "ecc", behind: 1, want: "111"}, // One host counts once.
+		{anchors: "cc-", without: "a3", behind: 1, want: refusal},
+		{anchors: "ccc", without: "a1", behind: 1, want: ".00"},
+		{anchors: "ccccc", behind: 2, want: refusal},
+		{anchors: "ccccc", without: "a1 a2", behind: 2, want: "..000"},
+		{anchors: "www", behind: 3, want: "..."},
+	} {
+		v := surveyOf(c.anchors)
+		for i, a := range v.Anchors {
+			if a.Address = fmt.Sprintf("HOST-%d.:7401", i); c.apart {
+				a.Address = "other-" + a.Address
+			}
+		}
+		for i, n := range v.Nodes {
+			if n.Address = fmt.Sprintf("host-%d:7400", i); i < c.behind {
+				v.evidence[i].Logs[1] = &pb.NodeEvidence_Log{Shard: 1, Committed: lastIndex - 1, Last: lastIndex - 1}
+			}
+		}
+		call := &pb.Resume{Without: strings.Fields(c.without)}
+		expect(t, c, v, call, c.want)
+		token := must.Get(v.plan(call)).Token
+		call.AnchorsNotRestored = true
+		if p := must.Get(v.plan(call)); len(p.Vetoes) > 0 || p.Token == token && token != "" {
+			t.Errorf("%v: the confirmation gives the token %q and the vetoes %q", c, p.Token, p.Vetoes)
+		}
+	}
+}

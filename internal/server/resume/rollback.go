@@ -191,3 +191,33 @@ func (v *survey) restoredNodes(all anchored) (names []string) {
 	}
 	return names
 }
+
+// restoredHosts describes each set in which more anchors may have forgotten something than its word allows. It counts those that are empty,
+// and those that share the host of a node which is behind, since a snapshot of that host takes both back. It is no proof, so an admin can overrule it.
+func (v *survey) restoredHosts(p *pb.ResumePlan) (found []string) {
+	if v.Settings.Development { // All its machines are on one host.
+		return nil
+	}
+	for i, s := range v.sets {
+		var beside []string
+		var empty, budget uint32
+		for _, a := range p.Anchors {
+			if !a.NeedsWord || int(a.Set) != i {
+				continue
+			}
+			budget = a.Budget
+			isBeside := func(node string) bool { return pb.SameHost(v.NodeNamed(node).Address, v.Anchor(a.Name).Address) }
+			if isEmpty(s.reports[s.Place(a.Name)]) {
+				empty++
+			} else if slices.ContainsFunc(p.RestoredNodes, isBeside) {
+				beside = append(beside, a.Name)
+			}
+		}
+		if len(beside) > 0 && uint32(len(beside))+empty > budget {
+			found = append(found, fmt.Sprintf("the node on each host of %s is behind, so those hosts may have been put back whole, which is more than this set can make up for. "+
+				"If only the nodes' disks were put back or lost, add --anchors-not-restored. Otherwise return the newer disks, or leave those anchors out with --without",
+				strings.Join(beside, ", ")))
+		}
+	}
+	return found
+}

@@ -104,7 +104,8 @@ func (s *Service) resume(from *access.Sender, c *call.Call, call *pb.Resume) {
 		c.Fail(pb.Reply_DENIED, "only the first admin, whose register records it, may start a cluster for the first time")
 		return
 	default:
-		s.Logger.Warn("passing an admin's word on to the anchors", "admin", from.Who.Name, "first_start", plan.FirstStart, "moved", call.Moved, "without", call.Without)
+		s.Logger.Warn("passing an admin's word on to the anchors", "admin", from.Who.Name, "first_start", plan.FirstStart, "moved", call.Moved,
+			"anchors_not_restored", call.AnchorsNotRestored, "without", call.Without)
 		s.giveWord(found, plan, from.Who.Name, time.Duration(call.WithinMs)*time.Millisecond)
 	}
 	c.Answer(&pb.Reply{ResumePlan: plan})

@@ -81,6 +81,9 @@ func (s *sim) runSeed(seed uint64) Result {
 	s.begin()
 	s.startFaults()
 	s.addSiteFaults()
+	if seed%5 == 3 {
+		s.shareHosts()
+	}
 	s.startDecay()
 	s.startOfficer()
 	s.startReshaper()

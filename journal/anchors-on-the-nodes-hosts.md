@@ -1,0 +1,27 @@
+# Anchors on the nodes' hosts
+
+## The problem
+
+`init` refused an anchor on a node's host, since one snapshot would take back a promise together with the log that it checks. So the smallest production cluster had six hosts, the advised one ten, and a million appliances needed 42.
+
+That rule is from when anchors were trusted on their disks. Since [they vouch only for their memory](anchors-fill-themselves.md), a host that is put back has a cold anchor, which answers nobody until it has filled itself from warm peers. No quorum rule mentions hosts.
+
+## What changes, and what does not
+
+Safety while most anchors remember is the same. The price is in the admin's word: operators snapshot nodes' hosts, and so now snapshot anchors without meaning to. A false word becomes likelier.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What `resume` does about that | It counts each waiting anchor whose host's node is behind, with the empty ones. Beyond the budget it needs `--anchors-not-restored`. | Refusing for good would turn two wiped data disks and a power cut into a restore. Counting nodes on any host would change `resume` for clusters that share nothing. |
+| How it knows of a shared host | The addresses spell it alike, and `init` refuses two names that resolve to one. | A node that resolves names during an outage would guess when DNS is down too. A field in the map would be a second record of the same fact. |
+| One host in two zones | Refused for a new machine | `status` would say that the loss of either zone spares the other machine. |
+| Both units on one host | A second unit, which the build derives from the first | Both used port 7410 for metrics, so the second would not start. A new default in the old unit would break the scraping of existing anchors. |
+
+If every host goes back to one instant, no node is behind its anchors, and the count is zero. Only the archive, the record, a client or the admin can notice. That was so with separate hosts too, but took twice the snapshots.
+
+## Checks
+
+The simulator got its faults first (`hosts.go`): a host loses power, pauses, stalls, is cut off, wiped, cloned or restored, and several go back to one instant. The product needed no change to pass them.
+We also tried to check that `resume` never calls a node behind that has always had its own disk. One seed in 120 showed that it can, while a replica is still copying a log. So an honest power cut during a move or a split may ask for the flag.
+
+`e2e.TestThreeHostsMakeACluster` puts one host back, then two, and then reboots one while another is dead.
