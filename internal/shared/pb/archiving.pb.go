@@ -99,6 +99,7 @@ type ArchiveSupplement struct {
 	StartTag      []byte `protobuf:"bytes,7,opt,name=start_tag,json=startTag,proto3" json:"start_tag,omitempty"` // only if the call has no bookmark
 	EndTag        []byte `protobuf:"bytes,8,opt,name=end_tag,json=endTag,proto3" json:"end_tag,omitempty"`
 	Checkpoint    uint64 `protobuf:"varint,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // no entry after this one can have made the page lack anything
+	Swept         uint64 `protobuf:"varint,1700,opt,name=swept,proto3" json:"swept,omitempty"`        // from level 4 on: a retention has dropped, on this replica, the contents that the records before this position replace
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +193,13 @@ func (x *ArchiveSupplement) GetEndTag() []byte {
 func (x *ArchiveSupplement) GetCheckpoint() uint64 {
 	if x != nil {
 		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *ArchiveSupplement) GetSwept() uint64 {
+	if x != nil {
+		return x.Swept
 	}
 	return 0
 }
@@ -626,7 +634,7 @@ const file_archiving_proto_rawDesc = "" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1d\n" +
 	"\n" +
-	"next_since\x18\x03 \x01(\x04R\tnextSince\"\x85\x03\n" +
+	"next_since\x18\x03 \x01(\x04R\tnextSince\"\x9c\x03\n" +
 	"\x11ArchiveSupplement\x12,\n" +
 	"\x04next\x18\x01 \x01(\v2\x18.ledgerlock.ValuesCursorR\x04next\x12;\n" +
 	"\x06values\x18\x02 \x03(\v2#.ledgerlock.ArchiveSupplement.ValueR\x06values\x12\x10\n" +
@@ -639,7 +647,8 @@ const file_archiving_proto_rawDesc = "" +
 	"\aend_tag\x18\b \x01(\fR\x06endTag\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\t \x01(\x04R\n" +
-	"checkpoint\x1aK\n" +
+	"checkpoint\x12\x15\n" +
+	"\x05swept\x18\xa4\r \x01(\x04R\x05swept\x1aK\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +

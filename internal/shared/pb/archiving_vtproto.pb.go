@@ -73,6 +73,7 @@ func (m *ArchiveSupplement) CloneVT() *ArchiveSupplement {
 	r.MapVersion = m.MapVersion
 	r.Epoch = m.Epoch
 	r.Checkpoint = m.Checkpoint
+	r.Swept = m.Swept
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([]*ArchiveSupplement_Value, len(rhs))
 		for k, v := range rhs {
@@ -317,6 +318,9 @@ func (this *ArchiveSupplement) EqualVT(that *ArchiveSupplement) bool {
 		return false
 	}
 	if this.Checkpoint != that.Checkpoint {
+		return false
+	}
+	if this.Swept != that.Swept {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -612,6 +616,13 @@ func (m *ArchiveSupplement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Swept != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Swept))
+		i--
+		dAtA[i] = 0x6a
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Checkpoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checkpoint))
@@ -1094,6 +1105,9 @@ func (m *ArchiveSupplement) SizeVT() (n int) {
 	}
 	if m.Checkpoint != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Checkpoint))
+	}
+	if m.Swept != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Swept))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1741,6 +1755,25 @@ func (m *ArchiveSupplement) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Checkpoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Swept", wireType)
+			}
+			m.Swept = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Swept |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
