@@ -53,6 +53,10 @@ type NodeStatus struct {
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
 	// TurnsClientsAway is set if it has had no room for a client in the last few seconds.
 	TurnsClientsAway bool `json:"turns_clients_away,omitempty"`
+	// CallsByDatagram and CallsOverTLS count its clients' calls since it started. NoDatagrams says why it serves none, if so.
+	CallsByDatagram uint64 `json:"calls_by_datagram"`
+	CallsOverTLS    uint64 `json:"calls_over_tls"`
+	NoDatagrams     string `json:"no_datagrams,omitempty"`
 	// Slow is set while it is much slower than its peers, or has lately been. It then leads nothing that they can.
 	Slow *Slowness `json:"slow,omitempty"`
 
@@ -236,6 +240,7 @@ func nodeStatus(info *pb.NodeInfo, n *pb.NodeStatus) NodeStatus {
 		Release: link.Printable(f.GetRelease()), Uptime: time.Duration(f.GetUptimeMs()) * time.Millisecond,
 		DiskBytes: f.GetDiskBytes(), DiskFreeBytes: f.GetDiskFreeBytes(), DiskReserveBytes: f.GetDiskReserveBytes(), ShortOfSpace: f.GetShortOfSpace(),
 		Slow: slowness(n.GetSlowness()), Silent: n.GetClockMs() == 0, Unknown: n.GetUnknown(), TurnsClientsAway: f.GetTurnsClientsAway(),
+		CallsByDatagram: f.GetDatagrams().GetCalls(), CallsOverTLS: f.GetConnectionCalls(), NoDatagrams: link.Printable(f.GetDatagrams().GetOff()),
 	}
 	if at := n.GetIdentity().GetExpiresMs(); at > 0 && at < n.GetClockMs()-n.GetClockSkewMs() && s.Problem == "" {
 		s.Problem = fmt.Sprintf("its certificate expired at %s, so no new connection can be made: renew it", time.UnixMilli(at).UTC().Format(time.RFC3339))

@@ -187,7 +187,7 @@ func describeStatus(s *admin.Status) string {
 	if s.LeaderZone != "" {
 		text += "\nLeaders are kept in the zone " + cli.Quote(s.LeaderZone) + ", where they can be."
 	}
-	text += describeExpiries(s.Nodes)
+	text += describeDatagrams(s) + describeExpiries(s.Nodes)
 	if s.AccessUnconfirmed {
 		text += "\n\nThe cluster was restored, and serves only admin.toml until its access is confirmed. Run: ledgerlock clients"
 	}
@@ -207,6 +207,21 @@ func describeStatus(s *admin.Status) string {
 		text += "\n\nUnknown:\n  " + strings.Join(doubts, "\n  ")
 	}
 	return text
+}
+
+// describeDatagrams says how clients' calls have come, and names the nodes that take only TLS.
+func describeDatagrams(s *admin.Status) (text string) {
+	var byDatagram, all uint64
+	for _, n := range s.Nodes {
+		byDatagram, all = byDatagram+n.CallsByDatagram, all+n.CallsByDatagram+n.CallsOverTLS
+		if n.NoDatagrams != "" && !s.UpgradeUnfinished {
+			text += fmt.Sprintf("\n%s serves no datagrams: %s.", n.Name, n.NoDatagrams)
+		}
+	}
+	if all == 0 {
+		return text
+	}
+	return fmt.Sprintf("\nSince the nodes started, %d of clients' %d calls have come by datagram, and the rest over TLS.", byDatagram, all) + text
 }
 
 // describeExpiries names the clients that the alert on expiring certificates can't.

@@ -56,6 +56,7 @@ func (s scrape) anchor(m *anchor.Metrics) {
 func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 	f := status.Figures
 	s.gauge("connections", "Open connections that carry requests.", float64(status.Connections))
+	s.datagrams(f)
 	s.gauge("handshakes_waiting", "Clients that wait for their turn to connect.", float64(f.WaitingHandshakes))
 	s.counter("clients_turned_away_total", "Clients' connections for which this node had no room.", f.TurnedAway)
 	s.counter("handshakes_total", "TLS handshakes that this node has accepted.", f.FullHandshakes+f.ResumedHandshakes)
@@ -97,6 +98,17 @@ func (s scrape) node(status *pb.NodeStatus, m *pb.ClusterMap) {
 		if r.Shard == control.Group && r.Joined {
 			s.control(r.Figures, m)
 		}
+	}
+}
+
+func (s scrape) datagrams(f *pb.NodeFigures) {
+	const calls = "Clients' calls, by what has carried them."
+	s.with("transport", "datagram").counter("calls_total", calls, f.Datagrams.Calls)
+	s.with("transport", "tls").counter("calls_total", calls, f.ConnectionCalls)
+	s.flag("serves_datagrams", "Whether the node takes calls by UDP.", f.Datagrams.Off == "")
+	s.counter("tickets_total", "Tickets that it has given to clients.", f.Datagrams.Tickets)
+	for _, d := range f.Datagrams.Dropped {
+		s.with("reason", d.Reason).counter("datagrams_dropped_total", "Datagrams that it has not served.", d.Count)
 	}
 }
 

@@ -2220,12 +2220,11 @@ type Reply struct {
 	LastOwned            uint64         `protobuf:"fixed64,50,opt,name=last_owned,json=lastOwned,proto3" json:"last_owned,omitempty"` // answers install_keys: where the shard's range ends, now that it has them
 	Ticket               *Ticket        `protobuf:"bytes,1200,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The rest are only for datagrams. Their replies also have what a connection gets in notices: earliest_ms after a loss,
-	// renew, wants_proofs, slow_node, and queue_ms whenever there is a queue.
+	// renew, wants_proofs, slow_node, and queue_ms. A queue_ended has the tag of the last reply.
 	Hello      *Hello `protobuf:"bytes,1201,opt,name=hello,proto3" json:"hello,omitempty"`                               // answers a Ping
-	NodesStamp uint32 `protobuf:"fixed32,1202,opt,name=nodes_stamp,json=nodesStamp,proto3" json:"nodes_stamp,omitempty"` // changes whenever the nodes in that Hello have news
+	NodesStamp uint32 `protobuf:"fixed32,1202,opt,name=nodes_stamp,json=nodesStamp,proto3" json:"nodes_stamp,omitempty"` // changes whenever that Hello may have other nodes, or renew
 	DueInMs    int64  `protobuf:"varint,1203,opt,name=due_in_ms,json=dueInMs,proto3" json:"due_in_ms,omitempty"`         // with key_generation: as in Keys
-	// With BUSY, each of these says that the request was not served, or not this copy of it.
-	UnderWay    bool  `protobuf:"varint,1204,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`            // an earlier copy is, and its reply will go to where this one came from
+	// With BUSY, each of these says that the request was not served.
 	WrongDateMs int64 `protobuf:"varint,1205,opt,name=wrong_date_ms,json=wrongDateMs,proto3" json:"wrong_date_ms,omitempty"` // its date is not accepted, and this is the node's time
 	NeedsTicket bool  `protobuf:"varint,1206,opt,name=needs_ticket,json=needsTicket,proto3" json:"needs_ticket,omitempty"`   // its ticket has run out, or only a handshake can judge its holder
 	// With BUSY: the request was served, but its reply is too large for it. It needs padding to this size, or else TLS.
@@ -2633,13 +2632,6 @@ func (x *Reply) GetDueInMs() int64 {
 		return x.DueInMs
 	}
 	return 0
-}
-
-func (x *Reply) GetUnderWay() bool {
-	if x != nil {
-		return x.UnderWay
-	}
-	return false
 }
 
 func (x *Reply) GetWrongDateMs() int64 {
@@ -3311,7 +3303,7 @@ const file_client_proto_rawDesc = "" +
 	"\x10takes_compressed\x18\a \x01(\bR\x0ftakesCompressed\x12$\n" +
 	"\x04base\x18\b \x01(\v2\x10.ledgerlock.HeadR\x04base\x121\n" +
 	"\n" +
-	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xd5\x12\n" +
+	"stands_for\x18\xba\t \x01(\v2\x11.ledgerlock.WatchR\tstandsFor\"\xb7\x12\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x18.ledgerlock.Reply.StatusR\x06status\x12\x16\n" +
@@ -3375,8 +3367,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05hello\x18\xb1\t \x01(\v2\x11.ledgerlock.HelloR\x05hello\x12 \n" +
 	"\vnodes_stamp\x18\xb2\t \x01(\aR\n" +
 	"nodesStamp\x12\x1b\n" +
-	"\tdue_in_ms\x18\xb3\t \x01(\x03R\adueInMs\x12\x1c\n" +
-	"\tunder_way\x18\xb4\t \x01(\bR\bunderWay\x12#\n" +
+	"\tdue_in_ms\x18\xb3\t \x01(\x03R\adueInMs\x12#\n" +
 	"\rwrong_date_ms\x18\xb5\t \x01(\x03R\vwrongDateMs\x12\"\n" +
 	"\fneeds_ticket\x18\xb6\t \x01(\bR\vneedsTicket\x12\x1e\n" +
 	"\n" +

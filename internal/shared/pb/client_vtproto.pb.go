@@ -828,7 +828,6 @@ func (m *Reply) CloneVT() *Reply {
 	r.Hello = m.Hello.CloneVT()
 	r.NodesStamp = m.NodesStamp
 	r.DueInMs = m.DueInMs
-	r.UnderWay = m.UnderWay
 	r.WrongDateMs = m.WrongDateMs
 	r.NeedsTicket = m.NeedsTicket
 	r.NeedsSize = m.NeedsSize
@@ -2694,9 +2693,6 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.DueInMs != that.DueInMs {
-		return false
-	}
-	if this.UnderWay != that.UnderWay {
 		return false
 	}
 	if this.WrongDateMs != that.WrongDateMs {
@@ -5208,18 +5204,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.UnderWay {
-		i--
-		if m.UnderWay {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4b
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.DueInMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueInMs))
 		i--
@@ -7306,9 +7290,6 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.DueInMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueInMs))
-	}
-	if m.UnderWay {
-		n += 3
 	}
 	if m.WrongDateMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrongDateMs))
@@ -13616,26 +13597,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 1204:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnderWay", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.UnderWay = bool(v != 0)
 		case 1205:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrongDateMs", wireType)
