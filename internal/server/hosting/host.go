@@ -152,6 +152,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 	h.evidence.Store(&pb.NodeEvidence{Incarnation: record.Version.Incarnation})
 	h.Goroutines.Go(h.reviewLeftovers)
 	h.Goroutines.Go(h.reviewFullStores)
+	h.Goroutines.Go(h.reviewSplitOff)
 	h.Goroutines.Go(h.runChecks)
 	h.Goroutines.Go(h.repeatHeartbeats)
 

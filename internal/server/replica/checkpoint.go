@@ -29,6 +29,7 @@ type checkpointer struct {
 		advise(s *store.Store) bool
 		noteRetentionConfirmed(at time.Duration)
 		tidy(write func() error) error
+		keepUp(s *store.Store, step store.UpkeepStep) (upkept, error)
 	}
 	applier interface {
 		isOverfull() bool
@@ -43,6 +44,7 @@ type checkpointer struct {
 
 	state      *store.Store
 	collection *background.Job
+	upkeep     upkeep
 	retentionCheck
 
 	unstored      int           // This is the weight of the entries applied since the last checkpoint began.
@@ -51,15 +53,16 @@ type checkpointer struct {
 	taken         int64         // This is the log's disk usage when the first unstored entry was applied.
 	overdue       bool          // The next checkpoint begins as soon as there is anything to write.
 	compacted     int           // This was the value of unstored when the log was last compacted.
-	checkpointing bool          // A checkpoint or a collection step is running. The two take turns.
+	checkpointing bool          // A checkpoint, or a step of collection or upkeep, is running. They take turns.
 	nextCollect   time.Duration // The next collection step is due at this time.
 	contents      time.Duration // This is the retention of contents, as last seen.
 }
 
-// checkpoint is the outcome of one, or of a step of collection.
+// checkpoint is the outcome of one, or of a step of collection or upkeep.
 type checkpoint struct {
-	err  error
-	took time.Duration
+	err    error
+	took   time.Duration
+	upkept *upkept // This is nil unless it is upkeep.
 }
 
 // busy reports whether a checkpoint or a step of collection is running.
@@ -94,6 +97,7 @@ func (c *checkpointer) checkpointIfDue() {
 		c.catchUp.keepSegments()
 		write := c.state.Checkpoint()
 		c.inBackground(write)
+	case c.mayKeepUp(now) && c.beginUpkeep(now):
 	case now >= c.nextCollect:
 		// A store follows a retention only once that is durable, and whoever has just set one may be waiting for the space.
 		if contents := c.state.Retention().Contents; contents != c.contents {
@@ -110,10 +114,19 @@ func (c *checkpointer) checkpointIfDue() {
 
 // nextChore is when a checkpoint or a step of collection may next be due, if no entry comes.
 func (c *checkpointer) nextChore() time.Duration {
+	next := c.nextCollect
 	if c.unstored > 0 {
-		return min(c.deadline, c.nextCollect)
+		next = min(next, c.deadline)
 	}
-	return c.nextCollect
+	if c.upkeep.advanced {
+		next = min(next, c.upkeep.notBefore)
+	}
+	return next
+}
+
+// mayKeepUp is false while a step of collection has waited for one of upkeep.
+func (c *checkpointer) mayKeepUp(now time.Duration) bool {
+	return !c.upkeep.advanced || now < c.nextCollect
 }
 
 // checkpointDue also counts what the whole log has taken of a disk with little room, since one small entry can hold a segment.
@@ -127,7 +140,7 @@ func (c *checkpointer) inBackground(write func() error) {
 	c.Runtime.Go(func() {
 		began := c.Runtime.Elapsed()
 		err := c.replica.tidy(write)
-		c.inbox.Put(event{checkpointed: &checkpoint{err, c.Runtime.Elapsed() - began}})
+		c.inbox.Put(event{checkpointed: &checkpoint{err: err, took: c.Runtime.Elapsed() - began}})
 	})
 }
 
@@ -142,7 +155,12 @@ func (r *Replica) tidy(write func() error) error {
 }
 
 func (c *checkpointer) checkpointed(done *checkpoint) error {
-	c.checkpointing, c.nextCollect = false, c.elections(collectEvery)
+	c.checkpointing = false
+	if done.upkept != nil {
+		c.noteUpkeep(*done.upkept, done.took)
+		return done.err
+	}
+	c.nextCollect = c.elections(collectEvery)
 	if c.state.Collecting() {
 		rest := max(c.collection.Charge(background.Routine, done.took), done.took) // Its steps are long.
 		if disk := c.Log.Disk(); disk.Spare() < disk.Reserve {                     // Commits will soon wait for this very space.

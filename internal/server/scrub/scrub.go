@@ -121,6 +121,13 @@ func (sc *Scrubber) TakesOn(err error) bool {
 	return ok
 }
 
+// Found takes on some chunks with damaged contents.
+func (sc *Scrubber) Found(damaged []store.Chunk) {
+	for _, chunk := range damaged {
+		sc.toMend(unmended{chunk: chunk})
+	}
+}
+
 // Imported takes on a chunk that a copy has brought with a placeholder.
 func (sc *Scrubber) Imported(chunk store.Chunk) { sc.toMend(unmended{chunk: chunk, imported: true}) }
 
@@ -222,9 +229,7 @@ func (sc *Scrubber) Scrub() bool {
 	step, err := s.Scrub(scrubStep)
 	sc.nextScrub = sc.Runtime.Elapsed() + sc.Background.NewJob().Charge(background.Routine, sc.Runtime.Elapsed()-began)
 	sc.Note(s, err, false)
-	for _, chunk := range step.Damaged {
-		sc.toMend(unmended{chunk: chunk})
-	}
+	sc.Found(step.Damaged)
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	if step.Finished {

@@ -243,7 +243,7 @@ func (g *Shard) ReadFailed(c *call.Call, err error) {
 		if r := g.replica.Load(); r != nil {
 			r.Damaged(err)
 		}
-	} else if !errors.Is(err, store.ErrClosed) && !errors.Is(err, ledger.ErrOvertaken) {
+	} else if !errors.Is(err, store.ErrClosed) && !errors.Is(err, ledger.ErrOvertaken) && !errors.Is(err, store.ErrSpent) {
 		g.set.Logger.Error("cannot read the store", "shard", g.Id, "error", err)
 	}
 	g.set.Router.Park(c)

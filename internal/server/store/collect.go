@@ -59,8 +59,7 @@ type collector struct {
 	values   interface{ Retention() Retention }
 	segments interface {
 		pinsMoreThan(count int, before position) bool
-		deletePins(b *pebble.Batch, done func(pin) bool)
-		releasePins(done func(pin) bool)
+		evacuate(evacuation) ([]pin, []Chunk, error)
 		unpinReleased()
 	}
 

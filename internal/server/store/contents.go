@@ -13,7 +13,7 @@ import (
 
 // A receipt's request holds its sealed contents, and is most of what a commit weighs. Under load it stays
 // in the segment where the log wrote it, and the store keeps a pointer. It is copied into Pebble if that
-// segment is mostly padding, if it came by transfer, or when a retention lets the segment go.
+// segment is mostly padding, if it came by transfer, or when the store leaves the segment (evacuate.go).
 
 // Request is a request as it stands in the log.
 type Request struct {
@@ -56,6 +56,14 @@ func (ps *pointers) appendTo(b []byte) []byte {
 		b, end = binary.BigEndian.AppendUint32(b, p.checksum), p.offset+p.size
 	}
 	return b
+}
+
+// weight is the size of their contents.
+func (ps *pointers) weight() (total int64) {
+	for _, p := range ps.list {
+		total += int64(p.size)
+	}
+	return total
 }
 
 func parsePointers(chunk position, row []byte) (pointers, error) {
@@ -131,6 +139,9 @@ func (s *recordSet) Request(receipt *Found) ([]byte, error) {
 	if isPlaceholder(request) {
 		return nil, lostAt(at)
 	}
+	if request == nil && err == nil {
+		return nil, s.splitOff.check(receipt.Object)
+	}
 	return request, err
 }
 
@@ -188,7 +199,8 @@ func (s *pinSet) writePointers(b *pebble.Batch, chunk []record, scratch *pointer
 		}
 	}
 	if len(scratch.list) > 0 {
-		s.pins[len(s.pins)-1].last = scratch.list[len(scratch.list)-1].position
+		pin := &s.pins[len(s.pins)-1]
+		pin.last, pin.weight = scratch.list[len(scratch.list)-1].position, pin.weight+scratch.weight()
 		_ = b.Set(chunk[0].chunk().key(pointersRow), scratch.appendTo(make([]byte, 0, 512)), nil)
 	}
 	return nil

@@ -265,10 +265,14 @@ func (d *db) await(flush <-chan struct{}) error {
 func (d *db) quiet() bool {
 	d.following.Lock()
 	defer d.following.Unlock()
+	return !d.hasSnapshots()
+}
+
+func (d *db) hasSnapshots() bool {
 	for range d.snapshots.Range {
-		return false
+		return true
 	}
-	return true
+	return false
 }
 
 func (d *db) close() error {

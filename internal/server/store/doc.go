@@ -11,6 +11,7 @@
 //	Writing    checkpoint, ingest, index, contents, pins
 //	Reading    find, search_cache, list, scan, sequential_reads
 //	Dropping   retention, collect, superseded, sweep
+//	Upkeep     upkeep, evacuate, splitoff, purge
 //	Copying    snapshot, split, import, size
 //	Pebble     db, block_cache, compaction, and package pebblefs for its files
 //	Damage     scrub, reading, suspect, mend, placeholder, dropped, raw_tables, quarantine, readonly

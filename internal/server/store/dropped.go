@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 	"github.com/ledgerlock/ledgerlock/internal/shared/proof"
 )
 
@@ -108,7 +109,12 @@ func (m *mender) Forget(chunk Chunk, dropped Positions) (left int, err error) {
 
 // replacedIn returns the receipts of a chunk that a later one has replaced, or whose objects have been split off for good.
 func replacedIn(p *pebble.DB, chunk position) (replaced Positions, err error) {
-	_, lastOwned, err := spentBefore(p, math.MaxUint64)
+	lastOwned := uint64(math.MaxUint64)
+	err = eachSplitSnapshot(p, func(_ string, _ uint64, b *pb.Bequest) {
+		if b.Spent {
+			lastOwned = min(lastOwned, b.First-1)
+		}
+	})
 	if err != nil {
 		return 0, err
 	}

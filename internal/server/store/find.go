@@ -25,9 +25,10 @@ type Found struct {
 // recordSet finds records and their requests, in the memtables or in Pebble.
 type recordSet struct {
 	*memtables
-	db    *db
-	log   *wal.Pins
-	heads interface {
+	db       *db
+	log      *wal.Pins
+	splitOff *splitOff
+	heads    interface {
 		object(name string, create bool) (*cached, error)
 	}
 	values interface {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,14 +17,12 @@ var ErrBadRow = errors.New("malformed row")
 // Import brings a store up to another's snapshot. No entry may be applied meanwhile, and none may
 // wait for a checkpoint. Until Finish returns, the store is still exactly as of its old entry.
 type Import struct {
-	store   *Store
-	pending []*pb.Transfer_Row // These are the rows that change. They are written together at the end.
-	marks   []uint64           // There is one for each frame of records, so that a retention sweeps them in steps.
-	// gathered are rows of contents, in order, that wait for a file of their own.
-	gathered     []*pb.Transfer_Row
-	gatheredSize int
-	progress     *pb.Progress
-	swept        []position // This says how far each source has swept.
+	store    *Store
+	pending  []*pb.Transfer_Row // These are the rows that change. They are written together at the end.
+	marks    []uint64           // There is one for each frame of records, so that a retention sweeps them in steps.
+	gathered gatherer           // No other row needs these contents before Finish.
+	progress *pb.Progress
+	swept    []position // This says how far each source has swept.
 	*sources
 }
 
@@ -37,7 +34,7 @@ type sources struct {
 
 // Import starts an import.
 func (s *Store) Import() *Import {
-	im := &Import{store: s, sources: new(sources)}
+	im := &Import{store: s, sources: new(sources), gathered: gatherer{db: s.db}}
 	if s.lastImport != nil {
 		s.lastImport.next = im.sources
 	}
@@ -96,33 +93,11 @@ func (im *Import) Add(rows []*pb.Transfer_Row) error {
 	return im.store.db.write(0, false, func(p *pebble.DB, b *pebble.Batch) error {
 		index.writeTo(b)
 		for _, row := range contents {
-			if err := im.gather(p, b, row); err != nil {
+			if err := im.gathered.add(p, b, row); err != nil {
 				return err
 			}
 		}
 		return setAll(b, records)
-	})
-}
-
-// importFile is about the size of the files that an import writes, in bytes.
-const importFile = 16 << 20
-
-// gather keeps a row for the next file. No other row needs it before Finish.
-func (im *Import) gather(p *pebble.DB, b *pebble.Batch, row *pb.Transfer_Row) (err error) {
-	if n := len(im.gathered); n > 0 && (im.gatheredSize >= importFile || bytes.Compare(row.Key, im.gathered[n-1].Key) <= 0) {
-		err = im.writeGathered(p, b)
-	}
-	im.gathered, im.gatheredSize = append(im.gathered, row), im.gatheredSize+len(row.Key)+len(row.Value)
-	return err
-}
-
-func (im *Import) writeGathered(p *pebble.DB, b *pebble.Batch) error {
-	gathered, size := im.gathered, im.gatheredSize
-	im.gathered, im.gatheredSize = nil, 0
-	return im.store.db.writeRows(p, b, size, func(set func(key, row []byte)) {
-		for _, row := range gathered {
-			set(row.Key, row.Value)
-		}
 	})
 }
 
@@ -134,7 +109,7 @@ func (im *Import) Finish(at Point) error {
 		}
 	}
 	err := im.store.db.write(0, true, func(p *pebble.DB, b *pebble.Batch) error {
-		if err := im.writeGathered(p, b); err != nil {
+		if err := im.gathered.write(p, b); err != nil {
 			return err
 		}
 		// An empty store has no contents of its own to drop. Sweeping all that it has copied would only hold up what is new.
@@ -167,7 +142,7 @@ func setAll(b *pebble.Batch, rows []*pb.Transfer_Row) (err error) {
 }
 
 // Flush writes the rows that the import holds in memory, so that the disk's free space accounts for them.
-func (im *Import) Flush() error { return im.store.db.write(0, true, im.writeGathered) }
+func (im *Import) Flush() error { return im.store.db.write(0, true, im.gathered.write) }
 
 // HasLeftovers reports whether copies have left contents beyond the store's last entry.
 func (s *Store) HasLeftovers() (found bool) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // rows passes on rows with positions, all of one kind and in order.
@@ -23,6 +25,36 @@ func (d *db) writeRows(p *pebble.DB, b *pebble.Batch, size int, all rows) error 
 	}
 	all(into(b))
 	return nil
+}
+
+// gatherer holds rows of contents, in order, that wait for a file of their own.
+type gatherer struct {
+	db   *db
+	rows []*pb.Transfer_Row
+	size int
+}
+
+// gatheredFile is about the size of those files, in bytes.
+const gatheredFile = 16 << 20
+
+// add keeps a row for the next file.
+func (g *gatherer) add(p *pebble.DB, b *pebble.Batch, row *pb.Transfer_Row) (err error) {
+	if n := len(g.rows); n > 0 && (g.size >= gatheredFile || bytes.Compare(row.Key, g.rows[n-1].Key) <= 0) {
+		err = g.write(p, b)
+	}
+	g.rows, g.size = append(g.rows, row), g.size+len(row.Key)+len(row.Value)
+	return err
+}
+
+// write is writeRows for those that are waiting.
+func (g *gatherer) write(p *pebble.DB, b *pebble.Batch) error {
+	rows, size := g.rows, g.size
+	g.rows, g.size = nil, 0
+	return g.db.writeRows(p, b, size, func(set func(key, row []byte)) {
+		for _, row := range rows {
+			set(row.Key, row.Value)
+		}
+	})
 }
 
 // into returns a function that puts rows in a batch. Batch.Set fails only on an indexed batch.

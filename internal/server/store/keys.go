@@ -28,9 +28,11 @@ import (
 //	r position                   up to chunkRecords records of one entry, each a link back and a body (author.go, missing.go).
 //	                             One that was dropped has no body, and a superseded refusal says when that was (superseded.go).
 //	s name                       modified, then a value of the state machine's own
-//	t                            the entry that ended a split, then the next object whose contents may be its child's, if any
+//	t                            nothing that is still read: release 0.5 has its own form of the x row here
 //	u                            the key at which the scrub goes on
 //	v locator version position   nothing: finds the receipt of a milestone
+//	w                            the revision of the root key for which the values have been purged (purge.go)
+//	x                            the last hash that the shard has kept, then the position up to which it has dropped the contents above that
 //
 // A locator is an object's hash, which two objects can share; the record has the name.
 // Modified is the index of the entry that last changed the row.
@@ -54,9 +56,10 @@ const (
 	idRow          = 'i'
 	recordsRow     = 'r'
 	valueRow       = 's'
-	splitOffRow    = 't'
 	scrubRow       = 'u'
 	versionRow     = 'v'
+	purgedRow      = 'w'
+	splitOffRow    = 'x'
 )
 
 // MaxRecords is the most records that one entry can make.
@@ -163,8 +166,8 @@ func lastInFile(kind byte) byte {
 		return collectedRow
 	case sweptRow <= kind && kind <= objectRow:
 		return objectRow
-	case valueRow <= kind && kind <= versionRow:
-		return versionRow
+	case valueRow <= kind && kind <= splitOffRow:
+		return splitOffRow
 	}
 	return kind
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,6 +14,11 @@ import (
 type pin struct {
 	segment     wal.SegmentID
 	first, last position
+	// weight is the size of the contents that they lead to, if it is weighed. Otherwise it is read again, but not before weighAt.
+	weight   int64
+	weighed  bool
+	weighAt  time.Duration
+	failures int // So many evacuations have met contents in it that they could not read.
 }
 
 func (p pin) key() []byte {
@@ -21,11 +27,12 @@ func (p pin) key() []byte {
 
 // pinSet is the segments that a store points into. It belongs to whoever writes a checkpoint.
 type pinSet struct {
-	db  *db
-	log *wal.Pins
+	db      *db
+	log     *wal.Pins
+	elapsed func() time.Duration
 
 	pins     []pin // The oldest is first.
-	released []pin // A sweep has released these, but a snapshot may still need them.
+	released []pin // An evacuation has released these, but a snapshot may still need them.
 }
 
 // pinned reports whether a segment is, or has just become, the last of the pins.
@@ -36,7 +43,7 @@ func (s *pinSet) pinned(segment wal.SegmentID, at position) bool {
 	if !s.log.PinIfDense(segment) {
 		return false
 	}
-	s.pins = append(s.pins, pin{segment, at, at})
+	s.pins = append(s.pins, pin{segment: segment, first: at, last: at, weighed: true})
 	return true
 }
 
@@ -49,6 +56,9 @@ func (s *pinSet) pointTo(b *pebble.Batch, rs *records) (c copies) {
 	}
 	for _, p := range s.pins[touched:] {
 		_ = b.Set(p.key(), p.last.appendTo(p.first.appendTo(nil)), nil)
+		if p.weighed {
+			s.log.Weigh(p.segment, p.weight)
+		}
 	}
 	return c
 }
@@ -58,26 +68,18 @@ func (s *pinSet) pinsMoreThan(count int, before position) bool {
 	return len(s.pins) > count && s.pins[count].first < before
 }
 
-// deletePins deletes the rows of some pins.
-func (s *pinSet) deletePins(b *pebble.Batch, done func(pin) bool) {
-	for _, pin := range s.pins {
-		if done(pin) {
-			_ = b.Delete(pin.key(), nil)
-		}
-	}
+// find returns the number of a segment's pin.
+func (s *pinSet) find(segment wal.SegmentID) (int, bool) {
+	return slices.BinarySearchFunc(s.pins, segment, func(p pin, id wal.SegmentID) int { return p.segment.Compare(id) })
 }
 
-// releasePins follows deletePins, once its batch is durable.
-func (s *pinSet) releasePins(done func(pin) bool) {
-	for _, pin := range s.pins {
-		if done(pin) {
-			s.released = append(s.released, pin)
-		}
-	}
-	s.pins = slices.DeleteFunc(s.pins, done)
+// release takes out pins whose rows have been deleted durably.
+func (s *pinSet) release(pins []pin) {
+	s.released = append(s.released, pins...)
+	s.pins = slices.DeleteFunc(s.pins, func(p pin) bool { return slices.Contains(pins, p) })
 }
 
-// unpinReleased lets go of the segments that sweeps have released, once no reader can still follow a pointer into them.
+// unpinReleased lets go of the segments that have been released, once no reader can still follow a pointer into them.
 // The log's current segment may have been pinned again since its release, for newer contents, and then it stays.
 func (s *pinSet) unpinReleased() {
 	if len(s.released) == 0 || !s.db.quiet() {
@@ -94,6 +96,7 @@ func (s *pinSet) unpinReleased() {
 // loadPins pins the segments that the store points into. One that is missing or damaged costs only its contents, which can be mended.
 func (s *pinSet) loadPins(p *pebble.DB) error {
 	pins, err := readPins(p)
+	s.log.UnweighAll() // The shard may still pin segments for an earlier store, which this one will never leave.
 	for _, pin := range pins {
 		s.log.Pin(pin.segment)
 	}
@@ -108,7 +111,7 @@ func readPins(p *pebble.DB) (pins []pin, err error) {
 			return corrupt("a pin is malformed")
 		}
 		segment := wal.SegmentID{Incarnation: binary.BigEndian.Uint64(key[1:]), Number: binary.BigEndian.Uint64(key[9:])}
-		pins = append(pins, pin{segment, positionIn(row[:8]), positionIn(row)})
+		pins = append(pins, pin{segment: segment, first: positionIn(row[:8]), last: positionIn(row)})
 		return nil
 	})
 	return pins, err

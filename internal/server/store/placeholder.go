@@ -90,8 +90,12 @@ func readPointedOrLost(log logReader, key, row []byte, want func(position) bool,
 	if err != nil {
 		return err
 	}
+	return ps.readOrLost(log, want, visit)
+}
+
+func (ps *pointers) readOrLost(log logReader, want func(position) bool, visit func(position, []byte)) error {
 	var next position // All before it have been passed on.
-	err = ps.read(log, want, func(at position, request []byte) {
+	err := ps.read(log, want, func(at position, request []byte) {
 		visit(at, request)
 		next = at + 1
 	})

@@ -173,7 +173,7 @@ func (s *Store) DropQuarantined(c Config) error {
 		return err
 	}
 	c.Log.UnpinAllBut(func(segment wal.SegmentID) bool {
-		_, pinned := slices.BinarySearchFunc(s.pins, segment, func(p pin, id wal.SegmentID) int { return p.segment.Compare(id) })
+		_, pinned := s.find(segment)
 		return pinned
 	})
 	return nil

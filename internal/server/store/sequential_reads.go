@@ -105,14 +105,19 @@ func (s *recordSet) Requests(records []*pb.RecordPage_Record, visit func(i int, 
 	for i, r := range records {
 		found[i].Kind, found[i].position = proof.Kind(r.Statement[0]), position(r.Position)
 	}
-	return s.requests(found, visit)
+	return s.requests(found, func(i int, request []byte, err error) error {
+		if request == nil && err == nil {
+			err = s.splitOff.check(string(proof.ObjectInBody(records[i].Statement)))
+		}
+		return visit(i, request, err)
+	})
 }
 
 func (s *recordSet) requests(records []Found, visit func(i int, request []byte, err error) error) error {
 	s.findRecentRequests(records)
 	var result error
 	err := s.db.use(func(db *pebble.DB) error {
-		p := db.NewSnapshot() // A sweep may be moving requests from one kind of row to the other.
+		p := db.NewSnapshot() // An evacuation may be moving requests from one kind of row to the other.
 		defer p.Close()
 		r := requestReader{log: s.log, pointers: nearbyRows{db: p, kind: pointersRow}, contents: nearbyRows{db: p, kind: contentsRow}}
 		defer r.pointers.close()
@@ -134,7 +139,7 @@ func (s *recordSet) requests(records []Found, visit func(i int, request []byte, 
 // LoadRequests reads about size bytes of some receipts' requests together, so that Request needs no disk for them. It leaves any error to Request.
 func (s *recordSet) LoadRequests(receipts []Found, size int) {
 	_ = s.requests(receipts, func(i int, request []byte, err error) error {
-		receipts[i].request, receipts[i].dropped = request, request == nil && err == nil
+		receipts[i].request, receipts[i].dropped = request, request == nil && err == nil && s.splitOff.check(receipts[i].Object) == nil
 		if size -= len(request); size <= 0 {
 			return ErrEnough
 		}

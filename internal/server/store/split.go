@@ -19,7 +19,7 @@ import (
 // A child's store is a copy of the rows of its range, at the same positions, and its log goes on from the entry of
 // the split. Those rows don't change after that entry, so any later state of any of the parent's stores gives the
 // same child. The parent keeps them, but once its child needs them no more it leaves them out of what it sends,
-// and a retention drops their contents (sweep.go).
+// and drops their contents (splitoff.go).
 
 const splitSnapshotPrefix = "heir/"
 

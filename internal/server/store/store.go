@@ -27,6 +27,9 @@ type Store struct {
 	scrubber  // scrub.go finds damage.
 	mender    // mend.go replaces damaged contents.
 
+	splitOff splitOff // splitoff.go drops the contents that the shard has given away.
+	purging  purging  // purge.go removes earlier versions of the values.
+
 	db       *db
 	log      *wal.Pins
 	config   Config // This is what it was opened with.
@@ -42,9 +45,9 @@ func newStore(d *db, c Config, readOnly bool) *Store {
 	s.memtables = memtables{active: newMemtable(seed{})}
 	s.objectSet = objectSet{memtables: &s.memtables, db: d, objects: newCache(), maxObjects: cmp.Or(c.Objects, defaultObjects)}
 	s.valueSet = valueSet{memtables: &s.memtables, db: d, readOnly: readOnly}
-	s.recordSet = recordSet{memtables: &s.memtables, db: d, log: c.Log, heads: &s.objectSet, values: &s.valueSet}
+	s.recordSet = recordSet{memtables: &s.memtables, db: d, log: c.Log, heads: &s.objectSet, values: &s.valueSet, splitOff: &s.splitOff}
 	s.liveCounter = liveCounter{memtables: &s.memtables, heads: &s.objectSet, records: &s.recordSet}
-	s.pinSet = pinSet{db: d, log: c.Log}
+	s.pinSet = pinSet{db: d, log: c.Log, elapsed: c.Elapsed}
 	s.collector = collector{db: d, log: c.Log, memory: &s.memtables, values: &s.valueSet, segments: &s.pinSet, elapsed: c.Elapsed}
 	s.scrubber = scrubber{db: d, log: c.Log}
 	s.mender = mender{db: d, log: c.Log, records: &s.recordSet}
@@ -62,7 +65,10 @@ func Open(c Config) (*Store, error) {
 		err = s.load()
 	}
 	if err == nil {
-		err = d.use(func(p *pebble.DB) error { return errors.Join(s.loadAge(p), s.loadPins(p)) })
+		err = d.use(func(p *pebble.DB) error {
+			s.loadPurged(p)
+			return errors.Join(s.loadAge(p), s.loadPins(p))
+		})
 	}
 	if err == nil {
 		err = s.writeSecondValues()

@@ -43,6 +43,8 @@ type Log struct {
 	fragments map[uint32][]*Record
 	// ends outlast the fragments, so that a replica that has joined can still be salvaged.
 	ends map[uint32]Ends
+	// condemned is the newest segment that must go however dense it is (evacuees.go).
+	condemned SegmentID
 	// current has the shards that had not been dropped, as far as Open could tell. It is never changed.
 	current map[uint32]bool
 	overlooked
@@ -53,6 +55,7 @@ type segment struct {
 	id            SegmentID
 	highest       map[uint32]uint64 // This is the highest index of each shard that has entries here.
 	pinnedBy      []uint32          // These shards have pinned the segment.
+	weights       map[uint32]int64  // These shards point to so many of its bytes (evacuees.go).
 	readers       int               // This counts the calls of ReadIfKept that are under way.
 	stray         bool              // Open did not replay it, and no store has been found to point into it.
 	used, payload int               // This process wrote this many bytes of batches, and of entries in them.
@@ -67,12 +70,13 @@ func newLog(dir host.Dir, segmentSize int) *Log {
 
 // Write makes records durable, with one fsync. After an error the log can only be closed.
 func (l *Log) Write(incarnation uint64, records []*Record) error {
-	if len(records) == 0 {
+	movesOn := l.MustMoveOn()
+	if len(records) == 0 && !movesOn {
 		return nil
 	}
 	b := batch{records: l.withLinks(records)}
 	size := l.wholeUnits(b.sizeBound())
-	starts := size > l.room
+	starts := size > l.room || movesOn
 	if starts {
 		b = l.firstBatch(records)
 		if err := l.startSegment(incarnation, l.wholeUnits(b.sizeBound())); err != nil {

@@ -37,7 +37,8 @@ func (p *Pins) with(id SegmentID, f func(*segment)) bool {
 // PinIfDense pins a segment that is worth keeping. One written under a light load is mostly padding.
 func (p *Pins) PinIfDense(id SegmentID) (pinned bool) {
 	p.with(id, func(s *segment) {
-		if pinned = len(s.pinnedBy) > 0 || s.payload >= p.log.segmentSize/4 && s.payload >= s.used/4*3; pinned {
+		dense := len(s.pinnedBy) > 0 || s.payload >= p.log.segmentSize/4 && s.payload >= s.used/4*3
+		if pinned = dense && !p.log.condemns(id); pinned {
 			p.pin(s)
 		}
 	})
@@ -84,6 +85,7 @@ func (p *Pins) UnpinAllBut(keep func(SegmentID) bool) {
 	for _, s := range p.log.segments {
 		if !keep(s.id) {
 			p.unpin(s)
+			delete(s.weights, p.shard)
 		}
 	}
 }

@@ -19,6 +19,9 @@ import (
 // keptPrefix starts the names of those that only an operator deletes.
 const keptPrefix = "unlisted-"
 
+// IsKept reports whether a file is one of those.
+func IsKept(name string) bool { return strings.HasPrefix(name, keptPrefix) }
+
 // Sparing puts off the deletion of some files of one directory.
 type Sparing struct {
 	vfs.FS

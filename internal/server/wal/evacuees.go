@@ -1,0 +1,106 @@
+package wal
+
+import "slices"
+
+// Shards share segments, so one stays for as long as any store points into it. Each store tells the log how many bytes
+// it points to, which is its weight there. From those the log names the evacuees: the segments that all stores should copy
+// their contents out of (store/evacuate.go). Weights are only advice. A segment still goes only once nobody pins it.
+
+const (
+	// A segment is sparse once the stores' weights are below so many tenths of its size. One is pinned only
+	// if three quarters of it are entries, so that takes a loss. A store copies at most 2.4 bytes for each that this frees.
+	sparseTenths = 7
+	// maxEvacuees keeps the stores in step, since a segment's space comes back only when the last of them has left it.
+	maxEvacuees = 16
+)
+
+// Weigh tells the log how many bytes of a segment the store points to. That still counts after Unpin,
+// since the other stores will soon follow a retention out of the segment, and copy far less that way.
+func (p *Pins) Weigh(id SegmentID, bytes int64) {
+	var weighed *segment
+	p.with(id, func(s *segment) {
+		if weighed = s; s.weights == nil {
+			s.weights = map[uint32]int64{}
+		}
+		s.weights[p.shard] = bytes
+	})
+	if weighed != nil {
+		p.log.sizeOf(weighed) // Evacuees needs this, and can't wait for the disk.
+	}
+}
+
+// Unweigh takes that back. The segment is no evacuee while a shard pins it without a weight, since that one may not be able to leave.
+func (p *Pins) Unweigh(id SegmentID) { p.with(id, func(s *segment) { delete(s.weights, p.shard) }) }
+
+// UnweighAll is Unweigh for every segment.
+func (p *Pins) UnweighAll() {
+	p.log.mu.Lock()
+	defer p.log.mu.Unlock()
+	for _, s := range p.log.segments {
+		delete(s.weights, p.shard)
+	}
+}
+
+// Evacuees returns the segments that the store should leave next, oldest first.
+// All stores together copy at most room bytes before any of these can go.
+func (p *Pins) Evacuees(room int64) (own []SegmentID) {
+	l := p.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	chosen, taken := 0, int64(0)
+	for _, s := range l.segments[:max(len(l.segments)-1, 0)] { // The last may still grow.
+		weight, known := s.weight()
+		size := s.size.Load()
+		if !known || weight > room || 10*weight >= sparseTenths*size && !l.condemns(s.id) || l.needed(s) || l.held(s) {
+			continue
+		}
+		// It counts with its size, so that a store which is ahead of the others gets no more room by having copied.
+		if taken += size; chosen == maxEvacuees || chosen > 0 && taken > room {
+			break
+		}
+		if chosen++; slices.Contains(s.pinnedBy, p.shard) {
+			own = append(own, s.id)
+		}
+	}
+	return own
+}
+
+// weight is the sum of the stores' weights. It is known if the segment is pinned, and all who pin it have given one.
+func (s *segment) weight() (total int64, known bool) {
+	for _, shard := range s.pinnedBy {
+		if _, ok := s.weights[shard]; !ok {
+			return 0, false
+		}
+	}
+	for _, weight := range s.weights {
+		total += weight
+	}
+	return total, len(s.pinnedBy) > 0
+}
+
+// Condemn makes evacuees of all segments up to one, however dense they are. If that is the current one, the next write starts another.
+func (l *Log) Condemn(through SegmentID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.condemned = through
+}
+
+// condemns needs the lock.
+func (l *Log) condemns(id SegmentID) bool { return id.Compare(l.condemned) <= 0 }
+
+// MustMoveOn reports whether the newest segment is condemned. Even a Write without records then starts another.
+func (l *Log) MustMoveOn() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.segments) > 0 && l.condemns(l.segments[len(l.segments)-1].id)
+}
+
+// Newest returns the segment that has the last write that has returned, or the zero value if there is none.
+func (l *Log) Newest() SegmentID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 {
+		return SegmentID{}
+	}
+	return l.segments[len(l.segments)-1].id
+}
