@@ -15,8 +15,10 @@ import (
 type RootKeyStatus struct {
 	InUse string `json:"in_use"`
 	// Settled means that no node needs any other key, even to restart.
-	Settled bool           `json:"settled"`
-	Nodes   []NodeRootKeys `json:"nodes"`
+	Settled bool `json:"settled"`
+	// Purged means that it is settled, and that no node's data directory holds a key that is wrapped under any other.
+	Purged bool           `json:"purged"`
+	Nodes  []NodeRootKeys `json:"nodes"`
 }
 
 // NodeRootKeys are the root keys in one node's folder.
@@ -24,6 +26,10 @@ type NodeRootKeys struct {
 	Name    string   `json:"name"`
 	Keys    []string `json:"keys"`
 	Problem string   `json:"problem,omitempty"` // Problem says why the node's keys are not settled.
+	// OldWraps says why the node's data directory may hold keys under an earlier root key. It is empty if that holds none.
+	OldWraps string `json:"old_wraps,omitempty"`
+	// OldWrapsStay means that the node won't remove those by itself.
+	OldWrapsStay bool `json:"old_wraps_stay,omitempty"`
 }
 
 // RootKeys describes the root keys.
@@ -57,8 +63,18 @@ func rootKeyStatus(s *pb.ClusterStatus) *RootKeyStatus {
 		case n.RootRevision < s.Keyring.GetRootRevision(), slices.ContainsFunc(n.NeededRootKeys, other):
 			node.Problem = "its disk still needs an older root key"
 		}
+		switch wraps := n.GetOldWraps(); {
+		case s.Keyring.GetRootRevision() == 0: // There has been no other root key.
+		case n == nil, n.RootRevision < s.Keyring.GetRootRevision():
+			node.OldWraps = node.Problem
+		case wraps == nil:
+			node.OldWraps, node.OldWrapsStay = "it runs release 0.5, which keeps them", true
+		default:
+			node.OldWraps, node.OldWrapsStay = link.Printable(wraps.GetWhere()), wraps.GetStay()
+		}
 		status.Nodes, status.Settled = append(status.Nodes, node), status.Settled && node.Problem == ""
 	}
+	status.Purged = status.Settled && !slices.ContainsFunc(status.Nodes, func(n NodeRootKeys) bool { return n.OldWraps != "" })
 	return status
 }
 

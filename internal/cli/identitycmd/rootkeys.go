@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/cli"
 	"github.com/ledgerlock/ledgerlock/internal/operator/deploy"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/keycommand"
 	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
@@ -77,7 +78,8 @@ func rootUseCommand() *cobra.Command {
 		Use:   "use ID",
 		Short: "Wrap all keys under a root key that every node has, and wait until none needs another",
 		Long: `Wrap all keys under a root key that every node has, and wait until none needs another.
-It then replaces the keys that the old one could unwrap: it rotates twice, and replaces the issuer's key.`,
+It then replaces the keys that the old one could unwrap: it rotates twice, and replaces the issuer's key.
+Last, it waits while the nodes remove every key that is under the old one from their disks, which rewrites the contents in their logs.`,
 		Args: cli.Arguments("ID"),
 	}
 	f := cli.AddClientFlags(cmd)
@@ -119,12 +121,15 @@ It then replaces the keys that the old one could unwrap: it rotates twice, and r
 			if err != nil {
 				return fmt.Errorf("the root key is in use, but keys that the old one has wrapped still are too, until you run this again: %w", err)
 			}
-			text := describeRoot(id, true)
+			if status, err = awaitPurge(cmd, c); err != nil {
+				return fmt.Errorf("the root key is in use, and `keys root status` says when no disk has keys under the old one: %w", err)
+			}
+			text := describeRoot(id, true) + "\n" + describePurge(status)
 			if len(issuer.Earlier) > 0 {
 				text += "\nThe issuer has a new key too. If the old root key has leaked, end the earlier certificates once their clients have renewed: " +
 					cli.Suggest(cmd, "issuer", []string{"retire"})
 			}
-			return f.Print(cmd, map[string]any{"in_use": id, "settled": true}, text)
+			return f.Print(cmd, map[string]any{"in_use": id, "settled": true, "purged": status.Purged}, text)
 		})
 	}
 	return cmd
@@ -139,6 +144,44 @@ func replaceWrappedKeys(c *cli.Invocation) (admin.Issuer, error) {
 	}
 	c.NoteAccess()
 	return c.Admin().Issuer(c.Ctx)
+}
+
+// awaitPurge returns the status once no node is still removing old wraps, or none has got any further for the command's time-out.
+func awaitPurge(cmd *cobra.Command, c *cli.Invocation) (*admin.RootKeyStatus, error) {
+	var last []admin.NodeRootKeys
+	advancedAt, notedAt := time.Now(), time.Now()
+	for pause := 50 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
+		c.Timer.Reset(c.Timeout)
+		status, err := c.Admin().RootKeys(c.Ctx)
+		if err != nil {
+			return nil, err
+		}
+		working := slices.DeleteFunc(slices.Clone(status.Nodes), func(n admin.NodeRootKeys) bool { return n.OldWraps == "" || n.OldWrapsStay })
+		if !slices.EqualFunc(working, last, func(a, b admin.NodeRootKeys) bool { return a.OldWraps == b.OldWraps }) {
+			last, advancedAt = working, time.Now()
+		}
+		if len(working) == 0 || time.Since(advancedAt) > c.Timeout {
+			return status, nil
+		}
+		if time.Since(notedAt) > 10*time.Second {
+			cli.Note(cmd, "waiting for %s: %s", working[0].Name, working[0].OldWraps)
+			notedAt = time.Now()
+		}
+		host.Sleep(c.Ctx, host.Real, pause)
+	}
+}
+
+func describePurge(s *admin.RootKeyStatus) string {
+	if s.Purged {
+		return "No node's files hold a key under an older one. Blocks that their disks have freed still may."
+	}
+	text := "Files may still hold keys under an older one."
+	for _, n := range s.Nodes {
+		if n.OldWraps != "" {
+			text += fmt.Sprintf("\n  %s: %s", n.Name, n.OldWraps)
+		}
+	}
+	return text
 }
 
 func rootStatusCommand() *cobra.Command {
@@ -162,7 +205,7 @@ func describeRootKeys(s *admin.RootKeyStatus) string {
 	for _, n := range s.Nodes {
 		nodes.Row(n.Name, cmp.Or(strings.Join(n.Keys, " "), "-"), cmp.Or(n.Problem, "ok"))
 	}
-	return fmt.Sprintf("%s\n%s", &nodes, describeRoot(s.InUse, s.Settled))
+	return fmt.Sprintf("%s\n%s\n%s", &nodes, describeRoot(s.InUse, s.Settled), describePurge(s))
 }
 
 func describeRoot(id string, settled bool) string {

@@ -21,6 +21,13 @@ func (l *Log) Reshape(ctx context.Context, roster *pb.Record) bool {
 	return anchored.Wait(ctx, host.Forever)
 }
 
+// Touch makes a write that changes nothing, so that an idle log leaves a segment that is condemned. It is for the caller of Reshape.
+func (l *Log) Touch(ctx context.Context) {
+	if roster := l.roster.Load(); roster != nil {
+		l.Reshape(ctx, roster)
+	}
+}
+
 // MapVersion is the newest map that the node has anchored, or 0 before it has joined its anchors.
 func (l *Log) MapVersion() uint64 { return l.roster.Load().GetMapVersion() }
 

@@ -14,6 +14,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
@@ -45,6 +46,9 @@ func PartName(shard uint32) string { return fmt.Sprint("shard-", shard) }
 
 // SeedName is its name beside a node's log, where that shard's replica looks for it.
 func SeedName(shard uint32) string { return fmt.Sprint("0-seed-", shard) }
+
+// IsSeedName reports whether a name is a seed's, or that of its temporary file.
+func IsSeedName(name string) bool { return strings.HasPrefix(name, "0-seed-") }
 
 // ErrDamaged means that a file is not as it was written.
 var ErrDamaged = errors.New("it is damaged or cut short")

@@ -77,6 +77,7 @@ type Host struct {
 	evidence atomic.Pointer[pb.NodeEvidence]
 	salvage
 	leftovers leftovers
+	purge     purge
 
 	// These belong to the goroutine of Run.
 	replicas  []*hosted
@@ -153,6 +154,7 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 	h.Goroutines.Go(h.reviewLeftovers)
 	h.Goroutines.Go(h.reviewFullStores)
 	h.Goroutines.Go(h.reviewSplitOff)
+	h.Goroutines.Go(h.purgeOldWraps)
 	h.Goroutines.Go(h.runChecks)
 	h.Goroutines.Go(h.repeatHeartbeats)
 
@@ -174,6 +176,9 @@ func (h *Host) Run(logs map[uint32]*wal.Record) error {
 			if err := h.WAL.Collect(); err != nil {
 				return err
 			}
+		}
+		if h.WAL.MustMoveOn() {
+			h.Log.Touch(h.Ctx)
 		}
 		h.keepSettledMaps(earlier, m)
 		earlier = m

@@ -26,6 +26,7 @@ func (n *node) Status() *pb.NodeStatus {
 	n.clients.DescribeExpiry(status.Identity)
 	n.describeCA(status.Identity)
 	n.shards.DescribeRoots(status.Identity)
+	status.Identity.OldWraps = n.hosting.DescribeOldWraps()
 	n.hosting.DescribeSpace(status)
 	status.Space = n.Space()
 	if n.Runtime == host.Real {

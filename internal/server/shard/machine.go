@@ -34,7 +34,7 @@ func (g *Shard) openMachine(s *store.Store) (replica.Machine, error) {
 		state, err := control.Load(s)
 		g.control.Store(state)
 		m.learn(state.Map)
-		return m, cmp.Or(err, m.noteRoots(0))
+		return m, cmp.Or(err, m.noteRoots(0, nil))
 	}
 	var err error
 	if m.ledger, err = ledger.Open(g.Info(), s, g.set.RootKeys); err != nil {
@@ -50,7 +50,7 @@ func (g *Shard) openMachine(s *store.Store) (replica.Machine, error) {
 	for _, growth := range m.ledger.Growths() {
 		g.learnGrowth(growth, growth.TimeMs)
 	}
-	return m, m.noteRoots(0)
+	return m, m.noteRoots(0, nil)
 }
 
 // learn passes a map of the control group on to the node, after the changes of the access log that it brings.
@@ -141,7 +141,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 			return err
 		}
 		m.control.Store(state)
-		if err := m.noteRoots(at.Index); err != nil {
+		if err := m.noteRoots(at.Index, request); err != nil {
 			return err
 		}
 		m.learn(state.Map)
@@ -166,7 +166,7 @@ func (m *machine) apply(request *pb.Request, encoded []byte, at ledger.Position,
 		m.commits.add(m.ledger.Level())
 	}
 	if request.GetInstallKeys() != nil {
-		if err := m.noteRoots(at.Index); err != nil {
+		if err := m.noteRoots(at.Index, request); err != nil {
 			return err
 		}
 		now := int64(s.Runtime.Elapsed())

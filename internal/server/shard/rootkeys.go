@@ -5,11 +5,13 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/ledgerlock/ledgerlock/internal/server/control"
 	"github.com/ledgerlock/ledgerlock/internal/server/ledger"
 	"github.com/ledgerlock/ledgerlock/internal/server/store"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/seal"
 )
 
 // rootsNeeded is which root keys a replica needs. A restart replays its log from its last checkpoint,
@@ -19,10 +21,108 @@ type rootsNeeded struct {
 	needs    []string // It needs these as of the last entry applied.
 	revision uint64   // This is the last change of the root key that it has completed.
 	index    uint64   // This is the entry at which it did so.
+
+	// sole is the root key that all keys in its state are under, or nothing if there are several.
+	// No entry after soleAfter has brought a key under another.
+	sole      string
+	soleAfter uint64
+}
+
+// rootSightings counts the times that a node's replicas have met a key under another root key than the last.
+type rootSightings struct {
+	mu    sync.Mutex
+	last  string
+	count uint64
+}
+
+func (s *rootSightings) note(roots []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, root := range roots {
+		if s.last != "" && root != s.last {
+			s.count++
+		}
+		s.last = root
+	}
+}
+
+func (s *rootSightings) total() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.count
+}
+
+// rootsIn returns the root keys that the keys in a request are under. It may be nil.
+func rootsIn(request *pb.Request) (roots []string) {
+	call := request.GetControl()
+	for _, k := range []*pb.Keyring{request.GetInstallKeys(), call.GetRotate().GetTo(), call.GetRewrapped()} {
+		roots = append(roots, seal.RootOf(k.GetSecret()), seal.RootOf(k.GetActiveKey()), seal.RootOf(k.GetNextKey()))
+	}
+	return append(roots, seal.RootOf(call.GetIssuer().GetKey().GetWrapped()))
+}
+
+// distinct returns some IDs in order, each once, and without the empty one.
+func distinct(lists ...[]string) []string {
+	return slices.Compact(slices.DeleteFunc(slices.Sorted(slices.Values(slices.Concat(lists...))), func(id string) bool { return id == "" }))
+}
+
+// noteSoleRoot follows an entry with a request, or the opening of the store, which has neither.
+func (m *machine) noteSoleRoot(r *rootsNeeded, index uint64, request *pb.Request) {
+	held := distinct(r.needs, []string{seal.RootOf(m.Shard.control.Load().GetIssuer().GetWrapped())})
+	met := distinct(held, rootsIn(request))
+	m.set.sightings.note(met)
+	if r.soleAfter = index; len(held) == 1 {
+		r.sole = held[0]
+	}
+	if old := m.roots.Load(); old != nil && index != 0 && old.sole == r.sole && len(met) == 1 {
+		r.soleAfter = old.soleAfter
+	}
+}
+
+// SoleRoot is what a node's replicas say of the root key together.
+type SoleRoot struct {
+	// Settled says that every replica's store has all keys under Root, and has passed each entry with a key under another.
+	// Only Sightings holds without it.
+	Settled bool
+	// Root is noRoot if the node has no replica. It then can't know the root key in use, so it should keep no key at all.
+	Root     string
+	Revision uint64
+	// First says that the cluster has had no other root key.
+	First  bool
+	Stores []*store.Store
+	// Sightings rises whenever a replica meets a key under another root key than the last. The rest is no older than it.
+	Sightings uint64
+}
+
+const noRoot = "none"
+
+// SoleRoot returns that.
+func (s *Set) SoleRoot() SoleRoot {
+	sole := SoleRoot{Sightings: s.sightings.total()}
+	unsettled := sole
+	for g := range s.All() {
+		r, replica := g.roots.Load(), g.replica.Load()
+		if !g.Hosted() && replica == nil {
+			continue
+		}
+		if r == nil || replica == nil || r.store != replica.CurrentStore() || r.sole == "" || r.store.Stored().Index < r.soleAfter {
+			return unsettled
+		}
+		if sole.Stores != nil && (r.sole != sole.Root || r.revision != sole.Revision) {
+			return unsettled
+		}
+		sole.Root, sole.Revision, sole.Stores = r.sole, r.revision, append(sole.Stores, r.store)
+	}
+	if sole.Stores == nil {
+		s.sightings.note([]string{noRoot})
+		sole.Root, sole.Sightings = noRoot, s.sightings.total()
+	}
+	sole.Settled, sole.First = true, sole.Stores != nil && sole.Revision == 0
+	return sole
 }
 
 // noteRoots follows an entry that may have changed the keys. A replica that lacks a root key halts here.
-func (m *machine) noteRoots(index uint64) error {
+func (m *machine) noteRoots(index uint64, request *pb.Request) error {
 	r := rootsNeeded{store: m.store}
 	keyring := m.Shard.control.Load().GetKeyring()
 	if m.ledger != nil {
@@ -35,7 +135,9 @@ func (m *machine) noteRoots(index uint64) error {
 	r.revision, r.index = keyring.GetRootRevision(), index
 	if old := m.roots.Load(); old != nil && index != 0 && old.revision == r.revision {
 		r.index = old.index
-	} else if replica := m.replica.Load(); replica != nil && index != 0 {
+	}
+	m.noteSoleRoot(&r, index, request)
+	if replica := m.replica.Load(); replica != nil && index != 0 && (r.index == index || r.soleAfter == index && r.sole != "" && r.revision > 0) {
 		replica.CheckpointSoon() // An admin is waiting to give up the old key.
 	}
 	m.roots.Store(&r)

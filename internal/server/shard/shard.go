@@ -80,6 +80,7 @@ type Set struct {
 	earliest  atomic.Int64 // This is the least date for a new ID, in milliseconds. It only rises.
 
 	quotas      quota.Limits
+	sightings   rootSightings
 	lastFence   atomic.Uint32 // This is the group that has last answered afterAnyFence.
 	turns       *turns.Table
 	resubmitted Batch // This belongs to the goroutine of the turns.

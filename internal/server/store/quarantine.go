@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerlock/ledgerlock/internal/server/store/pebblefs"
 	"github.com/ledgerlock/ledgerlock/internal/server/wal"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 )
@@ -181,6 +182,12 @@ func (s *Store) DropQuarantined(c Config) error {
 
 // HasUnlisted reports whether the store has tables that its manifest does not list (pebblefs/unlisted.go).
 func (s *Store) HasUnlisted() bool { return s.db.sparing.HasUnlisted() }
+
+// KeepsUnlisted reports whether its directory has any that only an operator deletes.
+func (s *Store) KeepsUnlisted() bool {
+	names, _ := s.db.sparing.List(s.db.dir) // A purge lists it too, and fails if it can't.
+	return slices.ContainsFunc(names, pebblefs.IsKept)
+}
 
 // KeepUnlisted keeps them until an operator deletes them.
 func (s *Store) KeepUnlisted() error {

@@ -123,6 +123,9 @@ func (s *Store) reload(rows []*pb.Transfer_Row) error {
 	return nil
 }
 
+// Dir is the store's directory.
+func (s *Store) Dir() string { return s.db.dir }
+
 // Close drops what no checkpoint has written.
 func (s *Store) Close() error { return s.db.close() }
 

@@ -95,6 +95,21 @@ func (l *Log) MustMoveOn() bool {
 	return len(l.segments) > 0 && l.condemns(l.segments[len(l.segments)-1].id)
 }
 
+// Unstoring returns the shards whose stores have yet to take entries from the segments up to one, in order.
+func (l *Log) Unstoring(through SegmentID) (shards []uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		for shard, highest := range s.highest {
+			if highest > l.stored[shard] && s.id.Compare(through) <= 0 && !slices.Contains(shards, shard) {
+				shards = append(shards, shard)
+			}
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}
+
 // Newest returns the segment that has the last write that has returned, or the zero value if there is none.
 func (l *Log) Newest() SegmentID {
 	l.mu.Lock()
