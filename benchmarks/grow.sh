@@ -11,7 +11,7 @@
 #   FILL_S (15), at FILL_RATE (60000) commits a second
 #   WINDOW_S (60), for which RATE (5000) goes on from the change
 #   SETTLE_S (10), for the last checkpoints after that
-#   ADD (6), the nodes to add
+#   ADD (6), the nodes to add, and SETUP_S (10), for the load to find its objects
 #   DATA_DIR      holds the cluster (the temporary directory)
 #   STATE_DIR     holds the clients' intents (/dev/shm)
 set -euo pipefail
@@ -46,7 +46,7 @@ for machine in "$work"/{anchor,node}-*; do serve "${machine##*/}"; done
 load --rate "${FILL_RATE:-60000}" --duration "${FILL_S:-15}s"
 report before
 
-start=$(($(date +%s) + ${SETUP_S:-5}))
+start=$(($(date +%s) + ${SETUP_S:-10}))
 load --rate "$rate" --start "$(date --utc --date "@$start" +%FT%TZ)" --duration "${window}s" &
 running=$!
 while (($(date +%s) < start)); do sleep 0.02; done

@@ -29,5 +29,7 @@ func TestNoLiveDiskKeepsAKeyUnderARootKeyThatWasGivenUp(t *testing.T) {
 		}
 		return nil
 	}))
-	known.Issue(t, "live-disk-keeps-old-wraps", brokenIf(opens, "the old root key opens a generation's key on the node's disk"))
+	if opens {
+		t.Error("the old root key opens a generation's key on the node's disk")
+	}
 }

@@ -2,6 +2,7 @@
 //
 // A leader checks both before the log, so a refusal is never a verdict and replicas apply entries as ever. Live bytes
 // follow from the store's heads. Growth is an allowance that refills steadily, and that leaders pass on through the log (logged.go). So neither runs out with age.
+// Only a disk does. Under the default growth, its last eighth is therefore for the clients that have sent least.
 //
 // A node has one Limits, and a Meter for each shard. Any goroutine may use them.
 package quota
@@ -30,6 +31,10 @@ const (
 	slowSize = 512
 	// Those calls have a day's allowance of their own, which is the client's growth, or minOverdraft if that is more.
 	minOverdraft = 64 << 20
+	// A client that is crowding the disk has only this much for those calls.
+	crowdingOverdraft = 1 << 20
+	// leastCeiling is a total that never counts as crowding.
+	leastCeiling = 64 << 20
 	// minSweep is the fewest accounts that are worth a search for those that can be forgotten.
 	minSweep = 4096
 )
@@ -50,21 +55,40 @@ type Limits struct{ latest atomic.Pointer[limits] }
 
 // limits are the quotas of one map, on a disk of one size.
 type limits struct {
-	from    *pb.ClusterMap
-	disk    int64
-	general pb.Quota
-	byName  map[string]pb.Quota
+	from     *pb.ClusterMap
+	disk     int64
+	general  pb.Quota
+	byName   map[string]pb.Quota
+	replicas int64 // The node has so many shards, and at least one.
 }
 
 // Of returns a client's quota on a node.
 func (q *Limits) Of(name string, m *pb.ClusterMap, node uint32, disk int64) pb.Quota {
+	known := q.on(m, node, disk)
+	return known.byName[name].Or(known.general)
+}
+
+// Ceiling returns the total above which a client is crowding a node's disk, on which commits may use spare more bytes. It is 0 if there is none.
+// The ceiling falls with that space, so the largest writers are refused first, and one alone leaves a ninth of the disk to the others.
+func (q *Limits) Ceiling(name string, m *pb.ClusterMap, node uint32, disk, spare int64) int64 {
+	if spare >= disk/8 {
+		return 0
+	}
+	known := q.on(m, node, disk)
+	if known.byName[name].Or(known.byName[""]).Growth != 0 { // An admin has said what this client may send.
+		return 0
+	}
+	return max(8*spare/known.replicas, leastCeiling)
+}
+
+func (q *Limits) on(m *pb.ClusterMap, node uint32, disk int64) *limits {
 	known := q.latest.Load()
 	if known == nil || known.from != m || known.disk != disk {
 		byName := m.Quotas()
-		known = &limits{m, disk, byName[""].Or(m.DefaultQuota(node, disk)), byName}
+		known = &limits{m, disk, byName[""].Or(m.DefaultQuota(node, disk)), byName, m.ShardsOn(node)}
 		q.latest.Store(known)
 	}
-	return known.byName[name].Or(known.general)
+	return known
 }
 
 // Heads knows the live bytes on a shard, as store.LiveAbove does.
@@ -78,6 +102,7 @@ type Write struct {
 	Size           int    // This is the size that it would have in the log without compression.
 	Call           uint64 // This is a hash that every try of one small call shares.
 	Quota          pb.Quota
+	Ceiling        int64 // This is Limits.Ceiling.
 	Now            time.Duration
 }
 
@@ -98,9 +123,17 @@ type account struct {
 	slowedUntil  time.Duration // Its small calls so far have been paid for by then.
 	queue        waitQueue
 	unlogged     float64 // It has been charged this much since its growth was last logged.
+	// total is all that it has been charged, and loggedTotal what the log last said of that. No retention lowers them.
+	total, loggedTotal float64
+	crowding           bool // Its total was above the ceiling at its last call.
 }
 
-func (a account) overdraft() float64 { return max(a.perDay, minOverdraft) }
+func (a account) overdraft() float64 {
+	if a.crowding {
+		return crowdingOverdraft
+	}
+	return max(a.perDay, minOverdraft)
+}
 
 func (a account) refilled(now time.Duration) account {
 	if now > a.at {
@@ -122,6 +155,9 @@ func (m *Meter) AdmitCommit(w Write, heads Heads) error {
 	defer m.mu.Unlock()
 	if m.charge(w) {
 		return nil
+	}
+	if m.accounts[xxhash.Sum64String(w.Client)].crowding {
+		return &ExceededError{m.describeGrowth(w) + ": have an admin make space, or set its limit with `ledgerlock quota --growth`"}
 	}
 	return &ExceededError{m.describeGrowth(w) + ": wait, or have an admin raise it with `ledgerlock quota --growth`"}
 }
@@ -156,7 +192,7 @@ func (a *account) overdraw(w Write) (wait time.Duration) {
 		wait = min(time.Duration(math.Ceil(max(lacking, 0)/a.overdraft()*float64(day))), maxPause)
 	}
 	if wait = max(wait, slowedUntil-w.Now-slowBurst*slowPace); wait <= 0 {
-		a.slowedUntil, a.overdrawn, a.unlogged = slowedUntil, overdrawn, a.unlogged+cost
+		a.slowedUntil, a.overdrawn, a.unlogged, a.total = slowedUntil, overdrawn, a.unlogged+cost, a.total+cost
 	}
 	return wait
 }
@@ -171,9 +207,10 @@ func (m *Meter) charge(w Write) bool {
 	a.perDay = float64(w.Quota.Growth)
 	// A limit that has been lowered is used up for a day at most.
 	a.used = min(a.used, a.perDay)
-	fits := a.used+cost <= a.perDay
+	a.crowding = w.Ceiling > 0 && a.total > float64(w.Ceiling)
+	fits := a.used+cost <= a.perDay && !a.crowding
 	if fits {
-		a.used, a.unlogged = a.used+cost, a.unlogged+cost
+		a.used, a.unlogged, a.total = a.used+cost, a.unlogged+cost, a.total+cost
 	}
 	m.accounts[key] = a
 	return fits
@@ -185,12 +222,15 @@ func (m *Meter) sweep(now time.Duration) {
 	}
 	maps.DeleteFunc(m.accounts, func(_ uint64, a account) bool {
 		a = a.refilled(now)
-		return a.used == 0 && a.overdrawn == 0 && a.slowedUntil <= now
+		return a.used == 0 && a.overdrawn == 0 && a.slowedUntil <= now && a.loggedTotal == 0
 	})
 	m.sweepAt = max(2*len(m.accounts), minSweep)
 }
 
 func (m *Meter) describeGrowth(w Write) string {
+	if a := m.accounts[xxhash.Sum64String(w.Client)]; a.crowding {
+		return fmt.Sprintf("%s has sent %s to shard %d in all, which is more than the default growth limit allows on a disk that is nearly full", w.Client, size(int64(a.total)), m.Shard)
+	}
 	return fmt.Sprintf("%s has reached its growth limit of %s a day on shard %d", w.Client, size(w.Quota.Growth), m.Shard)
 }
 

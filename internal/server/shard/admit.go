@@ -121,7 +121,7 @@ func (g *Shard) propose(c *call.Call, r *replica.Replica, b *Batch) {
 	if err == nil && hasQuota(c) {
 		logged, err = g.withinQuota(c, logged, b)
 		if err == nil {
-			logged.Growth = g.meter.TakeGrowth(c.Caller.Name())
+			logged.Growth = g.meter.TakeGrowth(c.Caller.Name(), g.ledger.Load().Level() >= pb.Level4)
 		}
 	}
 	if err != nil {

@@ -37,10 +37,10 @@ func callHash(r *pb.Request) uint64 {
 
 // withinQuota charges an admitted call to its client, and returns the form in which it may enter the log.
 func (g *Shard) withinQuota(c *call.Call, logged *pb.Request, b *Batch) (*pb.Request, error) {
-	s, l, request := g.set, g.ledger.Load(), c.Request
+	s, l, request, disk := g.set, g.ledger.Load(), c.Request, g.set.Log.Disk()
 	w := quota.Write{
 		Client: request.Caller, Object: request.Object, Size: logged.SizeVT(), Call: callHash(request), Now: s.Runtime.Elapsed(),
-		Quota: s.quotas.Of(request.Caller, s.Map(), s.ID, s.Log.Disk().Size),
+		Quota: s.quotas.Of(request.Caller, s.Map(), s.ID, disk.Size), Ceiling: s.quotas.Ceiling(request.Caller, s.Map(), s.ID, disk.Size, disk.Spare()),
 	}
 	if t := logged.GetCommit(); t.GetCiphertext() == nil || seal.IsDeletion(t) {
 		return logged, g.meter.AdmitSmall(w)

@@ -96,6 +96,9 @@ func (s *Store) dropSplitOff(room int64) error {
 	if err != nil {
 		return err
 	}
+	if len(gone) > 0 {
+		s.config.Logger.Debug("dropped contents that were split off", "through_entry", step.to.index())
+	}
 	for _, segment := range lighter {
 		s.unweigh(segment)
 	}

@@ -48,7 +48,10 @@ func (s *Store) dueUpkeep(room int64) func() ([]Chunk, error) {
 	}
 	// A sweep that is behind will soon leave the oldest segments, and copy far less.
 	if stretches := s.evacuees(room); len(stretches) > 0 && !s.Collecting() {
-		return func() ([]Chunk, error) { return s.leave(stretches) }
+		return func() ([]Chunk, error) {
+			defer s.config.Logger.Debug("left some segments", "count", len(stretches))
+			return s.leave(stretches)
+		}
 	}
 	if !s.Purged(s.purging.wanted.Load()) {
 		return only(s.purge)

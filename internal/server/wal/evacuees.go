@@ -10,6 +10,8 @@ const (
 	// A segment is sparse once the stores' weights are below so many tenths of its size. One is pinned only
 	// if three quarters of it are entries, so that takes a loss. A store copies at most 2.4 bytes for each that this frees.
 	sparseTenths = 7
+	// leastGain is what a sparse segment must give back, in bytes. The tables of a step take some blocks too.
+	leastGain = 32 << 10
 	// maxEvacuees keeps the stores in step, since a segment's space comes back only when the last of them has left it.
 	maxEvacuees = 16
 )
@@ -51,7 +53,8 @@ func (p *Pins) Evacuees(room int64) (own []SegmentID) {
 	for _, s := range l.segments[:max(len(l.segments)-1, 0)] { // The last may still grow.
 		weight, known := s.weight()
 		size := s.size.Load()
-		if !known || weight > room || 10*weight >= sparseTenths*size && !l.condemns(s.id) || l.needed(s) || l.held(s) {
+		sparse := 10*weight < sparseTenths*size && size-weight >= leastGain
+		if !known || weight > room || !sparse && !l.condemns(s.id) || l.needed(s) || l.held(s) {
 			continue
 		}
 		// It counts with its size, so that a store which is ahead of the others gets no more room by having copied.

@@ -30,17 +30,21 @@ func (q Quota) Or(general Quota) Quota {
 
 // DefaultQuota is the quota on the shards that a node leads, unless an admin sets one. Disk is 0 if its size is not known.
 func (m *ClusterMap) DefaultQuota(node uint32, disk int64) Quota {
-	var replicas int64
-	for _, s := range m.GetShards() {
-		if s.Id != 0 && s.MemberOn(node) != nil {
-			replicas++
-		}
-	}
 	growth := int64(maxGrowth)
 	if disk > 0 {
-		growth = min(max(disk/8/max(replicas, 1), minGrowth), maxGrowth) &^ (2<<20 - 1)
+		growth = min(max(disk/8/m.ShardsOn(node), minGrowth), maxGrowth) &^ (2<<20 - 1)
 	}
 	return Quota{Live: growth / 2, Growth: growth}
+}
+
+// ShardsOn counts the shards that share a node's disk, and is at least 1.
+func (m *ClusterMap) ShardsOn(node uint32) (count int64) {
+	for _, s := range m.GetShards() {
+		if s.Id != 0 && s.MemberOn(node) != nil {
+			count++
+		}
+	}
+	return max(count, 1)
 }
 
 // Quotas returns those that an admin has set, by the client's name. The empty name stands for all clients.

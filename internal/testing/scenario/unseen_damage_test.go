@@ -79,14 +79,16 @@ func newSplitCluster(t *testing.T, size int) (*cluster, [][]byte) {
 
 // The last copy of a version is in the parent's store on node c, which is damaged elsewhere. The child does not know that it lacks it.
 func TestAParentsDamagedStoreStaysUntilItsChildHasReadItsOwn(t *testing.T) {
-	c, pieces := newSplitCluster(t, 1500)
-	for _, s := range c.nodes[:2] { // Their new copies of the parent lack the child's rows.
-		s.restore(c.empty())
-		c.RunFor(patience)
-	}
+	c := newCluster(t, func(m *pb.ClusterMap) { m.Settings.Replicas = 3 })
+	pieces := c.sealedVersions(12, 1500)
 	c.fill(13, 60) // The segments with the first versions are deleted.
 	c.RunFor(time.Minute)
+	c.beginSplit()
+	must.Equal(t, c.eventually(func() bool { return c.change(nil).Shard(2).Settled() }), true)
+	undropped := c.c.save()
+	c.RunFor(time.Minute) // Every parent drops the child's contents.
 	each(c.nodes, (*server).kill)
+	c.c.data = undropped
 	each(c.nodes, func(s *server) { s.rotUnderPebble("store/"+s.storesNamed("shard-2"), pieces[3]) })
 	c.c.rotInStore(appliedRow)
 	each(c.nodes, (*server).start)

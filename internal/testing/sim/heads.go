@@ -79,12 +79,13 @@ func (s *sim) remadeHeads(shard *pb.ShardInfo) bool {
 // rebuildWatcher reads a node's log messages, since a rebuild that needs no peer sends no frame.
 type rebuildWatcher struct {
 	slog.Handler
-	sim   *sim
-	shard uint32
+	sim     *sim
+	program *program
+	shard   uint32
 }
 
 func (w rebuildWatcher) Enabled(ctx context.Context, level slog.Level) bool {
-	return level == slog.LevelInfo || w.Handler.Enabled(ctx, level)
+	return level <= slog.LevelInfo || w.Handler.Enabled(ctx, level)
 }
 
 func (w rebuildWatcher) WithAttrs(attrs []slog.Attr) slog.Handler {
@@ -100,6 +101,13 @@ func (w rebuildWatcher) WithAttrs(attrs []slog.Attr) slog.Handler {
 func (w rebuildWatcher) Handle(ctx context.Context, r slog.Record) error {
 	if r.Message == "remaking the heads of a damaged store" {
 		w.sim.rebuilt = append(w.sim.rebuilt, w.shard)
+	}
+	if count := upkeepCounts[r.Message]; count != "" {
+		w.sim.counts[count]++
+		w.sim.After(0, func() { w.sim.reach(upkeepDone, scene{actor: w.program}); w.sim.strikeDue() }) // The store is in use.
+	}
+	if !w.Handler.Enabled(ctx, r.Level) {
+		return nil
 	}
 	return w.Handler.Handle(ctx, r)
 }

@@ -113,6 +113,7 @@ func (s *sim) giveUpRoots(c *caller) bool {
 	})
 	if err == nil {
 		s.note("root keys given up")
+		s.checkPurge(c, root)
 		s.restartWithRoots(seal.RootKeys{root})
 	}
 	for _, object := range s.names {

@@ -178,7 +178,7 @@ func (s *sim) runNode(p *program) error {
 		ID: uint32(p.index + 1), Map: cmp.Or(p.folder, s.cluster), Credentials: p.credentials, Signer: p.signer, RootKeys: s.rootsOf(p.member),
 		Runtime: process, Network: process, Listener: process.Listen(p.Name),
 		LogDir: watchedLog{process.Dir(p.data.disk), s, p}, StoreFS: &storeFS{FS: p.data.store, disk: p.data.disk}, StoreDir: storeDir,
-		Logger: slog.New(rebuildWatcher{Handler: s.log.Handler(), sim: s}).With("on", p), Sizes: s.sizes, TuneStore: s.tuneStore,
+		Logger: slog.New(rebuildWatcher{Handler: s.log.Handler(), sim: s, program: p}).With("on", p), Sizes: s.sizes, TuneStore: s.tuneStore,
 		Loops: s.loops, Limits: s.limits, PaceStep: s.paceStep, Poison: true, NewPoller: p.machine.NewPoller,
 		ReplicaFailed: func(err error) { s.replicaFailed(p, process, err) },
 	})
