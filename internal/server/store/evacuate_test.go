@@ -126,6 +126,18 @@ func TestAStoreLeavesASegmentOnlyOnceThatIsSparse(t *testing.T) {
 	must.Equal(t, len(r.scrub()), 0)
 }
 
+// The segments are still there at the next start, since the node stopped before it deleted them.
+func TestAnEvacuationLeavesNoPinForTheNextStart(t *testing.T) {
+	r, versions := newSharingRig(t, 3)
+	whole := r.copyOfLog()
+	r.log.Drop(neighbour)
+	r.keepUp(plenty)
+	r.reopen(r.fs.CrashClone(vfs.CrashCloneCfg{}), whole)
+	must.Do(r.log.Collect())
+	must.Equal(t, r.segmentFiles() <= 2, true)
+	r.readsAll(versions)
+}
+
 // The store's own sweep is about to follow, and copies only the heads.
 func TestASegmentThatANeighbourHasSweptIsNotEvacuated(t *testing.T) {
 	r, _ := newSharingRig(t, 3)
@@ -269,7 +281,7 @@ func TestContentsThatCannotBeReadKeepTheirSegmentUntilTheyAreMended(t *testing.T
 		r.readsAll(versions)
 		r.clock += time.Minute
 		must.Equal(t, len(r.keepUp(plenty)), 0)
-		must.Equal(t, r.log.Pins(0).Has(r.log.Segments()[0]) && r.log.Segments()[0].String() > name, true)
+		must.Equal(t, r.log.Segments()[0].String() > name, true)
 		r.restart()
 		r.readsAll(versions)
 	}

@@ -188,6 +188,21 @@ func TestKeysThatArriveLateUnderTheOldRootKeyArePurgedToo(t *testing.T) {
 	must.Equal(t, c.purges() && !slices.ContainsFunc(c.nodes, (*server).hasOldWraps), true)
 }
 
+// Every replica has lost one version, so each keeps the segment that it was in, with the keys that were logged beside it.
+func TestANodeIsNotPurgedWhileItCannotLeaveASegment(t *testing.T) {
+	c := newCluster(t)
+	pieces := c.sealedVersions(12, 14<<10)
+	intact := c.c.save()
+	each(c.nodes, func(s *server) { s.rotInLog(pieces[3]) })
+	c.giveRoots(c.nodes, oldRoot, newRoot)
+	must.Do(c.useRoot(newRoot))
+	must.Equal(t, c.purges(), false)
+	must.Equal(t, c.rootKeys().Nodes[0].OldWraps, "it has yet to empty 1 of its log's segments")
+	c.c.restore(intact)
+	c.RunFor(2 * time.Minute)
+	must.Equal(t, c.purges() && c.unreadable(12) == 0, true)
+}
+
 func TestAStoreThatIsKeptIsNamedForItsOldWraps(t *testing.T) {
 	c := newCluster(t)
 	c.giveRoots(c.nodes, oldRoot, newRoot)

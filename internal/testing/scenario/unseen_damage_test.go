@@ -68,23 +68,30 @@ func TestAStrictStatusFindsDamageThatLeavesOneNodeWithTheLastCopy(t *testing.T) 
 	}
 }
 
-// newSplitCluster commits twelve versions, and splits their object off into shard 2.
-func newSplitCluster(t *testing.T, size int) (*cluster, [][]byte) {
+// newSplitCluster commits twelve versions and some small ones, and splits their object off into shard 2. The parents have yet to drop its contents.
+func newSplitCluster(t *testing.T, size, small int) (*cluster, [][]byte) {
 	c := newCluster(t, func(m *pb.ClusterMap) { m.Settings.Replicas = 3 })
 	pieces := c.sealedVersions(12, size)
-	c.beginSplit()
+	c.fill(13, 12+small)
 	c.RunFor(time.Minute)
+	c.beginSplit()
+	must.Equal(t, c.eventually(func() bool { return c.change(nil).Shard(2).Settled() }), true)
 	return c, pieces
+}
+
+// The child's copies of one version all rot before anyone has read them.
+func TestAParentDropsNoContentsBeforeItsChildHasReadItsOwn(t *testing.T) {
+	c, pieces := newSplitCluster(t, 14<<10, 0)
+	each(c.nodes, (*server).kill)
+	each(c.nodes, func(s *server) { s.rotUnderPebble("store/"+s.storesNamed("shard-2"), pieces[3]) })
+	each(c.nodes, (*server).start)
+	c.RunFor(3 * time.Minute)
+	must.Equal(t, c.unreadable(12), 0)
 }
 
 // The last copy of a version is in the parent's store on node c, which is damaged elsewhere. The child does not know that it lacks it.
 func TestAParentsDamagedStoreStaysUntilItsChildHasReadItsOwn(t *testing.T) {
-	c := newCluster(t, func(m *pb.ClusterMap) { m.Settings.Replicas = 3 })
-	pieces := c.sealedVersions(12, 1500)
-	c.fill(13, 60) // The segments with the first versions are deleted.
-	c.RunFor(time.Minute)
-	c.beginSplit()
-	must.Equal(t, c.eventually(func() bool { return c.change(nil).Shard(2).Settled() }), true)
+	c, pieces := newSplitCluster(t, 1500, 48) // The segments with the first versions are deleted.
 	undropped := c.c.save()
 	c.RunFor(time.Minute) // Every parent drops the child's contents.
 	each(c.nodes, (*server).kill)
@@ -98,7 +105,7 @@ func TestAParentsDamagedStoreStaysUntilItsChildHasReadItsOwn(t *testing.T) {
 }
 
 func TestAParentsStoreThatHasMovedStaysUntilItsChildHasReadItsOwn(t *testing.T) {
-	c, pieces := newSplitCluster(t, 14<<10)
+	c, pieces := newSplitCluster(t, 14<<10, 0)
 	each(c.nodes[:2], func(s *server) { s.rotInLog(pieces[3]) })
 	each(c.nodes, func(s *server) { s.rotUnderPebble("store/"+s.storesNamed("shard-2"), pieces[3]) })
 	c.moveFromCToD()

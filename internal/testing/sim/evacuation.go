@@ -23,7 +23,7 @@ func (s *sim) shareDenseSegments() {
 	s.minContents, s.maxContents, s.shards, s.objects = 16<<10, 24<<10, pick(s, 1, 2, 2, 3), 6
 	s.sizes.Segment, s.sizes.Checkpoint = pick(s, 96, 160)<<10, pick(s, 64, 256)<<10
 	s.retention, s.keepHistory, s.reshapes = pick(s, 0, 0, 0, s.elections(5, 40)), 0, true
-	s.think, s.storm = 2*s.election, s.elections(50, 90)
+	s.think, s.storm, s.purges = 3*s.election, s.elections(50, 80), s.Chance(0.6)
 }
 
 // aimAtEvacuations has the faults of disks strike as the stores leave their segments.

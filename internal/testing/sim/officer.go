@@ -21,7 +21,7 @@ type guest struct {
 
 // startOfficer, in one run of three, revokes and enrolls clients and changes the root key through the storm.
 func (s *sim) startOfficer() {
-	if !s.Chance(0.33) {
+	if !s.purges && !s.Chance(0.33) {
 		return
 	}
 	s.roots = append(s.roots, seal.NewRootKey(), seal.NewRootKey())
@@ -97,7 +97,7 @@ func (g *guest) read(ctx context.Context, c *caller, object string, turn int) (e
 // giveUpRoots, in some of the officer's runs, ends on one root key. The nodes must then restart, and read
 // every version, without the others.
 func (s *sim) giveUpRoots(c *caller) bool {
-	if len(s.roots) == 1 || !s.changesRoot && !s.Chance(0.25) {
+	if len(s.roots) == 1 || !s.changesRoot && !s.purges && !s.Chance(0.25) {
 		return true
 	}
 	for s.officer.Alive() { // its last call may rightly come after this one, but what it leaves in the network may not

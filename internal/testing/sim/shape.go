@@ -31,6 +31,7 @@ type shape struct {
 	minContents, maxContents   int
 	retention                  time.Duration // of replaced contents; 0 is for ever
 	reshapes, splitsWithGrowth bool
+	purges                     bool // An admin changes the root key, and ends on one.
 	hasSites                   bool
 	leaderZone                 string
 	firstLevel                 uint32        // The cluster raises one that is below the previous release's.
