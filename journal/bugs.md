@@ -684,14 +684,14 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 
 ## `server/quota`
 
-- [default-quota-lets-a-disk-fill](bugs/default-quota-lets-a-disk-fill.md) (open): Under the defaults, one client can fill a disk in about eight days.
+- [default-quota-lets-a-disk-fill](bugs/default-quota-lets-a-disk-fill.md): Under the defaults, one client can fill a disk in about eight days.
 - [one-client-fills-a-disk](bugs/one-client-fills-a-disk.md): A restart or a new leader forgot a client's growth.
 - [overdrawn-callers-are-served-unevenly](bugs/overdrawn-callers-are-served-unevenly.md): Some calls of a client that had spent its overdraft were never served.
 - [reader-fills-the-disk-past-its-quota](bugs/reader-fills-the-disk-past-its-quota.md): A read-only client filled every replica's disk, past its quota.
 
 ## `server/replica`
 
-- [added-nodes-free-no-space](bugs/added-nodes-free-no-space.md) (open): A node that gives up some of its replicas frees little space.
+- [added-nodes-free-no-space](bugs/added-nodes-free-no-space.md): A node that gives up some of its replicas frees little space.
 - [all-slow-test-counts-noise](bugs/all-slow-test-counts-noise.md): The test of slow anchors counted the disks' chance as a fault.
 - [background-work-takes-most-commits](bugs/background-work-takes-most-commits.md): Background work can take over two thirds of a writer's commits.
 - [child-values-damaged-stops-shard](bugs/child-values-damaged-stops-shard.md): Damaged values made all of a child's store useless.
@@ -792,7 +792,7 @@ All are fixed, but for those marked. [The known issues](../docs/known-issues.md)
 - [last-store-damaged-salvages-nothing](bugs/last-store-damaged-salvages-nothing.md): A damaged value in a shard's last store makes a salvage take nothing.
 - [late-enospc-leaves-a-hole](bugs/late-enospc-leaves-a-hole.md): A full disk that was reported at a later write left a hole in a table.
 - [lenders-silence-taken-for-proof](bugs/lenders-silence-taken-for-proof.md): Four more ways to borrow could lose the record of a closed ID.
-- [live-disk-keeps-old-wraps](bugs/live-disk-keeps-old-wraps.md) (open): A live disk keeps keys under a root key that has been given up.
+- [live-disk-keeps-old-wraps](bugs/live-disk-keeps-old-wraps.md): A live disk keeps keys under a root key that has been given up.
 - [lost-contents-stop-all-scrub-repairs](bugs/lost-contents-stop-all-scrub-repairs.md): One unreadable version kept the scrub from ever repairing a store.
 - [manifest-bit-deletes-tables](bugs/manifest-bit-deletes-tables.md): One flipped bit in a manifest made a node delete the store's tables.
 - [manifest-cut-between-records](bugs/manifest-cut-between-records.md): A manifest that was cut between two records, or deleted, ignored its copy.

@@ -1,6 +1,6 @@
 # A node that gives up some of its replicas frees little space
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -14,15 +14,16 @@ Three nodes became six. The old ones gave up half of their replicas, and went fr
 
 Under load, contents stay in segments that all of a node's shards share. A segment goes only when no store points into it, and only a retention's sweep copies contents out.
 
+A split's parent also kept the contents of its child's objects, unless a retention was set.
+
 ## Fix
 
-A prototype passed the test below. A file beside the log named the shards that had left each segment. Once those were a quarter, the other stores copied their contents out in steps of collection, oldest segment first, and each dropped its pin in the batch with its last pointers.
-It was left out, since it moves stored contents and had not been tested with crashes, damage or a full disk. Removing the full node frees all of its space.
+The stores leave each segment of which they point to less than 70%, and a parent drops its child's contents after a check ([evacuation](../evacuation.md)).
 
 ## Test
 
-`scenario.TestANodeThatGivesUpAReplicaGetsItsSpaceBack` is expected to fail.
+`scenario.TestANodeThatGivesUpAReplicaGetsItsSpaceBack` and `sim.TestSegmentsAreEmptiedInAStorm`.
 
 ## Cost
 
-None yet.
+The contents that stay are written once more. A parent's disk is no longer a spare copy of its child's early versions.

@@ -1,6 +1,6 @@
 # A live disk keeps keys under a root key that has been given up
 
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -14,14 +14,15 @@ After `keys root use`, the old root key still opened a generation's key in a nod
 
 The rows are wrapped again, but log segments and uncompacted tables keep their earlier values.
 
-## What was tried
+## Fix
 
-Nothing is changed. A fix would have to compact every store, and overwrite each segment that is kept for reuse, or as a shard's second copy. The blocks of deleted files would still hold the keys. The manual has the nodes wiped in turn after a leak.
+Each node empties and deletes every segment from before the change, and compacts each store's keys. It records both, and the status says what is left ([evacuation](../evacuation.md)).
+The blocks of deleted files may still hold the keys, and the command says so.
 
 ## Test
 
-`e2e.TestNoLiveDiskKeepsAKeyUnderARootKeyThatWasGivenUp` is expected to fail.
+`e2e.TestNoLiveDiskKeepsAKeyUnderARootKeyThatWasGivenUp` and `scenario.TestAChangeOfTheRootKeyLeavesNoOldWrapsWhateverIsPutBack`. The simulator searches the files of each node that says that it is purged.
 
 ## Cost
 
-None.
+The contents that a node's log holds are written once more.

@@ -18,7 +18,7 @@ The leader counted growth only in its memory.
 
 From feature level 3 on, the leader logs a client's account with one of its requests, each time that it has risen by 1/256 of the limit (`quota/logged.go`). Every replica keeps the last one in its store, so it also reaches a wiped or new replica.
 Starting every account as used up was rejected, since it would refuse honest clients after each failover. A note on each node's disk would not reach a new replica.
-That a client within its quota can fill a disk too is [an open bug of its own](default-quota-lets-a-disk-fill.md).
+That a client within its quota could fill a disk too was [a bug of its own](default-quota-lets-a-disk-fill.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-// Package background gives a node's copies, scrubs, compactions and collection one share of its disk and processors.
+// Package background gives a node's copies, scrubs, compactions, collection and upkeep one share of its disk and processors.
 //
 // Such work goes in steps, and rests after each one. All jobs together get at most the time of one goroutine, and less when
 // the node's commits wait for their writes. The measure is the time that a step took, whether it computed or waited

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock/internal/operator/local"
 	"github.com/ledgerlock/ledgerlock/internal/server/folder"
-	"github.com/ledgerlock/ledgerlock/internal/testing/known"
 )
 
 func TestNoLiveDiskKeepsAKeyUnderARootKeyThatWasGivenUp(t *testing.T) {
@@ -17,6 +16,7 @@ func TestNoLiveDiskKeepsAKeyUnderARootKeyThatWasGivenUp(t *testing.T) {
 	old := must(folder.ParseRootKeys(read(filepath.Join(c.Path("node-1"), folder.RootKeysFile))))
 	c.admin().put("object", "v1")
 	c.resize(ok, "keys", "root", "use", c.giveRootKey("node-1"))
+	c.admin().run(ok, "keys", "root", "status").says("No node's files hold a key under an older one")
 	check(t, c.Kill("node-1"))
 	size, opens := len(old.NewWrapped(0)), false
 	check(t, filepath.WalkDir(c.DataDir("node-1"), func(path string, entry fs.DirEntry, err error) error {
