@@ -37,6 +37,9 @@ func (s *sim) aimAtEvacuations() {
 	})
 	s.gap *= 3 // A node must stay up for long enough to get there.
 	s.moments = append(s.moments, upkeepDone)
+	if s.purges {
+		s.startOfficer()
+	}
 	s.startReshaper()
 	if s.Chance(0.3) {
 		s.startSeeder()
