@@ -137,6 +137,9 @@ func (h *Host) hurryCheckpoints(through wal.SegmentID) {
 // strangeStore returns the path of something beside the stores in use that may hold keys, or nothing. An operator's own copy counts too.
 func (h *Host) strangeStore(inUse []*store.Store) (string, error) {
 	names, err := h.StoreFS.List(h.StoreDir)
+	if errors.Is(err, fs.ErrNotExist) { // The node has never had a replica.
+		return "", nil
+	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if !strings.HasPrefix(name, "shard-") {
 			continue

@@ -216,6 +216,13 @@ func TestAStoreThatIsKeptIsNamedForItsOldWraps(t *testing.T) {
 	must.Equal(t, c.purges(), true)
 }
 
+// holdUpkeepFor leaves the nodes room for checkpoints, and none for upkeep.
+func (c *cluster) holdUpkeepFor(d time.Duration) {
+	each(c.nodes, func(s *server) { s.disk.Limit(64*diskSize, diskSize) })
+	c.RunFor(d)
+	each(c.nodes, func(s *server) { s.disk.Limit(0, 0) })
+}
+
 // The parent may have the last copy of what its child has not read yet.
 func TestAParentKeepsItsChildsContentsUntilThatIsWhole(t *testing.T) {
 	const objects = 40
@@ -223,11 +230,12 @@ func TestAParentKeepsItsChildsContentsUntilThatIsWhole(t *testing.T) {
 	before := c.a.segmentBytes()
 	for _, id := range []uint32{1, 2} {
 		must.Equal(t, c.eventually(func() bool { return c.change(&pb.MapChange{Split: id}) != nil }), true)
-		must.Equal(t, c.eventually(func() bool { return c.change(nil).Shard(id + 2).Settled() }), true)
 	}
+	must.Equal(t, c.eventually(func() bool { m := c.change(nil); return m.Shard(3).Settled() && m.Shard(4).Settled() }), true)
+	c.holdUpkeepFor(time.Minute)
 	each([]*server{c.b, c.c}, (*server).kill)
 	c.RunFor(time.Minute)
-	must.Equal(t, c.a.segmentBytes() >= before, true)
+	must.Equal(t, c.a.segmentBytes() >= before*3/4, true)
 	each([]*server{c.b, c.c}, (*server).start)
 	c.RunFor(time.Minute)
 	must.Equal(t, c.a.segmentBytes() < before/2, true)

@@ -79,13 +79,14 @@ func newSplitCluster(t *testing.T, size, small int) (*cluster, [][]byte) {
 	return c, pieces
 }
 
-// The child's copies of one version all rot before anyone has read them.
+// The child's copies of one version all rot after its scrub, which comes again only in an hour.
 func TestAParentDropsNoContentsBeforeItsChildHasReadItsOwn(t *testing.T) {
 	c, pieces := newSplitCluster(t, 14<<10, 0)
-	each(c.nodes, (*server).kill)
+	c.holdUpkeepFor(time.Minute)
 	each(c.nodes, func(s *server) { s.rotUnderPebble("store/"+s.storesNamed("shard-2"), pieces[3]) })
-	each(c.nodes, (*server).start)
-	c.RunFor(3 * time.Minute)
+	c.RunFor(2 * time.Minute)
+	each(c.nodes, (*server).restart) // Their caches may have hidden the damage.
+	c.RunFor(time.Minute)
 	must.Equal(t, c.unreadable(12), 0)
 }
 
