@@ -128,6 +128,10 @@ func (s *stage) serve(p *machine.Process, stream transport.Stream) {
 		if err = c.Receive(request, transport.MaxRequest); err != nil {
 			break
 		}
+		if request.GetTicket() != nil { // These nodes serve no datagrams.
+			c.Send(&pb.Reply{Tag: request.Tag})
+			continue
+		}
 		request.Caller = cmp.Or(s.callerAt[p.Identity.Name], "app")
 		s.requests = append(s.requests, request)
 		p.Go(func() {

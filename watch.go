@@ -30,6 +30,8 @@ const (
 	probeAfter = time.Second
 	// maxCrowdPause bounds how long a watch waits to ask again, while its node answers the rest of a crowd.
 	maxCrowdPause = time.Second
+	// A watch that waits for its time to connect polls within these bounds. The longer the wait, the larger the fleet.
+	minPoll, maxPoll = 2 * time.Second, 15 * time.Second
 )
 
 // WatchOption changes a watch's defaults.
@@ -119,12 +121,15 @@ func (w *watch) run(ctx context.Context) error {
 	if w.heartbeat < MinHeartbeat {
 		return fmt.Errorf("%w: a heartbeat is at least %s", ErrInvalid, MinHeartbeat)
 	}
+	defer w.pool.KeepConnection()()
 	for lostAt := w.rt.Elapsed(); ; {
 		err := w.makeContact(ctx, w.within(lostAt, contactTimeout))
+		if err == nil {
+			err = w.connect(ctx, &lostAt)
+		}
 		reached := err == nil
-		if reached && w.troubled {
-			w.troubled = false
-			w.report(nil)
+		if reached {
+			w.reportContact()
 		}
 		for err == nil || errors.Is(err, errLate) {
 			err = w.next(ctx)
@@ -150,6 +155,46 @@ func (w *watch) run(ctx context.Context) error {
 			return link.Timeoutf("timed out after %s out of touch: %v", w.patience, passing.error)
 		}
 	}
+}
+
+func (w *watch) reportContact() {
+	if w.troubled {
+		w.troubled = false
+		w.report(nil)
+	}
+}
+
+// connect gets the connection on which a node holds the watch, unless the contact was made on one. After an outage a whole fleet
+// wants that, so a node gives each client its time to come. Until then the watch polls by datagram, and passes on what it finds.
+// Heard is when it was last in touch.
+func (w *watch) connect(ctx context.Context, heard *time.Duration) error {
+	for !w.pool.IsConnected() {
+		wait, err := w.pool.SlotToConnect(ctx, max(w.within(*heard, contactTimeout), minPoll))
+		if err == nil && wait == 0 {
+			err = w.pool.Connect(ctx, max(w.within(*heard, contactTimeout), minPoll))
+		}
+		if err != nil && !errors.Is(err, ErrDenied) && !errors.Is(err, ErrClientClosed) {
+			return outage{err}
+		} else if err != nil || wait == 0 {
+			return err
+		}
+		*heard, w.failures = w.rt.Elapsed(), 0
+		for w.reportContact(); w.at.Version < w.head.Version && (err == nil || errors.Is(err, errLate)); {
+			err = w.readOn(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		if !host.Sleep(ctx, w.rt, min(wait, host.Jitter(min(max(wait/4, minPoll), maxPoll, w.heartbeat)))) {
+			return context.Cause(ctx)
+		}
+		if *heard = w.rt.Elapsed(); wait > minPoll/2 {
+			if err := w.makeContact(ctx, w.within(*heard, contactTimeout)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // within shortens a wait to what is left of the watch's patience.
@@ -204,7 +249,7 @@ func (w *watch) readWhileInTouch(ctx context.Context, read *pb.Read, by reader) 
 	return p, err
 }
 
-// makeContact reads the head. So it connects, fetches the keys, and checks the shard against what this client has proof of.
+// makeContact reads the head. So it fetches the keys, and checks the shard against what this client has proof of.
 func (w *watch) makeContact(ctx context.Context, limit time.Duration) error {
 	p, err := w.readWithin(ctx, max(limit, 0), &pb.Read{}, w.read)
 	switch w.head = p.head; {
@@ -287,6 +332,9 @@ func (w *watch) readPage(ctx context.Context, by reader) error {
 	read := &pb.Read{From: uint64(w.at.Version) + 1, Limit: historyPage, Contents: w.contents, Authors: w.authors, Base: w.baseMessage()}
 	if w.newest {
 		read.From = 0
+	}
+	if !w.pool.IsConnected() && (w.newest || w.head.Version == w.at.Version+1) { // One version can come by datagram.
+		read.Limit = 1
 	}
 	p, err := w.readWhileInTouch(ctx, read, by)
 	switch missing, isMissing := errors.AsType[*MissingError](err); {

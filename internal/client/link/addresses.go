@@ -27,6 +27,7 @@ func (p *Pool) Remember(m Memory) { p.memory, p.search.asked = m, false }
 func (p *Pool) learn(list *pb.NodeList) {
 	if news := list.GetDisowned(); news != nil {
 		p.disowned.add(p.verifier.CA().Current(), news)
+		p.dropTicketIfDisowned()
 	}
 	if news := p.takeNodes(list); news != nil && p.memory != nil {
 		p.memory.KeepNodes(news)

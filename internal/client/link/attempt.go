@@ -20,6 +20,7 @@ type attempt struct {
 	round   int           // This is the search's count of dials when it started.
 	reachBy time.Duration // The next round gives it up after that, unless it has reached a machine.
 	reached bool
+	alone   bool // Its round has no other dial.
 	// queuedUntil is when the node's next sign of life is overdue. It is 0 before the first.
 	queuedUntil time.Duration
 
@@ -34,8 +35,20 @@ func (s *search) dial(address string, at time.Duration) *attempt {
 		address: address, startAt: at, timeout: s.timing.dial(s.dials),
 		round: s.dials, reachBy: at + max(s.timing.reach(s.dials, s.inOutage()), 2*s.refusalTook),
 	}
+	s.pace.dialed(min(at, s.roundAt))
 	s.attempts, s.actions.start = append(s.attempts, a), append(s.actions.start, a)
 	return a
+}
+
+// redialLost says that a dial is about to reach a machine, and returns how long its handshake should wait. If the dial is a round's only one,
+// the node that was lost gets a head start. That is probably not to blame for an outage, can resume the client's session, and may be its leader.
+func (s *search) redialLost(now time.Duration, a *attempt) time.Duration {
+	if !a.alone || s.avoid == "" || s.avoid == a.address || s.leaving != "" || !slices.Contains(s.attempts, a) || s.handshakes() > 0 {
+		return 0
+	}
+	s.roundAt = now
+	s.dial(s.avoid, now)
+	return min(now-a.startAt, time.Second) + s.timing.headStart()
 }
 
 // reached says that a dial has reached a machine, and reports whether its handshake is wanted. One round's dials go on,
@@ -49,7 +62,7 @@ func (s *search) reached(now time.Duration, a *attempt) (wanted bool) {
 	}
 	s.nextDial = now + s.timing.handshake(!s.hasWaited)
 	a.reached = true
-	alone := s.inOutage()
+	alone := s.inOutage() || s.pace.binds()
 	s.abandon(func(other *attempt) bool { return !other.reached && (alone || other.round != a.round) })
 	s.reachedIn = s.dials
 	return true

@@ -45,6 +45,14 @@ type Call struct {
 	err         error       // This is why no reply will come.
 	final       bool        // Sending again won't help.
 
+	// It guards these too. They are for a try that goes as datagrams.
+	byDatagram  bool // It is among the pending ones.
+	tag         uint64
+	resendAt    time.Duration
+	padding     int  // Its reply needs a request of this size.
+	needsTLS    bool // Datagrams won't do for it.
+	asksForSlot bool // It is the ping of SlotToConnect.
+
 	// These belong to the owner.
 	tries   int
 	pausing bool   // The next try waits until due.
@@ -109,7 +117,7 @@ func (w *Call) fail(err error, final bool) {
 }
 
 // Start lets another goroutine send the request while the owner sleeps on, for up to [MaxOwnerSleep]. It never waits.
-// It reports whether it has sent the request, which takes a connection, and an owner that has not advanced the call.
+// It reports whether it has sent the request, which takes a connection or a ticket, and an owner that has not advanced the call.
 func (w *Call) Start() bool {
 	p := w.pool
 	p.mu.Lock()
@@ -117,12 +125,16 @@ func (w *Call) Start() bool {
 	if w.begun {
 		return false
 	}
-	c := p.ready(w)
-	if c == nil {
+	if now := p.rt.Elapsed(); p.closed || p.awaitsTicket() {
+		return false
+	} else if p.takesDatagram(w, now) {
+		p.oweDatagram(w, now)
+	} else if c := p.ready(w); c != nil {
+		p.owe(context.Background(), c, w)
+	} else {
 		return false
 	}
 	w.begun = true
-	p.owe(context.Background(), c, w)
 	w.due = w.sentAt + MaxOwnerSleep // Otherwise the owner's sleep could pass for a stall of this process.
 	return true
 }
@@ -178,17 +190,32 @@ func (w *Call) expired(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", w.last, context.Cause(ctx))
 }
 
-// exchange advances one try, on one connection. That has ended once the call has a reply or an error, or ctx has ended.
+// exchange advances one try, by either transport. That has ended once the call has a reply or an error, or ctx has ended.
 func (p *Pool) exchange(ctx context.Context, w *Call) (wait time.Duration, ended bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w.begun = true
-	if w.conn != nil {
-		now := p.rt.Elapsed()
-		if p.timing.overslept(now - w.due); w.reply != nil || w.err != nil {
-			return 0, true
-		}
+	now := p.rt.Elapsed()
+	if w.conn != nil || w.byDatagram {
+		p.timing.overslept(now - w.due)
+	}
+	switch {
+	case w.reply != nil || w.conn != nil && w.err != nil:
+		return 0, true
+	case w.conn != nil:
 		return p.review(ctx, w, now)
+	case w.byDatagram || w.err != nil || p.closed || ctx.Err() != nil:
+	case p.awaitsTicket():
+		p.addWaiting(w)
+		return host.Forever, false
+	case p.takesDatagram(w, now):
+		p.stopWaiting(w)
+		p.oweDatagram(w, now)
+	}
+	if w.byDatagram {
+		if wait = p.reviewDatagram(ctx, w, now); wait != 0 || ctx.Err() != nil {
+			return wait, wait == 0
+		}
 	}
 	switch c := p.ready(w); {
 	case w.err != nil:

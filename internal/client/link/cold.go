@@ -10,8 +10,9 @@ func (p *Pool) GoCold() {
 	defer p.mu.Unlock()
 	p.keys = keyNews{}
 	if p.main != nil {
-		p.drop(p.main, errGoneCold)
-		p.inTouch()
-		p.search.home, p.search.triedHome, p.search.avoid = "", false, ""
+		p.letGo(errGoneCold)
+	}
+	if g := p.grams; g != nil && len(g.pending) == 0 {
+		g.closeFlows()
 	}
 }

@@ -27,6 +27,7 @@ type conn struct {
 	stream  heardStream
 	leader  *leader          // This is nil for a main connection.
 	shown   *pki.Credentials // The client had these when it dialed. They are nil if nothing renews them.
+	holder  *pki.Credentials // These are the same, for a client that wants tickets.
 
 	pending   map[uint64]*Call  // These are keyed by tag. The map is nil once the connection is dropped.
 	retagged  map[uint64]uint64 // This gives the present tag for an earlier one. See retag.go.
@@ -96,6 +97,10 @@ func (c *conn) heardAt() time.Duration { return time.Duration(c.stream.at.Load()
 // dial connects, and sends the Hello. The caller holds no lock.
 func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, hello *pb.Hello) (*conn, error) {
 	shown, start := p.shown(), p.rt.Elapsed()
+	holder := shown
+	if holder == nil && p.grams != nil {
+		holder = p.grams.credentials.Current()
+	}
 	stream, err := p.network.Dial(ctx, address, pki.Node, timeout)
 	if err != nil {
 		return nil, p.seekNewCA(shown, err)
@@ -106,7 +111,7 @@ func (p *Pool) dial(ctx context.Context, address string, timeout time.Duration, 
 	}
 	now := p.rt.Elapsed()
 	c := &conn{address: address, node: stream.Peer().Name, stream: heardStream{Stream: stream, rt: p.rt}, pending: map[uint64]*Call{}, usedAt: now, servedAt: now, fastest: now - start}
-	c.shown = shown
+	c.shown, c.holder = shown, holder
 	c.stream.at.Store(int64(now))
 	c.stream.flowingSince, c.stream.onFlow = now, func() { p.rt.Go(func() { p.keepHeard(c) }) }
 	transport.OnBytes(stream, func() {
@@ -174,13 +179,10 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 		if reply.WantsProofs {
 			p.showProofs(c)
 		}
-		for _, certificate := range reply.Certificates {
-			if p.verifier.Learn(certificate) != nil { // It may be from a new CA, which the profile has by now.
-				transport.Reload(p.network)
-				_ = p.verifier.Learn(certificate) // A bad one fails the proofs that name it.
-			}
-		}
-		if w := p.deliver(c, reply); w != nil {
+		p.learnCertificates(reply)
+		if reply.Tag == ticketTag && p.grams != nil {
+			p.takeTicket(c, reply)
+		} else if w := p.deliver(c, reply); w != nil {
 			w.wake.Notify()
 		}
 	}
@@ -192,6 +194,16 @@ func (p *Pool) readAfter(c *conn, hello *pb.Hello, err error) {
 		}
 	}
 	p.drop(c, err)
+}
+
+// learnCertificates gives the verifier those that a reply brings. The caller holds no lock.
+func (p *Pool) learnCertificates(reply *pb.Reply) {
+	for _, certificate := range reply.Certificates {
+		if p.verifier.Learn(certificate) != nil { // It may be from a new CA, which the profile has by now.
+			transport.Reload(p.network)
+			_ = p.verifier.Learn(certificate) // A bad one fails the proofs that name it.
+		}
+	}
 }
 
 func (p *Pool) greet(c *conn, hello *pb.Hello) {
@@ -217,7 +229,13 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	if c.pending == nil {
 		return nil
 	}
+	if reply.KeyGeneration != 0 {
+		p.hearGeneration(reply, now)
+	}
 	p.hearOfCluster(reply, now)
+	if reply.Route != nil {
+		p.forwarded(reply.Route, now)
+	}
 	c.redirect(reply)
 	w := c.pending[reply.Tag]
 	served := w != nil && reply.Status == pb.Reply_OK
@@ -239,26 +257,26 @@ func (p *Pool) deliver(c *conn, reply *pb.Reply) *Call {
 	default:
 		p.judgeRefusal(c, reply, w.at, w.sentAt, now)
 	}
+	if w.request != nil {
+		p.countAnswer(false)
+	}
 	w.replied.Store(true)
 	return w
 }
 
-// hearOfCluster takes what a reply says of the cluster's keys, time and routes. That holds whatever has carried it.
+// hearOfCluster takes what a reply says of the cluster's time. That holds whatever has carried it.
 func (p *Pool) hearOfCluster(reply *pb.Reply, now time.Duration) {
-	if reply.KeyGeneration != 0 {
-		p.hearGeneration(reply, now)
-	}
 	p.setClock(reply.Keys.GetTimeMs(), now)
 	p.earliest.Store(max(p.earliest.Load(), reply.EarliestMs))
-	if reply.Route != nil {
-		p.forwarded(reply.Route, now)
-	}
 }
 
 // hearOnConnection takes what a reply says of its connection, and of that node. Recovered says that it ends the client's trouble.
 func (p *Pool) hearOnConnection(c *conn, reply *pb.Reply, recovered bool, now time.Duration) {
 	if reply.KeyGeneration != 0 {
-		p.keys.informant, p.keys.informedAt = c, now
+		p.keys.informant, p.keys.informedAt, p.keys.predicted = c, now, false
+	}
+	if g := p.grams; g != nil && g.path.stage == dark {
+		g.wakeCalls()
 	}
 	if reply.WantsPing {
 		p.sendPing(c, new(pb.Ping))
@@ -269,7 +287,7 @@ func (p *Pool) hearOnConnection(c *conn, reply *pb.Reply, recovered bool, now ti
 	if reply.BusyForMs != 0 {
 		c.busyUntil = now + min(time.Duration(reply.BusyForMs)*time.Millisecond, maxBusy)
 	}
-	p.noteQueue(c, reply, now)
+	p.noteQueue(&c.gate, reply, reply.Tag, now)
 	if reply.MoveTo != "" {
 		p.spreadTo(c, reply.MoveTo, now)
 	}
@@ -381,20 +399,15 @@ func (p *Pool) watch(c *conn, now time.Duration) time.Duration {
 	return quiet
 }
 
-// unserved leaves a node that may be cut off from the others. The fault may as well be the shard's,
-// which no other node can mend, so moves that don't help become rarer.
+// unserved leaves a node that may be cut off from the others.
 func (p *Pool) unserved(c *conn, reply *pb.Reply, now time.Duration) {
-	s := &p.search
 	c.trouble = fmt.Errorf("the node cannot serve: %q", reply.Detail)
-	if c.doubt != nil || now < c.stayUntil || s.moves > 0 && now < s.nextMove {
-		return
+	if c.doubt == nil && now >= c.stayUntil && p.search.movesOn(now) {
+		p.distrust(c, c.trouble)
 	}
-	s.nextMove = now + host.Jitter(time.Second<<min(s.moves, 3))
-	s.moves++
-	p.distrust(c, c.trouble)
 }
 
-// distrust turns away from every connection to a node.
+// distrust turns away from every connection to a node, and takes the datagrams along unless it is only silent.
 func (p *Pool) distrust(c *conn, why error) {
 	p.search.avoid = c.address
 	for _, l := range p.routes.leaders {
@@ -409,6 +422,9 @@ func (p *Pool) distrust(c *conn, why error) {
 	if p.main != nil && p.main.node == c.node {
 		p.main.doubt, p.main.trouble = why, why
 		p.startSearch()
+	}
+	if p.usesDatagrams() && p.grams.address == c.address && !errors.Is(why, errSilent) {
+		p.leaveNode(p.rt.Elapsed())
 	}
 }
 
@@ -429,7 +445,9 @@ func (p *Pool) drop(c *conn, why error) {
 	c.gate.open()
 	c.wire.CloseWith(why)
 	p.noteGivenUp(c, why)
-	if p.keys.informant == c {
+	if p.keys.informant == c && errors.Is(why, errIdle) && p.usesDatagrams() {
+		p.keys.informant, p.keys.predicted = nil, true
+	} else if p.keys.informant == c {
 		p.keys = keyNews{} // The next node may be in a cluster that was restored from a backup.
 	}
 	if p.main == c {
@@ -442,6 +460,9 @@ func (p *Pool) drop(c *conn, why error) {
 	}
 	if c.leader != nil {
 		c.leader.detach()
+	}
+	if g := p.grams; g != nil && g.asking == c {
+		g.asking = nil
 	}
 }
 

@@ -42,7 +42,10 @@ func (p *Pool) runSearch(wake host.Signal) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for first, excused := true, false; p.lacksMain(); {
-		p.search.silent = p.mainIsSilent()
+		p.search.silent, p.search.besideProbes = p.mainIsSilent(), p.grams != nil && p.grams.path.stage == dark
+		if p.usesDatagrams() && !first && !p.isSought() {
+			break
+		}
 		due := p.search.due()
 		wait := due - p.rt.Elapsed()
 		if wait <= 0 {
@@ -50,7 +53,7 @@ func (p *Pool) runSearch(wake host.Signal) {
 			first, excused = false, false
 			continue
 		}
-		if len(p.waiting) == 0 && (p.main == nil || len(p.main.pending) == 0) {
+		if !p.isSought() {
 			break
 		}
 		p.unlocked(func() { await(context.Background(), wake, wait) })
@@ -59,6 +62,9 @@ func (p *Pool) runSearch(wake host.Signal) {
 	}
 	p.searcher = nil
 }
+
+// isSought reports whether any call waits for a main connection, or for a better one.
+func (p *Pool) isSought() bool { return len(p.waiting) > 0 || p.main != nil && len(p.main.pending) > 0 }
 
 func (p *Pool) startRound(first bool) {
 	s := &p.search
@@ -107,6 +113,7 @@ func (p *Pool) runDial(ctx context.Context, a *attempt) {
 		p.tell(func(now time.Duration) { p.search.queued(now, a, patience) })
 	})
 	ctx = context.WithValue(ctx, reachedKey{}, func() (wanted bool) {
+		p.giveHeadStart(ctx, a)
 		p.tell(func(now time.Duration) { wanted = p.search.reached(now, a) })
 		return wanted
 	})
@@ -128,6 +135,22 @@ func (p *Pool) runDial(ctx context.Context, a *attempt) {
 	})
 }
 
+// giveHeadStart holds back the handshake of a dial that has found an outage to be over, since something cheaper may work now too.
+func (p *Pool) giveHeadStart(ctx context.Context, a *attempt) {
+	var wait time.Duration
+	p.tell(func(now time.Duration) {
+		if g := p.grams; g != nil && g.path.stage == dark && a.round > 1 && !p.closed {
+			p.probeOther(a.address, true, now)
+			wait = p.timing.headStart()
+		} else {
+			wait = p.search.redialLost(now, a)
+		}
+	})
+	if wait > 0 {
+		host.Sleep(ctx, p.rt, wait)
+	}
+}
+
 func (p *Pool) install(c *conn) {
 	if old := p.main; old != nil {
 		p.drop(old, cmp.Or(old.doubt, errSilent))
@@ -136,6 +159,7 @@ func (p *Pool) install(c *conn) {
 	p.nameGivenUp()
 	p.inTouch()
 	p.stopSearch()
+	p.noteConnection()
 	p.release(nil)
 }
 

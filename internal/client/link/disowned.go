@@ -50,6 +50,15 @@ func (d *Disowned) AddFrom(own *pki.Credentials) {
 	}
 }
 
+// disownedNames returns all that the client knows of, as one text.
+func (p *Pool) disownedNames() string {
+	d := p.disowned
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.useCA(p.verifier.CA().Current())
+	return strings.Join(d.names, " ")
+}
+
 // add takes in some names, if the CA has signed them.
 func (d *Disowned) add(ca *pki.CA, news *pb.DisownedNodes) {
 	d.mu.Lock()

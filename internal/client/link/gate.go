@@ -14,7 +14,7 @@ import (
 // A commit whose caller gives up after it was sent is in doubt, and resolving it costs the cluster as much as a commit.
 // So an overload of impatient callers can be shed for free only here, before a write has its intent.
 //
-// Each connection has a gate. Its node closes that by naming a queue, and opens it by saying that the queue has ended.
+// Each connection has a gate, and so do the datagrams. Its node closes that by naming a queue, and opens it by saying that the queue has ended.
 // A gate that has long been closed lets calls through until the next reply, unless its queue is so long that they would end in doubt.
 // It then asks the node for the queue again. See journal/shedding-late-calls.md.
 
@@ -37,7 +37,7 @@ const closedPatiences = 3
 // Earlier pings would take much of the time that the gate saves the node.
 const heldSilence = 3 * time.Second
 
-// gate is what a connection's node has said of its queue. The zero value is open.
+// gate is what a node has said of its queue. The zero value is open.
 type gate struct {
 	queue time.Duration
 	// closedAt is when the node first named a queue, since the gate last let a call through. It is 0 if the gate is open.
@@ -64,15 +64,15 @@ func (list *holdbacks) wake() {
 	}
 }
 
-// noteQueue sees each reply and notice.
-func (p *Pool) noteQueue(c *conn, reply *pb.Reply, now time.Duration) {
-	switch g := &c.gate; {
+// noteQueue sees each reply and notice. The tag of a notice is 0.
+func (p *Pool) noteQueue(g *gate, reply *pb.Reply, tag uint64, now time.Duration) {
+	switch {
 	case reply.QueueMs != 0:
 		g.queue, g.closedAt = time.Duration(reply.QueueMs)*time.Millisecond, cmp.Or(g.closedAt, now)
-		if p.heardOfQueue.Store(true); reply.Tag != 0 && reply.Tag == g.probe {
+		if p.heardOfQueue.Store(true); tag != 0 && tag == g.probe {
 			g.held.wake()
 		}
-	case g.queue != 0 && (reply.QueueEnded || reply.Tag != 0):
+	case g.queue != 0 && (reply.QueueEnded || tag != 0):
 		g.open()
 	}
 }
@@ -85,7 +85,8 @@ func (g *gate) open() {
 // Holdback is a call that waits at a gate. Its owner calls Advance as for a [Call], until that ends it.
 type Holdback struct {
 	pool     *Pool
-	conn     *conn
+	gate     *gate
+	conn     *conn // This is nil at the gate of the datagrams.
 	wake     host.Notifier
 	patience time.Duration // The call had this much time when it came.
 	// The gate lets it through at until, whatever the node says.
@@ -103,19 +104,29 @@ func (p *Pool) HoldBack(ctx context.Context, object string, errand Errand, wake 
 	patience, now := deadline.Sub(p.rt.Now()), p.rt.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c := cmp.Or(p.routes.pick(proof.Locate(object)), p.main)
-	if !limited || c == nil || c.gate.closedAt == 0 || patience >= time.Duration(errand)*c.gate.queue {
+	g, c := p.gateFor(object, now)
+	if !limited || g == nil || g.closedAt == 0 || patience >= time.Duration(errand)*g.queue {
 		return nil
 	}
-	g := &c.gate
 	until := g.closedAt + min(closedPatiences*patience, maxBusy)
 	if now >= until && !g.dooms(patience) {
 		g.closedAt = 0
 		return nil
 	}
-	h := &Holdback{pool: p, conn: c, wake: wake, patience: patience, until: until, deadline: now + patience}
+	h := &Holdback{pool: p, gate: g, conn: c, wake: wake, patience: patience, until: until, deadline: now + patience}
 	g.held.add(h)
 	return h
+}
+
+// gateFor returns the gate of the way that a small write would take, or nil. A large one may find only the connection's closed.
+func (p *Pool) gateFor(object string, now time.Duration) (*gate, *conn) {
+	if p.usesDatagrams() && !p.isBusy(now) && p.grams.gate.closedAt != 0 {
+		return &p.grams.gate, nil
+	}
+	if c := cmp.Or(p.routes.pick(proof.Locate(object)), p.main); c != nil {
+		return &c.gate, c
+	}
+	return nil, nil
 }
 
 // Advance returns how long to wait, which is 0 once the call may go on, or ctx has ended. The receiver may be nil.
@@ -125,7 +136,7 @@ func (h *Holdback) Advance(ctx context.Context) (wait time.Duration, err error) 
 	}
 	h.pool.mu.Lock()
 	defer h.pool.mu.Unlock()
-	switch g, now := &h.conn.gate, h.pool.rt.Elapsed(); {
+	switch g, now := h.gate, h.pool.rt.Elapsed(); {
 	case ctx.Err() != nil:
 		err = fmt.Errorf("the cluster is overloaded, so nothing was sent: %w", context.Cause(ctx))
 	case h.pool.closed:
@@ -155,13 +166,25 @@ func (g *gate) dooms(patience time.Duration) bool {
 
 // probe asks for the node's queue, which may have shrunk, no more often than the gate would have let a write through.
 func (h *Holdback) probe(now time.Duration) {
-	if g := &h.conn.gate; now-g.probedAt >= min(closedPatiences*h.patience, maxBusy) {
-		g.probe, g.probedAt = h.pool.sendPing(h.conn, new(pb.Ping)), now
+	switch p, g := h.pool, h.gate; {
+	case now-g.probedAt < min(closedPatiences*h.patience, maxBusy):
+	case h.conn != nil:
+		g.probe, g.probedAt = p.sendPing(h.conn, new(pb.Ping)), now
+	default:
+		p.probe(p.ownFlow(), now)
+		g.probe, g.probedAt = p.ownFlow().tag, now
 	}
 }
 
 // watchNode leaves a node that has gone without closing its connection, which opens the gate. It returns how soon to look again.
 func (h *Holdback) watchNode(now time.Duration) time.Duration {
+	if g := h.pool.grams; h.conn == nil {
+		if left := g.heardAt + heldSilence - now; left > 0 {
+			return left
+		}
+		g.path.sent(g.heardAt)
+		return h.pool.watchPath(now)
+	}
 	if left := h.conn.heardAt() + heldSilence - now; left > 0 {
 		return left
 	}

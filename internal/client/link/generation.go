@@ -11,6 +11,7 @@ import (
 type keyNews struct {
 	generation proof.KeyGeneration
 	informant  *conn // This is the last connection to name a generation, while it is up. It would bring the notice of the next.
+	predicted  bool  // There is no informant, since the last word came by datagram. No notice will follow that.
 	informedAt time.Duration
 	dueAt      time.Duration // The next scheduled rotation is then. It is 0 if no node has said.
 	afterLoss  bool          // The generation came with a floor that is far ahead of the clock, so a loss has been accepted.
@@ -24,9 +25,37 @@ func (p *Pool) hearGeneration(reply *pb.Reply, now time.Duration) {
 	if reply.EarliestMs > time.UnixMicro(p.clock.Load()).Add(now+time.Minute).UnixMilli() {
 		k.afterLoss = true
 	}
-	if due := reply.Keys.GetDueInMs(); due > 0 && proof.KeyGeneration(reply.KeyGeneration) == k.generation {
+	if due := max(reply.Keys.GetDueInMs(), reply.DueInMs); due > 0 && proof.KeyGeneration(reply.KeyGeneration) == k.generation {
 		k.dueAt = now + time.Duration(due)*time.Millisecond
 	}
+}
+
+// predictFrom is hearGeneration for a datagram.
+func (p *Pool) predictFrom(reply *pb.Reply, now time.Duration) {
+	p.hearGeneration(reply, now)
+	k := &p.keys
+	k.informant, k.predicted, k.informedAt = nil, true, now
+}
+
+func (p *Pool) forgetPredictedKeys() {
+	if p.keys.predicted {
+		p.keys = keyNews{}
+	}
+}
+
+// rotationTakes is about the longest that shards take to follow a rotation that is due.
+const rotationTakes = 3 * time.Second
+
+// predict goes by the schedule. A request that is sealed for the last generation still commits under the next, and one that is
+// sealed for the next is turned back unless that is the active one. So a wrong guess costs a round trip, and is never a verdict.
+func (k *keyNews) predict(now, period time.Duration) (_ proof.KeyGeneration, provisional bool) {
+	switch due := max(k.dueAt, k.informedAt); {
+	case k.dueAt == 0 && now < due+period/2, k.dueAt != 0 && now < due+min(period/4, rotationTakes):
+		return k.generation, !k.afterLoss
+	case k.dueAt != 0 && now < k.dueAt+period:
+		return k.generation + 1, !k.afterLoss
+	}
+	return 0, false
 }
 
 // CurrentGeneration returns the newest key generation, or 0 if a rotation may have passed unnoticed. A connection may have
@@ -37,6 +66,9 @@ func (p *Pool) CurrentGeneration(period time.Duration) (_ proof.KeyGeneration, p
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k := &p.keys
+	if k.predicted && p.grams.path.stage == working {
+		return k.predict(p.rt.Elapsed(), period)
+	}
 	if k.informant == nil || k.informant.doubt != nil || p.rt.Elapsed() >= max(k.informedAt+period/2, k.dueAt) {
 		return 0, false
 	}

@@ -27,10 +27,18 @@ func (p *Pool) RememberHome(m HomeMemory) {
 
 // keepHome remembers a connection's node. If that is nil or not direct, it forgets the home.
 func (p *Pool) keepHome(c *conn) {
+	if c == nil {
+		p.keepHomeAt("", false)
+	} else {
+		p.keepHomeAt(c.address, c.direct)
+	}
+}
+
+func (p *Pool) keepHomeAt(address string, direct bool) {
 	switch {
 	case p.homes == nil:
-	case c != nil && c.direct:
-		p.homes.KeepHome(p.homeKey, c.address)
+	case direct:
+		p.homes.KeepHome(p.homeKey, address)
 	default:
 		p.homes.KeepHome(p.homeKey, "")
 	}

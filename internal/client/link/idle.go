@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
-	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
 // A client that has no call to make still needs a live connection, or it would not hear of new nodes before the old ones are gone.
@@ -20,8 +19,9 @@ const (
 )
 
 // stayInTouch gets an idle client a new main connection soon after it has lost one, so that it goes on hearing of changes.
+// One that uses datagrams checks in by those instead (ticket.go).
 func (p *Pool) stayInTouch() {
-	if p.closed || p.absence != nil {
+	if p.closed || p.absence != nil || p.usesDatagrams() {
 		return
 	}
 	back, pause := p.rt.NewSignal(), p.redialPause()
@@ -85,7 +85,7 @@ func (p *Pool) staysWith(c *conn, d time.Duration) bool {
 	for ; d > 0 && !p.closed; d -= step {
 		p.unlocked(func() { p.closing.Wait(context.Background(), min(d, step)) })
 		if main := p.main; main != nil {
-			p.unlocked(func() { p.followProfile(main) })
+			p.unlocked(func() { p.followProfile(main.shown) })
 		}
 	}
 	return c != nil && c == p.main
@@ -94,7 +94,5 @@ func (p *Pool) staysWith(c *conn, d time.Duration) bool {
 // ping makes a call for as long as one dial may take. Like any other, that replaces a connection which is dead or missing.
 func (p *Pool) ping() {
 	limit := p.timing.dial(p.search.dials)
-	p.unlocked(func() {
-		_, _ = p.CallWithin(context.Background(), &pb.Request{Call: &pb.Request_Ping{Ping: new(pb.Ping)}}, limit)
-	})
+	p.unlocked(func() { _ = p.Connect(context.Background(), limit) })
 }

@@ -20,24 +20,30 @@ var errSlowNode = errors.New("the node says that it is slow")
 
 // leaver is how often a pool has lately left a slow node.
 type leaver struct {
-	leaves int
-	next   time.Duration // It leaves none before then.
+	left int
+	next time.Duration // It leaves none before then.
+}
+
+// leaves reports whether the client may leave a slow node now, and if so counts that.
+func (l *leaver) leaves(now time.Duration) bool {
+	if now < l.next {
+		return false
+	}
+	if now-l.next > forgetLeaves {
+		l.left = 0
+	}
+	l.next = now + host.Jitter(minLeaveGap<<min(l.left, maxLeaveDoublings))
+	l.left++
+	return true
 }
 
 // leaveSlowNode replaces the main connection, if that is the one whose node says that it is slow.
 // A connection to a leader needs nothing, since requests follow the leadership.
 func (p *Pool) leaveSlowNode(c *conn, now time.Duration) {
-	l := &p.leaver
-	if c != p.main || c.doubt != nil || now < l.next {
-		return
+	if c == p.main && c.doubt == nil && p.leaver.leaves(now) {
+		p.keepHome(nil)
+		p.distrust(c, errSlowNode)
 	}
-	if now-l.next > forgetLeaves {
-		l.leaves = 0
-	}
-	l.next = now + host.Jitter(minLeaveGap<<min(l.leaves, maxLeaveDoublings))
-	l.leaves++
-	p.keepHome(nil)
-	p.distrust(c, errSlowNode)
 }
 
 // slowAddress returns the address of the slow or cut-off node that the client is leaving, if it has heard of others, and otherwise "".

@@ -41,12 +41,35 @@ const (
 
 var errMoved = errors.New("the client has moved to another node")
 
+// favourite is the node that has lately given the most answers.
+type favourite struct {
+	address string
+	lead    int // Invariant: 0 <= lead <= maxLead.
+}
+
+// count takes an answer that has come through a node, and returns the address of the one that gave it. The route is nil if they are the same.
+func (f *favourite) count(through string, route *pb.Route) (from string) {
+	if from = through; route != nil {
+		from = route.Address
+	}
+	switch {
+	case route.GetIntoLeaderZone():
+		f.address, f.lead = strings.Clone(from), min(f.lead+distantAnswer, maxLead)
+	case from == f.address:
+		f.lead = min(f.lead+1, maxLead)
+	case f.lead > strayAnswer:
+		f.lead -= strayAnswer
+	default:
+		f.address, f.lead = strings.Clone(from), 1 // The address may point into the reply's frame.
+	}
+	return from
+}
+
 // mover is what a pool knows of where its requests are answered.
 type mover struct {
-	favourite string // This is the address of the node that has lately given the most answers.
-	lead      int    // Invariant: 0 <= lead <= maxLead.
-	moves     int    // This counts dials that followed an invitation, whether or not they connected.
-	firstLead int    // This replaces moveLead, unless it is 0.
+	favourite
+	moves     int // This counts dials that followed an invitation, whether or not they connected.
+	firstLead int // This replaces moveLead, unless it is 0.
 	restUntil time.Duration
 	spreads   spreads
 	cancel    context.CancelFunc // This ends the goroutine that moves. It is nil if none runs.
@@ -61,7 +84,7 @@ func (m *mover) restFor(d, now time.Duration) { m.restUntil = max(m.restUntil, n
 // wouldMove reports whether a request on this connection should ask for an invitation.
 func (p *Pool) wouldMove(c *conn, now time.Duration) bool {
 	m := &p.mover
-	if c != p.main || !c.direct || m.favourite == c.address || m.cancel != nil || now < m.restUntil {
+	if c != p.main || !c.direct || m.address == c.address || m.cancel != nil || now < m.restUntil {
 		return false
 	}
 	if c.fastest > slowAnswer || transport.IsDistant(c.stream.Stream) {
@@ -75,23 +98,9 @@ func (p *Pool) wouldMove(c *conn, now time.Duration) bool {
 
 // tally counts the answer to a call on an object, and accepts the invitation that it may bring.
 func (p *Pool) tally(c *conn, reply *pb.Reply, now time.Duration) {
-	m, from := &p.mover, c.address
-	if reply.Route != nil {
-		from = reply.Route.Address
-	}
-	switch {
-	case reply.Route.GetIntoLeaderZone():
-		m.favourite, m.lead = strings.Clone(from), min(m.lead+distantAnswer, maxLead)
-	case from == m.favourite:
-		m.lead = min(m.lead+1, maxLead)
-	case m.lead > strayAnswer:
-		m.lead -= strayAnswer
-	case reply.Route == nil:
-		m.favourite, m.lead = from, 1
-	default:
-		m.favourite, m.lead = strings.Clone(from), 1 // The address points into the reply's frame.
-	}
-	if c != p.main || from != m.favourite || m.lead < minLead {
+	m := &p.mover
+	from := m.count(c.address, reply.Route)
+	if c != p.main || from != m.address || m.lead < minLead {
 		return
 	}
 	switch {
@@ -106,7 +115,7 @@ func (p *Pool) tally(c *conn, reply *pb.Reply, now time.Duration) {
 		p.keepHome(nil)
 	}
 	if reply.MoveAfterMs != 0 && p.wouldMove(c, now) {
-		p.startMove(c, m.favourite, reply.KeyGeneration, min(time.Duration(reply.MoveAfterMs)*time.Millisecond, maxMoveWait))
+		p.startMove(c, m.address, reply.KeyGeneration, min(time.Duration(reply.MoveAfterMs)*time.Millisecond, maxMoveWait))
 	}
 }
 
@@ -179,6 +188,7 @@ func (p *Pool) dialAndGreet(ctx context.Context, address string, timeout time.Du
 func (p *Pool) handOver(ctx context.Context, old, c *conn) {
 	p.main, p.mover.leaving = c, old
 	p.stopSearch()
+	p.noteConnection()
 	old.failWatches(errMoved)
 	for old.doubt == nil && len(old.pending) > 0 && ctx.Err() == nil {
 		p.unlocked(func() { host.Sleep(ctx, p.rt, drainPoll) })

@@ -1,6 +1,8 @@
 // Package link is a client's connections to its cluster. It delivers a request until some node answers it.
 //
-// A pool has one main connection, at first to any node and later to its leader (move.go). A busy pool has more (routes.go).
+// Small calls go as datagrams, once the pool has a ticket and has seen that they pass (datagrams.go). It then needs no connection.
+//
+// For all else, a pool has one main connection, at first to any node and later to its leader (move.go). A busy pool has more (routes.go).
 // Each connection has a goroutine that reads it. Nothing else runs while no reply is owed: the calls that wait
 // are the ones that notice silence (conn.go), and that keep a search for another node going (search.go, dial.go).
 // The one exception is the slow timers that keep an idle client connected (idle.go).
@@ -39,6 +41,7 @@ type Pool struct {
 	seekCAAt atomic.Int64 // Until then, seekNewCA starts no renewal.
 
 	acknowledgement func() *pb.OwnAcknowledgement // This may be nil.
+	onAnswer        func(byDatagram bool)         // This may be nil.
 
 	mu       sync.Mutex // This guards all fields below, and every conn and call.
 	closed   bool
@@ -55,6 +58,7 @@ type Pool struct {
 	routes   routes
 	mover    mover
 	leaver   leaver
+	grams    *datagrams // This is nil if every call goes over TLS. The pointer never changes after the first call.
 
 	lastArrival  atomic.Int64 // A part of a large reply last came then.
 	heardOfQueue atomic.Bool  // Until this is set, no gate has ever been closed.
@@ -91,10 +95,14 @@ func (p *Pool) ready(w *Call) *conn {
 
 // waitForMain has a call notified once there is a main connection, or none can be had.
 func (p *Pool) waitForMain(w *Call) {
+	p.addWaiting(w)
+	p.startSearch()
+}
+
+func (p *Pool) addWaiting(w *Call) {
 	if !w.waiting {
 		w.waiting, p.waiting = true, append(p.waiting, w)
 	}
-	p.startSearch()
 }
 
 func (p *Pool) stopWaiting(w *Call) {
@@ -123,7 +131,7 @@ func (p *Pool) Now() (now time.Time, known bool) {
 func (p *Pool) IsConnected() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.main != nil && p.main.greeted
+	return p.main != nil && p.main.greeted && (p.main.doubt == nil || !p.usesDatagrams())
 }
 
 func (p *Pool) setClock(millis int64, now time.Duration) {
@@ -155,5 +163,18 @@ func (p *Pool) Close() {
 	}
 	if p.main != nil {
 		p.drop(p.main, ErrClosed)
+	}
+	if p.grams != nil {
+		p.closeDatagrams()
+		p.awaitSave()
+	}
+}
+
+// OnAnswer has a function told how each reply to a call has come. It must not wait. It comes before the first call.
+func (p *Pool) OnAnswer(count func(byDatagram bool)) { p.onAnswer = count }
+
+func (p *Pool) countAnswer(byDatagram bool) {
+	if p.onAnswer != nil {
+		p.onAnswer(byDatagram)
 	}
 }

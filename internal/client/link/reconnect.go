@@ -4,10 +4,11 @@ import "errors"
 
 var errReplaced = errors.New("the profile has been replaced")
 
-// Reconnect ends the connections, so that every call goes on under the profile's newest certificate.
+// Reconnect ends the connections and drops the ticket, so that every call goes on under the profile's newest certificate.
 func (p *Pool) Reconnect() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.dropTicket(p.rt.Elapsed())
 	for _, l := range p.routes.leaders {
 		if l.conn != nil {
 			p.drop(l.conn, errReplaced)

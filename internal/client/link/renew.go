@@ -42,9 +42,9 @@ func (p *Pool) reviewCertificate(c *conn, asked bool) {
 // rereadProfile is how often a connected client looks for a profile of a new CA.
 const rereadProfile = 30 * time.Second
 
-// followProfile leaves a connection whose CA the profile no longer has, since it would hold up that CA's retirement.
-func (p *Pool) followProfile(c *conn) {
-	if c.shown != nil && !c.shown.CA.Key().Equal(p.renewer.Current().CA.Key()) {
+// followProfile leaves a connection or a ticket whose CA the profile no longer has, since it would hold up that CA's retirement.
+func (p *Pool) followProfile(shown *pki.Credentials) {
+	if shown != nil && !shown.CA.Key().Equal(p.renewer.Current().CA.Key()) {
 		p.Reconnect()
 	}
 }

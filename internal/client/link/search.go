@@ -31,6 +31,11 @@ type search struct {
 	silent bool // The client still has a connection, whose node may only be busy.
 	budget dialBudget
 
+	pace         pace // The probes of a dark path share this.
+	besideProbes bool // The path is dark.
+	rota         rota // This takes over from next and nextLearned, once the pace binds.
+	roundAt      time.Duration
+
 	attempts []*attempt // These dials are under way.
 	actions  actions
 
@@ -41,6 +46,7 @@ type search struct {
 	refusalTook       time.Duration // The last dial that failed before its time-out took this long, as after a slow name lookup.
 	failure           error         // This is the latest.
 	refused           error         // This is the latest that would only be repeated.
+	tried             []string      // These addresses have failed.
 	refusers          []string      // These stable addresses have failed in that way.
 
 	// These count since a node last served it.
@@ -88,7 +94,7 @@ func shuffled(addresses []string) []string {
 
 // due is when the next round may start. A node with a queue of handshakes puts that off, since the others have queues too.
 func (s *search) due() time.Duration {
-	due := s.nextDial
+	due := max(s.nextDial, s.pace.dialAt(s.besideProbes))
 	for _, a := range s.attempts {
 		due = max(due, a.queuedUntil)
 	}
@@ -104,6 +110,7 @@ func (s *search) speculates() bool { return s.silent || s.handshakes() > 0 }
 // startRound dials the next stable address, and perhaps a learned one. The first round of a search passes over the address
 // to avoid if there is another stable one, and over the address to skip in any case.
 func (s *search) startRound(now time.Duration, first bool, skip string) {
+	s.roundAt = now
 	if s.next++; first && s.stable[s.next%len(s.stable)] == s.avoid {
 		s.next++
 	}
@@ -120,10 +127,14 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 		return
 	}
 	address := s.stable[s.next%len(s.stable)]
-	// The node that was lost is probably not to blame for an outage. It can resume the client's session, and may be its leader.
-	if s.inOutage() && s.avoid != "" && s.avoid != address && s.leaving == "" {
-		s.dial(s.avoid, now)
-		now += s.timing.headStart()
+	if s.inOutage() || s.pace.binds() {
+		if s.recall(); !isLongDial(s.dials) {
+			address = s.rota.next(s.stable, s.learned, skip)
+		} else if len(s.learned) > 0 && host.Random()%3 == 0 {
+			address = s.learned[s.nextLearned%len(s.learned)]
+		}
+		s.dial(address, now).alone = true
+		return
 	}
 	if !first || address != skip {
 		s.dial(address, now)
@@ -132,9 +143,6 @@ func (s *search) startRound(now time.Duration, first bool, skip string) {
 	if s.dials > 1 || address == s.avoid || s.moves > 0 {
 		if s.recall(); len(s.learned) > 0 {
 			s.nextLearned++
-			if s.inOutage() { // Two at once would both get through when it ends.
-				now += (s.nextDial - now) / 2
-			}
 			s.dial(s.learned[s.nextLearned%len(s.learned)], now)
 		}
 	}
@@ -173,6 +181,10 @@ func (s *search) wokeLate(now, late time.Duration) bool {
 // failed takes the failure of a dial, or of its greeting. It brings the next round forward, if that was waiting for this dial.
 // Once every address has failed, and a stable one for good, it returns the reason, which ends the calls that wait.
 func (s *search) failed(now time.Duration, address string, awaited bool, err error) (refused error) {
+	if !slices.Contains(s.tried, address) {
+		s.tried = append(s.tried, address)
+		s.pace.excuse()
+	}
 	if !slices.Contains(s.stable, address) {
 		if address == s.home && s.dials == 1 {
 			s.nextDial = 0
@@ -208,7 +220,19 @@ func (s *search) triedLearned() bool {
 // succeeded says that a node has greeted the client.
 func (s *search) succeeded() {
 	s.dials, s.reachedIn, s.failures, s.strayed, s.nextDial, s.failure, s.refused = 0, 0, 0, 0, 0, nil, nil
-	s.refusalTook, s.refusers = 0, nil
+	s.refusalTook, s.refusers, s.tried = 0, nil, nil
+	s.pace.answered()
+}
+
+// movesOn reports whether the client may leave a node that can't serve, and if so counts that. The fault may as well be the shard's,
+// which no other node can mend, so moves that don't help become rarer.
+func (s *search) movesOn(now time.Duration) bool {
+	if s.moves > 0 && now < s.nextMove {
+		return false
+	}
+	s.nextMove = now + host.Jitter(time.Second<<min(s.moves, 3))
+	s.moves++
+	return true
 }
 
 // stop ends the dials under way.

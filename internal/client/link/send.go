@@ -76,11 +76,18 @@ func (p *Pool) sendQueued(c *conn) (allHeld bool) {
 func (p *Pool) write(c *conn, w *Call, now time.Duration) {
 	w.unsent, w.resendAfter = false, 2*(now-w.sentAt)+p.timing.overdue(w.size)+w.request.Waits()
 	if !w.deadline.IsZero() {
-		w.request.PatienceMs = uint32(min(max(w.deadline.Sub(p.rt.Now()).Milliseconds(), 1), math.MaxUint32))
-		w.request.SentMs = uint32(now / time.Millisecond)
+		w.request.PatienceMs, w.request.SentMs = p.patienceOf(w), uint32(now/time.Millisecond)
 	}
 	w.copies++
 	c.wire.SendAfter(w.message(), c.gap())
+}
+
+// patienceOf is the time that a call has left, in milliseconds, or 0 if that is not known.
+func (p *Pool) patienceOf(w *Call) uint32 {
+	if w.deadline.IsZero() {
+		return 0
+	}
+	return uint32(min(max(w.deadline.Sub(p.rt.Now()).Milliseconds(), 1), math.MaxUint32))
 }
 
 // withdraw spares the node the copies of a read that it has yet to answer, once the call has ended.
@@ -90,7 +97,7 @@ func (c *conn) withdraw(w *Call) {
 	}
 }
 
-// Tell sends a small request on an object once, if there is a connection, and ignores the reply.
+// Tell sends a small request on an object once, if that needs no dial, and ignores the reply.
 func (p *Pool) Tell(request *pb.Request) {
 	p.addAcknowledgement(request)
 	p.mu.Lock()
@@ -99,6 +106,8 @@ func (p *Pool) Tell(request *pb.Request) {
 		p.lastTag++
 		request.Tag = p.lastTag
 		c.wire.Send(request)
+	} else if !p.closed {
+		p.tellByDatagram(request)
 	}
 }
 

@@ -30,7 +30,7 @@ func (p *Pool) spreadTo(c *conn, address string, now time.Duration) {
 		return
 	case !c.direct:
 		address = c.address // The client keeps to the way that its profile names.
-	case m.favourite == c.address && m.lead >= cmp.Or(m.firstLead, moveLead): // It would only move back.
+	case m.address == c.address && m.lead >= cmp.Or(m.firstLead, moveLead): // It would only move back.
 		return
 	case slices.Contains(stable, c.address) && !slices.Contains(stable, address): // Its profile may name only the nodes that are near.
 		return

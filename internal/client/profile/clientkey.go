@@ -5,7 +5,9 @@ import (
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -52,6 +54,24 @@ func CheckKeyType(path string, key crypto.Signer, keyType string) error {
 		return fmt.Errorf("%s already has a key of the type %s, not %q. To use that key, leave out --key-type. To make another, move the file away", path, has, wanted)
 	}
 	return nil
+}
+
+// SecretOf returns 32 bytes that only the holder of a private key can work out, for one purpose.
+// It fails for a signer of the caller's own, which can do nothing but sign.
+func SecretOf(key crypto.Signer, purpose string) ([]byte, error) {
+	switch key := key.(type) {
+	case *tpm.Key:
+		return key.Secret(purpose)
+	case ed25519.PrivateKey:
+		return hkdf.Key(sha256.New, key.Seed(), nil, purpose, 32)
+	case *ecdsa.PrivateKey:
+		private, err := key.Bytes()
+		if err != nil {
+			return nil, err
+		}
+		return hkdf.Key(sha256.New, private, nil, purpose, 32)
+	}
+	return nil, errors.ErrUnsupported
 }
 
 // ParseClientKey reads the key of a client, an operator or an admin.

@@ -60,6 +60,10 @@ func (s *Client) NewPool(addresses []string, credentials *pki.Credentials, verif
 		s.Place = link.Here()
 	}
 	pool.RunsAt(s.Place)
+	pool.OnAnswer(s.OnAnswer)
+	if s.DialUDP != nil && credentials.Identity.Role == pki.Client {
+		pool.UseDatagrams(leading(verifier, credentials), s.ticketStoreOf(credentials))
+	}
 	pool.WatchesAs(s.Agent, s.OwesReport)
 	if s.EagerMoves {
 		pool.MoveEagerly()

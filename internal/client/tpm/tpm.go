@@ -9,6 +9,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/asn1"
 	"encoding/pem"
 	"errors"
@@ -90,11 +91,34 @@ func (k *Key) Sign(_ io.Reader, digest []byte, opts crypto.SignerOpts) (der []by
 	return der, err
 }
 
+// Secret returns 32 bytes that only this TPM can work out, for one purpose. They are an HMAC under a second key from the same seed.
+func (k *Key) Secret(purpose string) (secret []byte, err error) {
+	err = k.withPrimary(k.hmacTemplate(), func(chip transport.TPM, made *tpm2.CreatePrimaryResponse) error {
+		handle := tpm2.AuthHandle{Handle: made.ObjectHandle, Name: made.Name, Auth: tpm2.PasswordAuth(nil)}
+		mac, err := tpm2.Hmac{Handle: handle, Buffer: tpm2.TPM2BMaxBuffer{Buffer: []byte(purpose)}, HashAlg: tpm2.TPMAlgSHA256}.Execute(chip)
+		if err == nil {
+			secret = mac.OutHMAC.Buffer
+		}
+		return err
+	})
+	return secret, err
+}
+
 // oneAtATime spares a TPM, which has room for very few keys.
 var oneAtATime sync.Mutex
 
 // use has the TPM derive the key, and forget it again.
-func (k *Key) use(do func(transport.TPM, tpm2.NamedHandle, *ecdsa.PublicKey) error) (err error) {
+func (k *Key) use(do func(transport.TPM, tpm2.NamedHandle, *ecdsa.PublicKey) error) error {
+	return k.withPrimary(k.template(), func(chip transport.TPM, made *tpm2.CreatePrimaryResponse) error {
+		public, err := publicKey(made.OutPublic)
+		if err != nil {
+			return err
+		}
+		return do(chip, tpm2.NamedHandle{Handle: made.ObjectHandle, Name: made.Name}, public)
+	})
+}
+
+func (k *Key) withPrimary(template tpm2.TPMTPublic, do func(transport.TPM, *tpm2.CreatePrimaryResponse) error) (err error) {
 	oneAtATime.Lock()
 	defer oneAtATime.Unlock()
 	defer func() {
@@ -108,16 +132,12 @@ func (k *Key) use(do func(transport.TPM, tpm2.NamedHandle, *ecdsa.PublicKey) err
 	}
 	defer chip.Close()
 	k.flushLeftovers(chip)
-	made, err := tpm2.CreatePrimary{PrimaryHandle: tpm2.TPMRHOwner, InPublic: tpm2.New2B(k.template())}.Execute(chip)
+	made, err := tpm2.CreatePrimary{PrimaryHandle: tpm2.TPMRHOwner, InPublic: tpm2.New2B(template)}.Execute(chip)
 	if err != nil {
 		return err
 	}
 	defer func() { _, _ = tpm2.FlushContext{FlushHandle: made.ObjectHandle}.Execute(chip) }() // Closing the resource manager does this too.
-	public, err := publicKey(made.OutPublic)
-	if err != nil {
-		return err
-	}
-	return do(chip, tpm2.NamedHandle{Handle: made.ObjectHandle, Name: made.Name}, public)
+	return do(chip, made)
 }
 
 // flushLeftovers frees the copies of this key that killed processes have left in a TPM without a resource manager.
@@ -141,7 +161,7 @@ func (k *Key) flushLeftovers(chip transport.TPM) {
 		if err != nil {
 			continue
 		}
-		if public, err := publicKey(loaded.OutPublic); err == nil && public.Equal(k.public) {
+		if public, err := publicKey(loaded.OutPublic); err == nil && public.Equal(k.public) || k.isHMACKey(loaded.OutPublic) {
 			_, _ = tpm2.FlushContext{FlushHandle: handle}.Execute(chip)
 		}
 	}
@@ -158,6 +178,29 @@ func (k *Key) template() tpm2.TPMTPublic {
 		}),
 		Unique: tpm2.NewTPMUPublicID(tpm2.TPMAlgECC, &tpm2.TPMSECCPoint{X: tpm2.TPM2BECCParameter{Buffer: k.seed}}),
 	}
+}
+
+// hmacPolicy marks the keys of Secret, so that a leftover can be told from other programs' keys. No session is ever run for it.
+func (k *Key) hmacPolicy() []byte {
+	sum := sha256.Sum256(k.seed)
+	return sum[:]
+}
+
+func (k *Key) hmacTemplate() tpm2.TPMTPublic {
+	scheme := tpm2.NewTPMUSchemeKeyedHash(tpm2.TPMAlgHMAC, &tpm2.TPMSSchemeHMAC{HashAlg: tpm2.TPMAlgSHA256})
+	return tpm2.TPMTPublic{
+		Type: tpm2.TPMAlgKeyedHash, NameAlg: tpm2.TPMAlgSHA256, ObjectAttributes: k.template().ObjectAttributes,
+		AuthPolicy: tpm2.TPM2BDigest{Buffer: k.hmacPolicy()},
+		Parameters: tpm2.NewTPMUPublicParms(tpm2.TPMAlgKeyedHash, &tpm2.TPMSKeyedHashParms{
+			Scheme: tpm2.TPMTKeyedHashScheme{Scheme: tpm2.TPMAlgHMAC, Details: scheme},
+		}),
+		Unique: tpm2.NewTPMUPublicID(tpm2.TPMAlgKeyedHash, &tpm2.TPM2BDigest{Buffer: k.seed}),
+	}
+}
+
+func (k *Key) isHMACKey(encoded tpm2.TPM2BPublic) bool {
+	area, err := encoded.Contents()
+	return err == nil && slices.Equal(area.AuthPolicy.Buffer, k.hmacPolicy())
 }
 
 func publicKey(encoded tpm2.TPM2BPublic) (*ecdsa.PublicKey, error) {

@@ -1,0 +1,502 @@
+package link
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/datagram"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+)
+
+// This file sends one try of a small call as datagrams, and takes its reply. Call.Advance makes the tries of both transports.
+// path.go decides, flow.go has the sockets, and ticket.go gets the ticket.
+
+const (
+	// A client with more calls under way than this is busy. It needs TCP's congestion control, and shares its packets among them.
+	maxUnderWay = 4
+	// It keeps to its connection for this long after it was last busy.
+	busyFor = time.Second
+	// It reads contents over TLS for this long after some were too large for datagrams.
+	largeFor = 10 * time.Minute
+	// A reply may have three times the bytes of its request. These sizes leave room for a proof and keys, or for a certificate too.
+	minPadding, certificatePadding = 400, 600
+)
+
+// datagrams is a pool's side of that transport. The pool's mutex guards it.
+type datagrams struct {
+	ticketing
+	flows
+	path path
+
+	pending    []*Call // These are owed a reply. The oldest is first. Invariant: there are none while the path is unproven.
+	gate       gate
+	gateTag    uint64        // The node calls the client back under the tag of the last reply that named a queue.
+	ended      endedCall     // This call has ended without its reply, which may yet be a refusal.
+	signers    []uint64      // The client has the certificates of these. The latest is first.
+	busyUntil  time.Duration // Until then the client is busy.
+	largeUntil time.Duration // Until then contents are taken to be too large.
+	heardAt    time.Duration
+	trouble    error // This is the latest sign of trouble, for the error of a call that runs out of time.
+}
+
+// usesDatagrams reports whether small calls go that way now.
+func (p *Pool) usesDatagrams() bool { return p.grams != nil && p.grams.path.stage != unproven }
+
+// takesDatagram chooses the transport of a try. A call that datagrams could never have carried keeps the connection open.
+func (p *Pool) takesDatagram(w *Call, now time.Duration) bool {
+	g := p.grams
+	if g == nil {
+		return false
+	}
+	p.reviewTicket(now)
+	small := !w.needsTLS && (w.commit != nil || w.request.GoesByDatagram()) && w.size < datagram.MaxParts*datagram.MaxSize
+	switch {
+	case !small || w.request.GetRead().GetContents() && now < g.largeUntil:
+	case g.path.stage == unproven:
+		return false
+	case !g.ticket.Fits(datagram.Header{Signers: make([]uint64, datagram.MaxSigners)}, w.size+maxAdded):
+	case len(g.pending) == maxUnderWay:
+		g.busyUntil = now + busyFor
+	case !p.isBusy(now):
+		return true
+	}
+	g.neededUntil = max(g.neededUntil, now+idleAfter)
+	return false
+}
+
+// maxAdded bounds what a request gains after its call has been made.
+const maxAdded = 32
+
+func (p *Pool) isBusy(now time.Duration) bool {
+	return now < p.grams.busyUntil && p.main != nil && p.main.doubt == nil
+}
+
+// oweDatagram starts a try, under a tag that nobody can guess.
+func (p *Pool) oweDatagram(w *Call, now time.Duration) {
+	g := p.grams
+	w.byDatagram, w.tag, w.copies, w.sentAt, w.resendAt, w.lastConn = true, newTag(), 0, now, now, nil
+	g.pending = append(g.pending, w)
+	if g.path.sent(now); g.path.stage == working {
+		p.sendCopy(w, now)
+	}
+}
+
+func newTag() uint64 { return host.Random() | 1 }
+
+// reviewDatagram is review for such a try. It returns no time to wait if the try has ended, or has gone over to TLS.
+func (p *Pool) reviewDatagram(ctx context.Context, w *Call, now time.Duration) (wait time.Duration) {
+	g := p.grams
+	if ctx.Err() != nil && w.err == nil {
+		if now-g.ended.sentAt > 2*longSearch {
+			g.ended = endedCall{tag: w.tag, sentAt: w.sentAt}
+		}
+		w.err = p.datagramTrouble()
+	}
+	if ctx.Err() != nil || w.err != nil {
+		p.dropDatagram(w)
+		return 0
+	}
+	if wait = p.watchPath(now); g.path.stage == dark {
+		wait = min(wait, p.seekConnection(w, now))
+	}
+	switch {
+	case !w.byDatagram:
+		return 0
+	case !g.path.mayResend():
+	case now < w.resendAt:
+		wait = min(wait, w.resendAt-now)
+	case w.copies >= maxCopies:
+		p.sendOverTLS(w)
+		return 0
+	default:
+		p.sendCopy(w, now)
+		wait = min(wait, w.resendAt-now)
+	}
+	w.due = now + wait
+	return wait
+}
+
+func (p *Pool) datagramTrouble() error {
+	g := p.grams
+	switch {
+	case g.path.stage == dark && p.search.failure != nil:
+		return p.search.failure
+	case g.path.stage == dark || g.path.unanswered >= 2:
+		return fmt.Errorf("%s: %w", g.address, errSilent)
+	}
+	return g.trouble
+}
+
+// watchPath takes the steps that are due, and returns how soon to look again.
+func (p *Pool) watchPath(now time.Duration) time.Duration {
+	for g := p.grams; ; {
+		switch next, wait := g.path.review(now); next {
+		case stay:
+			return wait
+		case probeOwnNode:
+			p.probe(p.ownFlow(), now)
+		case probeOtherNode:
+			p.probeOther(p.otherAddress(), true, now)
+		case goDark:
+			p.forgetPredictedKeys() // What comes back may be a cluster that was restored from a backup.
+			g.gate.open()
+			g.wakeCalls()
+			if c := p.main; c != nil {
+				p.sendPing(c, new(pb.Ping))
+			}
+		}
+	}
+}
+
+// seekConnection has a call on a dark path test the main connection, or wait for one. It returns how soon to look again.
+func (p *Pool) seekConnection(w *Call, now time.Duration) time.Duration {
+	c := p.main
+	if c != nil && c.doubt == nil && p.grams.path.losesTo(c.heardAt()) {
+		p.fallBack(now)
+		return 0
+	}
+	if p.waitForMain(w); c == nil {
+		return maxResend
+	}
+	if c.owedSince <= c.heardAt() {
+		c.owedSince = now
+	}
+	return p.watch(c, now)
+}
+
+// fallBack sends every call over TLS, until a probe has been answered.
+func (p *Pool) fallBack(now time.Duration) {
+	g := p.grams
+	if g.path.stage == unproven {
+		return
+	}
+	g.path.fallBack(now)
+	for g.wakeCalls(); len(g.pending) > 0; {
+		p.dropDatagram(g.pending[0])
+	}
+	g.gate.open()
+	g.closeFlows()
+	p.forgetPredictedKeys()
+	p.keepTicket()
+	if p.main == nil {
+		p.stayInTouch()
+	}
+}
+
+// sendOverTLS does that for one call.
+func (p *Pool) sendOverTLS(w *Call) {
+	w.needsTLS = true
+	p.dropDatagram(w)
+	w.wake.Notify()
+}
+
+// dropDatagram ends a call's wait for a datagram.
+func (p *Pool) dropDatagram(w *Call) {
+	g := p.grams
+	at := slices.Index(g.pending, w)
+	g.pending, w.byDatagram, w.copies = slices.Delete(g.pending, at, at+1), false, 0
+	p.stopWaiting(w)
+	if f := g.other; f != nil && f.tag == 0 && len(g.pending) == 0 {
+		g.closeOther()
+	}
+}
+
+func (g *datagrams) wakeCalls() {
+	for _, w := range g.pending {
+		w.wake.Notify()
+	}
+}
+
+func (p *Pool) sendCopy(w *Call, now time.Duration) {
+	g, request := p.grams, w.request
+	w.copies++
+	w.resendAt = now + g.path.resendAfter(w.copies)
+	request.Tag, request.SentMs, request.CiphertextOf, request.PatienceMs = 0, 0, 0, p.patienceOf(w)
+	request.WouldMove = w.asksForSlot
+	padding := max(w.padding, minPadding)
+	if request.GetRead().GetContents() {
+		padding = max(padding, datagram.MaxSize)
+	} else if len(g.signers) == 0 {
+		padding = max(padding, certificatePadding)
+	}
+	if w.commit == nil {
+		p.sendDatagrams(p.ownFlow(), w.tag, request, padding, now)
+	} else {
+		p.sendDatagrams(p.ownFlow(), w.tag, pb.WithCommit{Request: request, Transaction: w.commit}, padding, now)
+	}
+}
+
+// resendAll is for calls whose earlier copies are probably lost.
+func (p *Pool) resendAll(now time.Duration) {
+	for _, w := range p.grams.pending {
+		w.copies = min(w.copies, 1)
+		p.sendCopy(w, now)
+	}
+}
+
+// encodable is a request, with or without its commit.
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+const maxSealed = datagram.MaxParts * datagram.MaxSize
+
+// sealBuffers have room for a request in both forms.
+var sealBuffers = sync.Pool{New: func() any { return new([2*maxSealed + datagram.MaxSize]byte) }}
+
+func (p *Pool) sendDatagrams(f *flow, tag uint64, request encodable, padding int, now time.Duration) {
+	g, buffer := p.grams, sealBuffers.Get().(*[2*maxSealed + datagram.MaxSize]byte)
+	defer sealBuffers.Put(buffer)
+	plain := buffer[:request.SizeVT()]
+	_, _ = request.MarshalToSizedBufferVT(plain) // The buffer has its size, so this can't fail.
+	header := datagram.Header{Tag: tag, Date: g.date(now), Signers: g.signers}
+	sealed, _ := g.ticket.Seal(buffer[maxSealed:maxSealed], header, plain, padding) // takesDatagram has seen that it fits.
+	if f.send(sealed) != nil {
+		p.noteRefusal(f)
+	}
+}
+
+// tellByDatagram is Tell without a connection.
+func (p *Pool) tellByDatagram(request *pb.Request) {
+	if p.grams != nil && p.grams.path.stage == working && request.GoesByDatagram() {
+		p.sendDatagrams(p.ownFlow(), newTag(), request, 0, p.rt.Elapsed())
+	}
+}
+
+// expects reports whether a tag is that of something which the client has sent, and still waits for.
+// Any other reply may be a replay, and so says nothing, not even the time.
+func (g *datagrams) expects(f *flow, tag uint64) bool {
+	return !f.closed && tag != 0 && (tag == f.tag || tag == g.gateTag || tag == g.ended.tag || g.callWith(tag) != nil)
+}
+
+func (g *datagrams) callWith(tag uint64) *Call {
+	for _, w := range g.pending {
+		if w.tag == tag {
+			return w
+		}
+	}
+	return nil
+}
+
+// deliverDatagram is deliver for a reply that a flow has brought.
+func (p *Pool) deliverDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Duration) {
+	g := p.grams
+	if !g.expects(f, tag) {
+		return
+	}
+	w := g.callWith(tag)
+	g.heardAt = now
+	switch {
+	case w == nil && tag != f.tag:
+		p.takeLateReply(tag, reply, now)
+	case reply.NeedsTicket:
+		p.dropTicket(now)
+	case reply.WrongDateMs != 0:
+		p.correctDate(f, w, reply.WrongDateMs, now)
+	case w == nil:
+		p.takePong(f, reply, now)
+		p.hearByDatagram(f, tag, reply, now)
+	case reply.UnderWay:
+		p.hearByDatagram(f, tag, reply, now)
+	case reply.NeedsSize != 0:
+		p.enlarge(w, int(reply.NeedsSize), now)
+	case reply.Status == pb.Reply_DENIED: // A new connection may show a newer certificate, or lead to a renewal.
+		p.sendOverTLS(w)
+	default:
+		p.settleDatagram(f, w, reply, now)
+	}
+}
+
+// takeLateReply takes the node's call back, or its answer to a call that has ended.
+func (p *Pool) takeLateReply(tag uint64, reply *pb.Reply, now time.Duration) {
+	g := p.grams
+	if tag == g.gateTag && reply.QueueEnded {
+		g.gateTag, g.path.queue = 0, 0
+		g.gate.open()
+	}
+	if tag == g.ended.tag && !reply.UnderWay {
+		g.ended.tag = 0
+		p.judgeService(reply, now)
+	}
+}
+
+// correctDate sends a call again, or else the flow's probe, by the node's clock. A node that still refuses that gets no more at once.
+func (p *Pool) correctDate(f *flow, w *Call, millis int64, now time.Duration) {
+	g := p.grams
+	wrongBy := g.date(now).Sub(time.UnixMilli(millis)).Abs()
+	if g.setDate(millis, now); wrongBy > datagram.Window/2 {
+		p.keepTicket()
+	}
+	if w == nil && f.copies <= 2 {
+		p.probe(f, now)
+	} else if w != nil && w.copies <= 2 {
+		p.sendCopy(w, now)
+	}
+}
+
+// enlarge sends a call again with room for its reply, or else over TLS.
+func (p *Pool) enlarge(w *Call, size int, now time.Duration) {
+	if size <= w.padding { // This answers an earlier copy.
+		return
+	}
+	if w.padding = size + size/8; w.padding <= maxSealed && w.copies < maxCopies {
+		p.sendCopy(w, now)
+		return
+	}
+	if w.request.GetRead().GetContents() {
+		p.grams.largeUntil = now + largeFor
+	}
+	p.noteAnswer(w, now)
+	p.sendOverTLS(w)
+}
+
+// noteAnswer tells the path that a pending call has been answered.
+func (p *Pool) noteAnswer(w *Call, now time.Duration) {
+	g := p.grams
+	if w != g.pending[0] {
+		return
+	}
+	since := now
+	if len(g.pending) > 1 {
+		since = max(g.pending[1].sentAt, g.path.owedSince)
+	}
+	if g.path.answered(since, len(g.pending) > 1) {
+		for _, other := range g.pending[1:] {
+			p.sendCopy(other, now)
+		}
+		p.leaveDark()
+	}
+}
+
+// leaveDark ends the search for a connection, unless other calls need one.
+func (p *Pool) leaveDark() {
+	g := p.grams
+	for _, w := range g.pending {
+		p.stopWaiting(w)
+	}
+	g.wakeCalls()
+	if p.isSought() {
+		p.wakeSearcher()
+		return
+	}
+	p.search.succeeded()
+	if p.stopSearch(); p.mainIsSilent() {
+		p.drop(p.main, errSilent)
+	}
+}
+
+// settleDatagram gives a call its reply.
+func (p *Pool) settleDatagram(f *flow, w *Call, reply *pb.Reply, now time.Duration) {
+	g, took := p.grams, now-w.sentAt
+	if w.copies == 1 && g.path.stage == working {
+		g.path.measure(took)
+		p.timing.answered(w.size, took, now)
+	}
+	p.noteAnswer(w, now)
+	p.dropDatagram(w)
+	p.hearByDatagram(f, w.tag, reply, now)
+	if f == g.own {
+		p.judgeService(reply, now)
+		if reply.Status == pb.Reply_OK && w.request.Object != "" {
+			p.followLeader(reply.Route, now)
+		}
+	}
+	w.reply = reply
+	w.replied.Store(true)
+	p.countAnswer(true)
+	w.wake.Notify()
+}
+
+// hearByDatagram takes what a connection would be told in its Hello and its notices.
+func (p *Pool) hearByDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Duration) {
+	g := p.grams
+	if reply.KeyGeneration != 0 {
+		p.predictFrom(reply, now)
+	}
+	p.hearOfCluster(reply, now)
+	p.noteSigners(reply.Proofs)
+	if reply.WantsProofs {
+		p.needConnection(now)
+	}
+	if f != g.own {
+		return
+	}
+	if hello := reply.Hello; hello != nil {
+		p.setClock(hello.TimeMs, now)
+		p.earliest.Store(max(p.earliest.Load(), hello.EarliestMs))
+		g.direct, g.renews, g.nodesStamp, g.stamped = hello.Address == f.address, hello.Renews, reply.NodesStamp, true
+	} else if reply.NodesStamp != 0 && (!g.stamped || reply.NodesStamp != g.nodesStamp) && now >= g.newsAt {
+		g.newsAt = now + time.Second
+		p.probe(f, now)
+	}
+	g.path.described(now, time.Duration(reply.QueueMs)*time.Millisecond, time.Duration(reply.BusyForMs)*time.Millisecond)
+	if p.noteQueue(&g.gate, reply, tag, now); reply.QueueMs != 0 {
+		g.gateTag = tag
+	}
+	if reply.SlowNode && p.leaver.leaves(now) {
+		p.leaveNode(now)
+	}
+}
+
+// noteSigners lists the signers whose certificates later replies can leave out.
+func (p *Pool) noteSigners(proofs []*pb.Proof) {
+	g := p.grams
+	for _, attested := range proofs {
+		if !slices.Contains(g.signers, attested.Signer) && p.verifier.Certificate(attested.Signer) != nil {
+			g.signers = slices.Insert(g.signers[:min(len(g.signers), datagram.MaxSigners-1)], 0, attested.Signer)
+		}
+	}
+}
+
+// judgeService leaves a node that says that it can't serve.
+func (p *Pool) judgeService(reply *pb.Reply, now time.Duration) {
+	switch g := p.grams; {
+	case reply.Status == pb.Reply_OK && reply.Hello == nil:
+		g.trouble, p.search.moves = nil, 0
+	case reply.Status == pb.Reply_OK && reply.Detail != "":
+		g.trouble = fmt.Errorf("no reply yet, and the node says %q", reply.Detail)
+	case reply.Status == pb.Reply_UNAVAILABLE && reply.RetryAfterMs == 0:
+		if g.trouble = fmt.Errorf("%s: the node cannot serve: %q", g.address, reply.Detail); p.search.movesOn(now) {
+			p.leaveNode(now)
+		}
+	}
+}
+
+// closeDatagrams ends the calls of a pool that is closed.
+func (p *Pool) closeDatagrams() {
+	g := p.grams
+	for _, w := range g.pending {
+		w.fail(ErrClosed, true)
+	}
+	g.gate.open()
+	g.closeFlows()
+	p.wakeTender()
+}
+
+// SlotToConnect asks a node how long this client should wait before it connects, so that a fleet's handshakes are spread out.
+// That is 0 if it has a connection, or if its calls need one anyway. The node's answer holds until that time has come.
+func (p *Pool) SlotToConnect(ctx context.Context, limit time.Duration) (time.Duration, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g := p.grams
+	if !p.usesDatagrams() || !p.lacksMain() {
+		return 0, nil
+	}
+	if now := p.rt.Elapsed(); g.slot == 0 || now > g.slot+slotLasts {
+		var reply *pb.Reply
+		var err error
+		p.unlocked(func() { reply, err = p.pingWithin(ctx, limit, func(w *Call) { w.asksForSlot = true }) })
+		if err != nil {
+			return 0, err
+		}
+		g.slot = p.rt.Elapsed() + min(time.Duration(reply.MoveAfterMs)*time.Millisecond, maxSlotWait)
+	}
+	return max(g.slot-p.rt.Elapsed(), 0), nil
+}
+
+const maxSlotWait, slotLasts = 170 * time.Second, 20 * time.Second

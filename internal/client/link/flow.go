@@ -1,0 +1,340 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/datagram"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/transport"
+)
+
+// A client sends its calls to one node, which forwards those for shards that it doesn't lead. It has one socket for that,
+// and a second while it probes another node. It moves only to a node that has answered a probe.
+
+const (
+	// A client goes to the node that has answered most of its calls, once that has this lead (move.go).
+	datagramLead = minLead
+	// It does not go back to a node that it has left for this long.
+	shunFor = 3 * time.Second
+	// The socket of a probe stays open for this long, beyond the time that a pong should take.
+	probeLasts = 2 * time.Second
+	// maxEarly bounds the messages that wait for a socket to open.
+	maxEarly = 2 * maxUnderWay
+)
+
+// flows is where a client's datagrams go.
+type flows struct {
+	address string // This is the client's own node.
+	direct  bool   // That is the node's own address, so no load balancer or NAT stands between.
+	own     *flow  // This leads there. It is nil until it is needed.
+	// other is being probed, or else is the former own flow, which may yet bring a reply. It may be nil.
+	other *flow
+	rota  rota
+
+	favourite favourite
+	follows   int // This counts the probes of a leader since the client last stayed with one.
+	restUntil time.Duration
+
+	nodesStamp uint32 // This went with the last list of nodes, if stamped is set.
+	stamped    bool
+	newsAt     time.Duration // No probe asks for another list before then.
+}
+
+// flow is one socket.
+type flow struct {
+	address string
+	socket  transport.Flow // This is nil while it is being opened.
+	early   [][]byte       // These were sealed meanwhile.
+	cancel  context.CancelFunc
+	closed  bool
+
+	// These describe the probe that is owed a pong. The tag is 0 if there is none.
+	tag      uint64
+	copies   int
+	probedAt time.Duration
+	rescues  bool // The calls under way are sent again after that pong.
+}
+
+func (f *flow) send(sealed []byte) (refusal error) {
+	if f.socket == nil {
+		f.early = append(f.early[max(len(f.early)+1-maxEarly, 0):], bytes.Clone(sealed))
+		return nil
+	}
+	for part := range datagram.Split(sealed) {
+		refusal = errors.Join(refusal, f.socket.Send(part))
+	}
+	return refusal
+}
+
+func (f *flow) close() {
+	if f == nil {
+		return
+	}
+	f.closed = true
+	if f.cancel(); f.socket != nil {
+		_ = f.socket.Close()
+	}
+}
+
+func (g *flows) closeOther() {
+	g.other.close()
+	g.other = nil
+}
+
+func (g *flows) closeFlows() {
+	g.closeOther()
+	g.own.close()
+	g.own = nil
+}
+
+func (p *Pool) ownFlow() *flow {
+	g := p.grams
+	if g.own == nil {
+		g.own = p.openFlow(g.address)
+	}
+	return g.own
+}
+
+func (p *Pool) openFlow(address string) *flow {
+	ctx, cancel := context.WithCancel(context.Background())
+	f := &flow{address: address, cancel: cancel}
+	p.rt.Go(func() {
+		if socket, err := transport.DialFlow(ctx, p.network, address); p.opened(f, socket, err) {
+			p.readFlow(f, socket)
+		}
+	})
+	return f
+}
+
+// opened gives a flow its socket, and reports whether that is still wanted.
+func (p *Pool) opened(f *flow, socket transport.Flow, err error) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch g := p.grams; {
+	case f.closed:
+		if err == nil {
+			_ = socket.Close()
+		}
+		return false
+	case errors.Is(err, transport.ErrNoDatagrams): // The client has a proxy by now.
+		p.fallBack(p.rt.Elapsed())
+		return false
+	case err != nil:
+		if p.noteRefusal(f); g.own == f {
+			g.own = nil
+		}
+		return false
+	}
+	early := f.early
+	f.socket, f.early = socket, nil
+	for _, sealed := range early {
+		if f.send(sealed) != nil {
+			p.noteRefusal(f)
+		}
+	}
+	return true
+}
+
+// noteRefusal takes a hint that a flow's datagrams go nowhere. That counts only for the last flow to have been tried.
+func (p *Pool) noteRefusal(f *flow) {
+	g := p.grams
+	if !f.closed && (f == g.own) == (g.path.unanswered < 2) && (f == g.own || f.tag != 0) {
+		g.path.refused()
+		g.wakeCalls()
+	}
+}
+
+// readFlow is a flow's goroutine.
+func (p *Pool) readFlow(f *flow, socket transport.Flow) {
+	var assembly *datagram.Assembly
+	for buffer := make([]byte, datagram.MaxSize+1); ; {
+		n, err := socket.Receive(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		part, ok := p.openDatagram(f, buffer[:n], err)
+		if !ok {
+			continue
+		}
+		encoded := part.Piece
+		if part.Count > 1 {
+			if assembly == nil {
+				assembly = new(datagram.Assembly)
+			}
+			if encoded, ok = assembly.Add(&part); !ok {
+				continue
+			}
+			assembly = nil // An idle client holds no buffers for that.
+		} else {
+			encoded = bytes.Clone(encoded)
+		}
+		if reply := new(pb.Reply); reply.UnmarshalVTUnsafe(encoded) == nil {
+			p.takeDatagram(f, part.Tag, reply)
+		}
+	}
+}
+
+// openDatagram returns what a flow has received, if that is authentic and expected.
+func (p *Pool) openDatagram(f *flow, received []byte, err error) (part datagram.Part, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g := p.grams
+	switch {
+	case f.closed:
+		return part, false
+	case err != nil:
+		p.noteRefusal(f)
+		return part, false
+	}
+	part, err = g.ticket.Open(received)
+	if errors.Is(err, datagram.ErrUnknownKey) && (len(g.pending) > 0 || f.tag != 0) {
+		p.noteUnknownKey(f)
+	}
+	return part, err == nil && g.expects(f, part.Tag)
+}
+
+// noteUnknownKey takes a node's refusal of the ticket. Anyone may have sent that, and one node may be behind, so another is asked first.
+func (p *Pool) noteUnknownKey(f *flow) {
+	g := p.grams
+	if p.noteRefusal(f); g.path.stage == unproven || f != g.own && g.path.unanswered >= 2 {
+		now := p.rt.Elapsed()
+		g.renewAt = min(g.renewAt, g.date(now).UnixMilli())
+		g.askAt = min(g.askAt, g.askedAt+time.Second)
+		p.fallBack(now)
+		p.wakeTender()
+	}
+}
+
+// takeDatagram takes a whole reply. The caller holds no lock.
+func (p *Pool) takeDatagram(f *flow, tag uint64, reply *pb.Reply) {
+	p.learnCertificates(reply)
+	p.learn(reply.Hello.GetNodes())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := p.rt.Elapsed()
+	p.reviewHolder(f, reply, now)
+	p.deliverDatagram(f, tag, reply, now)
+}
+
+// probe sends a ping that fills a datagram, and whose pong does too.
+func (p *Pool) probe(f *flow, now time.Duration) {
+	if f.tag == 0 {
+		f.tag, f.copies = newTag(), 0
+	}
+	f.copies, f.probedAt = f.copies+1, now
+	request := &pb.Request{Call: &pb.Request_Ping{Ping: &pb.Ping{WantsPadding: true}}}
+	if pending := p.grams.pending; len(pending) > 0 {
+		request.PatienceMs = p.patienceOf(pending[0])
+	}
+	p.sendDatagrams(f, f.tag, request, datagram.MaxSize, now)
+}
+
+// probeOther probes an address from a new socket, which a load balancer may pass to another node.
+func (p *Pool) probeOther(address string, rescues bool, now time.Duration) {
+	g := p.grams
+	g.closeOther()
+	g.other = p.openFlow(address)
+	g.other.rescues = rescues
+	p.probe(g.other, now)
+	p.wakeTender()
+}
+
+// otherAddress returns the next to try. Once the path is dark, the client's own node is as likely to answer as any.
+func (p *Pool) otherAddress() string {
+	g, s := p.grams, &p.search
+	if s.recall(); s.actions.recall {
+		p.act()
+	}
+	skip := g.address
+	if !g.direct || g.path.unanswered > 3 {
+		skip = ""
+	}
+	return g.rota.next(s.stable, s.learned, skip)
+}
+
+// takePong ends a silence. If it is from another node that can serve, the client moves there.
+func (p *Pool) takePong(f *flow, reply *pb.Reply, now time.Duration) {
+	g := p.grams
+	if f.tag = 0; f.copies == 1 {
+		p.timing.measure(now - f.probedAt)
+	}
+	own, proves := f == g.own, g.path.stage == unproven
+	if !own && (reply.Status == pb.Reply_UNAVAILABLE || reply.SlowNode) && g.path.unanswered < 2 && !proves {
+		g.closeOther()
+		return
+	}
+	if !own {
+		g.own, g.other, g.address = f, g.own, f.address
+		g.gate.open()
+		g.trouble, g.favourite, g.gateTag = nil, favourite{}, 0
+		if g.restUntil = now; f.rescues {
+			g.restUntil += shunFor
+		}
+		p.keepHomeAt(f.address, reply.Hello.GetAddress() == f.address)
+	}
+	if g.other != nil {
+		g.other.tag = 0
+	}
+	wasDark := g.path.ponged(now, own, len(g.pending) > 0)
+	if wasDark || !own && f.rescues {
+		p.resendAll(now)
+	}
+	if own || len(g.pending) == 0 {
+		g.closeOther()
+	}
+	if wasDark {
+		p.leaveDark()
+	}
+	if proves {
+		p.keepTicket()
+	}
+	g.wakeCalls()
+	p.judgeService(reply, now)
+}
+
+// leaveNode seeks another node than the client's own, which answers but is of no use.
+func (p *Pool) leaveNode(now time.Duration) {
+	if p.grams.path.mayResend() {
+		p.probeOther(p.otherAddress(), true, now)
+	}
+}
+
+// followLeader counts an answer, and probes the node that gives most of them. The route is nil if the client's own node has given it.
+func (p *Pool) followLeader(route *pb.Route, now time.Duration) {
+	g := p.grams
+	if g.favourite.count(g.address, route); g.favourite.lead < datagramLead || !g.direct {
+		return
+	}
+	if g.favourite.address == g.address {
+		g.follows = 0
+	} else if g.other == nil && now >= g.restUntil && g.favourite.address != "" {
+		p.probeOther(strings.Clone(g.favourite.address), false, now)
+		g.follows++
+		g.restUntil = now + host.Jitter(min(time.Second<<min(2*g.follows, 12), maxProofGap)) // It may be out of this client's reach.
+	}
+}
+
+// rota takes addresses in turn. One that was learned may be out of reach, so the profile's own get two turns in three.
+type rota struct{ turn, stable, learned int }
+
+func (r *rota) next(stable, learned []string, skip string) (address string) {
+	for range 6 {
+		if r.turn++; len(learned) > 0 && r.turn%3 == 0 {
+			r.learned++
+			address = learned[r.learned%len(learned)]
+		} else {
+			r.stable++
+			address = stable[r.stable%len(stable)]
+		}
+		if address != skip {
+			break
+		}
+	}
+	return address
+}

@@ -1,0 +1,91 @@
+package link
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// A fleet that is cut off must not fill the network that is left, or drown the nodes when they return. So in the first
+// allowanceFor of an outage, a client makes fewer than maxTries tries. A try is a dial or a probe.
+// It spends most of them early, when callers are waiting for their verdicts. See journal/pacing-tries.md.
+const (
+	allowanceFor, maxTries = 5 * time.Minute, 100
+	// So many tries go by their own timers. That is enough to pass two nodes that hang.
+	freeTries = 6
+	// Until briskFor, and up to briskTries, they are about briskGap apart. What is left is then spread over the rest of the time.
+	briskFor, briskTries, briskGap = 125 * time.Second, 91, 1430 * time.Millisecond
+	lateGap                        = 3 * time.Second
+	// Up to this many probes lie between two dials, since a probe costs a node far less than a handshake.
+	probesPerDial = 7
+	// A kind of try that does not have the next turn leaves this much time for the other to take it.
+	giveWay = 30 * time.Millisecond
+)
+
+// pace spaces the tries of both transports, for as long as no node answers. It does no I/O. The zero value has made none.
+type pace struct {
+	tries, dials int
+	excused      int           // So many more tries are free.
+	probes       int           // This many have been made since the last dial.
+	began, last  time.Duration // These are the times of the first try and the latest.
+	next         time.Duration // No try is made before then.
+}
+
+// answered says that a node has answered, which ends the outage.
+func (p *pace) answered() { *p = pace{} }
+
+// excuse frees one more try, so that a client soon gets through a long list of addresses that refuse it.
+func (p *pace) excuse() {
+	if p.excused++; !p.binds() {
+		p.next = 0
+	}
+}
+
+// binds reports whether the free tries are used up.
+func (p *pace) binds() bool { return p.tries >= freeTries+p.excused }
+
+func (p *pace) dialed(now time.Duration) {
+	p.spend(now)
+	p.dials, p.probes = p.dials+1, 0
+}
+
+func (p *pace) probed(now time.Duration) {
+	p.spend(now)
+	p.probes++
+}
+
+func (p *pace) spend(now time.Duration) {
+	if p.tries == 0 || now-p.last > allowanceFor {
+		*p = pace{began: now, excused: p.excused}
+	}
+	p.tries, p.last = p.tries+1, now
+	if !p.binds() {
+		return
+	}
+	gap, age := briskGap, now-p.began
+	switch {
+	case age >= allowanceFor:
+		gap = lateGap
+	case age >= briskFor || p.tries >= briskTries:
+		gap = max(gap, (allowanceFor-age)/time.Duration(max(maxTries-1-p.tries, 1))+gap/16)
+	}
+	p.next = now + gap + host.Jitter(briskGap/8) - briskGap*3/32
+}
+
+func (p *pace) isDialsTurn() bool { return p.probes >= min(p.dials, probesPerDial) }
+
+// dialAt is the time from which a dial may start. Beside says that probes are being sent too.
+func (p *pace) dialAt(beside bool) time.Duration {
+	if beside && p.next != 0 && !p.isDialsTurn() {
+		return p.next + giveWay
+	}
+	return p.next
+}
+
+// probeAt is the time from which a probe may be sent.
+func (p *pace) probeAt() time.Duration {
+	if p.next != 0 && p.isDialsTurn() {
+		return p.next + giveWay
+	}
+	return p.next
+}

@@ -1,0 +1,222 @@
+package link
+
+import (
+	"time"
+
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+)
+
+// path is the policy of a client's datagrams: whether calls go that way, when one is sent again, and when to try another node or TLS.
+// It does no I/O, takes no lock and reads no clock. datagrams.go and flow.go give it its events, and do what it decides.
+//
+// Every doubt is settled by a probe, which is a ping that fills a datagram in both directions. So a pong shows that its node
+// is alive, and that the largest datagrams pass. If a call has no reply, on a LAN:
+//
+//	200 ms  Its node is probed. After a pong the call waits on, and is sent again from time to time (RFC 8085).
+//	400 ms  Another node is probed. The calls go to the first that answers.
+//	700 ms  The path is dark. Probes go round the nodes, and so do dials (pace.go). If TLS answers first, the path is unproven.
+//
+// See journal/datagrams-in-the-client.md.
+type path struct {
+	timing *timing
+	pace   *pace
+	stage  stage
+
+	owed      bool          // Something has been sent since the last sign that datagrams pass.
+	owedSince time.Duration // The silence counts from then.
+	// unanswered counts the probes in this silence. Invariant: it is at most 2 unless the path is dark.
+	unanswered int
+	probedAt   time.Duration
+	hurried    bool          // The last datagram has been refused, so there is no use in waiting for its answer.
+	darkAt     time.Duration // The path last went dark then.
+
+	pongs     int           // This counts the pongs since the last reply to a call.
+	busyUntil time.Duration // The node has said that it is behind, and may be silent until then.
+	queue     time.Duration // Its last reply said that requests wait this long.
+	// These estimate the time that a call takes, as in RFC 6298. They are 0 until one has been answered.
+	smoothed, deviation, tookAt time.Duration
+
+	misses   int // This counts the recent fallbacks, and the probes that have tried to prove the path.
+	fellAt   time.Duration
+	proofsAt time.Duration // The next such probe is due then.
+}
+
+type stage byte
+
+const (
+	// Calls go over TLS, and none waits on UDP.
+	unproven stage = iota
+	// Calls go by datagram.
+	working
+	// Calls wait for whichever transport first reaches a node.
+	dark
+)
+
+// step is what a path wants done.
+type step byte
+
+const (
+	stay step = iota
+	probeOwnNode
+	probeOtherNode
+	// goDark wakes the calls, which then seek a connection too.
+	goDark
+)
+
+const (
+	minProbeWait                     = 200 * time.Millisecond
+	minResend, firstResend           = 500 * time.Millisecond, time.Second
+	maxResend                        = 4 * time.Second
+	minProofGap, maxProofGap         = 250 * time.Millisecond, time.Hour
+	forgetMisses, forgetUnheardAfter = 10 * time.Minute, 5 * time.Second
+	// A call that has had so many copies, and no reply from a node that answers probes, goes on over TLS.
+	maxCopies = 6
+)
+
+// sent says that a call has begun.
+func (p *path) sent(now time.Duration) {
+	if p.stage == working && (!p.owed || now-max(p.owedSince, p.probedAt) > forgetUnheardAfter && p.unanswered > 0) {
+		p.restart(now, true)
+	}
+}
+
+func (p *path) restart(since time.Duration, owed bool) {
+	p.owed, p.owedSince, p.unanswered, p.hurried = owed, since, 0, false
+}
+
+// review returns what is due for a call that waits, or else how long it is until something is.
+func (p *path) review(now time.Duration) (_ step, wait time.Duration) {
+	due := p.probedAt + p.pongWait()
+	switch {
+	case p.hurried:
+		due = 0
+	case p.unanswered == 0:
+		due = max(p.owedSince, p.busyUntil) + p.quiet(now)
+	case p.stage == working && p.unanswered == 2:
+		due += minProbeWait / 2
+	}
+	if p.stage == dark {
+		due = max(due, p.pace.probeAt())
+	}
+	switch {
+	case now < due:
+		return stay, due - now
+	case p.stage == working && p.unanswered == 2:
+		p.stage, p.darkAt = dark, now
+		return goDark, 0
+	}
+	next := probeOtherNode
+	if p.unanswered == 0 && !p.hurried {
+		next = probeOwnNode
+	} else if p.unanswered == 0 {
+		p.unanswered++
+	}
+	p.unanswered, p.probedAt, p.hurried = p.unanswered+1, now, false
+	p.pace.probed(now)
+	return next, 0
+}
+
+// quiet is how long a node may be silent before it is probed. A probe costs it a good part of a commit,
+// so one that has lately been alive but slow is given longer.
+func (p *path) quiet(now time.Duration) time.Duration {
+	expected := minProbeWait << min(p.pongs, 3)
+	if now-p.tookAt < slowFor {
+		expected = max(expected, 2*p.smoothed, 2*p.queue)
+	}
+	return min(expected, maxQuiet) + p.timing.roundTrip*3/2
+}
+
+func (p *path) pongWait() time.Duration {
+	return minProbeWait<<p.timing.alarms + p.timing.roundTrip*3/2 + 4*p.timing.lag
+}
+
+// resendAfter is how long to wait for the reply to a call that has been sent so often.
+func (p *path) resendAfter(copies int) time.Duration {
+	wait := firstResend
+	if p.smoothed != 0 {
+		wait = max(minResend, p.smoothed+4*p.deviation)
+	}
+	wait = min(max(wait, 2*p.queue)<<min(copies-1, 3), maxResend)
+	return max(wait, p.timing.roundTrip*3/2) + host.Jitter(wait/4) - wait/8
+}
+
+// mayResend is false while a probe is unanswered. More copies would only add to whatever has lost that.
+func (p *path) mayResend() bool { return p.stage == working && p.unanswered == 0 }
+
+// refused takes a hint that the last datagram will get no answer.
+func (p *path) refused() { p.hurried = p.stage != unproven && p.owed }
+
+// described takes what any reply of the client's own node says of its load.
+func (p *path) described(now, queue, busyFor time.Duration) {
+	p.queue, p.tookAt = queue, now
+	if busyFor != 0 {
+		p.busyUntil = now + min(busyFor, maxBusy)
+	}
+}
+
+// measure takes the time of a call that was sent only once.
+func (p *path) measure(took time.Duration) {
+	if p.smoothed == 0 {
+		p.smoothed, p.deviation = max(took, 1), took/2
+		return
+	}
+	p.deviation += ((p.smoothed - took).Abs() - p.deviation) / 4
+	p.smoothed = max(p.smoothed+(took-p.smoothed)/8, 1)
+}
+
+// answered says that the oldest call has its reply. Replies to later ones show nothing, since only its datagrams may be too large to pass.
+// If calls are left, the oldest of them was sent at since. It reports whether they must be sent again.
+func (p *path) answered(since time.Duration, callsLeft bool) (resend bool) {
+	p.pongs = 0
+	return p.recover(since, callsLeft)
+}
+
+// ponged says that a probe has been answered, by the client's own node or by one that now takes its place.
+func (p *path) ponged(now time.Duration, own, callsLeft bool) (resend bool) {
+	if p.pongs++; !own {
+		p.pongs, p.busyUntil, p.queue = 0, 0, 0
+	} else if p.unanswered >= 2 {
+		p.timing.alarmed() // The node was only slow.
+	}
+	return p.recover(now, callsLeft)
+}
+
+func (p *path) recover(since time.Duration, callsLeft bool) (wasDark bool) {
+	wasDark, p.stage = p.stage == dark, working
+	p.restart(since, callsLeft)
+	p.pace.answered()
+	return wasDark
+}
+
+// losesTo reports whether a connection that was last heard at some time shows that only datagrams fail.
+func (p *path) losesTo(heardAt time.Duration) bool { return p.stage == dark && heardAt >= p.darkAt }
+
+// fallBack sends the calls over TLS, until a probe is answered. The more often that happens, the longer the first probe waits.
+func (p *path) fallBack(now time.Duration) {
+	if now-p.fellAt > forgetMisses {
+		p.misses = 0
+	}
+	p.stage, p.fellAt = unproven, now
+	p.restart(0, false)
+	if p.proofsAt = now; p.misses > 0 {
+		p.proofsAt += p.proofGap()
+	}
+	p.misses++
+}
+
+// startProof has the next probe sent at once, as for a new ticket.
+func (p *path) startProof() { p.proofsAt = 0 }
+
+// proves reports whether an unproven path is to be probed now, in the background. If not, it says how soon.
+func (p *path) proves(now time.Duration) (_ bool, wait time.Duration) {
+	if now < p.proofsAt {
+		return false, p.proofsAt - now
+	}
+	p.misses++
+	p.proofsAt = now + max(p.proofGap(), p.pongWait())
+	return true, p.proofsAt - now
+}
+
+func (p *path) proofGap() time.Duration {
+	return host.Jitter(min(minProofGap<<min(p.misses, 16), maxProofGap))
+}
