@@ -251,7 +251,8 @@ func (w *watch) readWhileInTouch(ctx context.Context, read *pb.Read, by reader) 
 
 // makeContact reads the head. So it fetches the keys, and checks the shard against what this client has proof of.
 func (w *watch) makeContact(ctx context.Context, limit time.Duration) error {
-	p, err := w.readWithin(ctx, max(limit, 0), &pb.Read{}, w.read)
+	poll := &pb.Read{StandsFor: w.pool.NameAgent(new(pb.Watch), min(maxPoll, w.heartbeat))}
+	p, err := w.readWithin(ctx, max(limit, 0), poll, w.read)
 	switch w.head = p.head; {
 	case err != nil:
 		return err

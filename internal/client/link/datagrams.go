@@ -301,8 +301,6 @@ func (p *Pool) deliverDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Du
 	case w == nil:
 		p.takePong(f, reply, now)
 		p.hearByDatagram(f, tag, reply, now)
-	case reply.UnderWay:
-		p.hearByDatagram(f, tag, reply, now)
 	case reply.NeedsSize != 0:
 		p.enlarge(w, int(reply.NeedsSize), now)
 	case reply.Status == pb.Reply_DENIED: // A new connection may show a newer certificate, or lead to a renewal.
@@ -319,7 +317,7 @@ func (p *Pool) takeLateReply(tag uint64, reply *pb.Reply, now time.Duration) {
 		g.gateTag, g.path.queue = 0, 0
 		g.gate.open()
 	}
-	if tag == g.ended.tag && !reply.UnderWay {
+	if tag == g.ended.tag {
 		g.ended.tag = 0
 		p.judgeService(reply, now)
 	}
@@ -344,7 +342,7 @@ func (p *Pool) enlarge(w *Call, size int, now time.Duration) {
 	if size <= w.padding { // This answers an earlier copy.
 		return
 	}
-	if w.padding = size + size/8; w.padding <= maxSealed && w.copies < maxCopies {
+	if w.padding = size + max(size/8, 100); w.padding <= maxSealed && w.copies < maxCopies {
 		p.sendCopy(w, now)
 		return
 	}

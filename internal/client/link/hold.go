@@ -19,10 +19,7 @@ var errNoConnection = errors.New("there is no connection")
 // It follows the main connection to another node, if that moves. An error means that no reply will come.
 func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Duration) (*pb.Reply, error) {
 	p.addAcknowledgement(request)
-	if watch := request.GetWatch(); watch != nil && p.agent != "" {
-		watch.Agent, watch.HeartbeatMs = p.agent, uint32(min(heartbeat, outOfTouch).Milliseconds())
-		watch.OwesReport = p.owes != nil && p.owes()
-	}
+	p.NameAgent(request.GetWatch(), heartbeat)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for {
@@ -30,6 +27,16 @@ func (p *Pool) Hold(ctx context.Context, request *pb.Request, heartbeat time.Dur
 			return reply, err
 		}
 	}
+}
+
+// NameAgent has a watch name the client's agent, and returns it. It returns nil if there is no agent, or no watch.
+func (p *Pool) NameAgent(watch *pb.Watch, heartbeat time.Duration) *pb.Watch {
+	if watch == nil || p.agent == "" {
+		return nil
+	}
+	watch.Agent, watch.HeartbeatMs = p.agent, uint32(min(heartbeat, outOfTouch).Milliseconds())
+	watch.OwesReport = p.owes != nil && p.owes()
+	return watch
 }
 
 // held reports whether the node is meant to hold the call, so that the time it takes says nothing about the node.
