@@ -72,14 +72,32 @@ func TestCertificateEndsTheCallsOnlyOnceEveryAddressHasFailed(t *testing.T) {
 	must.Equal(t, errors.Is(refused, transport.ErrCertificate), true)
 }
 
-// The pause between dials bounds the time that a client takes to notice a heal.
+// The pause between dials bounds the time that a client takes to notice a heal. Their number is what a fleet costs its network.
 func TestLongOutageKeepsDialsFrequentAndFew(t *testing.T) {
-	s := newScript("a", "b", "c")
-	for s.now < 10*time.Minute {
-		before := s.now
-		if s.round(); s.now-before > 1150*time.Millisecond || s.now > 10*time.Second && len(s.attempts) > 4 {
-			t.Fatalf("at %v, %d dials are open, and the last two were %v apart", s.now, len(s.attempts), s.now-before)
+	for _, refusal := range []error{nil, syscall.ECONNREFUSED} {
+		s, early := newScript("a", "b", "c"), 0
+		s.avoid, s.learned = "b", []string{"d", "e"}
+		for s.now < 10*time.Minute {
+			before, limit := s.now, 3100*time.Millisecond
+			started := s.round()
+			if before < 110*time.Second {
+				limit = 1500 * time.Millisecond
+			} else if before < allowanceFor {
+				limit = 25 * time.Second
+			}
+			if s.now-before > limit || s.now > 10*time.Second && len(s.attempts) > 4 {
+				t.Fatalf("at %v, %d dials are open, and the last two were %v apart", s.now, len(s.attempts), s.now-before)
+			}
+			for _, a := range started {
+				if s.now < allowanceFor {
+					early++
+				}
+				if refusal != nil {
+					_, _ = s.ended(s.now, a, refusal)
+				}
+			}
 		}
+		must.Equal(t, early <= maxTries, true)
 	}
 }
 

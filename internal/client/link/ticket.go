@@ -24,9 +24,13 @@ const (
 	linger = time.Second
 	// A client asks for a ticket at most once in this time, unless a node names another.
 	askEvery = time.Minute
-	// An idle client pings a node between half of this time and all of it after it last heard one. On a link that may be metered,
-	// and after failures, that is outOfTouch. The pong brings what a connection would have been told meanwhile.
-	checkInEvery, distantFrom = 2 * time.Minute, 50 * time.Millisecond
+	// An idle client pings a node between half of this time and all of it after it last heard one, about as often as TCP's keep-alives.
+	// The pong brings what a connection would have been told meanwhile. The time doubles after each failure, up to outOfTouch.
+	checkInEvery = 30 * time.Second
+	// A link with a round trip this long may be metered, so its client waits eight times as long.
+	distantFrom = 50 * time.Millisecond
+	// The certificate is reviewed at most this often, unless a node asks for that.
+	reviewEvery = time.Minute
 )
 
 // ticketTag is that of each request for a ticket. No count of calls reaches it.
@@ -415,11 +419,11 @@ func (p *Pool) checkIn(now time.Duration) time.Duration {
 	if g.path.stage == unproven || g.checkingIn {
 		return never
 	}
-	every, heardAt := min(checkInEvery<<min(g.checkIns, 3), outOfTouch), g.heardAt
+	every, heardAt := checkInEvery<<min(g.checkIns, 5), g.heardAt
 	if p.timing.roundTrip >= distantFrom {
-		every = outOfTouch
+		every *= 8
 	}
-	if p.main != nil { // That brings the news, and has its own tests.
+	if every = min(every, outOfTouch); p.main != nil { // That brings the news, and has its own tests.
 		heardAt = now
 	}
 	if now >= g.checkInAt && now < heardAt+every/2 {
@@ -457,7 +461,7 @@ func (p *Pool) reviewHolder(f *flow, reply *pb.Reply, now time.Duration) {
 	if p.setClock(max(reply.Keys.GetTimeMs(), reply.Hello.GetTimeMs()), now); p.clock.Load() == 0 {
 		return
 	}
-	g.reviewAt, g.askedToRenew = now+checkInEvery/2, asked
+	g.reviewAt, g.askedToRenew = now+reviewEvery, asked
 	holder, offered := g.ticket.holder, g.renews || reply.Hello.GetRenews() || asked
 	p.unlocked(func() { p.renewer.Review(holder, offered, asked) })
 }

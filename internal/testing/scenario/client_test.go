@@ -191,11 +191,37 @@ func (c *cluster) holdPipes(which func(*machine.Pipe) bool) (release func()) {
 }
 
 func (k *client) holdRequests() (release func()) {
-	return k.cluster.holdPipes(func(p *machine.Pipe) bool { return p.From == k.process })
+	return k.hold(false, func(p *machine.Pipe) bool { return p.From == k.process })
 }
 
 func (k *client) holdReplies() (release func()) {
-	return k.cluster.holdPipes(func(p *machine.Pipe) bool { return p.To == k.process })
+	return k.hold(true, func(p *machine.Pipe) bool { return p.To == k.process })
+}
+
+// hold keeps back one direction of the client's open connections, and of its datagrams.
+func (k *client) hold(answers bool, pipes func(*machine.Pipe) bool) (release func()) {
+	c, process, released := k.cluster, k.process, false
+	var held []*machine.Datagram
+	releasePipes, watcher := c.holdPipes(pipes), c.OnDatagram
+	c.OnDatagram = func(d *machine.Datagram) {
+		if watcher != nil {
+			watcher(d)
+		}
+		if !released && !d.Drop && d.Answer == answers && d.Flow != nil && d.Flow.From == process {
+			d.Drop, held = true, append(held, d)
+		}
+	}
+	return func() {
+		releasePipes()
+		for _, d := range held {
+			if d.Answer {
+				d.Flow.Inject(d.Payload)
+			} else if d.Node != nil {
+				d.Node.Inject(d.Payload, d.Source)
+			}
+		}
+		released, held = true, nil
+	}
 }
 
 // exchange is one request to one node, without the library and its retries.

@@ -1,0 +1,337 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/setup"
+	"github.com/ledgerlock/ledgerlock/internal/shared/host"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
+	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
+	"github.com/ledgerlock/ledgerlock/internal/testing/must"
+	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
+)
+
+// ticketed is a client whose ways to the cluster are counted.
+type ticketed struct {
+	*client
+	credentials         *pki.Credentials
+	addresses           []string
+	version             int
+	dials               int // These have connected.
+	overTLS, byDatagram int // These count answers.
+}
+
+// newTicketed returns a client that has a ticket, and has closed its connection.
+func (c *cluster) newTicketed(addresses ...string) *ticketed {
+	c.t.Helper()
+	k := c.newUnticketed(addresses...)
+	k.commitNext()
+	c.RunFor(3 * time.Second)
+	k.commitsByDatagram()
+	must.Equal(c.t, k.connections(), 0)
+	return k
+}
+
+func (c *cluster) newUnticketed(addresses ...string) *ticketed {
+	if addresses == nil {
+		addresses = []string{"a", "b", "c"}
+	}
+	k := &ticketed{client: &client{Machine: c.NewMachine("appliance"), cluster: c, disk: c.NewDisk("state")}, credentials: c.issue(applianceID), addresses: addresses}
+	c.OnConnect = func(pipe *machine.Pipe) {
+		if pipe.From == k.process {
+			k.dials++
+		}
+	}
+	k.start()
+	return k
+}
+
+func (k *ticketed) start() {
+	k.process = k.Start(applianceID, func(p *machine.Process) { p.NewSignal().Wait(p.Context(), host.Forever) })
+	k.Client = must.Get(ledgerlock.New(&ledgerlock.Profile{Credentials: k.credentials, Addresses: k.addresses}, func(s *setup.Client) {
+		s.Runtime, s.Network, s.Dir = k.process, k.process, k.process.Dir(k.disk)
+		s.OnAnswer = func(byDatagram bool) {
+			if byDatagram {
+				k.byDatagram++
+			} else {
+				k.overTLS++
+			}
+		}
+	}))
+}
+
+func (k *ticketed) restart() {
+	k.process.PowerOff()
+	k.start()
+}
+
+func (k *ticketed) connections() (n int) {
+	for _, pipe := range k.cluster.Pipes() {
+		if pipe.From == k.process {
+			n++
+		}
+	}
+	return n
+}
+
+// commitNext commits the next version, and returns how long that took.
+func (k *ticketed) commitNext() time.Duration {
+	k.cluster.t.Helper()
+	k.version++
+	k.dials, k.overTLS, k.byDatagram = 0, 0, 0
+	began, name := k.cluster.Now(), fmt.Sprint("v", k.version)
+	k.cluster.ends(k.put(name+strings.Repeat(" ", 1000)), name)
+	return k.cluster.Now() - began
+}
+
+// commitsByDatagram returns the round trips of a commit that needs no connection.
+func (k *ticketed) commitsByDatagram() int {
+	k.cluster.t.Helper()
+	if k.commitNext(); k.dials+k.overTLS > 0 {
+		k.cluster.t.Fatalf("the commit took %d dials, and %d answers over TLS", k.dials, k.overTLS)
+	}
+	return k.byDatagram
+}
+
+func (k *ticketed) commitsWithin(limit time.Duration) {
+	k.cluster.t.Helper()
+	if took := k.commitNext(); took > limit {
+		k.cluster.t.Fatalf("the commit took %v, which is over %v", took, limit)
+	}
+}
+
+func (k *ticketed) ticketFile() string {
+	names := must.Get(k.process.Dir(k.disk).List())
+	return names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "ticket-") })]
+}
+
+func rotatingEvery(period time.Duration) func(*pb.ClusterMap) {
+	return func(m *pb.ClusterMap) { m.Settings.RotateEveryMs = period.Milliseconds() }
+}
+
+func TestAColdCommitTakesTwoRoundTripsAndNoConnection(t *testing.T) {
+	c := newCluster(t, rotatingEvery(10*time.Second))
+	k := c.newTicketed()
+	must.Equal(t, k.commitsByDatagram(), 1)
+	c.RunFor(35 * time.Second)
+	must.Equal(t, k.commitsByDatagram(), 2)
+	k.restart()
+	must.Equal(t, k.commitsByDatagram(), 2)
+	must.Equal(t, len(k.process.Flows()), 1)
+}
+
+func TestACommitAfterOneRotationNeedsNoNotice(t *testing.T) {
+	c := newCluster(t, rotatingEvery(20*time.Second))
+	k := c.newTicketed()
+	for c.RunFor(45 * time.Second); k.commitsByDatagram() == 1; {
+		c.RunFor(time.Second)
+	}
+	for range 4 {
+		c.RunFor(20 * time.Second)
+		must.Equal(t, k.commitsByDatagram(), 1)
+	}
+}
+
+func TestARestartedClientWhoseClockIsWrongNeedsNoConnection(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed()
+	k.Skew -= time.Hour
+	k.restart()
+	k.commitsByDatagram()
+}
+
+func TestASavedTicketThatIsOfNoUseCostsOnlyAHandshake(t *testing.T) {
+	for name, spoil := range map[string]func(*ticketed){
+		"damaged": func(k *ticketed) {
+			get(k.client, func(context.Context) (bool, error) {
+				return true, host.WriteFile(k.process.Dir(k.disk), k.ticketFile(), make([]byte, 500))
+			})
+		},
+		"without its private key": func(k *ticketed) {
+			stolen := *k.credentials
+			stolen.Key = k.cluster.issue(applianceID).Key
+			k.credentials = &stolen
+		},
+		"of another certificate": func(k *ticketed) { k.credentials = k.cluster.issue(applianceID) },
+		"of other addresses":     func(k *ticketed) { k.addresses = []string{"b"} },
+		"of a dropped key":       func(k *ticketed) { k.cluster.rotate(true); k.cluster.RunFor(time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			k := c.newTicketed()
+			spoil(k)
+			k.restart()
+			k.commitsWithin(150 * time.Millisecond)
+			must.Equal(t, k.dials, 1)
+			c.RunFor(3 * time.Second)
+			k.commitsByDatagram()
+		})
+	}
+}
+
+func TestNoCallWaitsOnUDPThatHasNeverPassed(t *testing.T) {
+	c := newCluster(t)
+	k := c.newUnticketed()
+	k.BlocksUDP = true
+	for range 3 {
+		for range 5 {
+			k.commitsWithin(150 * time.Millisecond)
+			c.RunFor(time.Second)
+		}
+		k.restart()
+	}
+	k.commitNext()
+	k.BlocksUDP = false
+	c.RunFor(5 * time.Second)
+	k.commitsByDatagram()
+}
+
+func TestWhenDatagramsStopPassingOneCallIsLateByUnderASecond(t *testing.T) {
+	for name, block := range map[string]func(*ticketed){
+		"all":        func(k *ticketed) { k.BlocksUDP = true },
+		"large ones": func(k *ticketed) { k.LargestDatagram = 1000 },
+		"large replies": func(k *ticketed) {
+			k.cluster.OnDatagram = func(d *machine.Datagram) { d.Drop = d.Answer && len(d.Payload) > 200 }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			k := c.newTicketed()
+			block(k)
+			k.commitsWithin(time.Second)
+			for range 5 {
+				c.RunFor(time.Second)
+				k.commitsWithin(150 * time.Millisecond)
+			}
+			k.restart()
+			k.commitsWithin(150 * time.Millisecond)
+		})
+	}
+}
+
+func TestADatagramLeavesAFailedNodeWithoutAHandshake(t *testing.T) {
+	for name, fail := range map[string]func(*ticketed, *server){
+		"killed":  func(_ *ticketed, s *server) { s.kill() },
+		"paused":  func(_ *ticketed, s *server) { s.process.Pause() },
+		"cut off": func(k *ticketed, s *server) { s.part(k.cluster.servers()...); k.cluster.Part(s.Machine, k.Machine) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			k := c.newTicketed("a")
+			fail(k, c.a)
+			k.commitsWithin(time.Second)
+			must.Equal(t, k.dials, 0)
+			k.commitsWithin(150 * time.Millisecond)
+			must.Equal(t, k.dials, 0)
+		})
+	}
+}
+
+func TestDatagramsGoToTheLeader(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed("b")
+	k.commitsByDatagram()
+	k.commitsByDatagram()
+	c.RunFor(5 * time.Second)
+	must.Equal(t, len(k.process.Flows()), 1)
+	must.Equal(t, k.process.Flows()[0].To, "a")
+}
+
+func TestACallerInDoubtNoticesAHealWithoutAHandshake(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed()
+	for _, cut := range []time.Duration{3 * time.Second, 20 * time.Second, 2 * time.Minute} {
+		heal := c.Part(k.Machine, c.a.Machine, c.b.Machine, c.c.Machine)
+		k.dials = 0
+		w := begin(k.client, func(context.Context) (ledgerlock.Verdict, error) { return k.Put(k.process.Context(), object, nil) })
+		c.RunFor(cut)
+		heal()
+		if !c.RunUntil(1500*time.Millisecond+moment, func() bool { return w.done }) {
+			t.Fatalf("after a cut of %v there is no verdict yet", cut)
+		}
+		must.Equal(t, w.result.Outcome, ledgerlock.Committed)
+		c.RunFor(5 * time.Second)
+		must.Equal(t, k.connections(), 0)
+	}
+}
+
+func TestAClientThatIsCutOffKeepsToItsAllowanceHoweverOftenItCalls(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed()
+	c.Part(k.Machine, c.a.Machine, c.b.Machine, c.c.Machine)
+	sent := 0
+	c.OnDatagram = func(d *machine.Datagram) { sent++ }
+	k.process.Go(func() {
+		for {
+			ctx, cancel := k.process.WithTimeout(time.Second)
+			_, _ = k.Head(ctx, object)
+			cancel()
+		}
+	})
+	c.RunFor(5 * time.Minute)
+	if sent < 60 || sent > 90 { // The rest are dials.
+		t.Fatalf("it sent %d datagrams", sent)
+	}
+}
+
+func TestAReplayedReplyAnswersNoLaterCall(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed("a")
+	id := c.newID()
+	lookUp := func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Lookup(ctx, object, id) }
+	var recorded []byte
+	c.OnDatagram = func(d *machine.Datagram) {
+		if d.Answer {
+			recorded = d.Payload
+		}
+	}
+	must.Equal(t, get(k.client, lookUp).Outcome, ledgerlock.Unknown)
+	c.OnDatagram = nil
+	c.ends(k.put("v3", ledgerlock.WithID(id)), "v3")
+	c.OnDatagram = func(d *machine.Datagram) {
+		if !d.Answer {
+			d.Flow.Inject(slices.Clone(recorded))
+		}
+	}
+	must.Equal(t, get(k.client, lookUp).Outcome, ledgerlock.Committed)
+}
+
+func TestLargeContentsAndABusyClientGoOverTLS(t *testing.T) {
+	c := newCluster(t)
+	k := c.newTicketed()
+	large := strings.Repeat("x", 20_000)
+	c.ends(k.put(large), "v3")
+	c.RunFor(time.Minute)
+	must.Equal(t, k.connections(), 0)
+	value := get(k.client, func(ctx context.Context) (ledgerlock.Value, error) { return k.Get(ctx, object) })
+	must.Equal(t, string(value.Contents), large)
+
+	k.byDatagram = 0
+	var reads []*pending[ledgerlock.Head]
+	for range 50 {
+		reads = append(reads, begin(k.client, func(ctx context.Context) (ledgerlock.Head, error) { return k.Head(ctx, object) }))
+	}
+	for _, read := range reads {
+		must.Equal(t, must.Get(read.wait()).Version, 3)
+	}
+	must.Equal(t, k.byDatagram, 4)
+}
+
+func TestCommitsSurviveDatagramsThatAreLostRepeatedAndLate(t *testing.T) {
+	c := newCluster(t, rotatingEvery(5*time.Second))
+	k := c.newTicketed()
+	c.Weather = machine.Weather{Lost: 0.15, Repeated: 0.2, Held: 0.1, HeldFor: 3 * time.Second}
+	byDatagram := 0
+	for range 100 {
+		k.commitsWithin(5 * time.Second)
+		byDatagram += k.byDatagram
+		c.RunFor(c.Between(0, time.Second))
+	}
+	must.Equal(t, byDatagram > 30, true)
+}
