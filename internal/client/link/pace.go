@@ -15,7 +15,9 @@ const (
 	freeTries = 6
 	// Until briskFor, and up to briskTries, they are about briskGap apart. What is left is then spread over the rest of the time.
 	briskFor, briskTries, briskGap = 125 * time.Second, 91, 1430 * time.Millisecond
-	lateGap                        = 3 * time.Second
+	// If a machine refuses connections, its node is probably restarting, and soon back. The gaps are then this share of the outage so far.
+	restartShare = 20
+	lateGap      = 3 * time.Second
 	// Up to this many probes lie between two dials, since a probe costs a node far less than a handshake.
 	probesPerDial = 7
 	// A kind of try that does not have the next turn leaves this much time for the other to take it.
@@ -27,6 +29,7 @@ type pace struct {
 	tries, dials int
 	excused      int           // So many more tries are free.
 	probes       int           // This many have been made since the last dial.
+	restarting   bool          // A machine has refused a connection.
 	began, last  time.Duration // These are the times of the first try and the latest.
 	next         time.Duration // No try is made before then.
 }
@@ -56,20 +59,23 @@ func (p *pace) probed(now time.Duration) {
 
 func (p *pace) spend(now time.Duration) {
 	if p.tries == 0 || now-p.last > allowanceFor {
-		*p = pace{began: now, excused: p.excused}
+		*p = pace{began: now, excused: p.excused, restarting: p.restarting}
 	}
 	p.tries, p.last = p.tries+1, now
 	if !p.binds() {
 		return
 	}
 	gap, age := briskGap, now-p.began
+	if p.restarting {
+		gap = max(maxBackoff, age/restartShare)
+	}
 	switch {
 	case age >= allowanceFor:
 		gap = lateGap
-	case age >= briskFor || p.tries >= briskTries:
+	case age >= briskFor && !p.restarting || p.tries >= briskTries:
 		gap = max(gap, (allowanceFor-age)/time.Duration(max(maxTries-1-p.tries, 1))+gap/16)
 	}
-	p.next = now + gap + host.Jitter(briskGap/8) - briskGap*3/32
+	p.next = now + gap + host.Jitter(min(gap, briskGap)/8) - min(gap, briskGap)*3/32
 }
 
 func (p *pace) isDialsTurn() bool { return p.probes >= min(p.dials, probesPerDial) }

@@ -1,9 +1,11 @@
 package link
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
@@ -181,6 +183,9 @@ func (s *search) wokeLate(now, late time.Duration) bool {
 // failed takes the failure of a dial, or of its greeting. It brings the next round forward, if that was waiting for this dial.
 // Once every address has failed, and a stable one for good, it returns the reason, which ends the calls that wait.
 func (s *search) failed(now time.Duration, address string, awaited bool, err error) (refused error) {
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		s.pace.restarting = true
+	}
 	if !slices.Contains(s.tried, address) {
 		s.tried = append(s.tried, address)
 		s.pace.excuse()

@@ -80,7 +80,7 @@ func TestLongOutageKeepsDialsFrequentAndFew(t *testing.T) {
 		for s.now < 10*time.Minute {
 			before, limit := s.now, 3100*time.Millisecond
 			started := s.round()
-			if before < 110*time.Second {
+			if before < 110*time.Second && refusal == nil || before < 20*time.Second {
 				limit = 1500 * time.Millisecond
 			} else if before < allowanceFor {
 				limit = 25 * time.Second

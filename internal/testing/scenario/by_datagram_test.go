@@ -127,15 +127,56 @@ func TestAColdCommitTakesTwoRoundTripsAndNoConnection(t *testing.T) {
 }
 
 func TestACommitAfterOneRotationNeedsNoNotice(t *testing.T) {
-	c := newCluster(t, rotatingEvery(20*time.Second))
+	c := newCluster(t, rotatingEvery(5*time.Second))
 	k := c.newTicketed()
-	for c.RunFor(45 * time.Second); k.commitsByDatagram() == 1; {
-		c.RunFor(time.Second)
-	}
-	for range 4 {
-		c.RunFor(20 * time.Second)
+	c.RunFor(12 * time.Second)
+	k.commitsByDatagram()
+	for range 8 {
+		c.RunFor(4 * time.Second)
 		must.Equal(t, k.commitsByDatagram(), 1)
 	}
+}
+
+func TestAnIdleClientsCommitIsNotClosedByAnEarlierEmergencyOrLoss(t *testing.T) {
+	for name, event := range map[string]func(*cluster){
+		"an emergency": func(c *cluster) { c.rotate(true) },
+		"a loss": func(c *cluster) {
+			d := c.newDesk()
+			d.backUp(false)
+			each([]*server{c.b, c.c}, (*server).kill)
+			must.Do(d.acceptLoss())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, controlOnA)
+			k := c.newTicketed("a")
+			head := c.ends(k.put("v3"), "v3").Receipt.Head()
+			c.RunFor(10 * time.Second)
+			event(c)
+			c.ends(begin(k.client, func(ctx context.Context) (ledgerlock.Verdict, error) { return k.Commit(ctx, object, head, nil) }), "v4")
+		})
+	}
+}
+
+func TestAnIdleClientChecksInForNewNodes(t *testing.T) {
+	c := newChangingCluster(t)
+	k := c.newTicketed()
+	c.replaceNode(c.a, "d")
+	c.RunFor(32 * time.Second)
+	c.replaceNode(c.b, "e")
+	c.replaceNode(c.c, "f")
+	k.commitNext()
+}
+
+func TestAClientLeavesASlowNodeAfterOneCall(t *testing.T) {
+	c := newRoomyCluster(t)
+	k := c.newUnticketed("c")
+	k.commitNext()
+	c.c.Delay = 100 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	k.commitNext()
+	c.RunFor(moment)
+	k.commitsWithin(moment)
 }
 
 func TestARestartedClientWhoseClockIsWrongNeedsNoConnection(t *testing.T) {
@@ -248,7 +289,7 @@ func TestACallerInDoubtNoticesAHealWithoutAHandshake(t *testing.T) {
 	k := c.newTicketed()
 	for _, cut := range []time.Duration{3 * time.Second, 20 * time.Second, 2 * time.Minute} {
 		heal := c.Part(k.Machine, c.a.Machine, c.b.Machine, c.c.Machine)
-		k.dials = 0
+		k.overTLS = 0
 		w := begin(k.client, func(context.Context) (ledgerlock.Verdict, error) { return k.Put(k.process.Context(), object, nil) })
 		c.RunFor(cut)
 		heal()
@@ -256,8 +297,7 @@ func TestACallerInDoubtNoticesAHealWithoutAHandshake(t *testing.T) {
 			t.Fatalf("after a cut of %v there is no verdict yet", cut)
 		}
 		must.Equal(t, w.result.Outcome, ledgerlock.Committed)
-		c.RunFor(5 * time.Second)
-		must.Equal(t, k.connections(), 0)
+		must.Equal(t, k.overTLS, 0)
 	}
 }
 

@@ -47,7 +47,17 @@ func (c *cluster) newClientOf(addresses []string, id pki.Identity, disk *machine
 	return k
 }
 
-func (c *cluster) compression(s *setup.Client) { s.Compressed = c.compresses }
+func (c *cluster) compression(s *setup.Client) {
+	if s.Compressed = c.compresses; c.onlyTLS {
+		s.DialUDP = nil
+	}
+}
+
+// overTLS is for a script whose subject is connections, or what they are told. Its clients then ask for no tickets.
+func (c *cluster) overTLS() *cluster {
+	c.onlyTLS = true
+	return c
+}
 
 // pending is a call of the library that is under way.
 type pending[T any] struct {

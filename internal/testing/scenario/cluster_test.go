@@ -48,6 +48,7 @@ type cluster struct {
 	sizes          replica.Sizes // for the nodes that start from now on, if not zero
 	recordsNames   bool          // those nodes register the names that connect
 	raisesLevel    bool          // those nodes raise an old feature level, instead of storing what its release would have
+	onlyTLS        bool          // new clients send no datagrams
 	compresses     bool          // new clients compress; otherwise contents take their full size, as scripts expect
 }
 
