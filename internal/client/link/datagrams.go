@@ -293,7 +293,7 @@ func (p *Pool) deliverDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Du
 	g.heardAt = now
 	switch {
 	case w == nil && tag != f.tag:
-		p.takeLateReply(tag, reply, now)
+		p.takeLateReply(f, tag, reply, now)
 	case reply.NeedsTicket:
 		p.dropTicket(now)
 	case reply.WrongDateMs != 0:
@@ -311,14 +311,14 @@ func (p *Pool) deliverDatagram(f *flow, tag uint64, reply *pb.Reply, now time.Du
 }
 
 // takeLateReply takes the node's call back, or its answer to a call that has ended.
-func (p *Pool) takeLateReply(tag uint64, reply *pb.Reply, now time.Duration) {
+func (p *Pool) takeLateReply(f *flow, tag uint64, reply *pb.Reply, now time.Duration) {
 	g := p.grams
 	if tag == g.gateTag && reply.QueueEnded {
 		g.gateTag, g.path.queue = 0, 0
 		g.gate.open()
-	}
-	if tag == g.ended.tag {
+	} else if tag == g.ended.tag && f == g.own {
 		g.ended.tag = 0
+		p.hearByDatagram(f, tag, reply, now)
 		p.judgeService(reply, now)
 	}
 }

@@ -94,7 +94,7 @@ func (l *loop) timeLeft(r *received, patience time.Duration) time.Duration {
 func (l *loop) shed(r *received) bool {
 	c, patience := r.from, time.Duration(r.Request.PatienceMs)*time.Millisecond
 	left := l.timeLeft(r, patience)
-	if !onlyReads(r.Request) {
+	if !onlyReads(r.Request) || r.visit != nil { // A visit does not remember whether its client writes.
 		c.gate.patienceMs = cmp.Or(r.Request.PatienceMs, c.gate.patienceMs)
 	}
 	if !endsDoubt(r.Request) { // Commits give way first. The others may use all of their time.

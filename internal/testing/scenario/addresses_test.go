@@ -117,7 +117,7 @@ func TestBusyClientOutlivesItsLeader(t *testing.T) {
 }
 
 func TestIdleClientHearsOfNewNodes(t *testing.T) {
-	c := newChangingCluster(t)
+	c := newChangingCluster(t).overTLS()
 	k := c.clientOf(c.c, "v1")
 	c.replaceNode(c.a, "d")
 	c.replaceNode(c.b, "e")
@@ -127,7 +127,7 @@ func TestIdleClientHearsOfNewNodes(t *testing.T) {
 }
 
 func TestIdleClientReplacesALostConnection(t *testing.T) {
-	c := newChangingCluster(t)
+	c := newChangingCluster(t).overTLS()
 	k := c.clientOf(c.a, "v1")
 	c.a.restart()
 	c.RunFor(10 * time.Minute)
@@ -150,7 +150,7 @@ func TestRestartedClientRemembersNewNodes(t *testing.T) {
 
 // The wiped node has the map of its first day, and can't get a newer one.
 func TestOldMapDoesNotMisleadAClient(t *testing.T) {
-	c := newChangingCluster(t)
+	c := newChangingCluster(t).overTLS()
 	k := c.clientOf(c.c, "v1")
 	d := c.replaceNode(c.a, "d")
 	e := c.replaceNode(c.b, "e")

@@ -53,7 +53,8 @@ func (c *cluster) compression(s *setup.Client) {
 	}
 }
 
-// overTLS is for a script whose subject is connections, or what they are told. Its clients then ask for no tickets.
+// overTLS is for a script whose subject is connections, or what they are told. Its clients then ask for no tickets,
+// so it also suits one that needs the map to stay as it is: the first ticket's key changes that.
 func (c *cluster) overTLS() *cluster {
 	c.onlyTLS = true
 	return c

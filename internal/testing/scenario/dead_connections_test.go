@@ -69,7 +69,7 @@ func (c *cluster) connectBareAs(who pki.Identity, to *server, requests ...*pb.Re
 func TestANewConnectionReplacesItsPredecessorOnAnyNode(t *testing.T) {
 	for _, profile := range [][]string{{"a"}, {"a", "b", "c"}} {
 		t.Run(strings.Join(profile, ""), func(t *testing.T) {
-			c := newCluster(t)
+			c := newCluster(t).overTLS()
 			k, sibling := c.newClientOf(profile, applianceID, c.NewDisk("state")), c.newClientOf(profile, applianceID, c.NewDisk("state"))
 			sibling.reads(object, 1, 0)
 			siblings := slices.DeleteFunc(c.Pipes(), func(p *machine.Pipe) bool { return p.To != sibling.process })
@@ -237,7 +237,7 @@ func (c *cluster) settleOnFullNode(count int) (clients []*client, fromNode []*ma
 
 // The proxy acknowledges the notice at once, and the client gets it only after the contents.
 func TestAFullNodeKeepsASlowDownloadThroughAProxy(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t).overTLS()
 	clients, fromNode := c.settleOnFullNode(1)
 	k := clients[0]
 	get(k, func(ctx context.Context) (ledgerlock.Verdict, error) {
@@ -253,7 +253,7 @@ func TestAFullNodeKeepsASlowDownloadThroughAProxy(t *testing.T) {
 
 // The name's budget has room for four of the uploads. The node reads nothing from the fifth meanwhile, so it can't see its answer.
 func TestAFullNodeKeepsAConnectionThatItDoesNotRead(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t).overTLS()
 	clients, fromNode := c.settleOnFullNode(5)
 	for i, k := range clients {
 		fromNode[i].Back.Rate = 16 << 10

@@ -93,7 +93,7 @@ func TestRolloutDoesNotMixItsContentsWithAKilledRunsIntents(t *testing.T) {
 	planned := plan
 	planned.PlanOnly = true
 	must.Get(first.rollout(planned).wait())
-	c.holdPipes(func(p *machine.Pipe) bool { return p.From == first.process })
+	first.holdRequests()
 	begin(first, func(ctx context.Context) (ledgerlock.Verdict, error) {
 		return first.Put(ctx, plan.Objects[0], []byte("other"), withID(plan.ID))
 	})

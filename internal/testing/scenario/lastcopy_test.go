@@ -12,7 +12,7 @@ import (
 )
 
 func TestLastCopyOfAShardOutlivesAMissingSegment(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t).overTLS()
 	k := c.newClient()
 	for version := range 12 { // large enough to stay in the log's segments
 		c.ends(k.put(strings.Repeat("x", 14<<10)), fmt.Sprint("v", version+1))

@@ -278,7 +278,7 @@ func TestIdleNodeProvesHealthyOrStaysPassedOver(t *testing.T) {
 }
 
 func TestIdleClientLeavesANodeWithASlowNetwork(t *testing.T) {
-	c := newRoomyCluster(t)
+	c := newRoomyCluster(t).overTLS()
 	k := c.newClientOf([]string{"c"}, applianceID, c.NewDisk("state"))
 	c.ends(k.put("v1"), "v1")
 	c.c.Delay = 100 * time.Millisecond

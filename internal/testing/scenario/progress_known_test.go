@@ -12,7 +12,7 @@ import (
 // By chance, three seconds of losses can spare every packet by which a node measures itself. Here they do, and strike only its answers to clients.
 func TestANodeThatLosesPacketsHandsOverWithinThreeSecondsWhicheverAreLost(t *testing.T) {
 	const resentAfter = 200 * time.Millisecond
-	c := newSpreadCluster(t)
+	c := newSpreadCluster(t).overTLS()
 	l := c.startTimedLoad(9, 80*time.Millisecond)
 	for at := time.Duration(0); at < 4*time.Second; at += 3 * resentAfter {
 		c.After(at, func() {

@@ -196,7 +196,7 @@ func TestProvisionalRequestDoesNotWaitForAShardThatIsBehind(t *testing.T) {
 
 // An accepted loss rotates the keys once, so that clients fetch the new epoch's floor and fence.
 func TestFirstCommitAfterALossIsNotProvisional(t *testing.T) {
-	c := newCluster(t, controlOnA)
+	c := newCluster(t, controlOnA).overTLS()
 	k, d := c.newClientOf([]string{"a"}, applianceID, c.NewDisk("state")), c.newDesk()
 	head := c.ends(k.put("v1"), "v1").Receipt.Head()
 	d.backUp(false)

@@ -165,7 +165,7 @@ func TestRevocationLeavesADoubtInDoubt(t *testing.T) {
 }
 
 func TestRevocationClosesIdleConnections(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t).overTLS()
 	idle, other := c.connected(), c.newClientOn(pki.Identity{Role: pki.Client, Name: "other", Write: []string{object}}, c.NewDisk("state"))
 	c.ends(other.put("v2"), "v2")
 	connections := func() (n uint32) {

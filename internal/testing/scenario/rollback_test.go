@@ -146,7 +146,7 @@ func TestNodeWithDamagedFilesLeadsWithNothingLost(t *testing.T) {
 
 // A few flipped bits must not cost the shard the rest of its last copy.
 func TestLastCopyOfAShardOutlivesItsDamage(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t).overTLS()
 	k := c.newClient()
 	for version := 1; version <= 12; version++ { // large enough to stay in the log's segments
 		c.ends(k.put(strings.Repeat("x", 14<<10)), fmt.Sprint("v", version))
@@ -201,7 +201,7 @@ func TestLastCopyOfAShardOutlivesBeingPutAside(t *testing.T) {
 
 // If the disk said so, restoring it would revive a replica that was deleted.
 func TestAnchoredRecordSaysWhichReplicasExist(t *testing.T) {
-	c := newCluster(t)
+	c := newCluster(t).overTLS()
 	each(c.servers(), (*server).kill)
 	withoutC := c.layout.CloneVT()
 	withoutC.Shards[1].Members = withoutC.Shards[1].Members[:2]

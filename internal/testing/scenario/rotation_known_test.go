@@ -13,7 +13,7 @@ import (
 
 func TestACallerInDoubtDoesNotWaitBehindAllNewWork(t *testing.T) {
 	const bound = 30 * time.Second
-	c := newCluster(t)
+	c := newCluster(t).overTLS()
 	crowd := c.newImpatientClient("crowd", c.a, time.Second) // The first connection stands in for the crowd, and never waits.
 	get(crowd.client, crowd.NewID)
 	k := c.newImpatientClient("doubter", c.a, 10*time.Second)

@@ -154,7 +154,7 @@ func (d *desk) salvage(shard uint32) (b *pb.Backup) {
 
 // The control group stops as soon as the split has begun, so the map never learns that the child serves.
 func TestASalvageTakesAChildThatTheMapCallsUnborn(t *testing.T) {
-	c := newCluster(t, inUpperHalf, controlOnA)
+	c := newCluster(t, inUpperHalf, controlOnA).overTLS()
 	c.fill(1, 1)
 	c.beginSplit()
 	c.RunUntil(patience, func() bool { _, err := c.b.store.Stat("store/shard-3-v2"); return err == nil })

@@ -61,7 +61,7 @@ func TestASalvageLeavesNoSegmentPinned(t *testing.T) {
 	c := withoutAnchors(t)
 	c.a.kill()
 	must.Do(c.a.store.Rename("store/shard-1", "store/shard-1.damaged"))
-	segment := c.a.disk.Names()[0]
+	segment := c.a.disk.Names()[slices.IndexFunc(c.a.disk.Names(), func(name string) bool { return name != "0-map" })]
 	c.a.start()
 	c.newDesk().backUp(true)
 	each(c.anchors, (*server).start)
