@@ -139,7 +139,7 @@ func (p *Pool) runDial(ctx context.Context, a *attempt) {
 func (p *Pool) giveHeadStart(ctx context.Context, a *attempt) {
 	var wait time.Duration
 	p.tell(func(now time.Duration) {
-		if g := p.grams; g != nil && g.path.stage == dark && a.round > 1 && !p.closed {
+		if g := p.grams; g != nil && g.path.stage == dark && (a.round > 1 || now-a.startAt > time.Second) && !p.closed {
 			p.probeOther(a.address, true, now)
 			wait = p.timing.headStart()
 		} else {

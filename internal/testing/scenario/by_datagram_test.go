@@ -284,12 +284,11 @@ func TestDatagramsGoToTheLeader(t *testing.T) {
 	must.Equal(t, k.process.Flows()[0].To, "a")
 }
 
-func TestACallerInDoubtNoticesAHealWithoutAHandshake(t *testing.T) {
+func TestACallerInDoubtSoonNoticesAHeal(t *testing.T) {
 	c := newCluster(t)
 	k := c.newTicketed()
 	for _, cut := range []time.Duration{3 * time.Second, 20 * time.Second, 2 * time.Minute} {
 		heal := c.Part(k.Machine, c.a.Machine, c.b.Machine, c.c.Machine)
-		k.overTLS = 0
 		w := begin(k.client, func(context.Context) (ledgerlock.Verdict, error) { return k.Put(k.process.Context(), object, nil) })
 		c.RunFor(cut)
 		heal()
@@ -297,7 +296,9 @@ func TestACallerInDoubtNoticesAHealWithoutAHandshake(t *testing.T) {
 			t.Fatalf("after a cut of %v there is no verdict yet", cut)
 		}
 		must.Equal(t, w.result.Outcome, ledgerlock.Committed)
-		must.Equal(t, k.overTLS, 0)
+		k.version++
+		c.RunFor(5 * time.Second)
+		k.commitsByDatagram()
 	}
 }
 

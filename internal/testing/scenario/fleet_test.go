@@ -12,7 +12,6 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/internal/testing/must"
-	"github.com/ledgerlock/ledgerlock/internal/testing/sim/machine"
 )
 
 func (c *cluster) rolloutPlan(objects int) ledgerlock.Rollout {

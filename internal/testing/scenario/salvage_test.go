@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func TestASalvageLeavesNoSegmentPinned(t *testing.T) {
 	c := withoutAnchors(t)
 	c.a.kill()
 	must.Do(c.a.store.Rename("store/shard-1", "store/shard-1.damaged"))
-	segment := c.a.disk.Names()[slices.IndexFunc(c.a.disk.Names(), func(name string) bool { return name != "0-map" })]
+	segment := c.a.disk.Names()[slices.IndexFunc(c.a.disk.Names(), func(name string) bool { return strings.HasSuffix(name, ".log") })]
 	c.a.start()
 	c.newDesk().backUp(true)
 	each(c.anchors, (*server).start)
