@@ -53,15 +53,15 @@ const (
 
 // predict goes by the schedule. A request that is sealed for the last generation still commits under the next, and one that is
 // sealed for the next is turned back unless that is the active one. So a wrong guess costs a round trip, and is never a verdict.
-func (k *keyNews) predict(now, period time.Duration) (_ proof.KeyGeneration, provisional bool) {
+func (k *keyNews) predict(now, period time.Duration) proof.KeyGeneration {
 	switch due := max(k.dueAt, k.informedAt); {
 	case now >= k.informedAt+predictFor:
 	case k.dueAt == 0 && now < due+period/2, k.dueAt != 0 && now < due+min(period/4, rotationTakes):
-		return k.generation, !k.afterLoss
+		return k.generation
 	case k.dueAt != 0 && now < k.dueAt+period:
-		return k.generation + 1, !k.afterLoss
+		return k.generation + 1
 	}
-	return 0, false
+	return 0
 }
 
 // CurrentGeneration returns the newest key generation, or 0 if a rotation may have passed unnoticed. A connection may have
@@ -73,7 +73,7 @@ func (p *Pool) CurrentGeneration(period time.Duration) (_ proof.KeyGeneration, p
 	defer p.mu.Unlock()
 	k := &p.keys
 	if k.predicted && p.grams.path.stage == working {
-		return k.predict(p.rt.Elapsed(), period)
+		return k.predict(p.rt.Elapsed(), period), !k.afterLoss
 	}
 	if k.informant == nil || k.informant.doubt != nil || p.rt.Elapsed() >= max(k.informedAt+period/2, k.dueAt) {
 		return 0, false
