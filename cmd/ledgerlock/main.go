@@ -57,7 +57,7 @@ Exit codes: 0 committed or done, 1 error, 2 usage, 3 closed, 4 unknown, 5 reused
 	group("Growing and shrinking:", clustercmd.NodeCommand(), clustercmd.ShardCommand(), clustercmd.AnchorCommand(), clustercmd.ZoneCommand(), clustercmd.MoveCommand())
 	group("Objects:", objectcmd.IDCommand(), objectcmd.CommitCommand(), objectcmd.DeleteCommand(), objectcmd.LookupCommand(), objectcmd.ResolveCommand(), objectcmd.ReconcileCommand(), objectcmd.GetCommand(), objectcmd.LogCommand(), objectcmd.VerifyCommand())
 	group("Following objects:", objectcmd.ListCommand(), objectcmd.WatchCommand(), fleetcmd.AgentCommand(), fleetcmd.LocalCommand())
-	group("Many objects:", fleetcmd.RolloutCommand(), fleetcmd.RolloutsCommand(), fleetcmd.FleetCommand(), fleetcmd.AuditCommand())
+	group("Many objects:", fleetcmd.RolloutCommand(), fleetcmd.RolloutsCommand(), fleetcmd.ApproveCommand(), fleetcmd.FleetCommand(), fleetcmd.AuditCommand())
 	group("For programs in other languages:", fleetcmd.GatewayCommand())
 	root.AddCommand(clustercmd.BenchCommand(), versionCommand())
 	cli.UseDecimalFlags(root)

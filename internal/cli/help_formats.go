@@ -17,7 +17,7 @@ With --json the result has id, prefix, dry_run, aborted and these:
   contents_changed  whether the ID belongs to another plan, and difference says how
   waves             wave, of, the counts, up to five failed_objects, and why it stopped: failed, silent,
                     unproven (none of the wave has applied it) or unfinished (a signal or an error)
-A line of --diff has object, any creates, and either diff or same_as, which names an earlier object with that diff.`
+A line of --diff has object, any creates and approval, and either diff or same_as, which names an earlier object with that diff.`
 
 	ShowFormat = `
 
@@ -63,7 +63,7 @@ versions, opened (those whose contents were checked), dropped (those that a rete
 A report, whose name may have up to 480 bytes, has format, object, version, id, hash, epoch and these:
   status                applied, failed, held, or confirming, from before an install with --confirm-within until its trial is over
   confirm_within_s      that flag, in seconds, while the status is confirming
-  step, error           what failed (unpack, check, write, hook or confirm), and why, or what delays a trial
+  step, error           what failed (unpack, approval, check, write, hook or confirm), and why, or what delays a trial
   repaired              how the directory had been changed when the agent last put this version back
   rolled_back, back_to  the version is rejected, and the file holds that earlier one
   earlier               the same for up to seven earlier versions

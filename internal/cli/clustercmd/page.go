@@ -24,10 +24,15 @@ It listens only on loopback. The address that it prints holds a secret, which is
 	}
 	f := cli.AddClientFlags(cmd)
 	listen := cmd.Flags().String("listen", anyLoopbackPort, "the loopback `address` to listen on; port 0 picks a free one")
+	trust := cli.AddTrustFlag(cmd, "check approvals against the roots in")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		approvals, err := trust.Checker(cmd)
+		if err != nil {
+			return err
+		}
 		cli.QueueOutput(cmd)
 		return f.WithClient(cmd, func(c *cli.Invocation) error {
-			server, err := page.Serve(*listen, page.Through(c.Client))
+			server, err := page.Serve(*listen, page.Checking(c.Client, approvals))
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
 			}

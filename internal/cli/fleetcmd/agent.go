@@ -15,13 +15,16 @@ import (
 
 func AgentCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "agent OBJECT {--file PATH | --dir PATH} [--check CMD] [--exec CMD] [--confirm-within D] [--report OBJECT]",
+		Use:   "agent OBJECT {--file PATH | --dir PATH} [--trust FILE] [--check CMD] [--exec CMD] [--confirm-within D] [--report OBJECT]",
 		Short: "Keep a file, or a directory, equal to an object's verified head",
 		Long: `Keep PATH equal to the object's verified head, and run --exec after each change.
 
 The file is replaced atomically and durably, and keeps its mode, owner and ACL.
 While the cluster is out of reach, it keeps the last version.
 With --dir, each version is a bundle. The whole directory is replaced in one step, so whatever else it held is removed.
+
+With --trust, it installs only what has been approved under a policy of those roots: see "ledgerlock approve".
+It then runs no command for a version whose contents it has applied already.
 
 Both commands run in /bin/sh, with LEDGERLOCK_OBJECT, LEDGERLOCK_FILE, LEDGERLOCK_VERSION and LEDGERLOCK_ID set.
 
@@ -48,6 +51,7 @@ pass it by.` + cli.ReportFormat,
 	f.AddCompressFlag(cmd)
 	cmd.Flags().StringVar(&config.File, "file", "", "the `path` to keep")
 	dir := cmd.Flags().String("dir", "", "keep the directory at this `path`, in place of --file")
+	trust := cmd.Flags().String("trust", "", "install only what has been approved, by the roots in this `file`")
 	cmd.Flags().StringVar(&config.Check, "check", "", "a shell `command` that new contents must pass before they are installed")
 	cmd.Flags().StringVar(&config.Report, "report", "", "commit what was applied, or why not, to this `object`")
 	cmd.Flags().StringVar(&config.Hook, "exec", "", "a shell `command` to run after each change")
@@ -65,9 +69,14 @@ pass it by.` + cli.ReportFormat,
 		} else if config.ConfirmWithin > 0 && f.Patience(cmd) > 0 {
 			return cli.UsageErrorf("--confirm-within can't go with --timeout, since the agent must outlast an outage to go back")
 		}
-		if err := cli.RefuseEmpty(cmd, "check", "report"); err != nil {
+		if err := cli.RefuseEmpty(cmd, "check", "report", "trust"); err != nil {
 			return err
 		}
+		var err error
+		if config.Roots, err = cli.ReadRoots(cmd, *trust); err != nil {
+			return err
+		}
+		config.TrustFile = *trust
 		cli.QueueOutput(cmd)
 		config.HookOutput = cli.QueueTo(os.Stderr) // The hook has its own queue, so that it can't crowd out what the agent says.
 		return f.Follow(cmd, func(c *cli.Invocation) error {

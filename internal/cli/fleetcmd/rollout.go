@@ -32,6 +32,7 @@ type rolloutFlags struct {
 	objectChoice
 	waveFlags
 	ids                    *cli.IDFlags
+	trust                  *cli.TrustFlag
 	message, verdicts      string
 	rate                   float64
 	dryRun, planOnly, diff bool
@@ -90,6 +91,7 @@ func addRolloutFlags(cmd *cobra.Command) *rolloutFlags {
 	r.AddCompressFlag(cmd)
 	r.addFlags(cmd)
 	r.addWaveFlags(cmd)
+	r.trust = cli.AddTrustFlag(cmd, "with --diff, check approvals against the roots in")
 	addMessageFlag(cmd, &r.message)
 	cmd.Flags().BoolVar(&r.diff, "diff", false, "in a plan or a dry run, print how each object would change")
 	cmd.RunE = r.execute
@@ -203,8 +205,11 @@ func (r *rolloutFlags) run(c *cli.Invocation, plan ledgerlock.Rollout) error {
 			bar.Show("committing", n.Objects-n.Unsent, n.Objects)
 		}
 	}
-	diffs := newDiffPrinter(c, bar)
+	diffs := newDiffPrinter(c.Cmd, c.JSON, bar)
 	if r.diff {
+		if diffs.approvals, err = r.trust.Checker(c.Cmd); err != nil {
+			return errors.Join(err, finish())
+		}
 		plan.Compare = diffs.add
 	}
 	result.RolloutCounts, err = c.Rollout(c.Ctx, plan)

@@ -13,8 +13,10 @@ import (
 	"sync"
 
 	"github.com/rogpeppe/go-internal/diff"
+	"github.com/spf13/cobra"
 
 	"github.com/ledgerlock/ledgerlock/internal/cli"
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
 	"github.com/ledgerlock/ledgerlock/internal/client/envelope"
 )
 
@@ -22,8 +24,10 @@ import (
 type objectDiff struct {
 	Object  string `json:"object"`
 	Creates bool   `json:"creates,omitzero"`
-	Diff    string `json:"diff,omitzero"`
-	SameAs  string `json:"same_as,omitzero"`
+	// Approval says who has approved the new contents, if either these or the old ones have an approval.
+	Approval string `json:"approval,omitzero"`
+	Diff     string `json:"diff,omitzero"`
+	SameAs   string `json:"same_as,omitzero"`
 }
 
 const (
@@ -35,7 +39,12 @@ const (
 
 // diffPrinter prints --diff. Thousands of objects may change alike, so it prints each diff once.
 type diffPrinter struct {
-	*cli.Invocation
+	Cmd               *cobra.Command
+	JSON, showSecrets bool
+	approvals         *approval.Checker // This is nil to say nothing of approvals.
+	// unseen has the paths of the files whose changes a diff has left out. A single file's is empty.
+	unseen map[string]bool
+
 	bar          *cli.ProgressBar
 	first        map[[sha256.Size]byte]string // This has the first object with each diff.
 	pending      []pendingDiff
@@ -49,10 +58,11 @@ type pendingDiff struct {
 	// These are worked out from the rest. The sum is zero if the contents stay the same.
 	sum    [sha256.Size]byte
 	output []byte
+	unseen []string
 }
 
-func newDiffPrinter(c *cli.Invocation, bar *cli.ProgressBar) *diffPrinter {
-	return &diffPrinter{Invocation: c, bar: bar, first: map[[sha256.Size]byte]string{}}
+func newDiffPrinter(cmd *cobra.Command, asJSON bool, bar *cli.ProgressBar) *diffPrinter {
+	return &diffPrinter{Cmd: cmd, JSON: asJSON, bar: bar, unseen: map[string]bool{}, first: map[[sha256.Size]byte]string{}}
 }
 
 // add takes the next object. Its diff may be printed only by the next flush.
@@ -69,11 +79,7 @@ func (p *diffPrinter) flush() {
 	for some := range slices.Chunk(p.pending, len(p.pending)/runtime.GOMAXPROCS(0)+1) {
 		workers.Go(func() {
 			for i := range some {
-				d := &some[i]
-				diff := describeChange(d.before, d.after, false)
-				if d.output = p.format(objectDiff{Object: d.object, Creates: d.before == nil, Diff: diff}); diff != "" {
-					d.sum = sha256.Sum256([]byte(diff))
-				}
+				p.compare(&some[i])
 			}
 		})
 	}
@@ -85,6 +91,11 @@ func (p *diffPrinter) flush() {
 			d.output = p.format(objectDiff{Object: d.object, Creates: d.before == nil, SameAs: first})
 		} else if d.sum != [sha256.Size]byte{} && len(p.first) < rememberedDiffs {
 			p.first[d.sum] = d.object
+		}
+		for _, path := range d.unseen {
+			if len(p.unseen) < rememberedDiffs {
+				p.unseen[path] = true
+			}
 		}
 		_, _ = out.Write(d.output) // Flush returns any error.
 	}
@@ -104,6 +115,9 @@ func (p *diffPrinter) format(d objectDiff) []byte {
 	if d.Creates {
 		text = "create " + cli.Quote(d.Object)
 	}
+	if d.Approval != "" {
+		text += " (" + d.Approval + ")"
+	}
 	switch {
 	case d.SameAs != "":
 		text += ": as " + cli.Quote(d.SameAs)
@@ -117,25 +131,39 @@ func (p *diffPrinter) format(d objectDiff) []byte {
 
 var visibleSpaces = strings.NewReplacer("\t", "    ", "\r", "^M")
 
-// describeChange returns the diff of two contents. It compares bundles file by file, and shows no line of a secret file unless it is asked to.
-func describeChange(before, after []byte, showSecrets bool) string {
-	old, err := envelope.Open(before)
-	if err != nil { // What is damaged may still hold secrets.
-		old = envelope.Envelope{}
+// compare works out one object's lines.
+func (p *diffPrinter) compare(d *pendingDiff) {
+	result := objectDiff{Object: d.object, Creates: d.before == nil}
+	old, _ := envelope.Open(d.before) // What is damaged may still hold secrets, so it counts as empty.
+	if next, err := envelope.Open(d.after); err != nil {
+		result.Diff = fmt.Sprintf("no agent can install this: %v\n", err)
+	} else {
+		result.Diff = d.describe(old, next, p.showSecrets)
+		if c := p.approvals; c != nil && (c.Roots != nil || old.Header != nil || next.Header != nil) {
+			result.Approval = c.Describe(c.Check(d.object, next))
+		}
 	}
-	next, err := envelope.Open(after)
-	switch {
-	case bytes.Equal(before, after):
-		return ""
-	case err != nil:
-		return fmt.Sprintf("no agent can install this: %v\n", err)
-	case old.Files == nil && next.Files == nil:
-		return hunks(old.Payload, next.Payload)
-	case next.Files == nil: // The file may be one of the bundle's secrets, but it is the caller's own.
-		return fmt.Sprintf("a single file replaces a bundle of %s\n%s", cli.Plural(len(old.Files), "file"), hunks(nil, next.Payload))
+	if d.output = p.format(result); result.Diff != "" {
+		d.sum = sha256.Sum256([]byte(result.Approval + "\n" + result.Diff))
 	}
+}
+
+// describe compares bundles file by file, and shows no line of a secret file unless it is asked to.
+func (d *pendingDiff) describe(old, next envelope.Envelope, showSecrets bool) string {
 	var text strings.Builder
-	if old.Files == nil && len(old.Payload) > 0 {
+	addHunks := func(path string, before, after []byte) {
+		if text.WriteString(hunks(before, after)); !bytes.Equal(before, after) && !(isText(before) && isText(after)) {
+			d.unseen = append(d.unseen, path)
+		}
+	}
+	switch {
+	case next.Files == nil && old.Files != nil:
+		fmt.Fprintf(&text, "a single file replaces a bundle of %s\n", cli.Plural(len(old.Files), "file"))
+		addHunks("", nil, next.Payload)
+		return text.String()
+	case next.Files == nil:
+		addHunks("", old.Payload, next.Payload)
+	case old.Files == nil && len(old.Payload) > 0:
 		text.WriteString("a bundle replaces a single file\n")
 	}
 	for c := range envelope.Changes(old.Files, next.Files) {
@@ -146,16 +174,19 @@ func describeChange(before, after []byte, showSecrets bool) string {
 		}
 		if c.IsSecret() && !showSecrets && !bytes.Equal(was.Data, is.Data) {
 			text.WriteString(" (secret, so not shown)\n")
+			d.unseen = append(d.unseen, c.Path)
 		} else {
-			text.WriteString("\n" + hunks(was.Data, is.Data))
+			text.WriteByte('\n')
+			addHunks(c.Path, was.Data, is.Data)
 		}
 	}
 	return text.String()
 }
 
+func isText(contents []byte) bool { return !bytes.Contains(contents, []byte{0}) }
+
 // hunks returns a unified diff, without the lines that name its files.
 func hunks(before, after []byte) string {
-	isText := func(contents []byte) bool { return !bytes.Contains(contents, []byte{0}) }
 	switch {
 	case bytes.Equal(before, after):
 		return ""

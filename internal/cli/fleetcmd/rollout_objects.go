@@ -45,12 +45,14 @@ func (o *objectChoice) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&o.from, "from", "", "in place of FILE, give each object the file of its name under this `directory`")
 	flags.BoolVar(&o.overwrite, "overwrite", false, "with --from, also replace hotfixes: heads that another name made outside a rollout")
 	o.contents = cli.AddContentsFlags(cmd)
-	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if flags.Changed("from") {
-			return cli.Arguments()(cmd, args)
-		}
-		return cli.Arguments("FILE")(cmd, args)
+	cmd.Args = fileOrFrom
+}
+
+func fileOrFrom(cmd *cobra.Command, args []string) error {
+	if cmd.Flags().Changed("from") {
+		return cli.Arguments()(cmd, args)
 	}
+	return cli.Arguments("FILE")(cmd, args)
 }
 
 func (o *objectChoice) namesObjects() bool { return o.objects != "" || o.list.Path != "" }
@@ -112,9 +114,7 @@ func (o *objectChoice) read(cmd *cobra.Command, args []string, r *ledgerlock.Rol
 		r.Contents, err = o.contents.Read(cmd, args[0])
 	} else {
 		r.ContentsOf, r.SkipUnchanged, r.Overwrite = o.contentsOf(cmd), true, o.overwrite
-		if r.Include, err = o.addFiles(nil, ""); err == nil && len(r.Include) == 0 {
-			err = cli.CodeNotFound.Errorf("%s has no file for this rollout: each must have its object's whole name, which starts with %s", cli.Quote(o.from), cli.Quote(o.prefix))
-		}
+		r.Include, err = o.listFiles()
 	}
 	if err == nil && o.list.Path != "" {
 		r.Objects, err = o.list.Names(cmd, nil)
@@ -178,6 +178,15 @@ func (o *objectChoice) checkReach(c *cli.Invocation, r *ledgerlock.Rollout) erro
 		return cli.CheckReach(o.prefix, r.Include)
 	}
 	return c.CheckListedReach(o.prefix, o.match)
+}
+
+// listFiles returns the names of the objects that have contents under --from.
+func (o *objectChoice) listFiles() ([]string, error) {
+	names, err := o.addFiles(nil, "")
+	if err == nil && len(names) == 0 {
+		err = cli.CodeNotFound.Errorf("%s has no file for this rollout: each must have its object's whole name, which starts with %s", cli.Quote(o.from), cli.Quote(o.prefix))
+	}
+	return names, err
 }
 
 // addFiles adds the names of the files in a directory of --from that the plan would cover as objects. It follows links.

@@ -67,6 +67,7 @@ func (e offered) happen(m *machine) {
 	m.vouch(e.Hash, true)
 	m.vouch(e.Previous, true)
 	a.head, a.headTerms = e.entry, e.terms
+	m.Trust = m.Trust.Seeing(e.terms.grant.Rule)
 	if e.deleted {
 		a.head = entry{}
 	} else if _, why := m.refusal(e.terms); why != "" && m.find(e.Hash) == nil {
@@ -159,6 +160,10 @@ func (m *machine) passesStage() bool {
 	case waiting:
 		return m.hasTurn() && (a.released || !m.reporter)
 	case checking:
+		if m.runsAlready() {
+			m.passAsItIs()
+			return false
+		}
 		c.checked = c.checked || !m.checks
 		return c.checked
 	case preparing:
@@ -273,7 +278,7 @@ func (m *machine) recordNext() {
 	if m.wanted() == nil && (c.former.Status == good || c.former.Status == lost) {
 		m.Versions = slices.Insert(m.Versions, 0, c.former)
 	}
-	m.Next = entry{version: c.version, Contents: c.Contents, Status: onTrial, Within: m.within}
+	m.Next = entry{version: c.version, Contents: c.Contents, Status: onTrial, Within: m.within, Rank: c.terms.grant.Rank, Final: c.terms.grant.Final}
 	if earlier := m.find(c.Hash); earlier != nil {
 		m.Next.Setback = earlier.Setback
 	}

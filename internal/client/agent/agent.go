@@ -5,7 +5,8 @@
 //
 // The file may be a directory, which only the driver knows (tree.go).
 //
-// A new version must first be admitted (admit.go). A change then takes four steps, and the power may fail between any two (keep.go):
+// A new version must first be admitted (admit.go), and may need an approval (trust.go).
+// A change then takes four steps, and the power may fail between any two (keep.go):
 //
 //  1. The record names the new version (record.go).
 //  2. The file is replaced (file.go).
@@ -32,6 +33,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
 	"github.com/ledgerlock/ledgerlock/internal/client/setup"
 	"github.com/ledgerlock/ledgerlock/internal/shared/host"
 	"github.com/ledgerlock/ledgerlock/internal/shared/pki"
@@ -43,6 +45,8 @@ type Config struct {
 	Object, File string
 	IsDir        bool // File is a directory, and each version is a bundle of its files.
 	StateDir     string
+	Roots        *approval.Roots // Only what these have had approved is installed. It is nil to trust the cluster.
+	TrustFile    string          // The roots were read from this.
 	Heartbeat    time.Duration
 	// Patience is how long the agent may be unable to follow the object before it exits. It is 0 for ever.
 	Patience time.Duration
@@ -123,6 +127,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	// Its proofs are its own. A loss that it passes must still reach an application that shares the state directory.
 	f := &follower{Config: d.Config, proofs: d.records.proofs(), newest: make(chan offer, 1)}
 	f.resume(start.record, d.contents)
+	f.base = d.records.withHeader(f.had, f.base)
 	if err := f.newClient(); err != nil {
 		return err
 	}
@@ -151,7 +156,7 @@ func (d *driver) prepareForTrees() error {
 	if err := checkTrees(); err != nil {
 		return err
 	}
-	for _, own := range [][2]string{{"state directory", d.StateDir}, {"profile", d.Profile.Path}, {"working directory", "."}} {
+	for _, own := range [][2]string{{"state directory", d.StateDir}, {"profile", d.Profile.Path}, {"trust file", d.TrustFile}, {"working directory", "."}} {
 		if own[1] != "" && isWithin(own[1], d.File) {
 			return fmt.Errorf("the agent replaces all that is in %s, so its %s must be elsewhere", d.File, own[0])
 		}

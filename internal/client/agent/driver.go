@@ -27,8 +27,10 @@ const (
 // driver takes the machine's actions, and tells it what happens. It decides nothing. It belongs to the goroutine of Run.
 type driver struct {
 	Config
-	state    state
-	contents map[ledgerlock.Hash][]byte // These are the ones that the state retains.
+	state       state
+	contents    map[ledgerlock.Hash][]byte // These are the ones that the state retains.
+	headers     map[ledgerlock.Hash][]byte // These are keyed by their versions' hashes.
+	savedHeader ledgerlock.Hash
 
 	target                  target
 	claim                   claim
@@ -85,6 +87,10 @@ func (d *driver) open() (*started, error) {
 		d.contents[sum] = found
 	}
 	d.state.settings = settings{path: d.File, checks: d.Check != "", hooks: d.Hook != "", reporter: d.Report != "", within: d.ConfirmWithin}
+	if d.Roots != nil {
+		d.state.roots = d.Roots.Hash
+	}
+	d.headers = map[ledgerlock.Hash][]byte{}
 	return &started{record: r, mirrored: mirrored, known: slices.Collect(maps.Keys(d.contents))}, nil
 }
 
@@ -172,6 +178,7 @@ func (d *driver) pass(ctx context.Context, o *offer) {
 	if o.deleted {
 		d.Note("%q was deleted, in version %d: %s stays as it is until a new version is committed", d.Object, o.Version, d.File)
 	}
+	d.noteHeader(o)
 	d.handle(ctx, offered{entry{version: o.version, Contents: d.remember(o.contents, !o.deleted)}, o.terms, o.deleted})
 }
 
@@ -210,6 +217,7 @@ func (d *driver) perform(ctx context.Context, a action) event {
 		d.ask(ctx, a)
 	case saveRecord:
 		d.quiet = 0
+		d.saveHeader(a.record.wanted())
 		return d.records.save(a.record, a.copies, d.contents)
 	case readFile:
 		contents, sum, err := d.target.contents()

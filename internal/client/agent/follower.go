@@ -45,7 +45,8 @@ type follower struct {
 // offer is a version for the agent to install, unless it is withdrawn first.
 type offer struct {
 	version
-	contents    []byte // These are what the file is to hold, without any envelope of an approval.
+	contents    []byte // These are what the file is to hold.
+	header      []byte // This came before them, if they have an approval.
 	terms       terms
 	deleted     bool
 	withdrawals int64 // This was the follower's count when it made the offer.

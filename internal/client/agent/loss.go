@@ -186,10 +186,10 @@ func (m *machine) forgetUnfetchable() {
 	}
 }
 
-// fetched takes a version's contents, or forgets the version if they are gone.
+// fetched takes a version's contents, or forgets the version if they are gone. With roots, other contents than the record's count as gone.
 func (m *machine) fetched(about ledgerlock.Head, found entry) {
 	switch w := m.wanted(); {
-	case found.Version > 0:
+	case found.Version > 0 && (!m.hasRoots() || found.Contents == m.find(about.Hash).Contents):
 		e := m.find(about.Hash)
 		e.version, e.Contents = found.version, found.Contents
 		m.learn(found.Contents)

@@ -51,6 +51,7 @@ type settings struct {
 	path                    string // This is only for messages.
 	checks, hooks, reporter bool
 	within                  time.Duration
+	roots                   ledgerlock.Hash // This is zero for none.
 }
 
 // state is the record, and what only this process knows.
@@ -141,6 +142,7 @@ func (e *started) happen(m *machine) {
 	m.record, m.mirrored, m.known = e.record, e.mirrored, slices.Clone(e.known)
 	m.Versions = slices.Clone(m.Versions)
 	m.mustSave = true
+	m.resumeTrust()
 	m.noteDurable()
 	switch w, file := m.wanted(), e.look.file; {
 	case !m.installs():

@@ -40,7 +40,7 @@ const maxVersions = 6
 // texts has all contents by their SHA-256. Each is a kind and a number.
 var texts = func() map[ledgerlock.Hash]string {
 	all := map[ledgerlock.Hash]string{}
-	for _, k := range []kind{fine, invalid, failing, cutting, lateCut, bothBad, unfit} {
+	for _, k := range []kind{fine, invalid, failing, cutting, lateCut, bothBad, unfit, forged, halfSigned} {
 		for n := range 100 {
 			all[sumOf(k, n)] = fmt.Sprint(k, "/", n)
 		}
@@ -68,6 +68,7 @@ type world struct {
 
 type facts struct {
 	left faults
+	approvals
 
 	isDir                       bool // Each write then says how the directory differed.
 	isUp, inCommand, hasMirror  bool
@@ -93,6 +94,7 @@ type facts struct {
 	rolledBack        [maxVersions + 1]string // This is the step that a version was rejected for.
 	applied           version                 // This is the last version that was reported as applied.
 	keepsLost         bool
+	wasEdited         bool
 	wasCutOff, forgot bool // A question has failed since the last install, and the record has been replaced by an old one.
 }
 
@@ -107,7 +109,11 @@ func (w *world) commit(k kind) {
 	if k == reverted {
 		e.Contents = w.chain[0].Contents
 	}
-	w.chain[w.length], w.terms[w.length] = e, terms{}
+	w.terms[w.length] = terms{}
+	if w.agent.hasRoots() {
+		w.terms[w.length].grant = w.approve(k, &e)
+	}
+	w.chain[w.length] = e
 	if k == unfit {
 		w.terms[w.length].unfit = "it is damaged"
 	}
@@ -138,6 +144,9 @@ func (w *world) has(_ context.Context, head ledgerlock.Head) (bool, error) {
 func (w *world) fetch(_ context.Context, v ledgerlock.Version) (offer, error) {
 	if int(v) > w.length {
 		return offer{}, ledgerlock.ErrNotFound
+	}
+	if w.liesInFetches {
+		return offer{version: w.chain[v-1].version, contents: []byte(texts[sumOf(forged, 0)])}, nil
 	}
 	return offer{version: w.chain[v-1].version, contents: []byte(texts[w.chain[v-1].Contents])}, nil
 }
@@ -243,6 +252,9 @@ func (w *world) perform() event {
 			return checkEnded{refusal}
 		}
 		require(!is(a.entry.Contents, unfit), "no command sees what the agent must refuse")
+		if w.agent.hasRoots() {
+			w.checkApproved(a.entry, true)
+		}
 		w.inCommand = true
 	case runHook:
 		if refusal != nil {
@@ -269,7 +281,10 @@ func (w *world) save(a saveRecord) recordSaved {
 	if w.isFull && (!w.hasMirror || a.record.installs()) {
 		return recordSaved{err: syscall.ENOSPC}
 	}
-	w.stored = a.record
+	w.stored, w.remembersSecond = a.record, w.remembersSecond || w.sawSecond
+	if e := a.record.wanted(); e != nil && e.Status == good && e.isAfter(w.written) && e.Contents == w.writtenSum && w.hooked {
+		w.written, w.proven[indexOf(e.version)], w.drifted = e.version, w.proven[indexOf(w.written)], false // It has passed as it is.
+	}
 	shorten(&w.stored.Next)
 	if w.isFull {
 		return recordSaved{syscall.ENOSPC, true}
@@ -293,10 +308,16 @@ func (w *world) write(a writeFile) fileWritten {
 	}
 	require(w.agent.retains(e.Contents) || e.Contents.IsZero(), "the driver has what it is to write")
 	require(!is(e.Contents, invalid) || !w.agent.checks, "only what has passed the check is written")
+	if w.agent.hasRoots() {
+		w.checkApproved(e, a.install)
+		runsWithIt := w.file == e.Contents && w.writtenSum == e.Contents && w.hooked && w.reported[indexOf(w.written)] == fleet.Applied
+		require(!a.install || !runsWithIt || w.forgot || w.wasEdited, "a replay runs no hook")
+	}
 	require(!is(e.Contents, unfit), "only what has been unpacked is written")
 	require(e.Status != onTrial || w.stored.Next.Head == e.Head || w.stored.wanted() != nil && w.stored.wanted().Head == e.Head && !w.stored.Done,
 		"the record names a version on trial before the file gets it")
-	require(!w.applied.isAfter(e.version) || w.epoch > 1 || w.forgot && w.left.edits == 0, "an applied version is never taken back")
+	isWithheld := w.liesInFetches && (e.Version == 0 || w.forgot) // The appliance has lost that version, and can't get it again.
+	require(!w.applied.isAfter(e.version) || w.epoch > 1 || w.forgot && w.left.edits == 0 || isWithheld, "an applied version is never taken back")
 	holdsLost := w.written.Version > 0 && !w.inChain(w.written.Head) && w.file == w.writtenSum
 	require(!holdsLost || !w.written.isAfter(e.version) || w.agent.left() != nil && !a.install, "an older version replaces a lost one only to go back")
 	if a.install {
@@ -370,7 +391,7 @@ func (w *world) follow(really bool) bool {
 		w.told, w.offered = w.epoch, ledgerlock.Hash{}
 		w.tell(lossHeard{true, w.epoch})
 	default:
-		w.offered = w.head().Hash
+		w.offered, w.sawSecond = w.head().Hash, w.sawSecond || w.terms[w.length-1].grant.Rule.Policy == 2
 		w.tell(offered{entry: w.head(), terms: w.terms[w.length-1]})
 	}
 	return true
@@ -378,7 +399,7 @@ func (w *world) follow(really bool) bool {
 
 func (w *world) crash(reboots bool) {
 	w.agent, w.pending, w.isUp, w.inCommand, w.fileReplaced = state{settings: w.agent.settings}, nil, false, false, false
-	w.offered, w.told, w.drifted = ledgerlock.Hash{}, 0, false
+	w.offered, w.told, w.drifted, w.sawSecond = ledgerlock.Hash{}, 0, false, false
 	if reboots {
 		w.load(w.file)
 	}
@@ -404,7 +425,7 @@ func (w *world) key(seed maphash.Seed) uint64 {
 		for _, e := range r.Versions {
 			maphash.WriteComparable(&h, e)
 		}
-		maphash.WriteComparable(&h, [...]any{r.Next.Hash[0], r.Next.Setback.Verdict, len(r.Versions), r.Done, r.Runs, r.Waits, r.Epoch})
+		maphash.WriteComparable(&h, [...]any{r.Next.Hash[0], r.Next.Setback.Verdict, len(r.Versions), r.Done, r.Runs, r.Waits, r.Epoch, r.Trust})
 	}
 	for _, sums := range [][]ledgerlock.Hash{a.known, w.copies} {
 		var set uint64

@@ -19,7 +19,7 @@ import (
 	"github.com/ledgerlock/ledgerlock/internal/shared/pb"
 )
 
-// A record has format 3 while a version is on trial or rejected, since earlier releases would miss that, and so must refuse it.
+// A record has format 3 while a version is on trial or rejected, or the agent has roots, since earlier releases would miss that, and so must refuse it.
 // At other times it has format 1, and any release can take over. Format 2 is only read (legacy.go).
 const plainFormat, format = 1, pb.AgentRecordFormat
 
@@ -132,8 +132,10 @@ func (r *records) load() (_ record, mirrored bool, _ error) {
 		s, err = mirror, nil
 		s.Done = s.Done && !isMissing // The hook runs again after any loss of the state directory.
 	}
-	if err != nil || s.Cluster != r.cluster || s.Object != r.object {
+	if err != nil || s.Object != r.object {
 		return record{}, false, err
+	} else if s.Cluster != r.cluster { // Approvals don't depend on the cluster.
+		return record{Trust: s.Trust}, false, nil
 	}
 	if s.File != r.kept.path {
 		r.kept.former = s.File
@@ -179,7 +181,7 @@ func withChecksum(body []byte) []byte {
 
 func (r *records) encode(next record) []byte {
 	s := stored{Format: plainFormat, Cluster: r.cluster, Object: r.object, File: r.kept.path, Serial: r.serial, record: next}
-	if next.installs() || next.newest(onTrial, rejected) != nil {
+	if next.installs() || next.newest(onTrial, rejected) != nil || !next.Trust.Roots.IsZero() {
 		s.Format = format
 	}
 	if e := next.wanted(); e != nil {

@@ -26,11 +26,12 @@ type bounds struct {
 	name string
 	faults
 	// kinds are those of the commits. The appliance has applied so many fine versions before, or else has the factory's file, or none.
-	kinds    []kind
-	applied  int
-	noFile   bool
-	confirms bool
-	isDir    bool
+	kinds                []kind
+	applied              int
+	noFile               bool
+	confirms             bool
+	isDir                bool
+	roots, liesInFetches bool
 }
 
 func TestNoSequenceOfEventsBreaksTheAgentsRules(t *testing.T) {
@@ -52,6 +53,13 @@ func TestNoSequenceOfEventsBreaksTheAgentsRules(t *testing.T) {
 		{name: "no file", faults: faults{commits: 1, crashes: 1, outages: 1}, kinds: link, noFile: true, confirms: true},
 		{name: "bundles", faults: faults{commits: 2, edits: 1}, kinds: []kind{fine, failing, invalid, unfit}, applied: 1, isDir: true},
 		{name: "bundles and crashes", faults: faults{commits: 1, crashes: 2, edits: 1}, kinds: []kind{failing, unfit}, applied: 1, isDir: true},
+		{name: "forgeries", faults: faults{commits: 2, crashes: 1}, kinds: []kind{invalid, forged, halfSigned, sameAgain}, applied: 1, roots: true},
+		{name: "replays", faults: faults{commits: 3}, kinds: []kind{fine, final, honestUndo, replayFirst}, applied: 2, roots: true},
+		{name: "removed approvers", faults: faults{commits: 2, crashes: 1}, kinds: []kind{stolen, newPolicy}, applied: 1, roots: true},
+		{name: "a final change and a loss", faults: faults{commits: 2, losses: 1}, kinds: []kind{final, failing, replayFirst}, applied: 1, roots: true},
+		{name: "approvals and the link", faults: faults{commits: 2}, kinds: []kind{final, cutting, forged, honestUndo}, applied: 1, roots: true, confirms: true},
+		{name: "approvals and holds", faults: faults{commits: 1, holds: 1, edits: 1}, kinds: []kind{forged, sameAgain}, applied: 1, roots: true},
+		{name: "false fetches", faults: faults{commits: 1, crashes: 1, edits: 1, restores: 1}, kinds: []kind{forged, failing}, applied: 2, roots: true, liesInFetches: true},
 	}
 	if *wide {
 		for _, b := range all {
@@ -117,6 +125,9 @@ func (s *search) begin() *world {
 	w.agent.settings = settings{hooks: true, reporter: true, checks: slices.Contains(s.kinds, invalid)}
 	if s.confirms {
 		w.agent.within = time.Minute
+	}
+	if s.roots {
+		w.agent.roots, w.policy, w.liesInFetches = ledgerlock.Hash{1}, 1, s.liesInFetches
 	}
 	if !s.noFile {
 		w.file, w.loaded = factorySum, factorySum
@@ -212,13 +223,14 @@ func (s *search) isAtRest(w *world) bool {
 	case w.file == head.Contents && w.written.Head == head.Head && is(w.file, fine):
 		return w.hooked && reported == fleet.Applied && len(w.copies) == 0 || w.epoch > 1 && w.hooked && reported == fleet.Applied
 	case !w.file.IsZero() && !is(w.file, fine):
-		// An old record may leave nothing to go back to.
-		return w.forgot && (reported == fleet.Failed && w.written.Head == head.Head || w.keepsLost)
+		// An old record, or a liar, may leave nothing to go back to.
+		return (w.forgot || w.agent.hasRoots() && (w.epoch > 1 || w.liesInFetches)) && (reported == fleet.Failed && w.written.Head == head.Head || w.keepsLost)
 	case w.keepsLost && head.Epoch < w.epoch:
 		return true
 	}
 	mayBeRejected := w.rolledBack[indexOf(head.version)] == stepHook && (s.crashes >= maxTries || s.fullDisks > 0)
-	isKept := w.hooked && w.file != editSum || w.written.Version == 0 || w.forgot
+	mayBeRejected = mayBeRejected || w.agent.hasRoots() && w.mayRefuse(head.version)
+	isKept := w.hooked && w.file != editSum || w.written.Version == 0 || w.forgot || w.liesInFetches
 	return isKept && w.reported[indexOf(head.version)] == fleet.Failed && (!is(head.Contents, fine) || mayBeRejected)
 }
 
@@ -275,12 +287,15 @@ func (s *search) moves(w *world) []move {
 	add(is(w.loaded, lateCut) && !w.isLate && w.pending == nil, "the link fails late", func(w *world) { w.isLate = true })
 	add(w.left.edits > 0, "edit", func(w *world) {
 		w.left.edits--
-		w.file, w.fileReplaced = editSum, true
+		w.file, w.fileReplaced, w.wasEdited = editSum, true, w.agent.hasRoots()
 		if w.held { // The technician has repaired the appliance.
 			w.load(editSum)
 		}
 	})
-	add(w.left.edits > 0 && !w.file.IsZero(), "remove the file", func(w *world) { w.left.edits--; w.file, w.fileReplaced = ledgerlock.Hash{}, true })
+	add(w.left.edits > 0 && !w.file.IsZero(), "remove the file", func(w *world) {
+		w.left.edits--
+		w.file, w.fileReplaced, w.wasEdited = ledgerlock.Hash{}, true, w.agent.hasRoots()
+	})
 	add(w.left.holds > 0 && !w.held, "hold", func(w *world) {
 		w.left.holds--
 		w.held = true

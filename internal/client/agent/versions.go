@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerlock/ledgerlock"
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
 )
 
 // version identifies a version of the object. Number 0 stands for what the agent found in the file.
@@ -56,6 +57,9 @@ type entry struct {
 	// Within was ConfirmWithin when the version's trial began. It is 0 once the version is good.
 	Within  time.Duration `json:"confirm_within_ns,omitzero"`
 	Setback setback       `json:"setback,omitzero"`
+	// Rank and Final are those of its approval, if the agent has roots.
+	Rank  approval.Rank `json:"rank,omitzero"`
+	Final bool          `json:"final,omitzero"`
 }
 
 // setback tells why the agent has gone back from a version. It stays during the version's further trials.
@@ -83,14 +87,14 @@ const (
 
 // The steps at which a version can fail have these names in the report.
 const (
-	stepUnpack                                  = "unpack"
+	stepUnpack, stepApproval                    = "unpack", "approval"
 	stepCheck, stepWrite, stepHook, stepConfirm = "check", "write", "hook", "confirm"
 )
 
 // The list keeps so many versions that have passed, and so many rejected ones. The earlier ones matter only after a loss.
 const maxPassed, maxRejected = 16, 64
 
-// record is all that the agent stores, but for copies of contents. It holds no time of day.
+// record is all that the agent stores, but for copies of contents. It holds no time of this appliance's clock.
 type record struct {
 	// Versions are in the order of their latest installs. At most one is on trial, and that one is the last.
 	Versions []entry `json:"versions,omitempty"`
@@ -104,11 +108,13 @@ type record struct {
 	Waits int `json:"waits,omitzero"`
 	// Epoch is the newest that the agent has heard of. A newer one means that there may have been a loss.
 	Epoch uint32 `json:"newest_epoch,omitzero"`
+	// Trust is zero if the agent has no roots.
+	Trust approval.Memory `json:"trust,omitzero"`
 }
 
 func (r *record) equal(other *record) bool {
 	return slices.Equal(r.Versions, other.Versions) && r.Next == other.Next && r.Done == other.Done &&
-		r.Runs == other.Runs && r.Waits == other.Waits && r.Epoch == other.Epoch
+		r.Runs == other.Runs && r.Waits == other.Waits && r.Epoch == other.Epoch && r.Trust == other.Trust
 }
 
 // newest returns the last entry that has one of some statuses, or nil.
@@ -174,6 +180,7 @@ func (r *record) dropNext() {
 
 // pass makes the version on trial the last good one.
 func (r *record) pass() {
+	r.raiseFloor()
 	e := r.trial()
 	e.Status, e.Within, e.Setback = good, 0, setback{}
 	passed := e.version

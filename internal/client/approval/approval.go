@@ -128,10 +128,8 @@ func (c *Checker) Check(object string, e envelope.Envelope) (f Finding) {
 		return Finding{Grant: Grant{Flaw: errDamaged.Error()}}
 	}
 	s := c.signaturesOf(first)
-	var section Section
 	if s.policy != nil {
-		section = s.policy.For(object)
-		f.Rule = Rule{s.policy.Number, section.Need, section.Keys()}
+		f.Rule = s.policy.RuleFor(object)
 	}
 	switch {
 	case s.err != nil:
@@ -140,7 +138,7 @@ func (c *Checker) Check(object string, e envelope.Envelope) (f Finding) {
 		f.Flaw = "its approval is for other contents, or for another object"
 	default:
 		f.Signers, f.Rank, f.Final = s.signers, Rank{s.policy.Number, s.statement.Date.UnixMilli()}, s.statement.Final
-		f.Statement, f.Names = s.statement, section.Names(s.signers)
+		f.Statement, f.Names = s.statement, s.policy.For(object).Names(s.signers)
 	}
 	return f
 }

@@ -40,6 +40,23 @@ func (p *Policy) For(object string) (found Section) {
 	return found
 }
 
+// Under returns the sections that an object under a prefix may have.
+func (p *Policy) Under(prefix string) (all []Section) {
+	own := p.For(prefix)
+	for _, s := range p.Sections {
+		if s.Prefix == own.Prefix || strings.HasPrefix(s.Prefix, prefix) {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// RuleFor returns what an object's agent remembers of the policy.
+func (p *Policy) RuleFor(object string) Rule {
+	s := p.For(object)
+	return Rule{p.Number, s.Need, s.Keys()}
+}
+
 // NewPolicy reads a file of approvers. Each section has a line such as "prefix fleet/", one such as "need 2", and public keys.
 func NewPolicy(roots *Roots, number uint64, approvers []byte) (*Policy, error) {
 	p := &Policy{Roots: roots.Hash, Number: number}

@@ -59,7 +59,7 @@ type Outcome struct {
 	// ConfirmWithin is the agent's --confirm-within, in seconds, if the status is Confirming. Without faults, the trial ends so long
 	// after the hook. Agents of release 0.5 give none, and say Applied about 5 s after the hook, while they may still go back.
 	ConfirmWithin int `json:"confirm_within_s,omitzero"`
-	// Step is the one that failed: unpack, check, write, hook or confirm. Error says why, or what delays a version that is Confirming.
+	// Step is the one that failed: unpack, approval, check, write, hook or confirm. Error says why, or what delays a version that is Confirming.
 	Step  string `json:"step,omitzero"`
 	Error string `json:"error,omitzero"`
 	// Repaired says how a directory had been changed when the agent last put this version back, if the status is Applied.

@@ -240,7 +240,7 @@ func (c Contact) vouchesFor(report reportHeads) bool {
 
 // mayBeInstalled reports whether the outcome's version may have reached the file, and stayed there.
 func (o Outcome) mayBeInstalled() bool {
-	return !o.RolledBack && !slices.Contains([]string{"unpack", "check"}, o.Step)
+	return !o.RolledBack && !slices.Contains([]string{"unpack", "approval", "check"}, o.Step)
 }
 
 // describeAgent leaves the State empty if there is no such agent, as when the report's marker is not from a reader of the object.

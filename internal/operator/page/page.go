@@ -18,6 +18,7 @@ import (
 
 	"github.com/ledgerlock/ledgerlock"
 	"github.com/ledgerlock/ledgerlock/admin"
+	"github.com/ledgerlock/ledgerlock/internal/client/approval"
 	"github.com/ledgerlock/ledgerlock/internal/shared/web"
 )
 
@@ -28,12 +29,28 @@ type Cluster interface {
 	RecentRollouts(ctx context.Context, prefix string, limit int) ([]ledgerlock.BegunRollout, error)
 	ShowRollout(ctx context.Context, q ledgerlock.RolloutQuery) (ledgerlock.RolloutReport, error)
 	FleetStatus(ctx context.Context, q ledgerlock.FleetQuery, each func(ledgerlock.Appliance)) error
+	// Files describes an object's head.
+	Files(ctx context.Context, object string) (ledgerlock.Version, approval.Summary, error)
 }
 
 // Through returns the cluster of an admin's client.
-func Through(c *ledgerlock.Client) Cluster { return client{c} }
+func Through(c *ledgerlock.Client) Cluster { return Checking(c, new(approval.Checker)) }
 
-type client struct{ *ledgerlock.Client }
+// Checking is Through for a page that has roots to check approvals with.
+func Checking(c *ledgerlock.Client, approvals *approval.Checker) Cluster { return client{c, approvals} }
+
+type client struct {
+	*ledgerlock.Client
+	approvals *approval.Checker
+}
+
+func (c client) Files(ctx context.Context, object string) (ledgerlock.Version, approval.Summary, error) {
+	value, err := c.Get(ctx, object)
+	if err != nil {
+		return 0, approval.Summary{}, err
+	}
+	return value.Head().Version, c.approvals.Summarize(object, value.Contents), nil
+}
 
 func (c client) Status(ctx context.Context) (*admin.Status, error) { return c.Admin().Status(ctx) }
 
@@ -93,6 +110,9 @@ func (p *page) show(w http.ResponseWriter, r *http.Request) {
 	v.Rollout.Chosen, v.Fleet.Chosen = rollout, appliances
 	if query.Has("id") {
 		v.Lookup = lookUp(r.Context(), p.cluster, query)
+	}
+	if query.Has("files") {
+		v.Files = filesOf(r.Context(), p.cluster, query.Get("files"))
 	}
 	var html bytes.Buffer
 	if err := p.layout.Execute(&html, v); err != nil {

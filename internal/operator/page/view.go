@@ -24,6 +24,7 @@ type view struct {
 	Class, Headline string
 	Filter          string
 	Lookup          lookup
+	Files           filesView
 	Rollout         rolloutView
 	Fleet           fleetView
 
